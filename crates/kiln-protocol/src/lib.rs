@@ -1,1 +1,40 @@
-//! The `kiln-protocol` crate.
+//! Identifiers, frames, messages and log records that Kiln's processes share.
+//!
+//! Control messages are protobuf, defined in `proto/`. Audio travels inside them as packed arrays
+//! of the fixed-size structs in [`frame`].
+
+pub mod frame;
+mod histogram;
+mod ids;
+mod names;
+mod time;
+
+pub use frame::{Audio, FRAME_BYTES, FRAME_DURATION};
+pub use ids::{CallId, Epoch, ParseCallIdError};
+pub use prost::Message;
+pub use time::Timestamp;
+
+macro_rules! include_packages {
+    ($($package:ident),*) => {$(
+        #[doc = concat!("The messages of `proto/", stringify!($package), ".proto`.")]
+        #[allow(missing_docs, clippy::large_enum_variant)]
+        pub mod $package {
+            include!(concat!(env!("OUT_DIR"), "/kiln.", stringify!($package), ".rs"));
+        }
+    )*};
+}
+include_packages!(dialogue, ingest, node, record, worker);
+
+/// The value of [`node::Hello::protocol_version`].
+pub const PROTOCOL_VERSION: u32 = 1;
+
+/// Number of zones, which is also the number of replicas in a log group.
+pub const ZONE_COUNT: u32 = 3;
+
+/// The transcript word that stands for unrecognized speech.
+pub const UNKNOWN_WORD: &str = "<unk>";
+
+/// Hashes a transcript (the low 32 bits of XXH3-64), to label the audio that answers it.
+pub fn hash_transcript(transcript: &str) -> u32 {
+    xxhash_rust::xxh3::xxh3_64(transcript.as_bytes()) as u32
+}

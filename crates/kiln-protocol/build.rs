@@ -1,0 +1,20 @@
+//! Generates the Rust types of the messages in `proto/`.
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    println!("cargo:rerun-if-changed=proto");
+    let files =
+        ["dialogue", "ingest", "node", "record", "worker"].map(|name| format!("{name}.proto"));
+    let mut config = prost_build::Config::new();
+    config
+        .bytes(["."])
+        .btree_map(["."])
+        .extern_path(".kiln.common", "crate");
+    for package in [".kiln.dialogue", ".kiln.node", ".kiln.record"] {
+        config.type_attribute(
+            package,
+            "#[derive(serde::Serialize, serde::Deserialize)] #[serde(rename_all = \"snake_case\")]",
+        );
+    }
+    config.compile_fds(protox::compile(files, ["proto"])?)?;
+    Ok(())
+}
