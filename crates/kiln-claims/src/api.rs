@@ -1,0 +1,210 @@
+//! The claims system's HTTP interface. `docs/openapi/claims.yaml` describes the same messages.
+
+use serde::{Deserialize, Serialize};
+
+/// The header that carries a request's idempotency key.
+pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+/// The header that names the call behind a request. It is not part of the idempotent payload.
+pub const CALL_ID_HEADER: &str = "kiln-call-id";
+
+/// An operation of the claims system. Each is one tool of the agent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Operation {
+    /// [`PolicyQuery`] to [`Policy`].
+    LookUpPolicy,
+    /// [`NewClaim`] to [`Claim`].
+    OpenClaim,
+    /// [`ClaimQuery`] to [`Claim`].
+    LookUpClaim,
+    /// [`Offer`] to [`Payment`].
+    PayOffer,
+}
+
+impl Operation {
+    /// Every operation.
+    pub const ALL: [Self; 4] = [
+        Self::LookUpPolicy,
+        Self::OpenClaim,
+        Self::LookUpClaim,
+        Self::PayOffer,
+    ];
+
+    /// The name of the tool that performs the operation.
+    pub const fn tool_name(self) -> &'static str {
+        match self {
+            Self::LookUpPolicy => "look_up_policy",
+            Self::OpenClaim => "open_claim",
+            Self::LookUpClaim => "look_up_claim",
+            Self::PayOffer => "pay_offer",
+        }
+    }
+
+    /// Returns the operation that the tool `name` performs.
+    pub fn from_tool_name(name: &str) -> Option<Self> {
+        Self::ALL
+            .into_iter()
+            .find(|operation| operation.tool_name() == name)
+    }
+
+    /// The URL path. Reads are `POST` requests too, which keeps policy numbers out of access logs.
+    pub const fn path(self) -> &'static str {
+        match self {
+            Self::LookUpPolicy => "/v1/policies/lookup",
+            Self::OpenClaim => "/v1/claims",
+            Self::LookUpClaim => "/v1/claims/lookup",
+            Self::PayOffer => "/v1/payouts",
+        }
+    }
+}
+
+/// Identifies a policy and the caller who asks about it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyQuery {
+    /// Ten digits.
+    pub policy_number: String,
+    /// The caller's phone number.
+    pub caller_number: String,
+}
+
+/// The result of a policy lookup.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "status", rename_all = "snake_case")]
+pub enum Policy {
+    /// The policy exists and the caller may claim on it.
+    Verified {
+        /// The cover limit in pounds.
+        cover_limit: u64,
+        /// The excess in pounds.
+        excess: u64,
+    },
+    /// The policy exists but the caller's number is not registered on it.
+    NotHolder,
+    /// No policy has that number.
+    Unknown,
+}
+
+/// Opens a claim, or finds the one that this caller already has on the policy.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewClaim {
+    /// Ten digits.
+    pub policy_number: String,
+    /// The caller's phone number.
+    pub caller_number: String,
+    /// The loss in the caller's words.
+    pub description: String,
+}
+
+/// Identifies a claim.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimQuery {
+    /// [`Claim::claim_id`].
+    pub claim_id: String,
+}
+
+/// A claim's current state.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// The claim's identifier.
+    pub claim_id: String,
+    /// The settlement offer, which keeps its id across calls.
+    pub offer: Offer,
+    /// The first payment of the offer.
+    pub payment: Option<Payment>,
+}
+
+/// A settlement offer. It is also the whole body of the request that pays it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    /// The offer's identifier, which Kiln uses as the payout's idempotency key.
+    pub offer_id: String,
+    /// The amount in pounds.
+    pub amount: u64,
+}
+
+/// A completed payout.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Payment {
+    /// The offer that was paid.
+    pub offer_id: String,
+    /// The amount in pounds.
+    pub amount: u64,
+    /// The reference that the agent reads to the caller.
+    pub reference: u64,
+}
+
+/// One request as the claims system received it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// The operation that the URL path names.
+    pub operation: Operation,
+    /// The value of [`IDEMPOTENCY_KEY_HEADER`].
+    pub idempotency_key: String,
+    /// The value of [`CALL_ID_HEADER`], or empty.
+    pub call_id: String,
+    /// The JSON body, byte for byte.
+    pub body: String,
+}
+
+/// An HTTP response.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Response {
+    /// The HTTP status code.
+    pub status: u16,
+    /// The JSON body.
+    pub body: String,
+}
+
+/// One line of the ledger.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LedgerEntry {
+    /// The request.
+    pub request: Request,
+    /// The caller whose policy or claim the request names, or empty if it names none.
+    pub caller_number: String,
+    /// What the claims system did.
+    pub event: LedgerEvent,
+}
+
+impl LedgerEntry {
+    /// Returns the payment if this entry moved money.
+    pub fn parse_payment(&self) -> Option<Payment> {
+        match (&self.event, self.request.operation) {
+            (LedgerEvent::Applied(response), Operation::PayOffer) if response.status == 200 => {
+                serde_json::from_str(&response.body).ok()
+            }
+            _ => None,
+        }
+    }
+}
+
+/// What the claims system did with a request.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LedgerEvent {
+    /// Execution started. A second entry records its end, unless the server crashes first.
+    Started,
+    /// The request was executed, and the response is stored under its idempotency key.
+    Applied(Response),
+    /// The stored response was returned.
+    Replayed,
+    /// The request had no effect, and was answered with this HTTP status code.
+    Rejected(u16),
+}
+
+/// The response of `GET /v1/ledger?offset=N`.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LedgerPage {
+    /// Durable entries in order. Empty at the end of the ledger.
+    pub entries: Vec<LedgerEntry>,
+    /// The `offset` of the next page.
+    pub next_offset: u64,
+}
+
+/// The body of `PUT /faults/latency`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LatencyFault {
+    /// Milliseconds added to each request's execution. Zero ends the fault.
+    pub added_latency_ms: u32,
+}

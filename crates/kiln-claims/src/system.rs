@@ -1,0 +1,372 @@
+//! The stand-in claims system without I/O: idempotency keys, the concurrency limit, injected
+//! faults and the business rules. The HTTP server and the simulator both drive it.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::StandardNormal;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::api::{
+    Claim, ClaimQuery, LedgerEntry, LedgerEvent, NewClaim, Offer, Operation, Payment, Policy,
+    PolicyQuery, Request, Response,
+};
+
+const FIRST_PAYMENT_REFERENCE: u64 = 100_001;
+const CLAIM_ID_PREFIX: &str = "claim-";
+const OFFER_ID_PREFIX: &str = "offer-";
+
+/// The latencies, error rates and concurrency limit of the stand-in claims system.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Behavior {
+    /// `[p50, p99]` of every operation except a payout.
+    pub lookup_latency_ms: [f64; 2],
+    /// `[p50, p99]` of a payout.
+    pub payout_latency_ms: [f64; 2],
+    /// Probability that a request gets a retryable error and has no effect.
+    pub error_probability: f64,
+    /// Probability that a request is applied but never answered.
+    pub lost_response_probability: f64,
+    /// Concurrent requests; the excess gets status 429 at once.
+    pub max_in_flight: usize,
+    /// Seeds the latency and fault draws.
+    pub seed: u64,
+}
+
+impl Default for Behavior {
+    fn default() -> Self {
+        Self {
+            lookup_latency_ms: [400.0, 4000.0],
+            payout_latency_ms: [900.0, 5000.0],
+            error_probability: 0.0,
+            lost_response_probability: 0.0,
+            max_in_flight: 100,
+            seed: 0,
+        }
+    }
+}
+
+/// A [`Behavior`] value that is out of range.
+#[derive(Debug, thiserror::Error)]
+#[error("{key}: expected {expected}")]
+pub struct BehaviorError {
+    key: &'static str,
+    expected: &'static str,
+}
+
+impl Behavior {
+    /// Checks every value's range.
+    pub fn validate(&self) -> Result<(), BehaviorError> {
+        let require = |is_valid: bool, key, expected| {
+            is_valid
+                .then_some(())
+                .ok_or(BehaviorError { key, expected })
+        };
+        for (key, [p50, p99]) in [
+            ("lookup_latency_ms", self.lookup_latency_ms),
+            ("payout_latency_ms", self.payout_latency_ms),
+        ] {
+            let is_valid = 0.0 <= p50 && p50 <= p99 && p99 <= 3_600_000.0;
+            require(is_valid, key, "[p50, p99] with 0 <= p50 <= p99 <= 3600000")?;
+        }
+        for (key, probability) in [
+            ("error_probability", self.error_probability),
+            ("lost_response_probability", self.lost_response_probability),
+        ] {
+            require(
+                (0.0..=1.0).contains(&probability),
+                key,
+                "a probability from 0 to 1",
+            )?;
+        }
+        require(self.max_in_flight > 0, "max_in_flight", "at least 1")
+    }
+}
+
+/// What the driver does after [`ClaimsSystem::start_request`].
+#[derive(Debug)]
+pub enum Admission {
+    /// Send the response once the ledger entry is durable.
+    Answered(Response),
+    /// Call [`ClaimsSystem::finish_request`] after this latency, even if the client disconnects.
+    Running(Duration),
+}
+
+#[derive(Debug)]
+struct KeyState {
+    request_hash: u64,
+    /// `None` while the request is running.
+    response: Option<Response>,
+}
+
+#[derive(Debug)]
+struct StoredClaim {
+    caller_number: String,
+    claim: Claim,
+}
+
+/// The claims system's state. The driver appends each returned [`LedgerEntry`] to its ledger in
+/// order, and sends a response only when that entry is durable.
+#[derive(Debug)]
+pub struct ClaimsSystem {
+    behavior: Behavior,
+    rng: SmallRng,
+    added_latency: Duration,
+    in_flight_count: usize,
+    payment_count: u64,
+    keys: FxHashMap<String, KeyState>,
+    claims: FxHashMap<String, StoredClaim>,
+}
+
+impl ClaimsSystem {
+    /// Creates an empty system.
+    pub fn new(behavior: Behavior) -> Result<Self, BehaviorError> {
+        behavior.validate()?;
+        Ok(Self {
+            rng: SmallRng::seed_from_u64(behavior.seed),
+            behavior,
+            added_latency: Duration::ZERO,
+            in_flight_count: 0,
+            payment_count: 0,
+            keys: FxHashMap::default(),
+            claims: FxHashMap::default(),
+        })
+    }
+
+    /// Adds `latency` to every request that starts from now on.
+    pub fn set_added_latency(&mut self, latency: Duration) {
+        self.added_latency = latency;
+    }
+
+    /// Applies the effect of `entry`. After a restart, call it for each durable entry in order.
+    pub fn apply_entry(&mut self, entry: &LedgerEntry) {
+        let LedgerEvent::Applied(response) = &entry.event else {
+            return;
+        };
+        let state = KeyState {
+            request_hash: hash_request(&entry.request),
+            response: Some(response.clone()),
+        };
+        self.keys
+            .insert(entry.request.idempotency_key.clone(), state);
+        if let Some(payment) = entry.parse_payment() {
+            self.payment_count += 1;
+            if let Some(stored) = self.claims.get_mut(&derive_claim_id(&payment.offer_id)) {
+                stored.claim.payment.get_or_insert(payment);
+            }
+        } else if entry.request.operation == Operation::OpenClaim
+            && let Ok(claim) = serde_json::from_str::<Claim>(&response.body)
+        {
+            let caller_number = entry.caller_number.clone();
+            self.claims
+                .entry(claim.claim_id.clone())
+                .or_insert(StoredClaim {
+                    caller_number,
+                    claim,
+                });
+        }
+    }
+
+    /// Handles the arrival of `request`.
+    pub fn start_request(&mut self, request: &Request) -> (LedgerEntry, Admission) {
+        let request_hash = hash_request(request);
+        let reject = |status, message| {
+            (
+                LedgerEvent::Rejected(status),
+                Admission::Answered(build_error(status, message)),
+            )
+        };
+        let (event, admission) = match self.keys.get(&request.idempotency_key) {
+            _ if request.idempotency_key.is_empty() => {
+                reject(400, "the Idempotency-Key header is missing")
+            }
+            Some(state) if state.request_hash != request_hash => {
+                reject(422, "the Idempotency-Key was used with a different request")
+            }
+            Some(KeyState {
+                response: Some(response),
+                ..
+            }) => (LedgerEvent::Replayed, Admission::Answered(response.clone())),
+            Some(_) => reject(409, "a request with this Idempotency-Key is running"),
+            None if self.in_flight_count >= self.behavior.max_in_flight => {
+                reject(429, "max_in_flight requests are running")
+            }
+            None => {
+                self.in_flight_count += 1;
+                self.keys.insert(
+                    request.idempotency_key.clone(),
+                    KeyState {
+                        request_hash,
+                        response: None,
+                    },
+                );
+                (
+                    LedgerEvent::Started,
+                    Admission::Running(self.draw_latency(request.operation)),
+                )
+            }
+        };
+        (self.build_entry(request.clone(), event), admission)
+    }
+
+    /// Executes a request that [`Self::start_request`] admitted. The response is `None` if it is lost.
+    pub fn finish_request(&mut self, request: Request) -> (LedgerEntry, Option<Response>) {
+        self.in_flight_count -= 1;
+        if self.rng.random_bool(self.behavior.error_probability) {
+            self.keys.remove(&request.idempotency_key);
+            let response = build_error(503, "temporary failure; the request had no effect");
+            return (
+                self.build_entry(request, LedgerEvent::Rejected(503)),
+                Some(response),
+            );
+        }
+        let response = self
+            .compute_response(&request)
+            .unwrap_or_else(|error| build_error(400, &format!("invalid request body: {error}")));
+        let entry = self.build_entry(request, LedgerEvent::Applied(response.clone()));
+        self.apply_entry(&entry);
+        let is_lost = self
+            .rng
+            .random_bool(self.behavior.lost_response_probability);
+        (entry, (!is_lost).then_some(response))
+    }
+
+    fn draw_latency(&mut self, operation: Operation) -> Duration {
+        const P99_Z_SCORE: f64 = 2.326_347_874;
+        let [p50, p99] = match operation {
+            Operation::PayOffer => self.behavior.payout_latency_ms,
+            _ => self.behavior.lookup_latency_ms,
+        };
+        if p50 == 0.0 {
+            return self.added_latency;
+        }
+        let z_score: f64 = self.rng.sample(StandardNormal);
+        let latency_ms = (p50 * (p99 / p50).powf(z_score / P99_Z_SCORE)).min(2.0 * p99);
+        Duration::from_secs_f64(latency_ms / 1000.0) + self.added_latency
+    }
+
+    fn compute_response(&self, request: &Request) -> serde_json::Result<Response> {
+        let body = match request.operation {
+            Operation::LookUpPolicy => {
+                let query: PolicyQuery = serde_json::from_str(&request.body)?;
+                serde_json::to_string(&look_up_policy(&query.policy_number))?
+            }
+            Operation::OpenClaim => {
+                let new_claim: NewClaim = serde_json::from_str(&request.body)?;
+                if !matches!(
+                    look_up_policy(&new_claim.policy_number),
+                    Policy::Verified { .. }
+                ) {
+                    return Ok(build_error(
+                        404,
+                        "the caller holds no policy with this policy_number",
+                    ));
+                }
+                let claim = derive_claim(&new_claim);
+                serde_json::to_string(
+                    self.claims
+                        .get(&claim.claim_id)
+                        .map_or(&claim, |stored| &stored.claim),
+                )?
+            }
+            Operation::LookUpClaim => {
+                let query: ClaimQuery = serde_json::from_str(&request.body)?;
+                match self.claims.get(&query.claim_id) {
+                    Some(stored) => serde_json::to_string(&stored.claim)?,
+                    None => return Ok(build_error(404, "no claim has this claim_id")),
+                }
+            }
+            // There is deliberately no check for an earlier payment: a second key pays again.
+            Operation::PayOffer => {
+                let offer: Offer = serde_json::from_str(&request.body)?;
+                let stored = self.claims.get(&derive_claim_id(&offer.offer_id));
+                if stored.is_none_or(|stored| stored.claim.offer != offer) {
+                    return Ok(build_error(404, "no offer has this offer_id and amount"));
+                }
+                let reference = FIRST_PAYMENT_REFERENCE + self.payment_count;
+                serde_json::to_string(&Payment {
+                    offer_id: offer.offer_id,
+                    amount: offer.amount,
+                    reference,
+                })?
+            }
+        };
+        Ok(Response { status: 200, body })
+    }
+
+    fn build_entry(&self, request: Request, event: LedgerEvent) -> LedgerEntry {
+        let caller_number = self.find_caller_number(&request.body).unwrap_or_default();
+        LedgerEntry {
+            request,
+            caller_number,
+            event,
+        }
+    }
+
+    fn find_caller_number(&self, body: &str) -> Option<String> {
+        #[derive(Deserialize)]
+        struct Identifiers {
+            caller_number: Option<String>,
+            claim_id: Option<String>,
+            offer_id: Option<String>,
+        }
+        let Identifiers {
+            caller_number,
+            claim_id,
+            offer_id,
+        } = serde_json::from_str(body).ok()?;
+        caller_number.or_else(|| {
+            let claim_id = claim_id.or_else(|| offer_id.as_deref().map(derive_claim_id))?;
+            Some(self.claims.get(&claim_id)?.caller_number.clone())
+        })
+    }
+}
+
+/// Every ten-digit policy exists and is the caller's, except those with the prefixes 00 and 99.
+fn look_up_policy(policy_number: &str) -> Policy {
+    let is_well_formed =
+        policy_number.len() == 10 && policy_number.bytes().all(|byte| byte.is_ascii_digit());
+    if !is_well_formed || policy_number.starts_with("00") {
+        return Policy::Unknown;
+    }
+    if policy_number.starts_with("99") {
+        return Policy::NotHolder;
+    }
+    let hash = xxh3_64(policy_number.as_bytes());
+    Policy::Verified {
+        cover_limit: 10_000 * (2 + hash % 7),
+        excess: 50 * (2 + hash % 5),
+    }
+}
+
+fn derive_claim(new_claim: &NewClaim) -> Claim {
+    let hash =
+        xxh3_64(format!("{}/{}", new_claim.policy_number, new_claim.caller_number).as_bytes());
+    Claim {
+        claim_id: format!("{CLAIM_ID_PREFIX}{hash:016x}"),
+        offer: Offer {
+            offer_id: format!("{OFFER_ID_PREFIX}{hash:016x}"),
+            amount: 100 * (5 + hash % 90),
+        },
+        payment: None,
+    }
+}
+
+fn derive_claim_id(offer_id: &str) -> String {
+    offer_id.replacen(OFFER_ID_PREFIX, CLAIM_ID_PREFIX, 1)
+}
+
+fn hash_request(request: &Request) -> u64 {
+    xxh3_64_with_seed(request.body.as_bytes(), request.operation as u64)
+}
+
+pub(crate) fn build_error(status: u16, message: &str) -> Response {
+    Response {
+        status,
+        body: serde_json::json!({ "error": message }).to_string(),
+    }
+}
