@@ -1,1 +1,9 @@
-//! The `kiln-models` crate.
+//! Scripted audio, model profiles and the simulated stages.
+
+pub mod distribution;
+pub mod profile;
+pub mod script;
+pub mod toml_file;
+
+pub use distribution::{LogNormal, Probability, ScoreTable};
+pub use profile::{Fleet, Profile};
