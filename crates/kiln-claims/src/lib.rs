@@ -1,9 +1,12 @@
 //! The Kinross Mutual claims agent, its tools and a stand-in claims server.
 
 pub mod api;
+mod client;
 mod language;
+pub mod server;
 pub mod system;
 
+pub use client::{ClaimsClient, ClientError};
 pub use language::{
     HeardReply, Intent, PayoutStatement, Question, classify_reply, classify_utterance,
 };
