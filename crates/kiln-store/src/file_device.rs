@@ -1,0 +1,232 @@
+//! Segment files in a directory: preallocation, recycling and direct I/O.
+//!
+//! A live file is named `<segment>-<salt>.segment`. Deletion renames it to `.spare`. Reusing a
+//! spare overwrites allocated blocks, so its syncs write no file system metadata.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::aligned_buffer::{AlignedBuffer, PAGE_BYTES};
+use crate::segments::Device;
+use crate::{IoMode, Settings};
+
+/// An unused spare is unlinked after this long, which frees its space and removes old content.
+pub(crate) const SPARE_LIFETIME: Duration = Duration::from_secs(30);
+/// Reads are split into requests of this size, so that a sync queues behind at most one.
+const READ_CHUNK_BYTES: usize = 512 << 10;
+const LIVE_EXTENSION: &str = "segment";
+const SPARE_EXTENSION: &str = "spare";
+
+struct SegmentFile {
+    file: File,
+    path: PathBuf,
+    salt: u32,
+}
+
+pub(crate) struct FileDevice {
+    settings: Settings,
+    /// Holds the exclusive lock, and syncs creations and renames.
+    directory: File,
+    files: Mutex<BTreeMap<u32, Arc<SegmentFile>>>,
+    /// Spare files with their deletion times, oldest first.
+    spares: Mutex<VecDeque<(PathBuf, Instant)>>,
+}
+
+impl FileDevice {
+    pub fn open(settings: &Settings) -> Result<Self, TryLockError> {
+        let directory = create_directory(&settings.directory).map_err(TryLockError::Error)?;
+        directory.try_lock()?;
+        let device = Self {
+            settings: settings.clone(),
+            directory,
+            files: Mutex::default(),
+            spares: Mutex::default(),
+        };
+        device.open_existing_files().map_err(TryLockError::Error)?;
+        Ok(device)
+    }
+
+    pub fn remove_expired_spares(&self) {
+        let pop_expired = || {
+            self.spares
+                .lock()
+                .pop_front_if(|(_, time)| time.elapsed() >= SPARE_LIFETIME)
+        };
+        while let Some((path, _)) = pop_expired() {
+            if let Err(error) = fs::remove_file(&path) {
+                tracing::warn!(path = %path.display(), %error, "cannot remove a spare segment file");
+            }
+        }
+    }
+
+    fn open_existing_files(&self) -> io::Result<()> {
+        for entry in fs::read_dir(&self.settings.directory)? {
+            let path = entry?.path();
+            match parse_file_name(&path) {
+                Some((segment, salt, LIVE_EXTENSION)) => {
+                    let file = self.open_file(&path)?;
+                    // A killed process may have left a write unsynced, and the scan will accept it.
+                    file.sync_data()?;
+                    if self
+                        .files
+                        .lock()
+                        .insert(segment, Arc::new(SegmentFile { file, path, salt }))
+                        .is_some()
+                    {
+                        return Err(io::Error::other(format!(
+                            "two files have segment number {segment}"
+                        )));
+                    }
+                }
+                Some((_, _, SPARE_EXTENSION)) => {
+                    self.spares.lock().push_back((path, Instant::now()))
+                }
+                _ => {}
+            }
+        }
+        self.directory.sync_all()
+    }
+
+    fn open_file(&self, path: &Path) -> io::Result<File> {
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(path)?;
+        if self.settings.io_mode == IoMode::Direct {
+            #[cfg(target_os = "linux")]
+            match rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT) {
+                Err(rustix::io::Errno::INVAL) => {
+                    tracing::debug!("file system does not support O_DIRECT")
+                }
+                result => result?,
+            }
+        }
+        Ok(file)
+    }
+
+    /// Reserves the whole segment, so that a full disk fails here and not in a later write.
+    fn preallocate_file(&self, file: &File) -> io::Result<()> {
+        let length = u64::from(self.settings.segment_bytes);
+        match rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, length) {
+            Err(rustix::io::Errno::OPNOTSUPP) => file.set_len(length),
+            result => Ok(result?),
+        }
+    }
+
+    fn get_file(&self, segment: u32) -> io::Result<Arc<SegmentFile>> {
+        self.files
+            .lock()
+            .get(&segment)
+            .cloned()
+            .ok_or_else(|| io::ErrorKind::NotFound.into())
+    }
+}
+
+impl Device for FileDevice {
+    fn list_segments(&self) -> Vec<(u32, u32)> {
+        self.files
+            .lock()
+            .iter()
+            .map(|(&segment, file)| (segment, file.salt))
+            .collect()
+    }
+
+    fn create_segment(&self, segment: u32) -> io::Result<u32> {
+        let salt = rand::random();
+        let path = self
+            .settings
+            .directory
+            .join(format!("{segment:010}-{salt:08x}.{LIVE_EXTENSION}"));
+        let spare = self.spares.lock().pop_back();
+        if let Some((spare_path, _)) = spare {
+            fs::rename(spare_path, &path)?;
+        }
+        let file = self.open_file(&path)?;
+        let result = self
+            .preallocate_file(&file)
+            .and_then(|()| file.sync_all())
+            .and_then(|()| self.directory.sync_all());
+        if let Err(error) = result {
+            fs::remove_file(&path)?;
+            return Err(error);
+        }
+        self.files
+            .lock()
+            .insert(segment, Arc::new(SegmentFile { file, path, salt }));
+        Ok(salt)
+    }
+
+    fn write_synced(&self, segment: u32, offset: u32, bytes: &[u8]) -> io::Result<()> {
+        let file = &self.get_file(segment)?.file;
+        file.write_all_at(bytes, offset.into())?;
+        file.sync_data()
+    }
+
+    fn read_range(&self, segment: u32, range: Range<u32>) -> io::Result<Bytes> {
+        let file = &self.get_file(segment)?.file;
+        let end = file.metadata()?.len().min(range.end.into()) as usize;
+        let start = end.min(range.start as usize);
+        let aligned_start = start - start % PAGE_BYTES;
+        let mut buffer = AlignedBuffer::zeroed(end.next_multiple_of(PAGE_BYTES) - aligned_start);
+        let mut filled = 0;
+        while aligned_start + filled < end {
+            let chunk_end = buffer.len().min(filled + READ_CHUNK_BYTES);
+            match file.read_at(
+                &mut buffer[filled..chunk_end],
+                (aligned_start + filled) as u64,
+            )? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                count => filled += count,
+            }
+        }
+        Ok(buffer
+            .into_bytes()
+            .slice(start - aligned_start..end - aligned_start))
+    }
+
+    fn delete_segment(&self, segment: u32) -> io::Result<()> {
+        let Some(file) = self.files.lock().remove(&segment) else {
+            return Ok(());
+        };
+        let spare_path = file.path.with_extension(SPARE_EXTENSION);
+        fs::rename(&file.path, &spare_path)?;
+        self.directory.sync_all()?;
+        self.spares.lock().push_back((spare_path, Instant::now()));
+        Ok(())
+    }
+}
+
+/// Opens `path`, first creating it and any missing ancestors durably, for the owner only.
+fn create_directory(path: &Path) -> io::Result<File> {
+    let path = std::path::absolute(path)?;
+    if let Some(parent_path) = path.parent().filter(|_| !path.is_dir()) {
+        let parent = create_directory(parent_path)?;
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(&path)?;
+        parent.sync_all()?;
+    }
+    File::open(path)
+}
+
+/// Splits a file name into segment number, salt and extension.
+fn parse_file_name(path: &Path) -> Option<(u32, u32, &str)> {
+    let (segment, salt) = path.file_stem()?.to_str()?.split_once('-')?;
+    Some((
+        segment.parse().ok()?,
+        u32::from_str_radix(salt, 16).ok()?,
+        path.extension()?.to_str()?,
+    ))
+}

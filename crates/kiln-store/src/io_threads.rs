@@ -1,0 +1,135 @@
+//! The two threads of a file-backed journal: one writes and syncs, one reads and deletes.
+
+use std::fs::{self, TryLockError};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use crate::aligned_buffer::PAGE_BYTES;
+use crate::file_device::{FileDevice, SPARE_LIFETIME};
+use crate::format::Batch;
+use crate::journal::{Completion, Queues};
+use crate::reader::Task;
+use crate::scan::scan_device;
+use crate::{Event, Journal, Location, OpenError, Reader, ScanReport, Settings};
+
+const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+impl Journal {
+    /// Opens or creates the journal in `settings.directory`, and calls `visit` for every valid
+    /// blob in append order. The I/O threads call `wake` when [`Self::poll_event`] has a result.
+    pub fn open(
+        settings: &Settings,
+        wake: impl Fn() + Send + Sync + 'static,
+        visit: impl FnMut(Location, &[u8]),
+    ) -> Result<(Self, ScanReport), OpenError> {
+        let limits = settings.validate(PAGE_BYTES as u32)?;
+        let wrap_error = |error| OpenError::Io {
+            directory: settings.directory.clone(),
+            error,
+        };
+        let device = Arc::new(FileDevice::open(settings).map_err(|error| match error {
+            TryLockError::WouldBlock => OpenError::Locked(settings.directory.clone()),
+            TryLockError::Error(error) => wrap_error(error),
+        })?);
+        let (segments, report) = scan_device(device.clone(), limits.block_bytes, visit)?;
+        let (
+            mut journal,
+            Queues {
+                reader,
+                batches,
+                tasks,
+                completions,
+            },
+        ) = Self::new(limits, segments, report.end);
+
+        let write_executor = Executor {
+            reader,
+            completions,
+            wake: Arc::new(wake),
+        };
+        let task_executor = write_executor.clone();
+        let delay_file = settings.sync_delay_file.clone();
+        let write_thread = thread::Builder::new()
+            .name("journal-write".to_owned())
+            .spawn(move || write_executor.write_batches(batches, delay_file.as_deref()))
+            .map_err(wrap_error)?;
+        let task_thread = thread::Builder::new()
+            .name("journal-read".to_owned())
+            .spawn(move || task_executor.run_tasks(tasks, &device))
+            .map_err(wrap_error)?;
+        journal.executor_guard = Some(Box::new(JoinGuard(vec![write_thread, task_thread])));
+        Ok((journal, report))
+    }
+}
+
+/// Joins the threads, so that dropping the journal releases the directory's lock.
+struct JoinGuard(Vec<JoinHandle<()>>);
+
+impl Drop for JoinGuard {
+    fn drop(&mut self) {
+        for thread in self.0.drain(..) {
+            let _ = thread.join();
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Executor {
+    reader: Reader,
+    completions: Sender<Completion>,
+    wake: Arc<dyn Fn() + Send + Sync>,
+}
+
+impl Executor {
+    fn write_batches(&self, batches: Receiver<Batch>, delay_file: Option<&Path>) {
+        for mut batch in batches {
+            if let Some(delay) = delay_file.and_then(read_sync_delay) {
+                thread::sleep(delay);
+            }
+            while let Err(error) = self.reader.segments.write_batch(&mut batch) {
+                if !matches!(
+                    error.kind(),
+                    io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+                ) {
+                    self.send_completion(Completion::Event(Event::Failed(error)));
+                    return;
+                }
+                if !self.send_completion(Completion::DiskFull) {
+                    return;
+                }
+                thread::sleep(DISK_FULL_RETRY_INTERVAL);
+            }
+            self.send_completion(Completion::Written(batch));
+        }
+    }
+
+    fn run_tasks(&self, tasks: Receiver<Task>, device: &FileDevice) {
+        loop {
+            match tasks
+                .recv_timeout(SPARE_LIFETIME)
+                .map(|task| task.execute(&self.reader))
+            {
+                Ok(Some(event)) => _ = self.send_completion(Completion::Event(event)),
+                Ok(None) | Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            device.remove_expired_spares();
+        }
+    }
+
+    /// Returns `false` if the journal was dropped.
+    fn send_completion(&self, completion: Completion) -> bool {
+        let is_connected = self.completions.send(completion).is_ok();
+        (self.wake)();
+        is_connected
+    }
+}
+
+fn read_sync_delay(path: &Path) -> Option<Duration> {
+    let milliseconds: f64 = fs::read_to_string(path).ok()?.trim().parse().ok()?;
+    Duration::try_from_secs_f64(milliseconds / 1000.0).ok()
+}

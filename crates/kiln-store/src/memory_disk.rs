@@ -1,0 +1,250 @@
+//! A deterministic in-memory disk with fault injection, for simulations and tests.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::format::Batch;
+use crate::journal::{Completion, Queues};
+use crate::reader::Task;
+use crate::scan::scan_device;
+use crate::segments::Device;
+use crate::settings::Limits;
+use crate::{Journal, Location, OpenError, ScanReport};
+
+/// The unit of a torn write. Small, so that the short batches of a simulation can tear.
+const BLOCK_BYTES: u32 = 64;
+
+/// A simulated disk. I/O completes only when its owner steps it. Clones share the disk.
+#[derive(Clone)]
+pub struct MemoryDisk {
+    limits: Limits,
+    device: Arc<MemoryDevice>,
+    executor: Arc<Mutex<Option<Executor>>>,
+}
+
+/// The durable content of a [`MemoryDisk`]. The default is an empty disk.
+#[derive(Clone, Default)]
+pub struct DiskSnapshot(BTreeMap<u32, Vec<u8>>);
+
+impl Journal {
+    /// Opens the journal on `disk`, and calls `visit` for every valid blob in append order.
+    /// The pending I/O of a journal opened earlier on the same disk is dropped.
+    pub fn open_in_memory(
+        disk: &MemoryDisk,
+        visit: impl FnMut(Location, &[u8]),
+    ) -> Result<(Self, ScanReport), OpenError> {
+        let (segments, report) = scan_device(disk.device.clone(), BLOCK_BYTES, visit)?;
+        let (journal, queues) = Self::new(disk.limits, segments, report.end);
+        *disk.executor.lock() = Some(Executor {
+            queues,
+            batches: VecDeque::new(),
+            tasks: Vec::new(),
+        });
+        Ok((journal, report))
+    }
+}
+
+impl Default for MemoryDisk {
+    fn default() -> Self {
+        Self::new(1 << 20, 1 << 30)
+    }
+}
+
+impl MemoryDisk {
+    /// Creates an empty disk. `segment_bytes` is rounded up to a multiple of 64.
+    pub fn new(segment_bytes: u32, quota_bytes: u64) -> Self {
+        let limits = Limits {
+            block_bytes: BLOCK_BYTES,
+            segment_bytes: segment_bytes.next_multiple_of(BLOCK_BYTES),
+            quota_bytes,
+            max_backlog_bytes: quota_bytes,
+        };
+        Self {
+            limits,
+            device: Arc::default(),
+            executor: Arc::default(),
+        }
+    }
+
+    /// Whether a committed batch awaits [`Self::complete_write`].
+    pub fn has_pending_write(&self) -> bool {
+        self.lock_executor()
+            .is_some_and(|executor| !executor.batches.is_empty())
+    }
+
+    /// Whether a read or a deletion awaits [`Self::complete_reads`].
+    pub fn has_pending_reads(&self) -> bool {
+        self.lock_executor()
+            .is_some_and(|executor| !executor.tasks.is_empty())
+    }
+
+    /// Writes and syncs the oldest committed batch. Returns `false` if none was written.
+    pub fn complete_write(&self) -> bool {
+        let Some(mut executor) = self.lock_executor() else {
+            return false;
+        };
+        let Some(mut batch) = executor.batches.pop_front() else {
+            return false;
+        };
+        let is_written = executor
+            .queues
+            .reader
+            .segments
+            .write_batch(&mut batch)
+            .is_ok();
+        let completion = if is_written {
+            Completion::Written(batch)
+        } else {
+            executor.batches.push_front(batch);
+            Completion::DiskFull
+        };
+        let _ = executor.queues.completions.send(completion);
+        is_written
+    }
+
+    /// Executes all pending reads and deletions. Returns `false` if there were none.
+    pub fn complete_reads(&self) -> bool {
+        let Some(mut executor) = self
+            .lock_executor()
+            .filter(|executor| !executor.tasks.is_empty())
+        else {
+            return false;
+        };
+        for task in std::mem::take(&mut executor.tasks) {
+            if let Some(event) = task.execute(&executor.queues.reader) {
+                let _ = executor.queues.completions.send(Completion::Event(event));
+            }
+        }
+        true
+    }
+
+    /// Simulates a power loss. Depending on `seed`, none, some or all blocks of the batch in
+    /// flight reach the disk. All other unsynced data and pending deletions are dropped.
+    pub fn crash(&self, seed: u64) {
+        if let Some(mut executor) = self.lock_executor()
+            && let Some(mut batch) = executor.batches.pop_front()
+            && executor
+                .queues
+                .reader
+                .segments
+                .write_batch(&mut batch)
+                .is_ok()
+            && let Some(content) = self.device.content.lock().0.get_mut(&batch.start.segment)
+        {
+            let mut random = StdRng::seed_from_u64(seed);
+            let loss_probability = [0.0, 0.3, 1.0][random.random_range(0..3)];
+            for block in content[batch.start.offset as usize..].chunks_mut(BLOCK_BYTES as usize) {
+                if random.random_bool(loss_probability) {
+                    block.fill(0);
+                }
+            }
+        }
+        *self.executor.lock() = None;
+    }
+
+    /// Inverts one non-zero byte of durable data, chosen by `seed`. Returns `false` if there is none.
+    pub fn corrupt(&self, seed: u64) -> bool {
+        let mut content = self.device.content.lock();
+        let bytes = content.0.values_mut().flatten().filter(|byte| **byte != 0);
+        bytes
+            .choose(&mut StdRng::seed_from_u64(seed))
+            .map(|byte| *byte = !*byte)
+            .is_some()
+    }
+
+    /// While `is_full` is set, creating a segment fails as it does on a full file system.
+    pub fn set_full(&self, is_full: bool) {
+        *self.device.is_full.lock() = is_full;
+    }
+
+    /// Copies the durable content.
+    pub fn snapshot(&self) -> DiskSnapshot {
+        self.device.content.lock().clone()
+    }
+
+    /// Drops all pending I/O and rolls the disk back to `snapshot`.
+    pub fn restore(&self, snapshot: &DiskSnapshot) {
+        *self.executor.lock() = None;
+        self.device.content.lock().clone_from(snapshot);
+    }
+
+    /// Drops all pending I/O and all content.
+    pub fn wipe(&self) {
+        self.restore(&DiskSnapshot::default());
+    }
+
+    /// Locks the open journal's executor, after receiving its new requests.
+    fn lock_executor(&self) -> Option<MappedMutexGuard<'_, Executor>> {
+        let mut guard = MutexGuard::try_map(self.executor.lock(), Option::as_mut).ok()?;
+        let executor = &mut *guard;
+        executor.batches.extend(executor.queues.batches.try_iter());
+        executor.tasks.extend(executor.queues.tasks.try_iter());
+        Some(guard)
+    }
+}
+
+struct Executor {
+    queues: Queues,
+    batches: VecDeque<Batch>,
+    tasks: Vec<Task>,
+}
+
+/// Memory is never recycled, so a segment's number serves as its salt.
+#[derive(Default)]
+struct MemoryDevice {
+    content: Mutex<DiskSnapshot>,
+    is_full: Mutex<bool>,
+}
+
+impl Device for MemoryDevice {
+    fn list_segments(&self) -> Vec<(u32, u32)> {
+        self.content
+            .lock()
+            .0
+            .keys()
+            .map(|&segment| (segment, segment))
+            .collect()
+    }
+
+    fn create_segment(&self, segment: u32) -> io::Result<u32> {
+        if *self.is_full.lock() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.content.lock().0.insert(segment, Vec::new());
+        Ok(segment)
+    }
+
+    fn write_synced(&self, segment: u32, offset: u32, bytes: &[u8]) -> io::Result<()> {
+        let mut disk = self.content.lock();
+        let content = disk.0.get_mut(&segment).ok_or(io::ErrorKind::NotFound)?;
+        assert_eq!(
+            content.len(),
+            offset as usize,
+            "writes to a segment must be contiguous"
+        );
+        content.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn read_range(&self, segment: u32, range: Range<u32>) -> io::Result<Bytes> {
+        let disk = self.content.lock();
+        let content = disk.0.get(&segment).ok_or(io::ErrorKind::NotFound)?;
+        let end = content.len().min(range.end as usize);
+        Ok(Bytes::copy_from_slice(
+            &content[end.min(range.start as usize)..end],
+        ))
+    }
+
+    fn delete_segment(&self, segment: u32) -> io::Result<()> {
+        self.content.lock().0.remove(&segment);
+        Ok(())
+    }
+}
