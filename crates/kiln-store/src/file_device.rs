@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
-use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -21,8 +20,8 @@ use crate::{IoMode, Settings};
 
 /// An unused spare is unlinked after this long, which frees its space and removes old content.
 pub(crate) const SPARE_LIFETIME: Duration = Duration::from_secs(30);
-/// Reads are split into requests of this size, so that a sync queues behind at most one.
-const READ_CHUNK_BYTES: usize = 512 << 10;
+/// Reads are split into requests of this size, to limit the delay of other journals' syncs.
+const READ_CHUNK_BYTES: usize = 1 << 20;
 const LIVE_EXTENSION: &str = "segment";
 const SPARE_EXTENSION: &str = "spare";
 
@@ -173,26 +172,19 @@ impl Device for FileDevice {
         file.sync_data()
     }
 
-    fn read_range(&self, segment: u32, range: Range<u32>) -> io::Result<Bytes> {
+    fn read_segment(&self, segment: u32) -> io::Result<Bytes> {
         let file = &self.get_file(segment)?.file;
-        let end = file.metadata()?.len().min(range.end.into()) as usize;
-        let start = end.min(range.start as usize);
-        let aligned_start = start - start % PAGE_BYTES;
-        let mut buffer = AlignedBuffer::zeroed(end.next_multiple_of(PAGE_BYTES) - aligned_start);
+        let length = file.metadata()?.len() as usize;
+        let mut buffer = AlignedBuffer::zeroed(length.next_multiple_of(PAGE_BYTES));
         let mut filled = 0;
-        while aligned_start + filled < end {
+        while filled < length {
             let chunk_end = buffer.len().min(filled + READ_CHUNK_BYTES);
-            match file.read_at(
-                &mut buffer[filled..chunk_end],
-                (aligned_start + filled) as u64,
-            )? {
+            match file.read_at(&mut buffer[filled..chunk_end], filled as u64)? {
                 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
                 count => filled += count,
             }
         }
-        Ok(buffer
-            .into_bytes()
-            .slice(start - aligned_start..end - aligned_start))
+        Ok(buffer.into_bytes().slice(..length))
     }
 
     fn delete_segment(&self, segment: u32) -> io::Result<()> {

@@ -1,4 +1,4 @@
-//! The two threads of a file-backed journal: one writes and syncs, one reads and deletes.
+//! The two threads of a file-backed journal: one writes and syncs, one deletes.
 
 use std::fs::{self, TryLockError};
 use std::io;
@@ -12,9 +12,9 @@ use crate::aligned_buffer::PAGE_BYTES;
 use crate::file_device::{FileDevice, SPARE_LIFETIME};
 use crate::format::Batch;
 use crate::journal::{Completion, Queues};
-use crate::reader::Task;
 use crate::scan::scan_device;
-use crate::{Event, Journal, Location, OpenError, Reader, ScanReport, Settings};
+use crate::segments::Segments;
+use crate::{Journal, Location, OpenError, ScanReport, Settings};
 
 const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -39,29 +39,29 @@ impl Journal {
         let (
             mut journal,
             Queues {
-                reader,
+                segments,
                 batches,
-                tasks,
+                deletions,
                 completions,
             },
         ) = Self::new(limits, segments, report.end);
 
         let write_executor = Executor {
-            reader,
+            segments,
             completions,
             wake: Arc::new(wake),
         };
-        let task_executor = write_executor.clone();
+        let delete_executor = write_executor.clone();
         let delay_file = settings.sync_delay_file.clone();
         let write_thread = thread::Builder::new()
             .name("journal-write".to_owned())
             .spawn(move || write_executor.write_batches(batches, delay_file.as_deref()))
             .map_err(wrap_error)?;
-        let task_thread = thread::Builder::new()
-            .name("journal-read".to_owned())
-            .spawn(move || task_executor.run_tasks(tasks, &device))
+        let delete_thread = thread::Builder::new()
+            .name("journal-delete".to_owned())
+            .spawn(move || delete_executor.delete_segments(deletions, &device))
             .map_err(wrap_error)?;
-        journal.executor_guard = Some(Box::new(JoinGuard(vec![write_thread, task_thread])));
+        journal.executor_guard = Some(Box::new(JoinGuard(vec![write_thread, delete_thread])));
         Ok((journal, report))
     }
 }
@@ -79,7 +79,7 @@ impl Drop for JoinGuard {
 
 #[derive(Clone)]
 struct Executor {
-    reader: Reader,
+    segments: Arc<Segments>,
     completions: Sender<Completion>,
     wake: Arc<dyn Fn() + Send + Sync>,
 }
@@ -90,12 +90,12 @@ impl Executor {
             if let Some(delay) = delay_file.and_then(read_sync_delay) {
                 thread::sleep(delay);
             }
-            while let Err(error) = self.reader.segments.write_batch(&mut batch) {
+            while let Err(error) = self.segments.write_batch(&mut batch) {
                 if !matches!(
                     error.kind(),
                     io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
                 ) {
-                    self.send_completion(Completion::Event(Event::Failed(error)));
+                    self.send_completion(Completion::Failed(error));
                     return;
                 }
                 if !self.send_completion(Completion::DiskFull) {
@@ -107,14 +107,14 @@ impl Executor {
         }
     }
 
-    fn run_tasks(&self, tasks: Receiver<Task>, device: &FileDevice) {
+    fn delete_segments(&self, deletions: Receiver<u32>, device: &FileDevice) {
         loop {
-            match tasks
+            match deletions
                 .recv_timeout(SPARE_LIFETIME)
-                .map(|task| task.execute(&self.reader))
+                .map(|end| self.segments.delete_before(end))
             {
-                Ok(Some(event)) => _ = self.send_completion(Completion::Event(event)),
-                Ok(None) | Err(RecvTimeoutError::Timeout) => {}
+                Ok(Err(error)) => _ = self.send_completion(Completion::Failed(error)),
+                Ok(Ok(())) | Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
             device.remove_expired_spares();

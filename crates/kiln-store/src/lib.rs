@@ -2,7 +2,9 @@
 //!
 //! [`Journal`] never blocks after it is opened and reads no clock. [`Journal::append`] copies a
 //! blob into the open batch, [`Journal::commit`] submits the batch, and [`Journal::poll_event`]
-//! reports completed syncs and reads. The I/O runs on two threads ([`Journal::open`]) or when a
+//! reports completed syncs. Blobs are read back only by the scan at start.
+//!
+//! The I/O runs on two threads ([`Journal::open`]) or when a
 //! simulator steps a [`MemoryDisk`] ([`Journal::open_in_memory`]). Both use the same format.
 //!
 //! ```
@@ -10,7 +12,7 @@
 //!
 //! let disk = MemoryDisk::default();
 //! let (mut journal, _report) = Journal::open_in_memory(&disk, |_, _| {})?;
-//! let location = journal.append(&[b"header", b"payload"])?;
+//! let location = journal.append(&[b"header", b"payload"]);
 //! journal.commit();
 //! disk.complete_write();
 //! assert!(matches!(journal.poll_event(), Some(Event::Synced(end)) if end == location.end()));
@@ -25,15 +27,13 @@ mod io_threads;
 mod journal;
 mod location;
 mod memory_disk;
-mod reader;
 mod scan;
 mod segments;
 mod settings;
 
-pub use error::{AppendError, OpenError, ReadError};
-pub use journal::{Event, Journal, Usage};
+pub use error::OpenError;
+pub use journal::{Event, Journal, MAX_BLOB_BYTES, Usage};
 pub use location::{Location, Position};
 pub use memory_disk::{DiskSnapshot, MemoryDisk};
-pub use reader::Reader;
 pub use scan::ScanReport;
 pub use settings::{IoMode, Settings};

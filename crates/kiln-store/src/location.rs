@@ -1,6 +1,6 @@
 //! Addresses in the journal.
 
-/// A byte position in the journal. Positions increase in append order, across restarts too.
+/// A byte position in the journal. Positions increase in append order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Position {
     /// Segment number.

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,7 +12,6 @@ use rand::{Rng, SeedableRng};
 
 use crate::format::Batch;
 use crate::journal::{Completion, Queues};
-use crate::reader::Task;
 use crate::scan::scan_device;
 use crate::segments::Device;
 use crate::settings::Limits;
@@ -46,7 +44,7 @@ impl Journal {
         *disk.executor.lock() = Some(Executor {
             queues,
             batches: VecDeque::new(),
-            tasks: Vec::new(),
+            deletion: None,
         });
         Ok((journal, report))
     }
@@ -74,32 +72,29 @@ impl MemoryDisk {
         }
     }
 
-    /// Whether a committed batch awaits [`Self::complete_write`].
+    /// Whether a committed batch or a deletion awaits [`Self::complete_write`].
     pub fn has_pending_write(&self) -> bool {
         self.lock_executor()
-            .is_some_and(|executor| !executor.batches.is_empty())
+            .is_some_and(|executor| !executor.batches.is_empty() || executor.deletion.is_some())
     }
 
-    /// Whether a read or a deletion awaits [`Self::complete_reads`].
-    pub fn has_pending_reads(&self) -> bool {
-        self.lock_executor()
-            .is_some_and(|executor| !executor.tasks.is_empty())
-    }
-
-    /// Writes and syncs the oldest committed batch. Returns `false` if none was written.
+    /// Runs the pending deletions, then writes and syncs the oldest committed batch.
+    /// Returns `false` if no batch was written.
     pub fn complete_write(&self) -> bool {
         let Some(mut executor) = self.lock_executor() else {
             return false;
         };
+        if let Some(end) = executor.deletion.take() {
+            executor
+                .queues
+                .segments
+                .delete_before(end)
+                .expect("deletion in memory cannot fail");
+        }
         let Some(mut batch) = executor.batches.pop_front() else {
             return false;
         };
-        let is_written = executor
-            .queues
-            .reader
-            .segments
-            .write_batch(&mut batch)
-            .is_ok();
+        let is_written = executor.queues.segments.write_batch(&mut batch).is_ok();
         let completion = if is_written {
             Completion::Written(batch)
         } else {
@@ -110,33 +105,12 @@ impl MemoryDisk {
         is_written
     }
 
-    /// Executes all pending reads and deletions. Returns `false` if there were none.
-    pub fn complete_reads(&self) -> bool {
-        let Some(mut executor) = self
-            .lock_executor()
-            .filter(|executor| !executor.tasks.is_empty())
-        else {
-            return false;
-        };
-        for task in std::mem::take(&mut executor.tasks) {
-            if let Some(event) = task.execute(&executor.queues.reader) {
-                let _ = executor.queues.completions.send(Completion::Event(event));
-            }
-        }
-        true
-    }
-
     /// Simulates a power loss. Depending on `seed`, none, some or all blocks of the batch in
     /// flight reach the disk. All other unsynced data and pending deletions are dropped.
     pub fn crash(&self, seed: u64) {
         if let Some(mut executor) = self.lock_executor()
             && let Some(mut batch) = executor.batches.pop_front()
-            && executor
-                .queues
-                .reader
-                .segments
-                .write_batch(&mut batch)
-                .is_ok()
+            && executor.queues.segments.write_batch(&mut batch).is_ok()
             && let Some(content) = self.device.content.lock().0.get_mut(&batch.start.segment)
         {
             let mut random = StdRng::seed_from_u64(seed);
@@ -186,7 +160,12 @@ impl MemoryDisk {
         let mut guard = MutexGuard::try_map(self.executor.lock(), Option::as_mut).ok()?;
         let executor = &mut *guard;
         executor.batches.extend(executor.queues.batches.try_iter());
-        executor.tasks.extend(executor.queues.tasks.try_iter());
+        executor.deletion = executor
+            .queues
+            .deletions
+            .try_iter()
+            .last()
+            .or(executor.deletion);
         Some(guard)
     }
 }
@@ -194,7 +173,7 @@ impl MemoryDisk {
 struct Executor {
     queues: Queues,
     batches: VecDeque<Batch>,
-    tasks: Vec<Task>,
+    deletion: Option<u32>,
 }
 
 /// Memory is never recycled, so a segment's number serves as its salt.
@@ -234,12 +213,10 @@ impl Device for MemoryDevice {
         Ok(())
     }
 
-    fn read_range(&self, segment: u32, range: Range<u32>) -> io::Result<Bytes> {
+    fn read_segment(&self, segment: u32) -> io::Result<Bytes> {
         let disk = self.content.lock();
-        let content = disk.0.get(&segment).ok_or(io::ErrorKind::NotFound)?;
-        let end = content.len().min(range.end as usize);
         Ok(Bytes::copy_from_slice(
-            &content[end.min(range.start as usize)..end],
+            disk.0.get(&segment).ok_or(io::ErrorKind::NotFound)?,
         ))
     }
 

@@ -1,13 +1,13 @@
 //! Replay of the segments at start.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use crate::format::{BatchHeader, FORMAT_VERSION};
-use crate::segments::{Device, SegmentInfo, Segments};
+use crate::segments::{Device, Segments};
 use crate::{Location, OpenError, Position};
 
 /// The result of the scan at start.
@@ -35,21 +35,17 @@ pub(crate) fn scan_device(
     let listing = device.list_segments();
     let mut report = ScanReport::default();
     report.end.segment = listing.first().map_or(0, |&(segment, _)| segment);
-    let mut table = BTreeMap::new();
-    for (segment, salt) in listing {
-        let content = device
-            .read_range(segment, 0..u32::MAX)
-            .unwrap_or_else(|error| {
-                tracing::error!(segment, %error, "skipping an unreadable segment");
-                report.add_corrupt_range(
-                    Position { segment, offset: 0 }..Position {
-                        segment,
-                        offset: u32::MAX,
-                    },
-                );
-                Bytes::new()
-            });
-        let mut synced_bytes = 0;
+    for &(segment, salt) in &listing {
+        let content = device.read_segment(segment).unwrap_or_else(|error| {
+            tracing::error!(segment, %error, "skipping an unreadable segment");
+            report.add_corrupt_range(
+                Position { segment, offset: 0 }..Position {
+                    segment,
+                    offset: u32::MAX,
+                },
+            );
+            Bytes::new()
+        });
         let mut offset = 0;
         while let Some(bytes) = content.get(offset as usize..) {
             let start = Position { segment, offset };
@@ -69,21 +65,19 @@ pub(crate) fn scan_device(
             for location in locations.into_iter().flatten() {
                 report.blob_count += 1;
                 report.end = location.end();
-                synced_bytes = report.end.offset;
-                offset = synced_bytes.next_multiple_of(block_bytes);
+                offset = report.end.offset.next_multiple_of(block_bytes);
                 visit(
                     location,
-                    &content[location.offset as usize..synced_bytes as usize],
+                    &content[location.offset as usize..report.end.offset as usize],
                 );
             }
         }
-        table.insert(segment, SegmentInfo { salt, synced_bytes });
     }
     Ok((
         Segments {
             device,
             block_bytes,
-            table: table.into(),
+            salts: Mutex::new(listing.into_iter().collect()),
         },
         report,
     ))

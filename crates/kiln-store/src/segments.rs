@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -18,72 +17,37 @@ pub(crate) trait Device: Send + Sync {
     fn create_segment(&self, segment: u32) -> io::Result<u32>;
     /// Writes `bytes` at `offset` and syncs them.
     fn write_synced(&self, segment: u32, offset: u32, bytes: &[u8]) -> io::Result<()>;
-    /// Reads `range`. The result is shorter if the segment ends first.
-    fn read_range(&self, segment: u32, range: Range<u32>) -> io::Result<Bytes>;
+    /// Reads all of `segment`.
+    fn read_segment(&self, segment: u32) -> io::Result<Bytes>;
     /// Durably deletes `segment`.
     fn delete_segment(&self, segment: u32) -> io::Result<()>;
 }
 
-#[derive(Clone, Copy)]
-pub(crate) struct SegmentInfo {
-    pub salt: u32,
-    /// Offset after the last synced blob.
-    pub synced_bytes: u32,
-}
-
-/// State shared by the writer and the readers. The lock is never held during I/O.
+/// State shared by writes and deletions. The lock is never held during I/O.
 pub(crate) struct Segments {
     pub device: Arc<dyn Device>,
     pub block_bytes: u32,
-    pub table: Mutex<BTreeMap<u32, SegmentInfo>>,
+    /// The salt of each live segment.
+    pub salts: Mutex<BTreeMap<u32, u32>>,
 }
 
 impl Segments {
-    pub fn get_info(&self, segment: u32) -> Option<SegmentInfo> {
-        self.table.lock().get(&segment).copied()
-    }
-
     /// Writes and syncs `batch`, creating its segment if needed. Safe to retry.
     pub fn write_batch(&self, batch: &mut Batch) -> io::Result<()> {
         let segment = batch.start.segment;
-        let salt = match self.get_info(segment) {
-            Some(info) => info.salt,
-            None => {
-                let salt = self.device.create_segment(segment)?;
-                self.table.lock().insert(
-                    segment,
-                    SegmentInfo {
-                        salt,
-                        synced_bytes: 0,
-                    },
-                );
-                salt
-            }
-        };
+        let salt = self.salts.lock().get(&segment).copied();
+        let salt = salt.map_or_else(|| self.device.create_segment(segment), Ok)?;
+        self.salts.lock().insert(segment, salt);
         batch.encode(salt, self.block_bytes);
         self.device
-            .write_synced(segment, batch.start.offset, &batch.buffer)?;
-        self.table.lock().insert(
-            segment,
-            SegmentInfo {
-                salt,
-                synced_bytes: batch.end.offset,
-            },
-        );
-        Ok(())
+            .write_synced(segment, batch.start.offset, &batch.buffer)
     }
 
     /// Deletes in ascending order, so a crash leaves no gap between segments.
     pub fn delete_before(&self, end: u32) -> io::Result<()> {
-        let segments: Vec<u32> = self
-            .table
-            .lock()
-            .range(..end)
-            .map(|(&segment, _)| segment)
-            .collect();
-        segments.into_iter().try_for_each(|segment| {
-            self.table.lock().remove(&segment);
-            self.device.delete_segment(segment)
-        })
+        let segments: Vec<_> = self.salts.lock().extract_if(..end, |_, _| true).collect();
+        segments
+            .into_iter()
+            .try_for_each(|(segment, _)| self.device.delete_segment(segment))
     }
 }

@@ -15,9 +15,8 @@ pub enum IoMode {
     /// `O_DIRECT` and `fdatasync`. Equals `Buffered` where `O_DIRECT` is not supported.
     #[default]
     Direct,
-    /// Page cache and `fdatasync`. Recent segments are read from memory, but each sync costs more
-    /// CPU, so it is off by default. Use it on a disk with little read bandwidth. See
-    /// `journal/direct-io.md`.
+    /// Page cache and `fdatasync`. Works on any file system, but costs more CPU and latency, so it
+    /// is off by default. Use it where direct I/O is slow. See `journal/direct-io.md`.
     Buffered,
 }
 
@@ -75,10 +74,7 @@ impl Settings {
             return reject("quota_bytes", cause);
         }
         if max_backlog_bytes == 0 {
-            return reject(
-                "max_backlog_bytes",
-                "0 would refuse every append".to_owned(),
-            );
+            return reject("max_backlog_bytes", "must be greater than 0".to_owned());
         }
         Ok(Limits {
             block_bytes,
