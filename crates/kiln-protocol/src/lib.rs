@@ -3,12 +3,14 @@
 //! Control messages are protobuf, defined in `proto/`. Audio travels inside them as packed arrays
 //! of the fixed-size structs in [`frame`].
 
+mod connection;
 pub mod frame;
 mod histogram;
 mod ids;
 mod names;
 mod time;
 
+pub use connection::{ConnectionId, Lane};
 pub use frame::{Audio, FRAME_BYTES, FRAME_DURATION};
 pub use ids::{CallId, Epoch, ParseCallIdError};
 pub use prost::Message;
