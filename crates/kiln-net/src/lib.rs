@@ -1,1 +1,59 @@
-//! The `kiln-net` crate.
+//! The event loop of a Kiln process: framed TCP connections, mutual TLS, membership and status.
+//!
+//! A message is a little-endian `u32` length followed by that many bytes. The side that opens a
+//! connection first sends a [`Hello`](kiln_protocol::node::Hello).
+//!
+//! ```no_run
+//! # use kiln_net::{Event, Lane, Node, NodeOptions};
+//! # use kiln_protocol::Timestamp;
+//! # fn serve(options: NodeOptions) -> Result<(), kiln_net::Error> {
+//! let mut node = Node::start(options)?;
+//! while !node.is_draining() {
+//!     node.poll(Timestamp::MAX)?;
+//!     while let Some(event) = node.next_event() {
+//!         if let Event::Message { connection, payload, .. } = event {
+//!             node.send_parts(connection, Lane::Bulk, &[payload]);
+//!         }
+//!     }
+//! }
+//! # Ok(()) }
+//! ```
+
+mod blocking;
+mod connection;
+mod directory;
+mod error;
+mod gossip;
+mod handle;
+mod inbox;
+mod node;
+mod options;
+mod outbox;
+mod tls;
+mod transport;
+
+pub use blocking::{BlockingConnection, fetch_statuses};
+pub use error::Error;
+pub use handle::NodeHandle;
+pub use kiln_protocol::{ConnectionId, Lane};
+pub use mio;
+pub use node::Node;
+pub use options::{ClusterAccess, NodeOptions};
+pub use tls::{Tls, generate_certificates};
+pub use transport::{Event, MAX_SOCKET_TOKEN};
+
+use kiln_protocol::Timestamp;
+
+/// Reads the monotonic clock, which all processes on a machine share.
+#[inline]
+pub fn read_clock() -> Timestamp {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
+    Timestamp::from_micros(time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000)
+}
+
+/// Reads the wall clock, in milliseconds since 1970. No safety property may depend on it.
+pub fn read_unix_ms() -> u64 {
+    std::time::UNIX_EPOCH
+        .elapsed()
+        .map_or(0, |elapsed| elapsed.as_millis() as u64)
+}

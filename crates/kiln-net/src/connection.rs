@@ -1,0 +1,223 @@
+//! One non-blocking TCP connection, with or without TLS.
+
+use std::collections::VecDeque;
+use std::io::{self, BufRead, ErrorKind, Read};
+use std::time::Duration;
+
+use kiln_protocol::node::{Hello, Service};
+use kiln_protocol::{ConnectionId, Message, PROTOCOL_VERSION};
+use mio::net::TcpStream;
+
+use crate::Event;
+use crate::inbox::Inbox;
+use crate::outbox::Outbox;
+
+const MAX_HELLO_BYTES: usize = 1024;
+/// A connection yields to the others after reading this much.
+const READ_BUDGET_BYTES: usize = 4 << 20;
+/// Unacknowledged data closes the connection after this long, so that a healed partition is
+/// followed by a new connection instead of TCP's retransmission backoff.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(4);
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(5);
+
+/// Returns the limits on one message and on the queued messages of a connection, in bytes.
+pub(crate) fn get_limits(service: Option<Service>) -> (usize, usize) {
+    match service {
+        Some(Service::Log) => (64 << 20, 512 << 20),
+        Some(Service::Ingest) => (16 << 20, 128 << 20),
+        Some(_) => (16 << 20, 32 << 20),
+        None => (MAX_HELLO_BYTES, 0),
+    }
+}
+
+pub(crate) struct Connection {
+    /// Absent while the peer's name is being resolved.
+    pub(crate) stream: Option<TcpStream>,
+    pub(crate) tls: Option<Box<rustls::Connection>>,
+    pub(crate) outbox: Outbox,
+    pub(crate) receiver: Receiver,
+    /// This side opened the connection and has not reported `Event::Connected` yet.
+    pub(crate) is_connecting: bool,
+    pub(crate) is_writable: bool,
+    pub(crate) is_flush_scheduled: bool,
+    /// The peer has closed, so a short read does not mean that the socket has nothing more to report.
+    pub(crate) is_read_closed: bool,
+}
+
+/// Turns a connection's plaintext into events.
+pub(crate) struct Receiver {
+    pub(crate) id: ConnectionId,
+    /// Absent until an accepted connection's `Hello` arrives.
+    pub(crate) service: Option<Service>,
+    inbox: Inbox,
+}
+
+impl Receiver {
+    fn handle_input(&mut self, mut input: &[u8], events: &mut VecDeque<Event>) -> io::Result<()> {
+        let connection = self.id;
+        while let Some(payload) = self.inbox.take_message(&mut input)? {
+            if let Some(service) = self.service {
+                events.push_back(Event::Message {
+                    connection,
+                    service,
+                    payload,
+                });
+                continue;
+            }
+            let hello = Hello::decode(payload).map_err(to_invalid_data)?;
+            if hello.protocol_version != PROTOCOL_VERSION {
+                return Err(to_invalid_data(format!(
+                    "peer has protocol_version {}, expected {PROTOCOL_VERSION}",
+                    hello.protocol_version
+                )));
+            }
+            self.service = Some(Service::try_from(hello.service).map_err(to_invalid_data)?);
+            self.inbox.max_message_bytes = get_limits(self.service).0;
+            events.push_back(Event::Accepted { connection, hello });
+        }
+        Ok(())
+    }
+}
+
+fn to_invalid_data(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, cause)
+}
+
+impl Connection {
+    /// Creates a connection. `service` is present if this side opens it.
+    pub(crate) fn new(id: ConnectionId, service: Option<Service>) -> Self {
+        Self {
+            stream: None,
+            tls: None,
+            outbox: Outbox::default(),
+            receiver: Receiver {
+                id,
+                service,
+                inbox: Inbox::new(get_limits(service).0),
+            },
+            is_connecting: service.is_some(),
+            is_writable: false,
+            is_flush_scheduled: false,
+            is_read_closed: false,
+        }
+    }
+
+    pub(crate) fn is_established(&self) -> bool {
+        !self.is_connecting && self.receiver.service.is_some()
+    }
+
+    pub(crate) fn attach_stream(&mut self, stream: TcpStream) -> io::Result<()> {
+        let socket = socket2::SockRef::from(&stream);
+        socket.set_tcp_nodelay(true)?;
+        socket.set_tcp_keepalive(
+            &socket2::TcpKeepalive::new()
+                .with_time(KEEPALIVE_IDLE_TIME)
+                .with_interval(Duration::from_secs(1)),
+        )?;
+        socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
+        // Unsent bulk data stays in the outbox, where an urgent message can overtake it.
+        socket.set_tcp_notsent_lowat(256 << 10)?;
+        self.stream = Some(stream);
+        Ok(())
+    }
+
+    /// Reads what has arrived. Returns true if the read budget ended before the data did.
+    pub(crate) fn read(
+        &mut self,
+        buffer: &mut [u8],
+        events: &mut VecDeque<Event>,
+    ) -> io::Result<bool> {
+        let Some(stream) = &mut self.stream else {
+            return Ok(false);
+        };
+        let mut total_length = 0;
+        while total_length < READ_BUDGET_BYTES {
+            let body = self
+                .receiver
+                .inbox
+                .get_partial_body(buffer.len())
+                .filter(|_| self.tls.is_none());
+            let is_direct = body.is_some();
+            let (capacity, result) = match body {
+                Some(body) => (
+                    body.capacity() - body.len(),
+                    rustix::io::read(&*stream, rustix::buffer::spare_capacity(body))
+                        .map_err(io::Error::from),
+                ),
+                None => (buffer.len(), stream.read(buffer)),
+            };
+            let length = match result {
+                Ok(0) => {
+                    return Err(io::Error::new(
+                        ErrorKind::UnexpectedEof,
+                        "closed by the peer",
+                    ));
+                }
+                Ok(length) => length,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                Err(error) => return Err(error),
+            };
+            let input = if is_direct { &[] } else { &buffer[..length] };
+            match &mut self.tls {
+                Some(session) => decrypt_input(session, input, &mut self.receiver, events)?,
+                None => self.receiver.handle_input(input, events)?,
+            }
+            // epoll reports every later arrival, so a short read saves the call that would block.
+            if length < capacity && !self.is_read_closed {
+                return Ok(false);
+            }
+            total_length += length;
+        }
+        Ok(true)
+    }
+
+    /// Writes until the outbox is empty or the socket is full.
+    pub(crate) fn flush(&mut self) -> io::Result<()> {
+        let Some(stream) = self.stream.as_mut().filter(|_| self.is_writable) else {
+            return Ok(());
+        };
+        loop {
+            let result = match &mut self.tls {
+                Some(session) if session.wants_write() => session.write_tls(stream),
+                _ if self.outbox.queued_bytes() == 0 => return Ok(()),
+                Some(session) if session.is_handshaking() => return Ok(()),
+                Some(session) => self.outbox.write_to(&mut session.writer()),
+                None => self.outbox.write_to(stream),
+            };
+            match result {
+                Ok(_) => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.is_writable = false;
+                    return Ok(());
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+fn decrypt_input(
+    session: &mut rustls::Connection,
+    mut input: &[u8],
+    receiver: &mut Receiver,
+    events: &mut VecDeque<Event>,
+) -> io::Result<()> {
+    while !input.is_empty() {
+        if session.read_tls(&mut input)? == 0 {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+        let mut available = session
+            .process_new_packets()
+            .map_err(to_invalid_data)?
+            .plaintext_bytes_to_read();
+        let mut reader = session.reader();
+        while available > 0 {
+            let plaintext = reader.fill_buf()?;
+            let length = plaintext.len();
+            receiver.handle_input(plaintext, events)?;
+            reader.consume(length);
+            available -= length;
+        }
+    }
+    Ok(())
+}

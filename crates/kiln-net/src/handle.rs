@@ -1,0 +1,45 @@
+//! Access to a node from other threads.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use kiln_protocol::node::NodeStatus;
+
+/// A cheap, thread-safe reference to a [`Node`](crate::Node).
+#[derive(Clone, Debug)]
+pub struct NodeHandle {
+    pub(crate) waker: Arc<mio::Waker>,
+    pub(crate) is_draining: Arc<AtomicBool>,
+    pub(crate) status: Arc<Mutex<NodeStatus>>,
+}
+
+impl NodeHandle {
+    /// Makes the node's current or next `poll` return.
+    pub fn wake(&self) {
+        // A write to an eventfd fails only if the descriptor is invalid, and `waker` owns it.
+        let _ = self.waker.wake();
+    }
+
+    /// Asks the node to finish or hand over its work and exit, as SIGTERM does.
+    pub fn request_drain(&self) {
+        self.is_draining.store(true, Ordering::Relaxed);
+        self.wake();
+    }
+
+    /// Returns whether a drain has been requested.
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Ordering::Relaxed)
+    }
+
+    /// Returns the status that the node last published. A draining node is never ready.
+    pub fn get_status(&self) -> NodeStatus {
+        let mut status = self.lock_status().clone();
+        status.is_draining = self.is_draining();
+        status.is_ready &= !status.is_draining;
+        status
+    }
+
+    pub(crate) fn lock_status(&self) -> MutexGuard<'_, NodeStatus> {
+        self.status.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

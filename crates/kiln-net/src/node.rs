@@ -1,0 +1,284 @@
+//! A process's connections, with the membership and status services handled for it.
+
+use std::io;
+use std::os::unix::net::UnixStream;
+use std::sync::{Arc, Mutex};
+
+use bytes::{Bytes, BytesMut};
+use kiln_protocol::node::{Member, MemberList, NodeStatus, Service};
+use kiln_protocol::{ConnectionId, Lane, Message, Timestamp};
+use signal_hook::consts::SIGTERM;
+
+use crate::directory::Subscription;
+use crate::gossip::Gossip;
+use crate::transport::{Transport, WAKER_TOKEN};
+use crate::{ClusterAccess, Error, Event, NodeHandle, NodeOptions, read_clock};
+
+enum Membership {
+    Gossip(Box<Gossip>),
+    Subscription(Subscription),
+}
+
+/// The single-threaded event loop of one process.
+///
+/// Sending only queues. Each connection's queue goes out in one write at the next [`Node::poll`]
+/// or [`Node::flush`]. A message for a closed connection is discarded.
+pub struct Node {
+    transport: Transport,
+    member: Member,
+    cluster: ClusterAccess,
+    membership: Membership,
+    members: Vec<Member>,
+    subscribers: Vec<ConnectionId>,
+    handle: NodeHandle,
+    signal_pipe: Option<mio::net::UnixStream>,
+}
+
+impl Node {
+    /// Binds the listener, if any, and starts to join the cluster.
+    pub fn start(options: NodeOptions) -> Result<Self, Error> {
+        let NodeOptions {
+            mut member,
+            listen,
+            cluster,
+        } = options;
+        let mut transport = Transport::new(&member, cluster.tls.clone())?;
+        let membership = match listen {
+            Some(address) if !address.ip().is_loopback() && cluster.tls.is_none() => {
+                return Err(Error::TlsRequired(address));
+            }
+            Some(address) => {
+                let bound_address = transport
+                    .listen(address)
+                    .map_err(|cause| Error::Listen { address, cause })?;
+                if member.address.is_empty() {
+                    member.address = bound_address.to_string();
+                }
+                Membership::Gossip(Box::new(Gossip::new(
+                    member.clone(),
+                    cluster.seeds.clone(),
+                    read_clock(),
+                )))
+            }
+            None => Membership::Subscription(Subscription::new(cluster.seeds.clone())),
+        };
+        let status = NodeStatus {
+            member: member.clone(),
+            process_id: rand::random(),
+            ..NodeStatus::default()
+        };
+        let handle = NodeHandle {
+            waker: transport.waker.clone(),
+            is_draining: Arc::default(),
+            status: Arc::new(Mutex::new(status)),
+        };
+        let mut members = cluster.seeds.clone();
+        members.sort_by(|left, right| left.name.cmp(&right.name));
+        transport.events.push_back(Event::MembersChanged);
+        Ok(Self {
+            transport,
+            member,
+            cluster,
+            membership,
+            members,
+            subscribers: Vec::new(),
+            handle,
+            signal_pipe: None,
+        })
+    }
+
+    /// Makes SIGTERM request a drain instead of ending the process.
+    pub fn drain_on_sigterm(&mut self) -> io::Result<()> {
+        let (reader, writer) = UnixStream::pair()?;
+        let reader = self
+            .signal_pipe
+            .insert(mio::net::UnixStream::from_std(reader));
+        self.transport
+            .poll
+            .registry()
+            .register(reader, WAKER_TOKEN, mio::Interest::READABLE)?;
+        signal_hook::flag::register(SIGTERM, self.handle.is_draining.clone())?;
+        signal_hook::low_level::pipe::register(SIGTERM, writer).map(drop)
+    }
+
+    /// This node's name, role, zone, address and log group.
+    pub fn member(&self) -> &Member {
+        &self.member
+    }
+
+    /// The gateways, controllers and log replicas, sorted by name.
+    ///
+    /// The list starts as the seeds. A gateway or controller leaves it after a minute down.
+    pub fn members(&self) -> &[Member] {
+        &self.members
+    }
+
+    /// The seeds and credentials that this node started with.
+    pub fn cluster(&self) -> &ClusterAccess {
+        &self.cluster
+    }
+
+    /// A reference to this node for other threads.
+    pub fn handle(&self) -> NodeHandle {
+        self.handle.clone()
+    }
+
+    /// The registry for other sockets, with tokens up to [`MAX_SOCKET_TOKEN`](crate::MAX_SOCKET_TOKEN).
+    pub fn registry(&self) -> &mio::Registry {
+        self.transport.poll.registry()
+    }
+
+    /// Returns whether the node should finish or hand over its work and exit.
+    pub fn is_draining(&self) -> bool {
+        self.handle.is_draining()
+    }
+
+    /// Replaces the status that this node reports.
+    pub fn publish_status(&self, status: NodeStatus) {
+        let mut current = self.handle.lock_status();
+        *current = NodeStatus {
+            member: self.member.clone(),
+            process_id: current.process_id,
+            ..status
+        };
+    }
+
+    /// Starts to connect to `address` (`host:port`). Messages may be sent at once.
+    ///
+    /// [`Event::Connected`] or [`Event::Disconnected`] follows. The caller reconnects, with backoff.
+    pub fn connect(&mut self, address: &str, service: Service) -> ConnectionId {
+        self.transport.connect(address, service)
+    }
+
+    /// Queues a protobuf message.
+    pub fn send(&mut self, connection: ConnectionId, lane: Lane, message: &impl Message) {
+        self.transport.send(connection, lane, message);
+    }
+
+    /// Queues the message that `encode` appends to the send buffer.
+    pub fn send_with(
+        &mut self,
+        connection: ConnectionId,
+        lane: Lane,
+        encode: impl FnOnce(&mut BytesMut),
+    ) {
+        self.transport
+            .enqueue(connection, |outbox| outbox.push_with(lane, encode));
+    }
+
+    /// Queues one message that is the concatenation of `parts`. Large parts are not copied.
+    pub fn send_parts(&mut self, connection: ConnectionId, lane: Lane, parts: &[Bytes]) {
+        self.transport
+            .enqueue(connection, |outbox| outbox.push_parts(lane, parts));
+    }
+
+    /// Returns the bytes queued for `connection` that the kernel has not accepted yet.
+    pub fn get_queued_bytes(&self, connection: ConnectionId) -> usize {
+        self.transport
+            .get_connection(connection)
+            .map_or(0, |connection| connection.outbox.queued_bytes())
+    }
+
+    /// Closes `connection`. No further event names it.
+    pub fn close(&mut self, connection: ConnectionId) {
+        self.transport.close(connection);
+    }
+
+    /// Writes all queued messages that the sockets have room for.
+    pub fn flush(&mut self) {
+        self.transport.flush();
+    }
+
+    /// Flushes, waits for input, a wake-up or `deadline` (rounded up to 1 ms), and reads.
+    ///
+    /// It may return early with no event.
+    pub fn poll(&mut self, deadline: Timestamp) -> io::Result<()> {
+        let now = read_clock();
+        let (members, membership_deadline) = match &mut self.membership {
+            Membership::Gossip(gossip) => (
+                gossip.advance(now, &mut self.transport),
+                gossip.get_deadline(),
+            ),
+            Membership::Subscription(subscription) => {
+                subscription.advance(now, &self.members, &mut self.transport);
+                (None, subscription.get_deadline())
+            }
+        };
+        if let Some(members) = members {
+            self.set_members(members);
+        }
+        self.transport.poll(deadline.min(membership_deadline))
+    }
+
+    /// Returns the next event from earlier polls.
+    pub fn next_event(&mut self) -> Option<Event> {
+        loop {
+            let event = self.transport.events.pop_front()?;
+            let (connection, service) = match &event {
+                Event::Accepted { connection, hello } => (*connection, hello.service()),
+                Event::Connected {
+                    connection,
+                    service,
+                }
+                | Event::Message {
+                    connection,
+                    service,
+                    ..
+                }
+                | Event::Disconnected {
+                    connection,
+                    service,
+                    ..
+                } => (*connection, *service),
+                Event::MembersChanged | Event::Socket { .. } => return Some(event),
+            };
+            match (service, event, &mut self.membership) {
+                (Service::Gossip, Event::Message { payload, .. }, Membership::Gossip(gossip)) => {
+                    gossip.handle_message(&payload)
+                }
+                (Service::Directory, Event::Accepted { .. }, _) => {
+                    self.subscribers.push(connection);
+                    self.transport.send(
+                        connection,
+                        Lane::Bulk,
+                        &MemberList {
+                            members: self.members.clone(),
+                        },
+                    );
+                }
+                (
+                    Service::Directory,
+                    Event::Message { payload, .. },
+                    Membership::Subscription(_),
+                ) => match MemberList::decode(payload) {
+                    Ok(list) => self.set_members(list.members),
+                    Err(_) => self.close(connection),
+                },
+                (Service::Directory, Event::Disconnected { .. }, _) => self
+                    .subscribers
+                    .retain(|subscriber| *subscriber != connection),
+                (Service::Status, _, Membership::Gossip(_)) => {
+                    self.transport
+                        .send(connection, Lane::Bulk, &self.handle.get_status())
+                }
+                (Service::Gossip | Service::Directory, ..) => {}
+                (_, event, _) => return Some(event),
+            }
+        }
+    }
+
+    fn set_members(&mut self, members: Vec<Member>) {
+        if members == self.members {
+            return;
+        }
+        let list = MemberList { members };
+        let payload = [Bytes::from(list.encode_to_vec())];
+        for subscriber in &self.subscribers {
+            self.transport.enqueue(*subscriber, |outbox| {
+                outbox.push_parts(Lane::Bulk, &payload)
+            });
+        }
+        self.members = list.members;
+        self.transport.events.push_back(Event::MembersChanged);
+    }
+}

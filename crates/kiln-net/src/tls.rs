@@ -1,0 +1,144 @@
+//! Mutual TLS between the processes of a cluster.
+//!
+//! A certificate proves membership of the cluster, not a host name, so nodes can move freely.
+
+use std::fmt::Display;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+
+use crate::Error;
+
+const NODE_NAME: &str = "kiln-node";
+const AUTHORITY_FILE: &str = "ca.pem";
+const CERTIFICATE_FILE: &str = "node.pem";
+const KEY_FILE: &str = "node.key";
+
+/// A cluster's TLS credentials.
+#[derive(Clone, Debug)]
+pub struct Tls {
+    client: Arc<rustls::ClientConfig>,
+    server: Arc<rustls::ServerConfig>,
+}
+
+fn with_path<T>(path: &Path, result: Result<T, impl Display>) -> Result<T, Error> {
+    result.map_err(|cause| Error::Certificate {
+        path: path.to_owned(),
+        cause: cause.to_string(),
+    })
+}
+
+fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
+    with_path(
+        path,
+        CertificateDer::pem_file_iter(path).and_then(Iterator::collect),
+    )
+}
+
+impl Tls {
+    /// Loads `ca.pem`, `node.pem` and `node.key` from `directory`.
+    pub fn load(directory: &Path) -> Result<Self, Error> {
+        let (authority_path, key_path) = (directory.join(AUTHORITY_FILE), directory.join(KEY_FILE));
+        let mut roots = rustls::RootCertStore::empty();
+        for certificate in read_certificates(&authority_path)? {
+            with_path(&authority_path, roots.add(certificate))?;
+        }
+        let roots = Arc::new(roots);
+        let chain = read_certificates(&directory.join(CERTIFICATE_FILE))?;
+        let key = with_path(&key_path, PrivateKeyDer::from_pem_file(&key_path))?;
+
+        let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+        provider.cipher_suites =
+            vec![rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        let provider = Arc::new(provider);
+        let versions = [&rustls::version::TLS13];
+        let verifier = rustls::server::WebPkiClientVerifier::builder_with_provider(
+            roots.clone(),
+            provider.clone(),
+        );
+        let verifier = with_path(&authority_path, verifier.build())?;
+        let server = rustls::ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&versions)
+            .and_then(|builder| {
+                builder
+                    .with_client_cert_verifier(verifier)
+                    .with_single_cert(chain.clone(), key.clone_key())
+            });
+        let client = rustls::ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&versions)
+            .and_then(|builder| {
+                builder
+                    .with_root_certificates(roots)
+                    .with_client_auth_cert(chain, key)
+            });
+        Ok(Self {
+            client: Arc::new(with_path(&key_path, client)?),
+            server: Arc::new(with_path(&key_path, server)?),
+        })
+    }
+
+    pub(crate) fn create_session(
+        &self,
+        is_client: bool,
+    ) -> Result<Box<rustls::Connection>, rustls::Error> {
+        let mut session: rustls::Connection = if is_client {
+            let name = ServerName::try_from(NODE_NAME).expect("NODE_NAME is a valid DNS name");
+            rustls::ClientConnection::new(self.client.clone(), name)?.into()
+        } else {
+            rustls::ServerConnection::new(self.server.clone())?.into()
+        };
+        session.set_buffer_limit(Some(256 << 10));
+        Ok(Box::new(session))
+    }
+}
+
+/// Writes a new authority's certificate and a node certificate and key to `directory`.
+///
+/// Existing files are never overwritten. The authority's key is discarded.
+pub fn generate_certificates(directory: &Path) -> Result<(), Error> {
+    let files = with_path(directory, create_pem_files())?;
+    with_path(directory, std::fs::create_dir_all(directory))?;
+    for (name, contents) in files {
+        let path = directory.join(name);
+        let file = std::fs::File::options()
+            .write(true)
+            .create_new(true)
+            .mode(0o600)
+            .open(&path);
+        with_path(
+            &path,
+            file.and_then(|mut file| file.write_all(contents.as_bytes())),
+        )?;
+    }
+    Ok(())
+}
+
+fn create_pem_files() -> Result<[(&'static str, String); 3], rcgen::Error> {
+    let mut parameters = rcgen::CertificateParams::default();
+    parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
+    let authority_name = format!("Kiln cluster {:016x}", rand::random::<u64>());
+    parameters
+        .distinguished_name
+        .push(rcgen::DnType::CommonName, authority_name);
+    let authority = rcgen::CertifiedIssuer::self_signed(parameters, rcgen::KeyPair::generate()?)?;
+
+    let mut parameters = rcgen::CertificateParams::new([NODE_NAME.to_owned()])?;
+    parameters
+        .distinguished_name
+        .push(rcgen::DnType::CommonName, NODE_NAME);
+    parameters.extended_key_usages = vec![
+        rcgen::ExtendedKeyUsagePurpose::ServerAuth,
+        rcgen::ExtendedKeyUsagePurpose::ClientAuth,
+    ];
+    let key = rcgen::KeyPair::generate()?;
+    let certificate = parameters.signed_by(&key, &authority)?;
+    Ok([
+        (AUTHORITY_FILE, authority.pem()),
+        (CERTIFICATE_FILE, certificate.pem()),
+        (KEY_FILE, key.serialize_pem()),
+    ])
+}
