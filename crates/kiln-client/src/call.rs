@@ -1,0 +1,162 @@
+//! The client's state for one call.
+
+use std::collections::VecDeque;
+
+use kiln_protocol::Timestamp;
+use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::ingest::{Open, Resume, client_control};
+use smallvec::SmallVec;
+
+use crate::fence::PlayoutFence;
+use crate::{CallCredentials, ClientMetrics};
+
+/// The capacity that the retention buffer shrinks to after a backlog.
+const STEADY_FRAME_CAPACITY: usize = 16;
+
+/// A stream on a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Route {
+    pub connection_index: usize,
+    pub stream: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum State {
+    /// The call has no stream, and makes its next attempt at `retry_at`.
+    Backoff {
+        retry_at: Timestamp,
+    },
+    /// An open or a resume is unanswered.
+    Requested(Route),
+    Attached(Route),
+    /// The `Ended` event is queued.
+    Ended,
+}
+
+pub(crate) enum Identity {
+    /// Not yet admitted.
+    New {
+        caller_number: String,
+        zone: u32,
+    },
+    Admitted(CallCredentials),
+}
+
+pub(crate) struct Call {
+    pub state: State,
+    pub identity: Identity,
+    /// Absent until the log has granted an adopted call its leg.
+    pub leg: Option<u16>,
+    pub next_sequence: u32,
+    pub unacknowledged_frames: VecDeque<CallerFrame>,
+    /// Controls to resend after a resume, each with the sequence number of the following frame.
+    /// The acknowledgement of that frame shows that the control was handled.
+    pub unacknowledged_controls: Vec<(u32, client_control::Kind)>,
+    pub is_closing: bool,
+    pub fence: PlayoutFence,
+    /// The start of the wait for the current controller's next reply or acknowledgement.
+    pub waiting_since: Timestamp,
+    /// The start of the wait for progress, across all controllers tried.
+    pub stalled_since: Timestamp,
+    /// The time of the first late agent frame since one was last played.
+    pub late_since: Option<Timestamp>,
+    /// Connections that failed since the last backoff.
+    pub tried_connections: SmallVec<[usize; 2]>,
+    pub resume_counter: u32,
+    /// No frame has been acknowledged since the call left a controller.
+    pub is_failing_over: bool,
+}
+
+impl Call {
+    pub fn new(now: Timestamp, identity: Identity) -> Self {
+        Self {
+            state: State::Backoff { retry_at: now },
+            leg: matches!(identity, Identity::New { .. }).then_some(0),
+            identity,
+            next_sequence: 0,
+            unacknowledged_frames: VecDeque::new(),
+            unacknowledged_controls: Vec::new(),
+            is_closing: false,
+            fence: PlayoutFence::default(),
+            waiting_since: now,
+            stalled_since: now,
+            late_since: None,
+            tried_connections: SmallVec::new(),
+            resume_counter: 0,
+            is_failing_over: false,
+        }
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        matches!(self.identity, Identity::Admitted(_))
+    }
+
+    /// Returns whether the call expects a message from a controller.
+    #[inline]
+    pub fn is_waiting(&self) -> bool {
+        match self.state {
+            State::Attached(_) => self.is_closing || !self.unacknowledged_frames.is_empty(),
+            State::Backoff { .. } | State::Requested(_) => true,
+            State::Ended => false,
+        }
+    }
+
+    #[inline]
+    pub fn restart_timers(&mut self, now: Timestamp) {
+        self.waiting_since = now;
+        self.stalled_since = now;
+    }
+
+    /// Builds the open or the resume for the next attempt.
+    pub fn build_request(&mut self) -> client_control::Kind {
+        match &self.identity {
+            Identity::New { caller_number, .. } => client_control::Kind::Open(Open {
+                caller_number: caller_number.clone(),
+                ..Default::default()
+            }),
+            Identity::Admitted(credentials) => {
+                self.resume_counter += 1;
+                client_control::Kind::Resume(Resume {
+                    call_id: credentials.call_id,
+                    resume_token: credentials.resume_token.clone(),
+                    leg: self.leg.map(u32::from),
+                    resume_counter: self.resume_counter,
+                    played_epoch: self.fence.played_epoch,
+                    played_frame_count: self.fence.played_frame_count,
+                    ..Default::default()
+                })
+            }
+        }
+    }
+
+    /// Discards the frames below `next_sequence`. Returns whether there were any.
+    #[inline]
+    pub fn acknowledge_frames(
+        &mut self,
+        now: Timestamp,
+        next_sequence: u32,
+        metrics: &mut ClientMetrics,
+    ) -> bool {
+        let retained_count = self.unacknowledged_frames.len();
+        while let Some(frame) = self.unacknowledged_frames.front()
+            && frame.sequence < next_sequence
+        {
+            let wait = now - Timestamp::from_micros(frame.client_clock_us);
+            metrics.frame_ack.record(wait);
+            if std::mem::take(&mut self.is_failing_over) {
+                metrics.failover.record(wait);
+            }
+            self.unacknowledged_frames.pop_front();
+        }
+        if self.unacknowledged_frames.len() == retained_count {
+            return false;
+        }
+        if self.unacknowledged_frames.len() < STEADY_FRAME_CAPACITY / 4 {
+            self.unacknowledged_frames.shrink_to(STEADY_FRAME_CAPACITY);
+        }
+        self.unacknowledged_controls
+            .retain(|(sequence, _)| *sequence >= next_sequence);
+        self.restart_timers(now);
+        true
+    }
+}

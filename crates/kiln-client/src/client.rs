@@ -1,0 +1,284 @@
+//! The client's public interface. `client/downlink.rs` handles the controllers' messages, and
+//! `client/failover.rs` the attempts and timeouts.
+
+mod downlink;
+mod failover;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use kiln_protocol::frame::{AgentFrame, CallerFrame, SILENCE};
+use kiln_protocol::ingest::{Close, TransferFailed, Uplink, client_control};
+use kiln_protocol::record::CloseReason;
+use kiln_protocol::{Audio, Timestamp};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use slab::Slab;
+
+use crate::call::{Call, Identity, Route, State};
+use crate::connection::Connection;
+use crate::{CallCredentials, CallHandle, CallOutcome, ClientEvent, ClientMetrics, ClientSettings};
+
+/// 30 s of audio. Only a sender far ahead of real time reaches it before the resume timeout.
+const MAX_RETAINED_FRAME_COUNT: usize = 1500;
+
+enum Output {
+    Event(ClientEvent),
+    /// An agent frame that has not yet passed the fence.
+    Frame(CallHandle, Route, AgentFrame),
+}
+
+/// The sans-IO ingest client. `Id` is the driver's name for a connection to a controller.
+///
+/// After feeding inputs, drain [`Self::poll_event`] and then [`Self::poll_uplink`].
+pub struct Client<Id> {
+    settings: ClientSettings,
+    calls: Slab<Call>,
+    connections: Slab<Connection<Id>>,
+    outputs: VecDeque<Output>,
+    metrics: ClientMetrics,
+    rng: SmallRng,
+    last_scan_at: Timestamp,
+    /// The end of the last interval in which this process did not run.
+    unpaused_at: Timestamp,
+}
+
+impl<Id: Copy + Eq> Client<Id> {
+    /// Creates a client with no connections. `seed` drives its choice of controllers.
+    pub fn new(settings: ClientSettings, seed: u64) -> Self {
+        Self {
+            settings,
+            calls: Slab::new(),
+            connections: Slab::new(),
+            outputs: VecDeque::new(),
+            metrics: ClientMetrics::default(),
+            rng: SmallRng::seed_from_u64(seed),
+            last_scan_at: Timestamp::ZERO,
+            unpaused_at: Timestamp::ZERO,
+        }
+    }
+
+    /// Opens a call, on a controller in `zone` if one has room. `Opened` or `Ended` follows.
+    pub fn open_call(&mut self, now: Timestamp, caller_number: &str, zone: u32) -> CallHandle {
+        self.insert_call(
+            now,
+            Identity::New {
+                caller_number: caller_number.to_owned(),
+                zone,
+            },
+        )
+    }
+
+    /// Continues another client's call as a new leg. `Adopted` or `Ended` follows.
+    pub fn adopt_call(&mut self, now: Timestamp, credentials: CallCredentials) -> CallHandle {
+        self.insert_call(now, Identity::Admitted(credentials))
+    }
+
+    /// Sends the call's next 20 ms. Frames may be sent before the call is admitted.
+    #[inline]
+    pub fn send_frame(&mut self, now: Timestamp, handle: CallHandle, audio: &Audio) {
+        self.send_flagged_frame(now, handle, audio, 0, 0);
+    }
+
+    /// Logs the call's next 20 ms as lost on the line.
+    pub fn send_gap(&mut self, now: Timestamp, handle: CallHandle) {
+        self.send_flagged_frame(now, handle, &SILENCE, CallerFrame::LOST, 0);
+    }
+
+    /// Sends the call's next 20 ms with the `flags` and `keypad` of [`CallerFrame`].
+    #[inline]
+    pub fn send_flagged_frame(
+        &mut self,
+        now: Timestamp,
+        handle: CallHandle,
+        audio: &Audio,
+        flags: u8,
+        keypad: u8,
+    ) {
+        let Some(call) = get_writable_call(&mut self.calls, now, handle) else {
+            return;
+        };
+        if call.unacknowledged_frames.len() >= MAX_RETAINED_FRAME_COUNT {
+            return self.end_call(handle, CallOutcome::Lost);
+        }
+        let frame = CallerFrame {
+            sequence: call.next_sequence,
+            leg: call.leg.unwrap_or_default(),
+            flags,
+            keypad,
+            client_clock_us: now.as_micros(),
+            played_epoch: call.fence.played_epoch,
+            played_frame_count: call.fence.played_frame_count,
+            audio: *audio,
+        };
+        call.next_sequence += 1;
+        call.unacknowledged_frames.push_back(frame);
+        if let State::Attached(route) = call.state {
+            self.connections[route.connection_index].push_frames(route.stream, [&frame]);
+        }
+    }
+
+    /// Logs the carrier's dialog state. It is durable once a later frame is acknowledged.
+    pub fn save_carrier_state(&mut self, now: Timestamp, handle: CallHandle, state: Bytes) {
+        self.send_control(now, handle, client_control::Kind::CarrierState(state));
+    }
+
+    /// Tells the agent that the transfer it requested failed and the caller is still on the line.
+    pub fn report_transfer_failure(&mut self, now: Timestamp, handle: CallHandle) {
+        self.send_control(
+            now,
+            handle,
+            client_control::Kind::TransferFailed(TransferFailed {}),
+        );
+    }
+
+    /// Closes the call after the frames sent so far. `Ended` follows once the close is durable.
+    pub fn close_call(&mut self, now: Timestamp, handle: CallHandle, reason: CloseReason) {
+        let Some(call) = get_writable_call(&mut self.calls, now, handle) else {
+            return;
+        };
+        let close = Close {
+            frame_count: call.next_sequence,
+            reason: reason.into(),
+        };
+        self.send_control(now, handle, client_control::Kind::Close(close));
+        self.calls[handle.index()].is_closing = true;
+    }
+
+    /// Leaves the call open for another client to adopt, and discards unacknowledged frames.
+    pub fn abandon_call(&mut self, handle: CallHandle) {
+        if self.calls.contains(handle.index()) {
+            self.end_call(handle, CallOutcome::Abandoned);
+        }
+    }
+
+    /// Adds an established connection to a controller in `zone`.
+    pub fn handle_connected(&mut self, now: Timestamp, id: Id, zone: u32) {
+        self.handle_disconnected(now, id);
+        self.connections.insert(Connection::new(now, id, zone));
+    }
+
+    /// Returns the next event. `now` must be current, because the fence checks stamps against it.
+    #[inline]
+    pub fn poll_event(&mut self, now: Timestamp) -> Option<ClientEvent> {
+        loop {
+            match self.outputs.pop_front()? {
+                Output::Event(event) => {
+                    if let ClientEvent::Ended { call, .. } = event {
+                        self.calls.remove(call.index());
+                    }
+                    return Some(event);
+                }
+                Output::Frame(call, route, frame) => {
+                    if self.check_agent_frame(now, call, route, &frame) {
+                        let AgentFrame {
+                            epoch,
+                            index,
+                            audio,
+                            ..
+                        } = frame;
+                        return Some(ClientEvent::AgentFrame {
+                            call,
+                            epoch,
+                            index,
+                            audio,
+                        });
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns the next batch or heartbeat that is due. Send the batches of a connection in order.
+    pub fn poll_uplink(&mut self, now: Timestamp) -> Option<(Id, Uplink)> {
+        let batch_interval = self.settings.batch_interval;
+        self.connections.iter_mut().find_map(|(_, connection)| {
+            Some((connection.id, connection.poll_uplink(now, batch_interval)?))
+        })
+    }
+
+    /// Returns when [`Self::handle_timeout`] and [`Self::poll_uplink`] must next be called.
+    pub fn poll_timeout(&self) -> Timestamp {
+        let scan_deadline = if self.calls.is_empty() {
+            Timestamp::MAX
+        } else {
+            self.last_scan_at + failover::SCAN_INTERVAL
+        };
+        self.connections
+            .iter()
+            .map(|(_, connection)| connection.get_send_deadline(self.settings.batch_interval))
+            .fold(scan_deadline, Timestamp::min)
+    }
+
+    /// The number of calls whose `Ended` event has not been polled.
+    pub fn call_count(&self) -> usize {
+        self.calls.len()
+    }
+
+    /// Counts the controllers that have sent a heartbeat recently.
+    pub fn count_live_controllers(&self, now: Timestamp) -> usize {
+        self.connections
+            .iter()
+            .filter(|(_, connection)| !connection.is_silent(now))
+            .count()
+    }
+
+    /// Returns whether a live controller reports room for a new call.
+    pub fn has_capacity(&self, now: Timestamp) -> bool {
+        self.connections.iter().any(|(_, connection)| {
+            !connection.is_silent(now) && !connection.is_draining && connection.free_call_count > 0
+        })
+    }
+
+    /// The client's totals.
+    pub fn metrics(&self) -> &ClientMetrics {
+        &self.metrics
+    }
+
+    fn insert_call(&mut self, now: Timestamp, identity: Identity) -> CallHandle {
+        if self.calls.is_empty() {
+            self.last_scan_at = now;
+        }
+        let handle = CallHandle(self.calls.insert(Call::new(now, identity)) as u32);
+        self.start_attempt(now, handle);
+        handle
+    }
+
+    fn send_control(&mut self, now: Timestamp, handle: CallHandle, kind: client_control::Kind) {
+        let Some(call) = get_writable_call(&mut self.calls, now, handle) else {
+            return;
+        };
+        if let State::Attached(route) = call.state {
+            self.connections[route.connection_index].push_control(route.stream, kind.clone());
+        }
+        call.unacknowledged_controls
+            .push((call.next_sequence, kind));
+    }
+
+    fn find_connection(&self, id: Id) -> Option<usize> {
+        self.connections
+            .iter()
+            .find_map(|(index, connection)| (connection.id == id).then_some(index))
+    }
+
+    fn push_event(&mut self, event: ClientEvent) {
+        self.outputs.push_back(Output::Event(event));
+    }
+}
+
+/// Returns the call if it still accepts input, and starts its timers if it was not waiting.
+#[inline]
+fn get_writable_call(
+    calls: &mut Slab<Call>,
+    now: Timestamp,
+    handle: CallHandle,
+) -> Option<&mut Call> {
+    let call = calls.get_mut(handle.index())?;
+    if call.is_closing || call.state == State::Ended {
+        return None;
+    }
+    if !call.is_waiting() {
+        call.restart_timers(now);
+    }
+    Some(call)
+}

@@ -1,0 +1,239 @@
+//! Handles the controllers' messages.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kiln_protocol::frame::{AgentFrame, FrameAck, PackedLengthError, parse_packed};
+use kiln_protocol::ingest::controller_control::Kind;
+use kiln_protocol::ingest::{ControllerControl, Downlink, Opened, Resumed, client_control};
+use kiln_protocol::{CallId, Timestamp};
+
+use super::{Client, Output};
+use crate::call::{Identity, Route, State};
+use crate::fence::Verdict;
+use crate::{CallCredentials, CallHandle, CallOutcome, ClientEvent, MAX_STAMP_AGE};
+
+/// How long all of a call's audio may arrive late before the call moves. It doubles with each
+/// resume of the call, up to eight times, because the cause may be common to all controllers.
+const LATE_AUDIO_TIMEOUT: Duration = Duration::from_millis(400);
+
+impl<Id: Copy + Eq> Client<Id> {
+    /// Handles a batch from a controller. On an error, close the connection.
+    pub fn handle_downlink(
+        &mut self,
+        now: Timestamp,
+        id: Id,
+        downlink: &Downlink,
+    ) -> Result<(), PackedLengthError> {
+        let acks = parse_packed::<FrameAck>(&downlink.acks)?;
+        let frames = parse_packed::<AgentFrame>(&downlink.frames)?;
+        let Some(connection_index) = self.find_connection(id) else {
+            return Ok(());
+        };
+        let connection = &mut self.connections[connection_index];
+        connection.last_received_at = now;
+        connection.free_call_count = downlink.free_call_count.unwrap_or(u32::MAX);
+        connection.is_draining = downlink.is_draining();
+
+        // Controls that end a call or a stream follow the batch's acknowledgements and audio.
+        let is_ending = |control: &&ControllerControl| {
+            matches!(control.kind, Some(Kind::EndCall(_) | Kind::Released(_)))
+        };
+        for control in downlink
+            .controls
+            .iter()
+            .filter(|control| !is_ending(control))
+        {
+            self.handle_control(now, connection_index, control);
+        }
+        for ack in acks {
+            if let Some(handle) = self.connections[connection_index].get_call(ack.stream)
+                && matches!(self.calls[handle.index()].state, State::Attached(_))
+            {
+                self.handle_ack(now, handle, ack.next_sequence);
+            }
+        }
+        for frame in frames {
+            if let Some(handle) = self.connections[connection_index].get_call(frame.stream) {
+                let route = Route {
+                    connection_index,
+                    stream: frame.stream,
+                };
+                self.outputs.push_back(Output::Frame(handle, route, *frame));
+            }
+        }
+        for control in downlink.controls.iter().filter(is_ending) {
+            self.handle_control(now, connection_index, control);
+        }
+        for adoption in &downlink.adoptions {
+            self.push_event(ClientEvent::AdoptionRequested {
+                credentials: copy_credentials(adoption.call_id, &adoption.resume_token),
+                carrier_state: adoption.carrier_state.clone(),
+            });
+        }
+        Ok(())
+    }
+
+    /// Applies the fence to `frame`, which arrived on `route`. Returns whether it plays.
+    #[inline]
+    pub(super) fn check_agent_frame(
+        &mut self,
+        now: Timestamp,
+        handle: CallHandle,
+        route: Route,
+        frame: &AgentFrame,
+    ) -> bool {
+        let call = &mut self.calls[handle.index()];
+        let verdict = if call.state == State::Attached(route) && !call.is_closing {
+            let age = now - Timestamp::from_micros(frame.stamp_us) + self.settings.playout_lead;
+            call.fence
+                .check_frame(frame.epoch, frame.index, age <= MAX_STAMP_AGE)
+        } else {
+            Verdict::Drop
+        };
+        match verdict {
+            Verdict::Play => {
+                call.late_since = None;
+                self.metrics.played_frame_count += 1;
+                return true;
+            }
+            Verdict::Drop => {}
+            Verdict::Rewind(rewind) => {
+                let late_since = *call.late_since.get_or_insert(now);
+                let timeout = LATE_AUDIO_TIMEOUT * (1 << call.resume_counter.min(3));
+                self.metrics.rewind_count += 1;
+                self.connections[route.connection_index]
+                    .push_control(route.stream, client_control::Kind::Rewind(rewind));
+                if !self.has_run_since(now, late_since) {
+                    self.calls[handle.index()].late_since = None;
+                } else if now - late_since >= timeout {
+                    self.leave_controller(now, handle, route);
+                }
+            }
+        }
+        self.metrics.dropped_frame_count += 1;
+        false
+    }
+
+    fn handle_control(
+        &mut self,
+        now: Timestamp,
+        connection_index: usize,
+        control: &ControllerControl,
+    ) {
+        let connection = &mut self.connections[connection_index];
+        let handle = match control.kind {
+            Some(Kind::Refused(_) | Kind::Released(_)) => connection.release_stream(control.stream),
+            _ => connection.get_call(control.stream),
+        };
+        let (Some(handle), Some(kind)) = (handle, &control.kind) else {
+            return;
+        };
+        let call = &mut self.calls[handle.index()];
+        match (kind, call.state) {
+            (Kind::Opened(opened), State::Requested(route)) => {
+                self.handle_opened(now, handle, route, opened)
+            }
+            (Kind::Resumed(resumed), State::Requested(route)) => {
+                self.handle_resumed(now, handle, route, resumed)
+            }
+            (Kind::Refused(refused), _) => self.handle_refusal(now, handle, refused.reason()),
+            (Kind::Released(released), _) if released.is_closed => {
+                call.state = State::Backoff { retry_at: now };
+                self.end_call(handle, CallOutcome::Closed);
+            }
+            (Kind::Released(_), _) => {
+                self.clear_route(now, handle);
+                self.start_attempt(now, handle);
+            }
+            (Kind::Fence(epoch), _) => {
+                call.late_since = None;
+                if call.fence.raise_epoch(*epoch) {
+                    self.push_event(ClientEvent::AudioCancelled { call: handle });
+                }
+            }
+            (Kind::EndCall(end_call), _) if !call.is_closing => {
+                self.push_event(ClientEvent::EndRequested {
+                    call: handle,
+                    reason: end_call.reason(),
+                });
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_opened(&mut self, now: Timestamp, handle: CallHandle, route: Route, opened: &Opened) {
+        let credentials = copy_credentials(opened.call_id, &opened.resume_token);
+        self.calls[handle.index()].identity = Identity::Admitted(credentials.clone());
+        self.push_event(ClientEvent::Opened {
+            call: handle,
+            credentials,
+        });
+        self.attach_call(now, handle, route);
+    }
+
+    fn handle_resumed(
+        &mut self,
+        now: Timestamp,
+        handle: CallHandle,
+        route: Route,
+        resumed: &Resumed,
+    ) {
+        let call = &mut self.calls[handle.index()];
+        if call.leg.is_some() {
+            self.push_event(ClientEvent::Resumed {
+                call: handle,
+                term: resumed.term,
+            });
+            self.handle_ack(now, handle, resumed.next_sequence);
+        } else {
+            let leg = resumed.leg as u16;
+            call.leg = Some(leg);
+            for frame in &mut call.unacknowledged_frames {
+                frame.leg = leg;
+            }
+            let carrier_state = resumed.carrier_state.clone().unwrap_or_default();
+            self.push_event(ClientEvent::Adopted {
+                call: handle,
+                leg,
+                carrier_state,
+            });
+        }
+        self.attach_call(now, handle, route);
+    }
+
+    /// Sends everything that is unacknowledged to the controller that has accepted the call.
+    fn attach_call(&mut self, now: Timestamp, handle: CallHandle, route: Route) {
+        let call = &mut self.calls[handle.index()];
+        call.state = State::Attached(route);
+        call.waiting_since = now;
+        call.late_since = None;
+        call.tried_connections.clear();
+        call.fence.clear_rewind();
+        let connection = &mut self.connections[route.connection_index];
+        for (_, control) in &call.unacknowledged_controls {
+            connection.push_control(route.stream, control.clone());
+        }
+        connection.push_frames(route.stream, &call.unacknowledged_frames);
+    }
+
+    #[inline]
+    fn handle_ack(&mut self, now: Timestamp, handle: CallHandle, next_sequence: u32) {
+        let call = &mut self.calls[handle.index()];
+        let frame_count = next_sequence.min(call.next_sequence);
+        if call.acknowledge_frames(now, frame_count, &mut self.metrics) {
+            self.push_event(ClientEvent::Acknowledged {
+                call: handle,
+                frame_count,
+            });
+        }
+    }
+}
+
+/// Copies `resume_token`, because a slice would keep the receive buffer allocated for the call.
+fn copy_credentials(call_id: CallId, resume_token: &[u8]) -> CallCredentials {
+    CallCredentials {
+        call_id,
+        resume_token: Bytes::copy_from_slice(resume_token),
+    }
+}

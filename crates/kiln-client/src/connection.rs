@@ -1,0 +1,144 @@
+//! One connection to a controller: its streams, its pending batch and its health.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use kiln_protocol::Timestamp;
+use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::ingest::{ClientControl, Uplink, client_control};
+use slab::Slab;
+use zerocopy::IntoBytes;
+
+use crate::CallHandle;
+
+/// The heartbeat interval with streams. It adds to the age of the controller's stamps.
+const ACTIVE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
+const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// Three of the controller's 50 ms heartbeats, and a margin.
+const SILENCE_THRESHOLD: Duration = Duration::from_millis(180);
+/// The size at which a batch is completed and another is started.
+const BATCH_BYTES: usize = 256 * 1024;
+const BATCH_CONTROL_COUNT: usize = 256;
+
+pub(crate) struct Connection<Id> {
+    pub id: Id,
+    pub zone: u32,
+    /// The call on each stream. A detached or released stream has none.
+    pub streams: Slab<Option<CallHandle>>,
+    pub last_received_at: Timestamp,
+    /// The controller's last report, less the opens sent since.
+    pub free_call_count: u32,
+    pub is_draining: bool,
+    /// Other controllers are preferred until this time, because a call timed out here.
+    pub suspect_until: Timestamp,
+    /// Streams that become free once the pending batch, which may still name them, is sent.
+    released_streams: Vec<u32>,
+    controls: Vec<ClientControl>,
+    frames: BytesMut,
+    full_batches: VecDeque<Uplink>,
+    last_sent_at: Timestamp,
+}
+
+impl<Id> Connection<Id> {
+    pub fn new(now: Timestamp, id: Id, zone: u32) -> Self {
+        Self {
+            id,
+            zone,
+            streams: Slab::new(),
+            last_received_at: Timestamp::ZERO,
+            free_call_count: u32::MAX,
+            is_draining: false,
+            suspect_until: Timestamp::ZERO,
+            released_streams: Vec::new(),
+            controls: Vec::new(),
+            frames: BytesMut::new(),
+            full_batches: VecDeque::new(),
+            last_sent_at: now,
+        }
+    }
+
+    pub fn is_silent(&self, now: Timestamp) -> bool {
+        now - self.last_received_at >= SILENCE_THRESHOLD
+    }
+
+    #[inline]
+    pub fn get_call(&self, stream: u32) -> Option<CallHandle> {
+        *self.streams.get(stream as usize)?
+    }
+
+    /// Frees `stream` after the controller's last message on it. Returns the call that used it.
+    pub fn release_stream(&mut self, stream: u32) -> Option<CallHandle> {
+        let call = self.streams.get_mut(stream as usize)?.take();
+        self.released_streams.push(stream);
+        call
+    }
+
+    pub fn push_control(&mut self, stream: u32, kind: client_control::Kind) {
+        self.controls.push(ClientControl {
+            stream,
+            kind: Some(kind),
+        });
+        self.split_full_batch();
+    }
+
+    /// Appends `frames` to a single batch, so that the controller never sees half of a backlog.
+    #[inline]
+    pub fn push_frames<'a>(
+        &mut self,
+        stream: u32,
+        frames: impl IntoIterator<Item = &'a CallerFrame>,
+    ) {
+        for frame in frames {
+            self.frames.extend_from_slice(stream.as_bytes());
+            self.frames.extend_from_slice(frame.as_bytes());
+        }
+        self.split_full_batch();
+    }
+
+    /// Returns when the next batch or heartbeat is due.
+    pub fn get_send_deadline(&self, batch_interval: Duration) -> Timestamp {
+        let interval = if !self.controls.is_empty() || !self.full_batches.is_empty() {
+            Duration::ZERO
+        } else if !self.frames.is_empty() {
+            batch_interval
+        } else if !self.streams.is_empty() {
+            ACTIVE_HEARTBEAT_INTERVAL
+        } else {
+            IDLE_HEARTBEAT_INTERVAL
+        };
+        self.last_sent_at + interval
+    }
+
+    pub fn poll_uplink(&mut self, now: Timestamp, batch_interval: Duration) -> Option<Uplink> {
+        if let Some(uplink) = self.full_batches.pop_front() {
+            return Some(uplink);
+        }
+        if now < self.get_send_deadline(batch_interval) {
+            return None;
+        }
+        self.last_sent_at = now;
+        Some(self.take_batch())
+    }
+
+    #[inline]
+    fn split_full_batch(&mut self) {
+        if self.frames.len() >= BATCH_BYTES || self.controls.len() >= BATCH_CONTROL_COUNT {
+            // The batch repeats the previous clock value, because newer input may follow it.
+            let batch = self.take_batch();
+            self.full_batches.push_back(batch);
+        }
+    }
+
+    fn take_batch(&mut self) -> Uplink {
+        for stream in self.released_streams.drain(..) {
+            self.streams.try_remove(stream as usize);
+        }
+        Uplink {
+            clock_us: self.last_sent_at.as_micros(),
+            controls: std::mem::take(&mut self.controls),
+            frames: self.frames.split().freeze(),
+            ..Default::default()
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! What the client reports to its user.
+
+use bytes::Bytes;
+use kiln_protocol::node::{Histogram, NodeStatus};
+use kiln_protocol::record::CloseReason;
+use kiln_protocol::{Audio, CallId, Epoch};
+
+/// Names a call in one client. It is reused only after [`ClientEvent::Ended`] has been polled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallHandle(pub(crate) u32);
+
+impl CallHandle {
+    /// A dense index, suitable for a vector of per-call state.
+    #[inline]
+    pub const fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// What a client needs to resume a call.
+#[derive(Clone, PartialEq, Eq)]
+pub struct CallCredentials {
+    /// The call's id.
+    pub call_id: CallId,
+    /// The secret that the controller issued at the open.
+    pub resume_token: Bytes,
+}
+
+impl std::fmt::Debug for CallCredentials {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "CallCredentials({})", self.call_id)
+    }
+}
+
+/// An output of [`crate::Client::poll_event`].
+#[derive(Clone, Debug, PartialEq)]
+#[allow(missing_docs, reason = "each variant describes its fields")]
+pub enum ClientEvent {
+    /// A controller admitted the call.
+    Opened {
+        call: CallHandle,
+        credentials: CallCredentials,
+    },
+    /// The log granted `leg` to an adopted call. `carrier_state` is the latest logged, or empty.
+    Adopted {
+        call: CallHandle,
+        leg: u16,
+        carrier_state: Bytes,
+    },
+    /// The call failed over to the controller that owns `term`.
+    Resumed { call: CallHandle, term: u32 },
+    /// The first `frame_count` frames of the leg are durable.
+    Acknowledged { call: CallHandle, frame_count: u32 },
+    /// Frame `index` of `epoch` passed the fence. Play `audio` at once.
+    AgentFrame {
+        call: CallHandle,
+        epoch: Epoch,
+        index: u32,
+        audio: Audio,
+    },
+    /// The epoch that was playing is cancelled. Discard any of its audio that is still queued.
+    AudioCancelled { call: CallHandle },
+    /// The agent asks to hang up or to transfer. Answer with `close_call` or
+    /// `report_transfer_failure`. The request can repeat after a failover.
+    EndRequested {
+        call: CallHandle,
+        reason: CloseReason,
+    },
+    /// The last event of every call.
+    Ended {
+        call: CallHandle,
+        outcome: CallOutcome,
+    },
+    /// A controller asks this gateway to adopt a call whose gateway failed.
+    AdoptionRequested {
+        credentials: CallCredentials,
+        carrier_state: Bytes,
+    },
+}
+
+/// How a call left the client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CallOutcome {
+    /// No controller admitted the call.
+    Refused,
+    /// The call's close record is durable.
+    Closed,
+    /// A newer leg owns the call.
+    Superseded,
+    /// The call id or the resume token is wrong.
+    UnknownCall,
+    /// No controller made progress within the resume timeout, for example without a log quorum.
+    Lost,
+    /// The user called `abandon_call`.
+    Abandoned,
+}
+
+/// Totals since the client was created.
+#[derive(Clone, Debug, Default)]
+pub struct ClientMetrics {
+    /// Each frame's wait for its acknowledgement.
+    pub frame_ack: Histogram,
+    /// The longest wait for an acknowledgement in each failover.
+    pub failover: Histogram,
+    /// Failovers started.
+    pub failover_count: u64,
+    /// Agent frames that passed the fence.
+    pub played_frame_count: u64,
+    /// Agent frames dropped as cancelled, late or out of order.
+    pub dropped_frame_count: u64,
+    /// Requests to resend audio.
+    pub rewind_count: u64,
+}
+
+impl ClientMetrics {
+    /// Writes the metrics into a node's `status`.
+    pub fn write_status(&self, status: &mut NodeStatus) {
+        let counters = [
+            ("failovers", self.failover_count),
+            ("agent_frames_played", self.played_frame_count),
+            ("agent_frames_dropped", self.dropped_frame_count),
+            ("rewinds", self.rewind_count),
+        ];
+        status
+            .counters
+            .extend(counters.map(|(name, count)| (name.to_owned(), count)));
+        status
+            .histograms
+            .insert("frame_ack_ms".to_owned(), self.frame_ack.clone());
+        status
+            .histograms
+            .insert("failover_ms".to_owned(), self.failover.clone());
+    }
+}

@@ -1,0 +1,40 @@
+//! The client's timeouts and intervals.
+
+use std::time::Duration;
+
+/// The age of a stamp above which an agent frame is not played.
+pub const MAX_STAMP_AGE: Duration = Duration::from_millis(80);
+
+/// The time without an acknowledgement after which a call is lost.
+pub const RESUME_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The settings of a [`crate::Client`].
+#[derive(Clone, Debug)]
+pub struct ClientSettings {
+    /// The minimum time between batches on one connection. Control messages do not wait for it.
+    pub batch_interval: Duration,
+    /// How far ahead of real time the user plays audio. It is subtracted from [`MAX_STAMP_AGE`].
+    pub playout_lead: Duration,
+    /// The wait for a reply or an acknowledgement from a controller that sends nothing at all.
+    pub silent_controller_timeout: Duration,
+    /// The same wait for a controller that still sends heartbeats. It is longer because the usual
+    /// cause is a slow log, which a takeover would load further.
+    pub live_controller_timeout: Duration,
+    /// The time after which an open that no controller has answered counts as refused.
+    pub open_timeout: Duration,
+    /// See [`RESUME_TIMEOUT`].
+    pub resume_timeout: Duration,
+}
+
+impl Default for ClientSettings {
+    fn default() -> Self {
+        Self {
+            batch_interval: Duration::from_millis(4),
+            playout_lead: Duration::ZERO,
+            silent_controller_timeout: Duration::from_millis(250),
+            live_controller_timeout: Duration::from_millis(1200),
+            open_timeout: Duration::from_secs(2),
+            resume_timeout: RESUME_TIMEOUT,
+        }
+    }
+}
