@@ -1,1 +1,133 @@
-//! The `kiln-agent` crate.
+//! The API for writing an agent: dialogue state, replies, tools and business keys.
+//!
+//! An [`Agent`] runs in `reasoning` workers, often on a partial transcript whose result is
+//! discarded, so it must have no side effects. Side effects belong in a [`Tool`], which runs in a
+//! `tool` worker only after the step that requested it is durable.
+//!
+//! ```
+//! use kiln_agent::{Agent, Dialogue, Prompts, Reply, StepInput};
+//!
+//! struct Counter;
+//!
+//! impl Agent for Counter {
+//!     type State = u32;
+//!
+//!     fn prompts(&self) -> Prompts {
+//!         Prompts::with_greeting("Hello. Say something.")
+//!     }
+//!
+//!     fn build_reply(&self, turn_count: &mut u32, _input: &StepInput) -> Reply {
+//!         *turn_count += 1;
+//!         Reply::new(format!("That was turn {turn_count}."))
+//!     }
+//! }
+//!
+//! let first = Counter.run_step(&StepInput::default())?;
+//! let input = StepInput { state: first.plan.next_state, ..Default::default() };
+//! assert_eq!(Counter.run_step(&input)?.reply, "That was turn 2.");
+//! # Ok::<(), kiln_agent::StepError>(())
+//! ```
+
+mod heard;
+mod reply;
+mod tool;
+
+pub use kiln_protocol::dialogue::{
+    ActionResult, ActionStatus, AnswerKind, Ending, Plan, StepInput, Trigger,
+};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use crate::heard::HeardHistory;
+pub use crate::reply::{Action, Reply};
+pub use crate::tool::{Tool, ToolCall, ToolOutcome, Toolbox};
+
+/// A dialogue with typed state.
+pub trait Agent: Send + Sync + 'static {
+    /// Everything that the agent remembers about a call. It is logged with each committed step,
+    /// and survives the loss of any process.
+    type State: Default + Serialize + DeserializeOwned;
+
+    /// The texts that the platform plays without running a step.
+    fn prompts(&self) -> Prompts;
+
+    /// Answers a caller's turn or reports action results, and updates `state`.
+    fn build_reply(&self, state: &mut Self::State, input: &StepInput) -> Reply;
+}
+
+/// Texts that are synthesized once, before any call.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Prompts {
+    /// Starts the call.
+    pub greeting: String,
+    /// Plays while a reply is late.
+    pub filler: String,
+    /// Plays when the caller stays silent.
+    pub still_there: String,
+    /// Plays when her speech was recognized as nothing.
+    pub say_again: String,
+    /// Announces a transfer that the platform starts.
+    pub transfer: String,
+    /// Plays after a failed transfer.
+    pub transfer_failed: String,
+    /// Plays before the platform ends a silent call.
+    pub goodbye: String,
+}
+
+impl Prompts {
+    /// Returns generic English prompts with the given `greeting`.
+    pub fn with_greeting(greeting: impl Into<String>) -> Self {
+        Self {
+            greeting: greeting.into(),
+            filler: "One moment please.".into(),
+            still_there: "Are you still there?".into(),
+            say_again: "Sorry, I missed that. Could you say that again?".into(),
+            transfer: "Sorry, I cannot continue. I am transferring you to a colleague.".into(),
+            transfer_failed:
+                "Sorry, the transfer failed, but I am on the line. Can I help with anything else?"
+                    .into(),
+            goodbye: "I cannot hear you, so please call again. Goodbye.".into(),
+        }
+    }
+}
+
+/// The object-safe form of an [`Agent`], whose state is JSON.
+pub trait Dialogue: Send + Sync + 'static {
+    /// See [`Agent::prompts`].
+    fn prompts(&self) -> Prompts;
+
+    /// Runs one step. It has no side effects.
+    fn run_step(&self, input: &StepInput) -> Result<StepOutput, StepError>;
+}
+
+/// The result of one step.
+#[derive(Debug, Clone, PartialEq)]
+pub struct StepOutput {
+    /// The text to speak.
+    pub reply: String,
+    /// The next state and the actions.
+    pub plan: Plan,
+}
+
+/// The agent's state does not convert to or from JSON.
+///
+/// The message omits the JSON error's text, which may quote what the caller said.
+#[derive(Debug, thiserror::Error)]
+#[error("agent state does not match its type: {:?} error at column {}", .0.classify(), .0.column())]
+pub struct StepError(serde_json::Error);
+
+impl<A: Agent> Dialogue for A {
+    fn prompts(&self) -> Prompts {
+        Agent::prompts(self)
+    }
+
+    fn run_step(&self, input: &StepInput) -> Result<StepOutput, StepError> {
+        let mut state = match input.state.as_str() {
+            "" => A::State::default(),
+            json => serde_json::from_str(json).map_err(StepError)?,
+        };
+        let Reply { text, mut plan } = self.build_reply(&mut state, input);
+        plan.next_state = serde_json::to_string(&state).map_err(StepError)?;
+        Ok(StepOutput { reply: text, plan })
+    }
+}
