@@ -69,19 +69,33 @@ pub struct PolicyQuery {
 
 /// The result of a policy lookup.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Policy {
+    /// The number that was looked up.
+    pub policy_number: String,
+    /// Whether the caller may claim on it.
+    #[serde(flatten)]
+    pub status: PolicyStatus,
+}
+
+/// Whether a caller may claim on a policy.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "status", rename_all = "snake_case")]
-pub enum Policy {
-    /// The policy exists and the caller may claim on it.
-    Verified {
-        /// The cover limit in pounds.
-        cover_limit: u64,
-        /// The excess in pounds.
-        excess: u64,
-    },
+pub enum PolicyStatus {
+    /// The policy exists and the caller's number is registered on it.
+    Verified(Cover),
     /// The policy exists but the caller's number is not registered on it.
     NotHolder,
     /// No policy has that number.
     Unknown,
+}
+
+/// The terms of a policy.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cover {
+    /// The cover limit in pounds.
+    pub cover_limit: u64,
+    /// The excess in pounds.
+    pub excess: u64,
 }
 
 /// Opens a claim, or finds the one that this caller already has on the policy.
@@ -107,6 +121,10 @@ pub struct ClaimQuery {
 pub struct Claim {
     /// The claim's identifier.
     pub claim_id: String,
+    /// The policy that the claim is on.
+    pub policy_number: String,
+    /// The policy's current terms.
+    pub cover: Cover,
     /// The settlement offer, which keeps its id across calls.
     pub offer: Offer,
     /// The first payment of the offer.

@@ -1,12 +1,16 @@
 //! The Kinross Mutual claims agent, its tools and a stand-in claims server.
 
+mod agent;
 pub mod api;
 mod client;
 mod language;
 pub mod server;
 pub mod system;
+pub mod tools;
 
+pub use agent::KinrossAgent;
 pub use client::{ClaimsClient, ClientError};
 pub use language::{
     HeardReply, Intent, PayoutStatement, Question, classify_reply, classify_utterance,
 };
+pub use tools::{ToolSettings, build_toolbox};

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::api::{
-    Claim, ClaimQuery, LedgerEntry, LedgerEvent, NewClaim, Offer, Operation, Payment, Policy,
-    PolicyQuery, Request, Response,
+    Claim, ClaimQuery, Cover, LedgerEntry, LedgerEvent, NewClaim, Offer, Operation, Payment,
+    Policy, PolicyQuery, PolicyStatus, Request, Response,
 };
 
 const FIRST_PAYMENT_REFERENCE: u64 = 100_001;
@@ -253,20 +253,21 @@ impl ClaimsSystem {
         let body = match request.operation {
             Operation::LookUpPolicy => {
                 let query: PolicyQuery = serde_json::from_str(&request.body)?;
-                serde_json::to_string(&look_up_policy(&query.policy_number))?
+                let status = look_up_policy(&query.policy_number);
+                serde_json::to_string(&Policy {
+                    policy_number: query.policy_number,
+                    status,
+                })?
             }
             Operation::OpenClaim => {
                 let new_claim: NewClaim = serde_json::from_str(&request.body)?;
-                if !matches!(
-                    look_up_policy(&new_claim.policy_number),
-                    Policy::Verified { .. }
-                ) {
+                let PolicyStatus::Verified(cover) = look_up_policy(&new_claim.policy_number) else {
                     return Ok(build_error(
                         404,
                         "the caller holds no policy with this policy_number",
                     ));
-                }
-                let claim = derive_claim(&new_claim);
+                };
+                let claim = derive_claim(new_claim, cover);
                 serde_json::to_string(
                     self.claims
                         .get(&claim.claim_id)
@@ -327,23 +328,23 @@ impl ClaimsSystem {
 }
 
 /// Every ten-digit policy exists and is the caller's, except those with the prefixes 00 and 99.
-fn look_up_policy(policy_number: &str) -> Policy {
+fn look_up_policy(policy_number: &str) -> PolicyStatus {
     let is_well_formed =
         policy_number.len() == 10 && policy_number.bytes().all(|byte| byte.is_ascii_digit());
     if !is_well_formed || policy_number.starts_with("00") {
-        return Policy::Unknown;
+        return PolicyStatus::Unknown;
     }
     if policy_number.starts_with("99") {
-        return Policy::NotHolder;
+        return PolicyStatus::NotHolder;
     }
     let hash = xxh3_64(policy_number.as_bytes());
-    Policy::Verified {
+    PolicyStatus::Verified(Cover {
         cover_limit: 10_000 * (2 + hash % 7),
         excess: 50 * (2 + hash % 5),
-    }
+    })
 }
 
-fn derive_claim(new_claim: &NewClaim) -> Claim {
+fn derive_claim(new_claim: NewClaim, cover: Cover) -> Claim {
     let hash =
         xxh3_64(format!("{}/{}", new_claim.policy_number, new_claim.caller_number).as_bytes());
     Claim {
@@ -352,6 +353,8 @@ fn derive_claim(new_claim: &NewClaim) -> Claim {
             offer_id: format!("{OFFER_ID_PREFIX}{hash:016x}"),
             amount: 100 * (5 + hash % 90),
         },
+        policy_number: new_claim.policy_number,
+        cover,
         payment: None,
     }
 }

@@ -7,9 +7,7 @@ pub(crate) mod number;
 
 pub use heard::{HeardReply, PayoutStatement, Question, classify_reply};
 pub use intent::{Intent, classify_utterance};
-
-/// The token that speech recognition emits for a word that it could not recognize.
-pub(crate) const UNKNOWN_WORD: &str = "<unk>";
+use kiln_protocol::UNKNOWN_WORD;
 
 /// Lower-case words without punctuation or apostrophes.
 #[derive(Debug)]
@@ -47,6 +45,12 @@ impl Words {
             .rmatch_indices(phrase)
             .map(|(offset, _)| offset)
             .find(|&offset| bytes[offset - 1] == b' ' && bytes[offset + phrase.len()] == b' ')
+    }
+
+    /// Splits before the last occurrence of `phrase`.
+    pub(crate) fn split_at_last(&self, phrase: &str) -> Option<(Self, Self)> {
+        let (before, after) = self.padded_text.split_at(self.find_last(phrase)?);
+        Some((Self::parse(before), Self::parse(after)))
     }
 
     /// Returns whether any of the `|`-separated `phrases` occurs.

@@ -7,8 +7,12 @@ pub(crate) const NUMBER_DIGITS: usize = 10;
 /// The shortest run of consecutive digits that makes a turn with other words a dictation.
 const MIN_DICTATED_DIGITS: usize = 5;
 const CORRECTION_WORDS: &str = "no|sorry|wait|actually|mean|meant|wrong|correction|again|instead";
+pub(crate) const DIGIT_NAMES: [&str; 10] = [
+    "zero", "one", "two", "three", "four", "five", "six", "seven", "eight", "nine",
+];
 const HESITATIONS: &str = "um|uh|er|and|then|dash";
-const LEAD_IN_WORDS: &str = "my|the|policy|number|is|its|it|thats|ok|okay|yes|sure";
+const LEAD_IN_WORDS: &str =
+    "my|the|policy|number|is|its|it|thats|ok|okay|yes|sure|last|digit|a|was";
 
 /// The number in one turn.
 #[derive(Debug, PartialEq, Eq)]
@@ -22,9 +26,6 @@ pub(crate) enum Dictation {
 }
 
 fn parse_digits(word: &str) -> Option<&str> {
-    const NAMES: [&str; 10] = [
-        "zero", "one", "two", "three", "four", "five", "six", "seven", "eight", "nine",
-    ];
     if word.bytes().all(|byte| byte.is_ascii_digit()) {
         return Some(word);
     }
@@ -33,7 +34,7 @@ fn parse_digits(word: &str) -> Option<&str> {
     } else {
         word
     };
-    let index = NAMES.iter().position(|entry| *entry == name)?;
+    let index = DIGIT_NAMES.iter().position(|entry| *entry == name)?;
     Some(&"0123456789"[index..=index])
 }
 
@@ -99,6 +100,23 @@ pub(crate) fn parse_dictation(earlier_digits: &str, words: &Words) -> Dictation 
         NUMBER_DIGITS => Dictation::Complete(digits),
         _ => Dictation::Invalid,
     }
+}
+
+/// Applies a correction of the form "the last digit is five" to the number earlier in `words`, or
+/// else to `previous_number`. Returns `None` if `words` have no such correction.
+pub(crate) fn correct_last_digit(previous_number: &str, words: &Words) -> Option<Dictation> {
+    let (before, after) = words.split_at_last("last digit")?;
+    let mut number = match parse_dictation("", &before) {
+        Dictation::Complete(number) => number,
+        Dictation::Partial(digits) if digits.is_empty() => previous_number.to_owned(),
+        _ => String::new(),
+    };
+    Some(match (number.pop(), parse_dictation("", &after)) {
+        (Some(_), Dictation::Partial(digit)) if digit.len() == 1 => {
+            Dictation::Complete(number + &digit)
+        }
+        _ => Dictation::Invalid,
+    })
 }
 
 #[cfg(test)]

@@ -1,0 +1,126 @@
+//! Composes a step's reply: the remark, the results, and what the agent needs next.
+//!
+//! [`classify_reply`](crate::classify_reply) depends on the key phrases of these sentences.
+
+use kiln_agent::{Action, AnswerKind, Ending, Reply};
+use serde_json::json;
+
+use super::Step;
+use super::state::{Payout, Phase, push_unique};
+use crate::api::{NewClaim, Operation};
+use crate::language::number::NUMBER_DIGITS;
+
+impl Step<'_> {
+    pub(super) fn compose_reply(mut self) -> Reply {
+        self.open_claim_if_described();
+        let mut sentences = vec![std::mem::take(&mut self.remark)];
+        for &notice in &self.notices {
+            if let Some(sentence) = notice.build_sentence(self.state) {
+                sentences.push(sentence);
+                push_unique(&mut self.state.stated_notices, notice);
+            }
+        }
+        let (last_sentence, answer_kind) = self.build_last_sentence();
+        sentences.push(last_sentence);
+
+        let mut reply = Reply::new(sentences.join(" ").trim_start()).with_ending(self.ending);
+        reply = match answer_kind {
+            AnswerKind::Digits => {
+                reply.expect_digits((NUMBER_DIGITS - self.state.partial_digits.len()) as u32)
+            }
+            kind => reply.expect_answer(kind),
+        };
+        if let Some(key) = self.withdrawn_key {
+            reply = reply.with_withdrawal(key);
+        }
+        if !matches!(
+            self.state.phase,
+            Phase::AwaitingPolicy | Phase::VerifyingPolicy
+        ) {
+            reply = reply.with_label("policy", &self.state.policy_number);
+        }
+        if let Some(claim) = self.state.get_claim() {
+            reply = reply.with_label("claim", &claim.claim_id);
+        }
+        self.actions.into_iter().fold(reply, Reply::with_action)
+    }
+
+    fn open_claim_if_described(&mut self) {
+        if self.state.phase == Phase::AwaitingDescription
+            && !self.state.description.is_empty()
+            && !self.asks_to_repeat
+        {
+            let new_claim = NewClaim {
+                policy_number: self.state.policy_number.clone(),
+                caller_number: self.input.caller_number.clone(),
+                description: self.state.description.clone(),
+            };
+            self.actions.push(Action::new(
+                Operation::OpenClaim.tool_name(),
+                json!(new_claim),
+            ));
+            self.state.phase = Phase::OpeningClaim;
+        }
+    }
+
+    /// Returns a farewell, a question, or the acknowledgement of a request that is still running.
+    fn build_last_sentence(&self) -> (String, AnswerKind) {
+        use AnswerKind::{Description, Digits, Open, YesNo};
+        let state = &*self.state;
+        let has_partial_number = !state.partial_digits.is_empty();
+        let needs_approval = matches!(state.payout, Payout::Offered | Payout::Interrupted);
+        let (sentence, answer_kind) = match &state.phase {
+            _ if self.ending == Ending::HangUp => (
+                "Thank you for calling Kinross Mutual, and please take good care of yourself. Goodbye.",
+                Open,
+            ),
+            _ if self.ending == Ending::Transfer => (
+                "I am transferring you to a colleague, who will have the record of this call.",
+                Open,
+            ),
+            Phase::ClaimOpen(claim)
+                if needs_approval && state.topics.is_empty() && !has_partial_number =>
+            {
+                return (
+                    format!(
+                        "To settle your claim in full, our offer is {} pounds. Do you approve?",
+                        claim.offer.amount
+                    ),
+                    YesNo,
+                );
+            }
+            Phase::AwaitingPolicy if has_partial_number => (
+                "I have some of the digits. What is the rest of your policy number?",
+                Digits,
+            ),
+            _ if has_partial_number => (
+                "I only have part of that number. Could you finish it, or say that again?",
+                Digits,
+            ),
+            Phase::AwaitingPolicy => ("What is your policy number?", Digits),
+            Phase::AwaitingDescription if self.asks_to_repeat => {
+                ("Could you say that again?", Description)
+            }
+            _ if self.asks_to_repeat => ("Could you say that again?", Open),
+            Phase::VerifyingPolicy => (
+                "Thank you, I am looking up that policy for you now. One moment please.",
+                Open,
+            ),
+            Phase::AwaitingDescription => ("Please tell me what happened.", Description),
+            Phase::OpeningClaim => (
+                "I am sorry to hear that. One moment while I open your claim.",
+                Open,
+            ),
+            Phase::ClaimOpen(_) if state.payout == Payout::Committed => (
+                "Thank you, I am arranging that payment for you. One moment please.",
+                Open,
+            ),
+            Phase::ClaimOpen(_) if !state.topics.is_empty() => (
+                "Let me check that in our claims system for you. One moment please.",
+                Open,
+            ),
+            Phase::ClaimOpen(_) => ("Can I help with anything else?", Open),
+        };
+        (sentence.into(), answer_kind)
+    }
+}
