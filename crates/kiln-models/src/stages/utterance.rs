@@ -1,0 +1,93 @@
+//! The words in the audio of one utterance.
+
+use kiln_audio::FRAME_BYTES;
+use kiln_protocol::UNKNOWN_WORD;
+use kiln_protocol::worker::{Transcript, Word};
+
+use crate::script::{CallerWordFrame, ScriptFrame, StreamDecoder};
+
+pub(super) struct Utterance {
+    pub(super) first_frame: u32,
+    pub(super) end_frame: u32,
+    decoder: StreamDecoder,
+    words: Vec<DecodedWord>,
+}
+
+struct DecodedWord {
+    /// The latest frame received of the word.
+    frame: CallerWordFrame,
+    end_frame: u32,
+    received_frame_count: u8,
+    /// Partials that end at or after this frame show the right text.
+    revision_frame: u32,
+}
+
+impl Utterance {
+    pub(super) fn new(first_frame: u32) -> Self {
+        Self { first_frame, end_frame: first_frame, decoder: StreamDecoder::new(), words: Vec::new() }
+    }
+
+    /// Decodes `audio`, which starts at `first_frame >= self.end_frame`. For a misheard word,
+    /// `draw_revision_delay` maps its end frame to the frames for which the mishearing stands.
+    pub(super) fn push_audio(&mut self, first_frame: u32, audio: &[u8], mut draw_revision_delay: impl FnMut(u32) -> u32) {
+        const FRAME_SAMPLES: u64 = FRAME_BYTES as u64;
+        if first_frame > self.end_frame {
+            self.decoder.skip_samples(u64::from(first_frame - self.end_frame) * FRAME_SAMPLES);
+        }
+        self.end_frame = first_frame + (audio.len() / FRAME_BYTES) as u32;
+        let mut add_frame = |sample_offset: u64, content| {
+            let ScriptFrame::Caller(frame) = content else { return };
+            if let Some(word) = self.words.last_mut().filter(|word| word.is_continued_by(&frame)) {
+                word.frame.position = frame.position;
+                word.received_frame_count += 1;
+                return;
+            }
+            let frame_index = self.first_frame + ((sample_offset + FRAME_SAMPLES / 2) / FRAME_SAMPLES) as u32;
+            let end_frame = frame_index + u32::from(frame.frame_count - frame.position);
+            let revision_delay = frame.mishearing.map_or(0, |_| draw_revision_delay(end_frame));
+            let revision_frame = end_frame.saturating_add(revision_delay);
+            self.words.push(DecodedWord { frame, end_frame, received_frame_count: 1, revision_frame });
+        };
+        for frame in audio.chunks(FRAME_BYTES) {
+            self.decoder.push_samples(frame, &mut add_frame);
+        }
+    }
+
+    pub(super) fn get_last_word_end(&self) -> Option<u32> {
+        self.words.last().map(|word| word.end_frame)
+    }
+
+    /// Counts the word completions and revisions up to `end_frame`. Two partials with the same
+    /// count have the same words.
+    pub(super) fn count_changes(&self, end_frame: u32) -> usize {
+        let change_frames = self.words.iter().flat_map(|word| [word.end_frame, word.revision_frame]);
+        change_frames.filter(|&frame| frame <= end_frame).count()
+    }
+
+    /// Builds the transcript of the audio up to `end_frame`. A partial has only completed words.
+    pub(super) fn build_transcript(&self, end_frame: u32, is_final: bool) -> Transcript {
+        let words = self.words.iter().filter(|word| is_final || word.end_frame <= end_frame).map(|word| Word {
+            text: word.get_text(is_final || word.revision_frame <= end_frame).to_owned(),
+            first_frame: word.end_frame.saturating_sub(word.frame.frame_count.into()).max(self.first_frame),
+            end_frame: word.end_frame.min(end_frame),
+        });
+        Transcript { first_frame: self.first_frame, end_frame, words: words.collect(), is_final }
+    }
+}
+
+impl DecodedWord {
+    fn is_continued_by(&self, frame: &CallerWordFrame) -> bool {
+        frame.position > self.frame.position
+            && (frame.frame_count, frame.score) == (self.frame.frame_count, self.frame.score)
+            && frame.text == self.frame.text
+    }
+
+    fn get_text(&self, is_revised: bool) -> &str {
+        let missing_frame_count = self.frame.frame_count - self.received_frame_count;
+        match &self.frame.mishearing {
+            _ if missing_frame_count > self.received_frame_count => UNKNOWN_WORD,
+            Some(mishearing) if !is_revised => mishearing.as_str(),
+            _ => self.frame.text.as_str(),
+        }
+    }
+}
