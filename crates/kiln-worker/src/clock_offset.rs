@@ -16,8 +16,14 @@ impl ClockOffset {
     pub(crate) fn record_sample(&mut self, now: Timestamp, remote_us: u64) {
         let sample_us = i128::from(now.as_micros()) - i128::from(remote_us);
         let drift_us = (now - self.updated_at).as_micros() as i128 / DRIFT_DIVISOR;
-        if self.offset_us.is_none_or(|offset_us| sample_us <= offset_us + drift_us) {
-            *self = Self { offset_us: Some(sample_us), updated_at: now };
+        if self
+            .offset_us
+            .is_none_or(|offset_us| sample_us <= offset_us + drift_us)
+        {
+            *self = Self {
+                offset_us: Some(sample_us),
+                updated_at: now,
+            };
         }
     }
 

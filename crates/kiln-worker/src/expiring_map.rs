@@ -18,7 +18,11 @@ pub(crate) struct ExpiringMap<K, V> {
 
 impl<K, V> Default for ExpiringMap<K, V> {
     fn default() -> Self {
-        Self { current: FxHashMap::default(), previous: FxHashMap::default(), rotation_deadline: Timestamp::ZERO }
+        Self {
+            current: FxHashMap::default(),
+            previous: FxHashMap::default(),
+            rotation_deadline: Timestamp::ZERO,
+        }
     }
 }
 

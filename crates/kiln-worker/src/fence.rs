@@ -31,11 +31,18 @@ pub(crate) struct FenceTable {
 
 impl FenceTable {
     pub(crate) fn new(stage: Stage) -> Self {
-        Self { compares_term_only: matches!(stage, Stage::Asr | Stage::Tool), fences: ExpiringMap::default() }
+        Self {
+            compares_term_only: matches!(stage, Stage::Asr | Stage::Tool),
+            fences: ExpiringMap::default(),
+        }
     }
 
     pub(crate) fn raise_fence(&mut self, now: Timestamp, fence: &Fence) {
-        let epoch = if self.compares_term_only { Epoch::new(fence.epoch.term, 0) } else { fence.epoch };
+        let epoch = if self.compares_term_only {
+            Epoch::new(fence.epoch.term, 0)
+        } else {
+            fence.epoch
+        };
         let mut entry = self.fences.get(&fence.call_id).copied().unwrap_or_default();
         entry.dead_below = entry.dead_below.max(epoch);
         if !fence.skips_abort {

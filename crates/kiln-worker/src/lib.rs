@@ -1,15 +1,20 @@
 //! The worker: slots, priority queue, preemption and epoch fence, shared by all five stages.
 //!
-//! A stage implements [`Model`]. [`Worker`] is the sans-IO scheduler around it.
+//! A stage implements [`Model`]. [`Worker`] is the sans-IO scheduler around it, and [`run`] drives
+//! both on a node's event loop. `docs/worker-protocol.md` describes the messages.
 
 mod clock_offset;
+mod dialer;
+mod driver;
 mod expiring_map;
 mod fence;
 mod model;
 mod slot_time;
 mod subset;
+mod tool;
 mod worker;
 
+pub use driver::{Settings, run};
 pub use model::{JobEvent, JobId, Model};
-pub use subset::{SubsetIndex, select_controllers};
-pub use worker::{ControllerId, Worker, build_failure};
+pub use tool::ToolModel;
+pub use worker::{Worker, build_failure};

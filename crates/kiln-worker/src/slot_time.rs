@@ -42,7 +42,11 @@ impl SlotTime {
     }
 
     /// Counts the dead time of stale jobs that finished while their fence was in flight.
-    pub(crate) fn invalidate_finished_jobs(&mut self, invalidated_at: Timestamp, is_stale: impl Fn(CallId, Epoch) -> bool) {
+    pub(crate) fn invalidate_finished_jobs(
+        &mut self,
+        invalidated_at: Timestamp,
+        is_stale: impl Fn(CallId, Epoch) -> bool,
+    ) {
         self.recent.retain(|usage| {
             let is_stale = is_stale(usage.call_id, usage.epoch);
             if is_stale {

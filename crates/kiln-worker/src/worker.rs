@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 
 use kiln_protocol::node::{Stage, WorkerLoad};
 use kiln_protocol::worker::{
-    Failure, FailureReason, Fence, FromWorker, Priority, Request, Response, StreamAudio, ToWorker, request, response,
+    Failure, FailureReason, Fence, FromWorker, Priority, Request, Response, StreamAudio, ToWorker,
+    request, response,
 };
-use kiln_protocol::{CallId, Epoch, FRAME_BYTES, Timestamp};
+use kiln_protocol::{CallId, ConnectionId, Epoch, FRAME_BYTES, Timestamp};
 use rustc_hash::FxHashMap;
 
 use crate::clock_offset::ClockOffset;
@@ -19,10 +20,6 @@ use crate::{JobEvent, JobId, Model};
 /// Requests that may wait for each slot.
 const QUEUE_LENGTH_PER_SLOT: usize = 8;
 
-/// Identifies one connection to a controller. The driver never reuses a value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ControllerId(pub u64);
-
 /// Runs controllers' requests on a [`Model`]: committed work first, then speculation by
 /// confidence, then hedges.
 ///
@@ -30,7 +27,7 @@ pub struct ControllerId(pub u64);
 pub struct Worker<M> {
     model: M,
     process_id: u64,
-    connections: BTreeMap<ControllerId, Connection>,
+    connections: BTreeMap<ConnectionId, Connection>,
     /// Queued, running and aborting jobs.
     jobs: FxHashMap<JobId, Job>,
     /// Queued and running jobs.
@@ -45,13 +42,14 @@ pub struct Worker<M> {
     is_draining: bool,
 }
 
-type RequestKey = (ControllerId, u64);
+type RequestKey = (ConnectionId, u64);
 
 #[derive(Default)]
 struct Connection {
     clock_offset: ClockOffset,
     responses: Vec<Response>,
     needs_load: bool,
+    is_draining: bool,
 }
 
 struct Job {
@@ -99,13 +97,13 @@ impl<M: Model> Worker<M> {
     }
 
     /// Registers an established connection.
-    pub fn handle_connected(&mut self, controller: ControllerId) {
+    pub fn handle_connected(&mut self, controller: ConnectionId) {
         self.connections.insert(controller, Connection::default());
         self.broadcast_load();
     }
 
     /// Aborts the requests of a closed connection.
-    pub fn handle_disconnected(&mut self, now: Timestamp, controller: ControllerId) {
+    pub fn handle_disconnected(&mut self, now: Timestamp, controller: ConnectionId) {
         if self.connections.remove(&controller).is_some() {
             for job_id in self.find_jobs(|job| job.key.0 == controller) {
                 self.abort_job(now, job_id);
@@ -115,8 +113,10 @@ impl<M: Model> Worker<M> {
     }
 
     /// Handles a controller's message.
-    pub fn handle_message(&mut self, now: Timestamp, controller: ControllerId, message: ToWorker) {
-        let Some(connection) = self.connections.get_mut(&controller) else { return };
+    pub fn handle_message(&mut self, now: Timestamp, controller: ConnectionId, message: ToWorker) {
+        let Some(connection) = self.connections.get_mut(&controller) else {
+            return;
+        };
         connection.clock_offset.record_sample(now, message.clock_us);
         connection.needs_load |= message.requests_load;
         for fence in &message.fences {
@@ -151,13 +151,33 @@ impl<M: Model> Worker<M> {
         self.broadcast_load();
     }
 
+    /// Sets whether `controller` is told to send no new requests. Those that it sends still run.
+    pub fn set_connection_draining(&mut self, controller: ConnectionId, is_draining: bool) {
+        if let Some(connection) = self.connections.get_mut(&controller) {
+            connection.needs_load |= connection.is_draining != is_draining;
+            connection.is_draining = is_draining;
+        }
+    }
+
     /// Returns the next message to send: everything pending for one controller.
-    pub fn poll_transmit(&mut self) -> Option<(ControllerId, FromWorker)> {
-        let (&controller, connection) =
-            self.connections.iter_mut().find(|(_, connection)| connection.needs_load || !connection.responses.is_empty())?;
+    pub fn poll_transmit(&mut self) -> Option<(ConnectionId, FromWorker)> {
+        let (&controller, connection) = self
+            .connections
+            .iter_mut()
+            .find(|(_, connection)| connection.needs_load || !connection.responses.is_empty())?;
         connection.needs_load = false;
         let responses = std::mem::take(&mut connection.responses);
-        Some((controller, FromWorker { load: Some(self.report_load()), responses }))
+        let load = WorkerLoad {
+            is_draining: self.is_draining || connection.is_draining,
+            ..self.report_load()
+        };
+        Some((
+            controller,
+            FromWorker {
+                load: Some(load),
+                responses,
+            },
+        ))
     }
 
     /// Returns when to call [`Self::handle_timeout`]. An idle worker has no deadline.
@@ -187,18 +207,32 @@ impl<M: Model> Worker<M> {
         self.jobs.is_empty()
     }
 
+    /// Returns whether a request from `controller` is queued or running.
+    pub fn has_requests_from(&self, controller: ConnectionId) -> bool {
+        self.job_ids.keys().any(|key| key.0 == controller)
+    }
+
     /// Returns the model, for a driver that passes it completions.
     pub fn model_mut(&mut self) -> &mut M {
         &mut self.model
     }
 
-    fn apply_fence(&mut self, now: Timestamp, controller: ControllerId, fence: &Fence) {
-        let invalidated_at = self.connections[&controller].clock_offset.convert_to_local(fence.invalidated_at_us).min(now);
+    fn apply_fence(&mut self, now: Timestamp, controller: ConnectionId, fence: &Fence) {
+        let invalidated_at = self.connections[&controller]
+            .clock_offset
+            .convert_to_local(fence.invalidated_at_us)
+            .min(now);
         self.fences.raise_fence(now, fence);
-        let is_stale = |call_id, epoch| call_id == fence.call_id && self.fences.check_epoch(call_id, epoch) != EpochStatus::Live;
-        self.slot_time.invalidate_finished_jobs(invalidated_at, is_stale);
+        let is_stale = |call_id, epoch| {
+            call_id == fence.call_id && self.fences.check_epoch(call_id, epoch) != EpochStatus::Live
+        };
+        self.slot_time
+            .invalidate_finished_jobs(invalidated_at, is_stale);
         for job_id in self.find_jobs(|job| is_stale(job.call_id, job.epoch)) {
-            let job = self.jobs.get_mut(&job_id).expect("`find_jobs` returns existing jobs");
+            let job = self
+                .jobs
+                .get_mut(&job_id)
+                .expect("`find_jobs` returns existing jobs");
             job.invalidated_at.get_or_insert(invalidated_at);
             if self.fences.check_epoch(job.call_id, job.epoch) == EpochStatus::Aborted {
                 self.abort_job(now, job_id);
@@ -215,7 +249,10 @@ impl<M: Model> Worker<M> {
 
     fn promote_request(&mut self, now: Timestamp, key: RequestKey) {
         if let Some(&job_id) = self.job_ids.get(&key) {
-            let job = self.jobs.get_mut(&job_id).expect("`job_ids` refers to existing jobs");
+            let job = self
+                .jobs
+                .get_mut(&job_id)
+                .expect("`job_ids` refers to existing jobs");
             if let Some(request) = self.queue.remove(&(job.rank, job_id)) {
                 self.queue.insert((Rank::Committed, job_id), request);
             }
@@ -225,15 +262,15 @@ impl<M: Model> Worker<M> {
         }
     }
 
-    fn enqueue_request(&mut self, controller: ControllerId, request: Request) {
+    fn enqueue_request(&mut self, controller: ConnectionId, request: Request) {
         let key = (controller, request.request_id);
         let (call_id, epoch) = (request.call_id, request.epoch);
         let rank = match (self.early_commands.get(&key), request.priority()) {
             (Some(EarlyCommand::Cancel), _) => return,
             (Some(EarlyCommand::Promote), _) | (None, Priority::Committed) => Rank::Committed,
-            (None, Priority::Speculative) => {
-                Rank::Speculative { confidence: Reverse((request.confidence * f32::from(u16::MAX)) as u16) }
-            }
+            (None, Priority::Speculative) => Rank::Speculative {
+                confidence: Reverse((request.confidence * f32::from(u16::MAX)) as u16),
+            },
             (None, Priority::Hedge) => Rank::Hedge,
         };
         let invalidated_at = match self.fences.check_epoch(call_id, epoch) {
@@ -249,7 +286,18 @@ impl<M: Model> Worker<M> {
         }
         let job_id = JobId(self.next_job_id);
         self.next_job_id += 1;
-        self.jobs.insert(job_id, Job { key, call_id, epoch, rank, started_at: None, invalidated_at, is_aborting: false });
+        self.jobs.insert(
+            job_id,
+            Job {
+                key,
+                call_id,
+                epoch,
+                rank,
+                started_at: None,
+                invalidated_at,
+                is_aborting: false,
+            },
+        );
         self.job_ids.insert(key, job_id);
         self.queue.insert((rank, job_id), request);
     }
@@ -267,8 +315,10 @@ impl<M: Model> Worker<M> {
         }
     }
 
-    fn forward_audio(&mut self, now: Timestamp, controller: ControllerId, audio: StreamAudio) {
-        let Some(&job_id) = self.job_ids.get(&(controller, audio.request_id)) else { return };
+    fn forward_audio(&mut self, now: Timestamp, controller: ConnectionId, audio: StreamAudio) {
+        let Some(&job_id) = self.job_ids.get(&(controller, audio.request_id)) else {
+            return;
+        };
         if self.model.stage() == Stage::Asr && audio.audio.len().is_multiple_of(FRAME_BYTES) {
             self.model.push_audio(now, job_id, audio);
         } else {
@@ -281,8 +331,13 @@ impl<M: Model> Worker<M> {
     fn schedule_jobs(&mut self, now: Timestamp) {
         let slot_count = self.model.slot_count() as usize;
         while self.jobs.len() - self.queue.len() < slot_count {
-            let Some(((_, job_id), request)) = self.queue.pop_first() else { return };
-            self.jobs.get_mut(&job_id).expect("a queued request has a job").started_at = Some(now);
+            let Some(((_, job_id), request)) = self.queue.pop_first() else {
+                return;
+            };
+            self.jobs
+                .get_mut(&job_id)
+                .expect("a queued request has a job")
+                .started_at = Some(now);
             self.model.start_job(now, job_id, request);
         }
         self.preempt_jobs(now);
@@ -295,14 +350,20 @@ impl<M: Model> Worker<M> {
 
     /// Aborts the least valuable running jobs until a slot is being freed for each committed request.
     fn preempt_jobs(&mut self, now: Timestamp) {
-        let committed_count = self.queue.keys().take_while(|(rank, _)| *rank == Rank::Committed).count();
+        let committed_count = self
+            .queue
+            .keys()
+            .take_while(|(rank, _)| *rank == Rank::Committed)
+            .count();
         let aborting_count = self.jobs.values().filter(|job| job.is_aborting).count();
         for _ in aborting_count..committed_count {
-            let candidates = self
-                .jobs
-                .iter()
-                .filter(|(_, job)| job.started_at.is_some() && !job.is_aborting && job.rank != Rank::Committed);
-            let Some((_, job_id)) = candidates.map(|(&job_id, job)| (job.rank, job_id)).max() else { return };
+            let candidates = self.jobs.iter().filter(|(_, job)| {
+                job.started_at.is_some() && !job.is_aborting && job.rank != Rank::Committed
+            });
+            let Some((_, job_id)) = candidates.map(|(&job_id, job)| (job.rank, job_id)).max()
+            else {
+                return;
+            };
             self.fail_job(now, job_id, FailureReason::Preempted);
         }
     }
@@ -321,12 +382,22 @@ impl<M: Model> Worker<M> {
     }
 
     fn release_slot(&mut self, now: Timestamp, job_id: JobId) {
-        let job = self.jobs.remove(&job_id).expect("the model finishes each job once");
-        let started_at = job.started_at.expect("the model finishes only started jobs");
+        let job = self
+            .jobs
+            .remove(&job_id)
+            .expect("the model finishes each job once");
+        let started_at = job
+            .started_at
+            .expect("the model finishes only started jobs");
         if !job.is_aborting {
             self.job_ids.remove(&job.key);
         }
-        let usage = SlotUsage { call_id: job.call_id, epoch: job.epoch, started_at, finished_at: now };
+        let usage = SlotUsage {
+            call_id: job.call_id,
+            epoch: job.epoch,
+            started_at,
+            finished_at: now,
+        };
         self.slot_time.record_usage(usage, job.invalidated_at);
     }
 
@@ -337,7 +408,9 @@ impl<M: Model> Worker<M> {
     }
 
     fn abort_job(&mut self, now: Timestamp, job_id: JobId) {
-        let Some(job) = self.jobs.get_mut(&job_id).filter(|job| !job.is_aborting) else { return };
+        let Some(job) = self.jobs.get_mut(&job_id).filter(|job| !job.is_aborting) else {
+            return;
+        };
         self.job_ids.remove(&job.key);
         if job.started_at.is_some() {
             job.is_aborting = true;
@@ -350,16 +423,29 @@ impl<M: Model> Worker<M> {
     }
 
     fn find_jobs(&self, predicate: impl Fn(&Job) -> bool) -> Vec<JobId> {
-        self.jobs.iter().filter(|(_, job)| predicate(job)).map(|(&job_id, _)| job_id).collect()
+        self.jobs
+            .iter()
+            .filter(|(_, job)| predicate(job))
+            .map(|(&job_id, _)| job_id)
+            .collect()
     }
 
     fn send_failure(&mut self, key: RequestKey, epoch: Epoch, reason: FailureReason) {
         self.send_response(key, epoch, build_failure(reason));
     }
 
-    fn send_response(&mut self, (controller, request_id): RequestKey, epoch: Epoch, kind: response::Kind) {
+    fn send_response(
+        &mut self,
+        (controller, request_id): RequestKey,
+        epoch: Epoch,
+        kind: response::Kind,
+    ) {
         if let Some(connection) = self.connections.get_mut(&controller) {
-            connection.responses.push(Response { request_id, epoch, kind: Some(kind) });
+            connection.responses.push(Response {
+                request_id,
+                epoch,
+                kind: Some(kind),
+            });
         }
     }
 
@@ -372,7 +458,9 @@ impl<M: Model> Worker<M> {
 
 /// Builds the response of a request that ends without its result.
 pub fn build_failure(reason: FailureReason) -> response::Kind {
-    response::Kind::Failure(Failure { reason: reason.into() })
+    response::Kind::Failure(Failure {
+        reason: reason.into(),
+    })
 }
 
 fn get_request_stage(kind: &request::Kind) -> Stage {

@@ -36,21 +36,31 @@ impl Stream {
     }
 
     /// Recognizes `audio`. Returns `Break` if the stream accepts no more.
-    pub(super) fn push_audio(&mut self, context: &mut JobContext, audio: &StreamAudio) -> ControlFlow<()> {
+    pub(super) fn push_audio(
+        &mut self,
+        context: &mut JobContext,
+        audio: &StreamAudio,
+    ) -> ControlFlow<()> {
         // Audio that overlaps the open utterance is a replay, and starts it again.
-        let open_utterance = self.utterance.take().filter(|utterance| utterance.end_frame <= audio.first_frame);
+        let open_utterance = self
+            .utterance
+            .take()
+            .filter(|utterance| utterance.end_frame <= audio.first_frame);
         let mut utterance = open_utterance.unwrap_or_else(|| {
             self.reported_change_count = 0;
             Utterance::new(audio.first_frame)
         });
-        let frame_count = (audio.first_frame - utterance.first_frame) as usize + audio.audio.len() / FRAME_BYTES;
+        let frame_count =
+            (audio.first_frame - utterance.first_frame) as usize + audio.audio.len() / FRAME_BYTES;
         if frame_count > MAX_UTTERANCE_FRAME_COUNT || audio.first_frame > MAX_FRAME_INDEX {
             context.fail_job();
             return ControlFlow::Break(());
         }
         utterance.push_audio(audio.first_frame, &audio.audio, |word_end_frame| {
             let key = self.build_input_key(word_end_frame, "revision");
-            let delay_ms = context.latency.draw_ms(context.profile.asr.revision_delay_ms, key);
+            let delay_ms = context
+                .latency
+                .draw_ms(context.profile.asr.revision_delay_ms, key);
             (delay_ms / f64::from(FRAME_MS)).ceil() as u32
         });
         self.schedule_partial(context, &utterance);
@@ -70,11 +80,14 @@ impl Stream {
     fn schedule_partial(&mut self, context: &mut JobContext, utterance: &Utterance) {
         let profile = &context.profile.asr;
         let interval = count_frames(profile.partial_interval_ms.get());
-        let end_frame = utterance.end_frame - (utterance.end_frame - utterance.first_frame) % interval;
+        let end_frame =
+            utterance.end_frame - (utterance.end_frame - utterance.first_frame) % interval;
         let change_count = utterance.count_changes(end_frame);
         if std::mem::replace(&mut self.reported_change_count, change_count) != change_count {
             let key = self.build_input_key(end_frame, "partial");
-            let delay = context.latency.draw_latency(context.now, profile.partial_delay_ms, key);
+            let delay = context
+                .latency
+                .draw_latency(context.now, profile.partial_delay_ms, key);
             self.last_partial_at = self.last_partial_at.max(context.now + delay);
             let partial = response::Kind::Transcript(utterance.build_transcript(end_frame, false));
             context.schedule_step(self.last_partial_at, Step::Respond(partial));
@@ -86,23 +99,35 @@ impl Stream {
         let profile = &context.profile.asr;
         let last_word_end = utterance.get_last_word_end();
         // Finalizing early gains nothing: the model waits for the context that it was not given.
-        let context_end = last_word_end.map_or(0, |end_frame| end_frame + count_frames(profile.final_context_ms));
+        let context_end = last_word_end.map_or(0, |end_frame| {
+            end_frame + count_frames(profile.final_context_ms)
+        });
         let key = self.build_input_key(last_word_end.unwrap_or(utterance.first_frame), "final");
         let final_at = context.now
             + FRAME_DURATION * context_end.saturating_sub(utterance.end_frame)
-            + context.latency.draw_latency(context.now, profile.final_delay_ms, key)
+            + context
+                .latency
+                .draw_latency(context.now, profile.final_delay_ms, key)
             + context.latency.draw_stall(profile.stall_probability);
-        if context.latency.draw_event(profile.missing_final_probability) {
+        if context
+            .latency
+            .draw_event(profile.missing_final_probability)
+        {
             return final_at;
         }
         if self.last_partial_at > final_at {
-            context.schedule.remove_steps(context.job_id, |due_at, step| {
-                matches!(step, Step::Respond(response::Kind::Transcript(partial))
+            context
+                .schedule
+                .remove_steps(context.job_id, |due_at, step| {
+                    matches!(step, Step::Respond(response::Kind::Transcript(partial))
                     if due_at > final_at && partial.first_frame == utterance.first_frame)
-            });
+                });
         }
         let transcript = utterance.build_transcript(utterance.end_frame, true);
-        context.schedule_step(final_at, Step::Respond(response::Kind::Transcript(transcript)));
+        context.schedule_step(
+            final_at,
+            Step::Respond(response::Kind::Transcript(transcript)),
+        );
         final_at
     }
 

@@ -32,7 +32,11 @@ pub(super) struct LatencySampler {
 
 impl LatencySampler {
     pub(super) fn new(common: CommonProfile, seed: u64) -> Self {
-        Self { common, rng: SmallRng::seed_from_u64(seed), spell_start_s: None }
+        Self {
+            common,
+            rng: SmallRng::seed_from_u64(seed),
+            spell_start_s: None,
+        }
     }
 
     /// Draws from `distribution_ms`, with `input_variance_share` of the log-variance fixed by `key`.
@@ -44,7 +48,12 @@ impl LatencySampler {
     }
 
     /// Draws the latency of work that starts at `now`.
-    pub(super) fn draw_latency(&mut self, now: Timestamp, distribution_ms: LogNormal, key: InputKey) -> Duration {
+    pub(super) fn draw_latency(
+        &mut self,
+        now: Timestamp,
+        distribution_ms: LogNormal,
+        key: InputKey,
+    ) -> Duration {
         let latency_ms = self.draw_ms(distribution_ms, key);
         self.apply_slow_spell(now, latency_ms)
     }
@@ -68,11 +77,19 @@ impl LatencySampler {
         let now_s = now.as_micros() as f64 / 1e6;
         let earliest_start_s = now_s - self.common.slow_spell_duration_s;
         // The process is memoryless: the first start after `earliest_start_s` is exponential.
-        let start_s = self.spell_start_s.filter(|start_s| *start_s > earliest_start_s).unwrap_or_else(|| {
-            earliest_start_s + self.common.slow_spell_interval_s * self.rng.sample::<f64, _>(Exp1)
-        });
+        let start_s = self
+            .spell_start_s
+            .filter(|start_s| *start_s > earliest_start_s)
+            .unwrap_or_else(|| {
+                earliest_start_s
+                    + self.common.slow_spell_interval_s * self.rng.sample::<f64, _>(Exp1)
+            });
         self.spell_start_s = Some(start_s);
-        convert_to_duration(if start_s <= now_s { latency_ms * self.common.slow_spell_factor } else { latency_ms })
+        convert_to_duration(if start_s <= now_s {
+            latency_ms * self.common.slow_spell_factor
+        } else {
+            latency_ms
+        })
     }
 }
 

@@ -66,7 +66,12 @@ impl SimulatedModel {
     ///
     /// # Panics
     /// If `stage` is [`Stage::Tool`], which is not simulated.
-    pub fn new(stage: Stage, profile: Arc<Profile>, dialogue: Arc<dyn Dialogue>, seed: u64) -> Self {
+    pub fn new(
+        stage: Stage,
+        profile: Arc<Profile>,
+        dialogue: Arc<dyn Dialogue>,
+        seed: u64,
+    ) -> Self {
         let slot_count = match stage {
             Stage::Asr => profile.asr.streams_per_worker,
             Stage::TurnDetector => profile.turn_detector.slots_per_worker,
@@ -97,22 +102,50 @@ impl Model for SimulatedModel {
     }
 
     fn start_job(&mut self, now: Timestamp, job_id: JobId, request: Request) {
-        let Self { profile, latency, schedule, .. } = self;
-        let mut context = JobContext { now, job_id, profile, latency, schedule };
+        let Self {
+            profile,
+            latency,
+            schedule,
+            ..
+        } = self;
+        let mut context = JobContext {
+            now,
+            job_id,
+            profile,
+            latency,
+            schedule,
+        };
         match &request.kind {
             Some(request::Kind::Asr(options)) => {
-                self.streams.insert(job_id, asr::Stream::new(request.call_id, options));
+                self.streams
+                    .insert(job_id, asr::Stream::new(request.call_id, options));
             }
-            Some(request::Kind::TurnDetector(input)) => turn_detector::start_job(&mut context, &request, &input.audio),
-            Some(request::Kind::Reasoning(input)) => reasoning::start_job(&mut context, &request, input, &*self.dialogue),
+            Some(request::Kind::TurnDetector(input)) => {
+                turn_detector::start_job(&mut context, &request, &input.audio)
+            }
+            Some(request::Kind::Reasoning(input)) => {
+                reasoning::start_job(&mut context, &request, input, &*self.dialogue)
+            }
             Some(request::Kind::Tts(input)) => tts::start_job(&mut context, &request, input),
             Some(request::Kind::Tool(_)) | None => context.fail_job(),
         }
     }
 
     fn push_audio(&mut self, now: Timestamp, job_id: JobId, audio: StreamAudio) {
-        let Self { profile, latency, schedule, streams, .. } = self;
-        let mut context = JobContext { now, job_id, profile, latency, schedule };
+        let Self {
+            profile,
+            latency,
+            schedule,
+            streams,
+            ..
+        } = self;
+        let mut context = JobContext {
+            now,
+            job_id,
+            profile,
+            latency,
+            schedule,
+        };
         if let Some(stream) = streams.get_mut(&job_id)
             && stream.push_audio(&mut context, &audio).is_break()
         {
@@ -124,14 +157,17 @@ impl Model for SimulatedModel {
         let abort_delay = Duration::from_millis(self.profile.common.abort_delay_ms.into());
         self.streams.remove(&job_id);
         self.schedule.remove_steps(job_id, |_, _| true);
-        self.schedule.insert_step(now + abort_delay, job_id, Step::Finish);
+        self.schedule
+            .insert_step(now + abort_delay, job_id, Step::Finish);
     }
 
     fn poll_event(&mut self, now: Timestamp) -> Option<JobEvent> {
         let (job_id, step) = self.schedule.pop_due_step(now)?;
         Some(match step {
             Step::Respond(kind) => JobEvent::Output(job_id, kind),
-            Step::Synthesize(clause, frames) => JobEvent::Output(job_id, clause.synthesize_chunk(frames, &mut self.encoder)),
+            Step::Synthesize(clause, frames) => {
+                JobEvent::Output(job_id, clause.synthesize_chunk(frames, &mut self.encoder))
+            }
             Step::Finish => JobEvent::Finished(job_id),
         })
     }

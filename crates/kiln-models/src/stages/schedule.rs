@@ -26,12 +26,18 @@ pub(super) struct Schedule {
 
 impl Schedule {
     pub(super) fn insert_step(&mut self, due_at: Timestamp, job_id: JobId, step: Step) {
-        self.steps.insert((due_at, self.next_sequence), (job_id, step));
+        self.steps
+            .insert((due_at, self.next_sequence), (job_id, step));
         self.next_sequence += 1;
     }
 
-    pub(super) fn remove_steps(&mut self, job_id: JobId, predicate: impl Fn(Timestamp, &Step) -> bool) {
-        self.steps.retain(|&(due_at, _), (owner, step)| *owner != job_id || !predicate(due_at, step));
+    pub(super) fn remove_steps(
+        &mut self,
+        job_id: JobId,
+        predicate: impl Fn(Timestamp, &Step) -> bool,
+    ) {
+        self.steps
+            .retain(|&(due_at, _), (owner, step)| *owner != job_id || !predicate(due_at, step));
     }
 
     pub(super) fn pop_due_step(&mut self, now: Timestamp) -> Option<(JobId, Step)> {

@@ -29,35 +29,49 @@ pub(super) struct Clause {
 pub(super) fn start_job(context: &mut JobContext, request: &Request, input: &TtsRequest) {
     let (now, profile) = (context.now, &context.profile.tts);
     let word_count = input.text.split_whitespace().count();
-    let can_start = word_count >= profile.min_clause_words as usize || input.ends_reply || input.transcript_hash.is_none();
+    let can_start = word_count >= profile.min_clause_words as usize
+        || input.ends_reply
+        || input.transcript_hash.is_none();
     if !can_start || input.first_word_index as usize + word_count > usize::from(u16::MAX) {
         return context.fail_job();
     }
     let clause = Arc::new(Clause::new(request, input, profile.speech_rate_wpm));
     let key = InputKey::new(request.call_id, request.turn, input.text.as_bytes());
     let first_audio_at = now
-        + context.latency.draw_latency(now, profile.first_audio_ms, key)
+        + context
+            .latency
+            .draw_latency(now, profile.first_audio_ms, key)
         + context.latency.draw_stall(profile.stall_probability);
 
     let chunk_frame_count = count_frames(profile.chunk_ms.get());
     let chunk_ms = f64::from(chunk_frame_count * FRAME_MS);
-    let chunk_interval = context.latency.apply_slow_spell(now, chunk_ms * profile.real_time_factor);
+    let chunk_interval = context
+        .latency
+        .apply_slow_spell(now, chunk_ms * profile.real_time_factor);
     let frames = clause.get_frames();
     let chunk_count = (frames.len() as u32).div_ceil(chunk_frame_count).max(1);
-    let get_chunk_start = |chunk_index: u32| (frames.start + chunk_index * chunk_frame_count).min(frames.end);
+    let get_chunk_start =
+        |chunk_index: u32| (frames.start + chunk_index * chunk_frame_count).min(frames.end);
     let mut first_chunk = 0;
     while first_chunk < chunk_count {
-        let send_deadline = (FRAME_DURATION * first_chunk * chunk_frame_count).mul_f64(MAX_PLAYOUT_SHARE);
+        let send_deadline =
+            (FRAME_DURATION * first_chunk * chunk_frame_count).mul_f64(MAX_PLAYOUT_SHARE);
         let last_chunk = (first_chunk..chunk_count)
             .take((MAX_MESSAGE_FRAME_COUNT / chunk_frame_count) as usize)
             .take_while(|&chunk_index| chunk_interval * chunk_index <= send_deadline)
             .last()
             .unwrap_or(first_chunk);
-        let step = Step::Synthesize(clause.clone(), get_chunk_start(first_chunk)..get_chunk_start(last_chunk + 1));
+        let step = Step::Synthesize(
+            clause.clone(),
+            get_chunk_start(first_chunk)..get_chunk_start(last_chunk + 1),
+        );
         context.schedule_step(first_audio_at + chunk_interval * last_chunk, step);
         first_chunk = last_chunk + 1;
     }
-    context.schedule_step(first_audio_at + chunk_interval * (chunk_count - 1), Step::Finish);
+    context.schedule_step(
+        first_audio_at + chunk_interval * (chunk_count - 1),
+        Step::Finish,
+    );
 }
 
 impl Clause {
@@ -79,32 +93,51 @@ impl Clause {
             transcript_hash: input.transcript_hash.unwrap_or_default().into(),
             ..Default::default()
         };
-        Self { template, words, boundaries }
+        Self {
+            template,
+            words,
+            boundaries,
+        }
     }
 
     fn get_frames(&self) -> Range<u32> {
         self.boundaries[0]..self.boundaries[self.words.len()]
     }
 
-    pub(super) fn synthesize_chunk(&self, frames: Range<u32>, encoder: &mut ScriptEncoder) -> response::Kind {
+    pub(super) fn synthesize_chunk(
+        &self,
+        frames: Range<u32>,
+        encoder: &mut ScriptEncoder,
+    ) -> response::Kind {
         let mut audio = Vec::with_capacity(frames.len() * FRAME_BYTES);
         let mut word_frame_counts = Vec::new();
-        for (offset, (&text, &[start, end])) in self.words.iter().zip(self.boundaries.array_windows()).enumerate() {
+        for (offset, (&text, &[start, end])) in self
+            .words
+            .iter()
+            .zip(self.boundaries.array_windows())
+            .enumerate()
+        {
             if frames.start == self.boundaries[0] {
                 word_frame_counts.push(end - start);
             }
             for frame_index in start.max(frames.start)..end.min(frames.end) {
-                audio.extend_from_slice(&encoder.encode_frame(&ScriptFrame::Agent(AgentWordFrame {
-                    text,
-                    word_index: self.template.word_index + offset as u16,
-                    position: (frame_index - start) as u8,
-                    frame_count: (end - start) as u8,
-                    frame_index,
-                    ..self.template
-                })));
+                audio.extend_from_slice(&encoder.encode_frame(&ScriptFrame::Agent(
+                    AgentWordFrame {
+                        text,
+                        word_index: self.template.word_index + offset as u16,
+                        position: (frame_index - start) as u8,
+                        frame_count: (end - start) as u8,
+                        frame_index,
+                        ..self.template
+                    },
+                )));
             }
         }
         let is_last = frames.end == self.get_frames().end;
-        response::Kind::Chunk(AudioChunk { audio: audio.into(), word_frame_counts, is_last })
+        response::Kind::Chunk(AudioChunk {
+            audio: audio.into(),
+            word_frame_counts,
+            is_last,
+        })
     }
 }

@@ -10,7 +10,10 @@ use crate::script::{ScriptFrame, StreamDecoder};
 pub(super) fn start_job(context: &mut JobContext, request: &Request, audio: &[u8]) {
     let profile = &context.profile.turn_detector;
     let key = InputKey::new(request.call_id, request.turn, audio);
-    let due_at = context.now + context.latency.draw_latency(context.now, profile.inference_ms, key);
+    let due_at = context.now
+        + context
+            .latency
+            .draw_latency(context.now, profile.inference_ms, key);
     let response = match read_score(audio, count_frames(profile.context_ms)) {
         Some(score) => response::Kind::Score(score),
         None => response::Kind::NoScore(NoScore {}),
@@ -20,7 +23,13 @@ pub(super) fn start_job(context: &mut JobContext, request: &Request, audio: &[u8
 
 /// Returns the last word's score, if `audio` ends with `context_frame_count` frames of silence.
 fn read_score(audio: &[u8], context_frame_count: u32) -> Option<f32> {
-    let silent_frame_count = audio.as_rchunks().1.iter().rev().take_while(|frame| !is_speech(frame)).count();
+    let silent_frame_count = audio
+        .as_rchunks()
+        .1
+        .iter()
+        .rev()
+        .take_while(|frame| !is_speech(frame))
+        .count();
     if silent_frame_count < context_frame_count as usize {
         return None;
     }

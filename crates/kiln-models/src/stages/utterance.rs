@@ -24,29 +24,54 @@ struct DecodedWord {
 
 impl Utterance {
     pub(super) fn new(first_frame: u32) -> Self {
-        Self { first_frame, end_frame: first_frame, decoder: StreamDecoder::new(), words: Vec::new() }
+        Self {
+            first_frame,
+            end_frame: first_frame,
+            decoder: StreamDecoder::new(),
+            words: Vec::new(),
+        }
     }
 
     /// Decodes `audio`, which starts at `first_frame >= self.end_frame`. For a misheard word,
     /// `draw_revision_delay` maps its end frame to the frames for which the mishearing stands.
-    pub(super) fn push_audio(&mut self, first_frame: u32, audio: &[u8], mut draw_revision_delay: impl FnMut(u32) -> u32) {
+    pub(super) fn push_audio(
+        &mut self,
+        first_frame: u32,
+        audio: &[u8],
+        mut draw_revision_delay: impl FnMut(u32) -> u32,
+    ) {
         const FRAME_SAMPLES: u64 = FRAME_BYTES as u64;
         if first_frame > self.end_frame {
-            self.decoder.skip_samples(u64::from(first_frame - self.end_frame) * FRAME_SAMPLES);
+            self.decoder
+                .skip_samples(u64::from(first_frame - self.end_frame) * FRAME_SAMPLES);
         }
         self.end_frame = first_frame + (audio.len() / FRAME_BYTES) as u32;
         let mut add_frame = |sample_offset: u64, content| {
-            let ScriptFrame::Caller(frame) = content else { return };
-            if let Some(word) = self.words.last_mut().filter(|word| word.is_continued_by(&frame)) {
+            let ScriptFrame::Caller(frame) = content else {
+                return;
+            };
+            let frame_index =
+                self.first_frame + ((sample_offset + FRAME_SAMPLES / 2) / FRAME_SAMPLES) as u32;
+            let end_frame = frame_index + u32::from(frame.frame_count - frame.position);
+            if let Some(word) = self
+                .words
+                .last_mut()
+                .filter(|word| word.is_continued_by(&frame, end_frame))
+            {
                 word.frame.position = frame.position;
                 word.received_frame_count += 1;
                 return;
             }
-            let frame_index = self.first_frame + ((sample_offset + FRAME_SAMPLES / 2) / FRAME_SAMPLES) as u32;
-            let end_frame = frame_index + u32::from(frame.frame_count - frame.position);
-            let revision_delay = frame.mishearing.map_or(0, |_| draw_revision_delay(end_frame));
+            let revision_delay = frame
+                .mishearing
+                .map_or(0, |_| draw_revision_delay(end_frame));
             let revision_frame = end_frame.saturating_add(revision_delay);
-            self.words.push(DecodedWord { frame, end_frame, received_frame_count: 1, revision_frame });
+            self.words.push(DecodedWord {
+                frame,
+                end_frame,
+                received_frame_count: 1,
+                revision_frame,
+            });
         };
         for frame in audio.chunks(FRAME_BYTES) {
             self.decoder.push_samples(frame, &mut add_frame);
@@ -60,24 +85,44 @@ impl Utterance {
     /// Counts the word completions and revisions up to `end_frame`. Two partials with the same
     /// count have the same words.
     pub(super) fn count_changes(&self, end_frame: u32) -> usize {
-        let change_frames = self.words.iter().flat_map(|word| [word.end_frame, word.revision_frame]);
+        let change_frames = self
+            .words
+            .iter()
+            .flat_map(|word| [word.end_frame, word.revision_frame]);
         change_frames.filter(|&frame| frame <= end_frame).count()
     }
 
     /// Builds the transcript of the audio up to `end_frame`. A partial has only completed words.
     pub(super) fn build_transcript(&self, end_frame: u32, is_final: bool) -> Transcript {
-        let words = self.words.iter().filter(|word| is_final || word.end_frame <= end_frame).map(|word| Word {
-            text: word.get_text(is_final || word.revision_frame <= end_frame).to_owned(),
-            first_frame: word.end_frame.saturating_sub(word.frame.frame_count.into()).max(self.first_frame),
-            end_frame: word.end_frame.min(end_frame),
-        });
-        Transcript { first_frame: self.first_frame, end_frame, words: words.collect(), is_final }
+        let words = self
+            .words
+            .iter()
+            .filter(|word| is_final || word.end_frame <= end_frame)
+            .map(|word| Word {
+                text: word
+                    .get_text(is_final || word.revision_frame <= end_frame)
+                    .to_owned(),
+                first_frame: word
+                    .end_frame
+                    .saturating_sub(word.frame.frame_count.into())
+                    .max(self.first_frame),
+                end_frame: word.end_frame.min(end_frame),
+            });
+        Transcript {
+            first_frame: self.first_frame,
+            end_frame,
+            words: words.collect(),
+            is_final,
+        }
     }
 }
 
 impl DecodedWord {
-    fn is_continued_by(&self, frame: &CallerWordFrame) -> bool {
+    /// `end_frame` is where `frame` implies that its word ends. A gateway that inserts or drops a
+    /// frame shifts it slightly; a repetition of the word shifts it by the word's length.
+    fn is_continued_by(&self, frame: &CallerWordFrame, end_frame: u32) -> bool {
         frame.position > self.frame.position
+            && end_frame.abs_diff(self.end_frame) < frame.frame_count.into()
             && (frame.frame_count, frame.score) == (self.frame.frame_count, self.frame.score)
             && frame.text == self.frame.text
     }

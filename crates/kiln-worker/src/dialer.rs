@@ -1,0 +1,129 @@
+//! Keeps a worker connected to its subset of the controllers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kiln_net::Node;
+use kiln_protocol::node::{Role, Service};
+use kiln_protocol::{ConnectionId, Timestamp};
+
+use crate::subset::{SubsetIndex, select_controllers};
+use crate::{Model, Worker};
+
+const MIN_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// How often a connection that left the subset is checked. The first check announces the drain, by
+/// when the controller's new workers have connected.
+const DRAIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct Link {
+    connection: Option<ConnectionId>,
+    backoff: Duration,
+    /// When to dial, or to check a link that left the subset.
+    deadline: Timestamp,
+    /// When the controller left the subset.
+    removed_at: Option<Timestamp>,
+}
+
+pub(crate) struct Dialer {
+    subset_index: SubsetIndex,
+    drain_timeout: Duration,
+    /// By controller address.
+    links: BTreeMap<String, Link>,
+}
+
+impl Dialer {
+    pub(crate) fn new(subset_index: SubsetIndex, drain_timeout: Duration) -> Self {
+        Self {
+            subset_index,
+            drain_timeout,
+            links: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn update_subset(&mut self, now: Timestamp, node: &Node) {
+        let controllers = node
+            .members()
+            .iter()
+            .filter(|member| member.role() == Role::Controller);
+        let subset: BTreeSet<_> = select_controllers(controllers, self.subset_index)
+            .iter()
+            .map(|member| &member.address)
+            .collect();
+        for &address in &subset {
+            self.links.entry(address.clone()).or_default();
+        }
+        for (address, link) in &mut self.links {
+            match (subset.contains(address), link.removed_at) {
+                (true, Some(_)) => (link.removed_at, link.deadline) = (None, now),
+                (false, None) => {
+                    (link.removed_at, link.deadline) = (Some(now), now + DRAIN_CHECK_INTERVAL)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub(crate) fn handle_connected(&mut self, connection: ConnectionId) {
+        if let Some(link) = self.find_link(connection) {
+            link.backoff = Duration::ZERO;
+        }
+    }
+
+    pub(crate) fn handle_disconnected(&mut self, now: Timestamp, connection: ConnectionId) {
+        if let Some(link) = self.find_link(connection) {
+            link.connection = None;
+            link.backoff = (link.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
+            link.deadline = now + link.backoff.mul_f64(rand::random_range(0.5..1.0));
+        }
+    }
+
+    /// Dials the links that are due, and drains and closes those that left the subset.
+    pub(crate) fn handle_timeout(
+        &mut self,
+        now: Timestamp,
+        node: &mut Node,
+        worker: &mut Worker<impl Model>,
+    ) {
+        self.links.retain(|address, link| {
+            if link.deadline > now {
+                return true;
+            }
+            link.deadline = Timestamp::MAX;
+            match (link.connection, link.removed_at) {
+                (None, None) => link.connection = Some(node.connect(address, Service::Worker)),
+                (None, Some(_)) => return false,
+                (Some(connection), None) => worker.set_connection_draining(connection, false),
+                (Some(connection), Some(removed_at)) => {
+                    let was_announced = now - removed_at >= 2 * DRAIN_CHECK_INTERVAL;
+                    if was_announced
+                        && (!worker.has_requests_from(connection)
+                            || now - removed_at >= self.drain_timeout)
+                    {
+                        node.close(connection);
+                        worker.handle_disconnected(now, connection);
+                        return false;
+                    }
+                    worker.set_connection_draining(connection, true);
+                    link.deadline = now + DRAIN_CHECK_INTERVAL;
+                }
+            }
+            true
+        });
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Timestamp {
+        self.links
+            .values()
+            .map(|link| link.deadline)
+            .min()
+            .unwrap_or(Timestamp::MAX)
+    }
+
+    fn find_link(&mut self, connection: ConnectionId) -> Option<&mut Link> {
+        self.links
+            .values_mut()
+            .find(|link| link.connection == Some(connection))
+    }
+}

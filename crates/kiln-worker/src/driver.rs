@@ -1,0 +1,113 @@
+//! The event loop of a worker process.
+
+use std::io;
+use std::time::Duration;
+
+use kiln_net::{Event, Node, read_clock};
+use kiln_protocol::node::NodeStatus;
+use kiln_protocol::worker::ToWorker;
+use kiln_protocol::{Lane, Message, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::dialer::Dialer;
+use crate::subset::SubsetIndex;
+use crate::{Model, Worker};
+
+/// The settings of one worker process.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// Index of this worker among those of its stage in its zone. It selects the controllers.
+    pub index_in_zone: usize,
+    /// Number of workers of this stage in the zone. With 1, the worker dials every controller.
+    pub zone_worker_count: usize,
+    /// Longest time for which a draining worker waits for its requests to end.
+    pub drain_timeout_ms: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            index_in_zone: 0,
+            zone_worker_count: 1,
+            drain_timeout_ms: 15_000,
+        }
+    }
+}
+
+/// Serves `model` until the node has drained. The loop wakes only for input and for due output.
+///
+/// A worker's metrics reach the cluster through the load in each message to its controllers.
+pub fn run(settings: Settings, mut node: Node, model: impl Model) -> io::Result<()> {
+    let drain_timeout = Duration::from_millis(settings.drain_timeout_ms);
+    let subset_index = SubsetIndex {
+        index: settings.index_in_zone,
+        worker_count: settings.zone_worker_count,
+    };
+    let mut dialer = Dialer::new(subset_index, drain_timeout);
+    let mut worker = Worker::new(model, rand::random());
+    let mut drain_deadline = None;
+    node.publish_status(NodeStatus {
+        is_ready: true,
+        ..Default::default()
+    });
+    loop {
+        let now = read_clock();
+        while let Some(event) = node.next_event() {
+            handle_event(now, event, &mut node, &mut dialer, &mut worker);
+        }
+        if drain_deadline.is_none() && node.is_draining() {
+            drain_deadline = Some(now + drain_timeout);
+            worker.start_draining();
+        }
+        dialer.handle_timeout(now, &mut node, &mut worker);
+        worker.handle_timeout(now);
+        while let Some((connection, message)) = worker.poll_transmit() {
+            node.send(connection, Lane::Bulk, &message);
+        }
+        if drain_deadline.is_some_and(|deadline| worker.is_idle() || deadline <= now) {
+            node.flush();
+            return Ok(());
+        }
+        let deadlines = worker.poll_timeout().into_iter().chain(drain_deadline);
+        node.poll(deadlines.fold(dialer.poll_timeout(), Timestamp::min))?;
+    }
+}
+
+fn handle_event(
+    now: Timestamp,
+    event: Event,
+    node: &mut Node,
+    dialer: &mut Dialer,
+    worker: &mut Worker<impl Model>,
+) {
+    let closed_connection = match event {
+        Event::MembersChanged => return dialer.update_subset(now, node),
+        Event::Connected { connection, .. } => {
+            dialer.handle_connected(connection);
+            return worker.handle_connected(connection);
+        }
+        Event::Message {
+            connection,
+            payload,
+            ..
+        } => match ToWorker::decode(payload) {
+            Ok(message) => return worker.handle_message(now, connection, message),
+            Err(error) => {
+                tracing::warn!(%error, "closing a controller connection after a malformed message");
+                node.close(connection);
+                connection
+            }
+        },
+        Event::Disconnected {
+            connection, reason, ..
+        } => {
+            tracing::debug!(reason, "controller connection closed");
+            connection
+        }
+        Event::Accepted { connection, .. } => return node.close(connection),
+        Event::Socket { .. } => return,
+    };
+    dialer.handle_disconnected(now, closed_connection);
+    worker.handle_disconnected(now, closed_connection);
+}

@@ -1,0 +1,94 @@
+//! The `tool` stage: runs the agent's tools on a Tokio side thread.
+
+use std::io;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+
+use kiln_agent::{ToolCall, Toolbox};
+use kiln_net::NodeHandle;
+use kiln_protocol::Timestamp;
+use kiln_protocol::node::Stage;
+use kiln_protocol::worker::{Request, ToolResponse, request, response};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::{JobEvent, JobId, Model};
+
+/// A slot costs one task, so this only bounds memory. Tools enforce their own concurrency limits.
+const SLOT_COUNT: u32 = 512;
+
+/// The [`Model`] of the `tool` stage.
+pub struct ToolModel {
+    toolbox: Toolbox,
+    node: NodeHandle,
+    runtime: Runtime,
+    /// Has room for every slot, so sending never blocks.
+    sender: SyncSender<(JobId, ToolResponse)>,
+    receiver: Receiver<(JobId, ToolResponse)>,
+    /// The job whose output was the previous event.
+    finished_job: Option<JobId>,
+}
+
+impl ToolModel {
+    /// Starts the thread that runs `toolbox`. Each response wakes `node`.
+    pub fn new(toolbox: Toolbox, node: NodeHandle) -> io::Result<Self> {
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name("tool")
+            .enable_all()
+            .build()?;
+        let (sender, receiver) = sync_channel(SLOT_COUNT as usize);
+        Ok(Self {
+            toolbox,
+            node,
+            runtime,
+            sender,
+            receiver,
+            finished_job: None,
+        })
+    }
+}
+
+impl Model for ToolModel {
+    fn stage(&self) -> Stage {
+        Stage::Tool
+    }
+
+    fn slot_count(&self) -> u32 {
+        SLOT_COUNT
+    }
+
+    fn start_job(&mut self, _now: Timestamp, job_id: JobId, request: Request) {
+        let Some(request::Kind::Tool(input)) = request.kind else {
+            unreachable!("the worker checks the request's stage")
+        };
+        let call = ToolCall {
+            call_id: request.call_id.to_string(),
+            tool: input.tool,
+            arguments: input.arguments,
+            idempotency_key: input.idempotency_key,
+        };
+        let (toolbox, sender, node) =
+            (self.toolbox.clone(), self.sender.clone(), self.node.clone());
+        self.runtime.spawn(async move {
+            if sender.send((job_id, toolbox.invoke(call).await)).is_ok() {
+                node.wake();
+            }
+        });
+    }
+
+    /// A request that may have been sent cannot be recalled. It runs to its own timeout, so that it
+    /// keeps counting against the external system's concurrency limit.
+    fn abort_job(&mut self, _now: Timestamp, _job_id: JobId) {}
+
+    fn poll_event(&mut self, _now: Timestamp) -> Option<JobEvent> {
+        if let Some(job_id) = self.finished_job.take() {
+            return Some(JobEvent::Finished(job_id));
+        }
+        let (job_id, response) = self.receiver.try_recv().ok()?;
+        self.finished_job = Some(job_id);
+        Some(JobEvent::Output(job_id, response::Kind::Tool(response)))
+    }
+
+    fn poll_timeout(&self) -> Option<Timestamp> {
+        None
+    }
+}
