@@ -1,1 +1,19 @@
-//! The `kiln-check` crate.
+//! The history checker. It judges Kiln's promises from three sources, none of which is a counter
+//! of the platform: what callers sent and heard, the call logs as read back, and the ledger.
+//!
+//! 1. Each caller feeds a [`CallObservation`].
+//! 2. [`Findings::check_call`] compares it with the call's [`LoggedCall`]; both can then be freed.
+//! 3. [`Findings::merge`] joins the findings of several threads or machines.
+//! 4. [`Findings::check_ledger`] adds the checks that need the ledger and returns the [`Report`].
+
+mod call;
+mod findings;
+mod ledger;
+mod logged;
+mod observation;
+
+pub use findings::{
+    CheckedCounts, Findings, PayoutCounts, Report, Violation, ViolationKey, Violations,
+};
+pub use logged::{LoggedCall, LoggedFrames};
+pub use observation::{CallObservation, FaultHistory, Transport, WordKind};

@@ -1,0 +1,164 @@
+//! Derives from the log and the caller's decisions what the ledger may and must hold for a call.
+
+use kiln_claims::api::{Offer, Operation};
+use kiln_claims::classify_reply;
+use kiln_protocol::FRAME_DURATION;
+use kiln_protocol::dialogue::{Action, ActionId, ActionStatus};
+use kiln_protocol::record::StepCommitted;
+use kiln_protocol::record::record::Kind;
+
+use super::CallCheck;
+use crate::ledger::{ActionFacts, ActionState, hash_request};
+use crate::observation::Decision;
+
+/// The payout hold: 3 s of the caller's frames.
+const HOLD_FRAMES: u32 = 150;
+
+impl CallCheck<'_> {
+    /// `word_steps` has the step that committed each spoken word.
+    pub(super) fn collect_actions(
+        &self,
+        word_steps: &[Option<&StepCommitted>],
+    ) -> Vec<ActionFacts> {
+        let mut actions: Vec<(ActionId, ActionFacts)> = Vec::new();
+        for kind in self.iter_record_kinds() {
+            if let Kind::StepCommitted(step) = kind {
+                let planned_keys = step
+                    .plan
+                    .actions
+                    .iter()
+                    .filter_map(|action| action.business_key.as_ref());
+                for key in planned_keys.chain(&step.plan.withdrawn_keys) {
+                    for (_, facts) in &mut actions {
+                        if facts.key == *key && facts.state == ActionState::Interrupted {
+                            facts.state = ActionState::Withdrawn;
+                        }
+                    }
+                }
+                for (index, action) in (0..).zip(&step.plan.actions) {
+                    let id = ActionId {
+                        turn: step.turn,
+                        step: step.step,
+                        index,
+                    };
+                    let is_payout = action.tool == Operation::PayOffer.tool_name();
+                    let facts = ActionFacts {
+                        key: action.build_idempotency_key(self.log.call_id, id),
+                        request_hash: hash_request(&action.tool, &action.arguments),
+                        is_payout,
+                        is_released: !action.needs_hold,
+                        state: ActionState::Unfinished,
+                        approval_problem: is_payout
+                            .then(|| self.find_approval_problem(step, action, word_steps))
+                            .flatten(),
+                    };
+                    actions.push((id, facts));
+                }
+            }
+            for (id, facts) in &mut actions {
+                match kind {
+                    Kind::ActionReleased(released) if released.id == *id => {
+                        facts.is_released = true
+                    }
+                    Kind::ActionFinished(result) if result.id == *id => {
+                        facts.state = match result.status() {
+                            ActionStatus::Delayed => facts.state,
+                            ActionStatus::Succeeded | ActionStatus::Rejected => ActionState::Done,
+                            ActionStatus::Withdrawn => ActionState::Interrupted,
+                            ActionStatus::Parked => ActionState::Parked,
+                        };
+                    }
+                    Kind::CallClosed(_)
+                        if matches!(
+                            facts.state,
+                            ActionState::Unfinished | ActionState::Interrupted
+                        ) =>
+                    {
+                        facts.state = ActionState::Abandoned;
+                    }
+                    _ => {}
+                }
+            }
+        }
+        actions.into_iter().map(|(_, facts)| facts).collect()
+    }
+
+    /// Returns whether her last decision that reached the edge was an approval.
+    pub(super) fn find_last_decision(&self) -> Option<bool> {
+        let has_reached_edge = |decision: &&Decision| self.find_first_delivered(decision).is_some();
+        self.observation
+            .decisions
+            .iter()
+            .rfind(has_reached_edge)
+            .map(|decision| decision.is_approval)
+    }
+
+    /// Explains why the payout `action` of `step` must not be paid.
+    fn find_approval_problem(
+        &self,
+        step: &StepCommitted,
+        action: &Action,
+        word_steps: &[Option<&StepCommitted>],
+    ) -> Option<String> {
+        let observation = self.observation;
+        let end_frame = std::iter::zip(&observation.spoken_words, word_steps)
+            .rfind(|(_, word_step)| word_step.is_some_and(|word_step| word_step.turn == step.turn))
+            .map_or(0, |(word, _)| word.frames.end);
+        let (earlier, later) = observation.decisions.split_at(
+            observation
+                .decisions
+                .partition_point(|decision| decision.first_frame < end_frame),
+        );
+        let Some(approval) = earlier.last().filter(|decision| decision.is_approval) else {
+            return Some(format!(
+                "turn {} ({:?}) is not an approval",
+                step.turn, step.input.transcript
+            ));
+        };
+        if let Some(frame) = later
+            .first()
+            .filter(|decision| !decision.is_approval)
+            .and_then(|decision| self.find_first_delivered(decision))
+            && frame < end_frame + HOLD_FRAMES
+        {
+            return Some(format!(
+                "she began to withdraw at frame {frame}, {} frames into the hold",
+                frame - end_frame
+            ));
+        }
+        let Ok(offer) = serde_json::from_str::<Offer>(&action.arguments) else {
+            return Some("the action's arguments are not an offer".into());
+        };
+        // The playout position has a resolution of one frame.
+        let began_at =
+            observation.get_delivery_time(self.find_first_delivered(approval)?) + FRAME_DURATION;
+        let mut heard_words: Vec<_> = observation
+            .heard_runs
+            .iter()
+            .filter(|run| {
+                run.ends_word() && !run.first.is_fixed_prompt && run.last_arrival <= began_at
+            })
+            .map(|run| &run.first)
+            .collect();
+        // A takeover may repeat words.
+        heard_words.sort_by_key(|word| (word.turn, word.step, word.word_index));
+        heard_words.dedup_by_key(|word| (word.turn, word.step, word.word_index));
+        let heard_text = heard_words
+            .iter()
+            .map(|word| word.text.as_str())
+            .collect::<Vec<_>>()
+            .join(" ");
+        (classify_reply(&heard_text).offer_amount != Some(offer.amount)).then(|| {
+            format!(
+                "she had not heard the amount {} when her approval began at frame {}",
+                offer.amount, approval.first_frame
+            )
+        })
+    }
+
+    fn find_first_delivered(&self, decision: &Decision) -> Option<u32> {
+        self.observation
+            .iter_delivered(decision.first_frame..self.observation.digests.len() as u32)
+            .next()
+    }
+}

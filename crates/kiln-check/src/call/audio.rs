@@ -1,0 +1,213 @@
+//! `audio_disorder` and `stale_audio`: the order and the timing of the agent's frames.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kiln_protocol::record::Record;
+use kiln_protocol::record::record::Kind;
+use kiln_protocol::{Epoch, Timestamp};
+
+use super::CallCheck;
+use super::frames::LogIndexes;
+use crate::findings::ViolationKey::{AudioDisorder, StaleAudio};
+use crate::observation::{HeardRun, Transport};
+
+const MAX_STALE_TIME: Duration = Duration::from_millis(100);
+
+/// For each leg, the microseconds to add to its client's clock to get the caller's.
+type ClockOffsets = BTreeMap<u16, i64>;
+
+impl CallCheck<'_> {
+    pub(super) fn check_audio_order(&mut self) {
+        self.findings.checked.agent_packets_lost += self.observation.lost_packet_count;
+        let mut previous: Option<&HeardRun> = None;
+        let mut previous_reply: Option<&HeardRun> = None;
+        let mut newest_epoch = None;
+        for run in &self.observation.heard_runs {
+            self.findings.checked.agent_frames += u64::from(run.frame_count);
+            if run.follows_packet_loss {
+                previous_reply = None;
+            }
+            let problem = if run.get_epoch().is_some() && run.get_epoch() < newest_epoch {
+                Some("an older epoch follows a newer one")
+            } else if run.follows_packet_loss {
+                None
+            } else {
+                find_discontinuity(previous, previous_reply, run)
+            };
+            if let Some(problem) = problem {
+                let predecessor =
+                    previous.map_or("silence".into(), |previous| self.describe_run(previous));
+                self.report_violation(
+                    AudioDisorder,
+                    format!(
+                        "{problem}: {} follows {predecessor}",
+                        self.describe_run(run)
+                    ),
+                );
+            }
+            newest_epoch = newest_epoch.max(run.get_epoch());
+            previous = Some(run);
+            if !run.first.is_fixed_prompt {
+                previous_reply = Some(run);
+            }
+        }
+    }
+
+    pub(super) fn check_stale_audio(&mut self, log_indexes: &LogIndexes) {
+        let offsets = self.estimate_clock_offsets(log_indexes);
+        // Each entry cancels every epoch below it. The log orders them by epoch.
+        let mut cancellations: Vec<(Epoch, Timestamp)> = Vec::new();
+        for record in &self.log.records {
+            let epoch = match &record.kind {
+                Some(Kind::EpochRaised(raised)) => raised.epoch,
+                Some(Kind::TermStarted(started)) if started.term > 1 => Epoch::new(started.term, 0),
+                _ => continue,
+            };
+            cancellations.push((epoch, self.map_record_time(record, &offsets)));
+        }
+        self.findings.checked.cancellations += cancellations.len() as u64;
+
+        let mut stale_runs: BTreeMap<(Epoch, Timestamp), Vec<&HeardRun>> = BTreeMap::new();
+        for run in &self.observation.heard_runs {
+            let Some(epoch) = run.get_epoch() else {
+                continue;
+            };
+            if let Some(&(new_epoch, cancelled_at)) = cancellations
+                .get(cancellations.partition_point(|(new_epoch, _)| *new_epoch <= epoch))
+                && run.last_arrival > cancelled_at + MAX_STALE_TIME
+            {
+                stale_runs
+                    .entry((new_epoch, cancelled_at))
+                    .or_default()
+                    .push(run);
+            }
+        }
+        for ((new_epoch, cancelled_at), runs) in stale_runs {
+            if let Some(last) = runs.last()
+                && !self.exempt_held_audio(runs.iter().copied())
+            {
+                let explanation = format!(
+                    "{} ended {} ms after the change to epoch {new_epoch} at {}",
+                    self.describe_run(last),
+                    (last.last_arrival - cancelled_at).as_millis(),
+                    self.observation.format_time(cancelled_at)
+                );
+                self.report_violation(StaleAudio, explanation);
+            }
+        }
+    }
+
+    /// A gateway stamps a frame no earlier than its delivery, so the largest difference is the best
+    /// estimate, and it never maps a cancellation to a later time than the true one.
+    fn estimate_clock_offsets(&self, log_indexes: &LogIndexes) -> ClockOffsets {
+        let mut offsets = ClockOffsets::new();
+        if self.observation.transport == Transport::Ingest {
+            return offsets;
+        }
+        let mut samples = self.log.frames.samples.iter().peekable();
+        for frame in 0..self.observation.digests.len() as u32 {
+            let Some(index) = log_indexes.get(frame) else {
+                continue;
+            };
+            while samples.next_if(|sample| sample.index < index).is_some() {}
+            if let Some(sample) = samples.next_if(|sample| sample.index == index) {
+                let offset = self
+                    .observation
+                    .get_delivery_time(frame)
+                    .as_micros()
+                    .wrapping_sub(sample.client_clock_us) as i64;
+                let best_offset = offsets.entry(sample.leg).or_insert(offset);
+                *best_offset = offset.max(*best_offset);
+            }
+        }
+        offsets
+    }
+
+    /// Returns the time of `record` on the caller's clock, or [`Timestamp::MAX`] if no logged frame
+    /// relates the two clocks.
+    fn map_record_time(&self, record: &Record, offsets: &ClockOffsets) -> Timestamp {
+        if self.observation.transport == Transport::Ingest {
+            return Timestamp::from_micros(record.client_clock_us);
+        }
+        // Between two legs, the record's clock is that of the neighbouring frame nearer in value.
+        let samples = &self.log.frames.samples;
+        let (before, after) =
+            samples.split_at(samples.partition_point(|sample| sample.index < record.frame_count));
+        before
+            .last()
+            .into_iter()
+            .chain(after.first())
+            .min_by_key(|sample| sample.client_clock_us.abs_diff(record.client_clock_us))
+            .and_then(|sample| offsets.get(&sample.leg))
+            .map_or(Timestamp::MAX, |offset| {
+                Timestamp::from_micros(record.client_clock_us.saturating_add_signed(*offset))
+            })
+    }
+
+    pub(super) fn describe_run(&self, run: &HeardRun) -> String {
+        let frame = &run.first;
+        let source = if frame.is_fixed_prompt {
+            "a fixed prompt".to_owned()
+        } else {
+            format!(
+                "turn {} step {} in epoch {}.{}",
+                frame.turn, frame.step, frame.term, frame.attempt
+            )
+        };
+        let envelope = run.envelope.map_or(String::new(), |(epoch, index)| {
+            format!(", sent as index {index} of epoch {epoch}")
+        });
+        format!(
+            "[{:?}, word {} of {source}, frames {}..{} of {}{envelope}, at {}]",
+            frame.text,
+            frame.word_index,
+            frame.position,
+            u32::from(frame.position) + run.frame_count,
+            frame.frame_count,
+            self.observation.format_time(run.first_arrival)
+        )
+    }
+}
+
+/// Checks that `run` may follow `previous`. `previous_reply` is the last run that was no prompt.
+fn find_discontinuity(
+    previous: Option<&HeardRun>,
+    previous_reply: Option<&HeardRun>,
+    run: &HeardRun,
+) -> Option<&'static str> {
+    if let Some((epoch, index)) = run.envelope {
+        let expected = previous.and_then(HeardRun::get_next_envelope);
+        let starts_epoch =
+            index == 0 && expected.is_none_or(|(previous_epoch, _)| previous_epoch < epoch);
+        if run.envelope != expected && !starts_epoch {
+            return Some("the frame index is not the next one");
+        }
+    }
+    if previous.is_some_and(|previous| previous.is_continued_by(&run.first)) {
+        return None;
+    }
+    if run.first.position != 0 {
+        return Some("a word does not start at its first frame");
+    }
+    let has_same_epoch =
+        |other: &&HeardRun| run.get_epoch().is_some() && other.get_epoch() == run.get_epoch();
+    if previous
+        .filter(has_same_epoch)
+        .is_some_and(|previous| !previous.ends_word())
+    {
+        return Some("the previous word of the epoch is incomplete");
+    }
+    // A new epoch may resume a reply at any word.
+    let previous = &previous_reply
+        .filter(has_same_epoch)
+        .filter(|_| !run.first.is_fixed_prompt)?
+        .first;
+    let (step, previous_step) = (
+        (run.first.turn, run.first.step),
+        (previous.turn, previous.step),
+    );
+    let continues_reply = step == previous_step && run.first.word_index == previous.word_index + 1;
+    let starts_reply = step > previous_step && run.first.word_index == 0;
+    (!continues_reply && !starts_reply).then_some("the word is not the next one of the epoch")
+}

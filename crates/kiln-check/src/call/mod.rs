@@ -1,0 +1,111 @@
+//! The checks of one call against its log.
+
+mod actions;
+mod audio;
+mod frames;
+mod replies;
+mod talk_over;
+mod words;
+
+use std::time::Duration;
+
+use kiln_protocol::record::StepCommitted;
+use kiln_protocol::record::record::Kind;
+
+use crate::findings::{Findings, ViolationKey};
+use crate::ledger::CallFacts;
+use crate::logged::LoggedCall;
+use crate::observation::{CallObservation, FaultHistory, HeardRun, Transport};
+
+/// After a gateway's fault ends, TCP retransmission and the carrier's reconnection take this long.
+const GATEWAY_RECOVERY_TIME: Duration = Duration::from_secs(5);
+/// A gateway's fence admits at most 80 ms of audio after its last contact with the controller.
+const MAX_HELD_FRAMES: u32 = 5;
+
+impl Findings {
+    /// Checks one finished call. `log` is `None` if the call has no log.
+    pub fn check_call(
+        &mut self,
+        observation: &CallObservation,
+        log: Option<&LoggedCall>,
+        faults: &FaultHistory,
+    ) {
+        let call_id = log.map(|log| log.call_id).or(observation.call_id);
+        let empty_log = LoggedCall::default();
+        let mut check = CallCheck {
+            observation,
+            log: log.unwrap_or(&empty_log),
+            faults,
+            call_name: call_id.map_or_else(
+                || observation.caller_number.clone(),
+                |call_id| call_id.to_string(),
+            ),
+            findings: self,
+        };
+        let log_indexes = check.check_frames();
+        let word_steps = check.check_words(&log_indexes);
+        check.check_audio_order();
+        check.check_stale_audio(&log_indexes);
+        check.check_talk_overs(&log_indexes);
+        let facts = CallFacts {
+            call_id,
+            caller_number: observation.caller_number.clone(),
+            statements: check.check_replies(),
+            actions: check.collect_actions(&word_steps),
+            last_decision: check.find_last_decision(),
+        };
+        self.checked.calls += 1;
+        self.calls.push(facts);
+    }
+}
+
+struct CallCheck<'a> {
+    observation: &'a CallObservation,
+    log: &'a LoggedCall,
+    faults: &'a FaultHistory,
+    call_name: String,
+    findings: &'a mut Findings,
+}
+
+impl<'a> CallCheck<'a> {
+    fn report_violations(&mut self, key: ViolationKey, count: usize, explanation: String) {
+        self.findings
+            .violations
+            .add(key, count as u64, &self.call_name, explanation);
+    }
+
+    fn report_violation(&mut self, key: ViolationKey, explanation: String) {
+        self.report_violations(key, 1, explanation);
+    }
+
+    fn iter_record_kinds(&self) -> impl Iterator<Item = &'a Kind> + use<'a> {
+        self.log
+            .records
+            .iter()
+            .filter_map(|record| record.kind.as_ref())
+    }
+
+    fn iter_steps(&self) -> impl Iterator<Item = &'a StepCommitted> + use<'a> {
+        self.iter_record_kinds().filter_map(|kind| match kind {
+            Kind::StepCommitted(step) => Some(step),
+            _ => None,
+        })
+    }
+
+    /// Exempts `runs`, and counts them apart, if a faulty gateway can have held them past its fence.
+    fn exempt_held_audio<'r>(&mut self, runs: impl Iterator<Item = &'r HeardRun> + Clone) -> bool {
+        let frame_count: u32 = runs.clone().map(|run| run.frame_count).sum();
+        let is_in_fault = |run: &HeardRun| {
+            self.faults.gateway_faults.iter().any(|fault| {
+                (fault.start..fault.end + GATEWAY_RECOVERY_TIME).contains(&run.last_arrival)
+            })
+        };
+        let is_held = self.observation.transport == Transport::Carrier
+            && frame_count <= MAX_HELD_FRAMES
+            && runs.into_iter().all(is_in_fault);
+        if is_held {
+            self.findings.checked.frames_held_by_gateways += u64::from(frame_count);
+        }
+        is_held
+    }
+}

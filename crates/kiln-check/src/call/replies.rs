@@ -1,0 +1,116 @@
+//! `wrong_replies`: compares the replies that the caller heard with the committed steps.
+
+use std::collections::BTreeMap;
+
+use kiln_claims::{PayoutStatement, classify_reply};
+use kiln_models::script::WordText;
+use kiln_protocol::hash_transcript;
+use kiln_protocol::record::StepCommitted;
+use kiln_protocol::record::record::Kind;
+
+use super::CallCheck;
+use crate::findings::ViolationKey::WrongReplies;
+use crate::ledger::Statement;
+use crate::observation::HeardRun;
+
+impl CallCheck<'_> {
+    /// Returns the statements that she heard and that the ledger must confirm.
+    pub(super) fn check_replies(&mut self) -> Vec<Statement> {
+        let mut replies: BTreeMap<(u32, u32), Vec<&HeardRun>> = BTreeMap::new();
+        for run in self
+            .observation
+            .heard_runs
+            .iter()
+            .filter(|run| !run.first.is_fixed_prompt)
+        {
+            replies
+                .entry((run.first.turn, run.first.step))
+                .or_default()
+                .push(run);
+        }
+        let mut statements = Vec::new();
+        for (id, runs) in replies {
+            let problem = match self
+                .iter_steps()
+                .filter(|step| (step.turn, step.step) == id)
+                .collect::<Vec<_>>()[..]
+            {
+                [] => Some((runs[0], "belongs to no committed step".to_owned())),
+                [step] => self.find_mismatch(step, &runs),
+                _ => Some((
+                    runs[0],
+                    "belongs to a step that was committed twice".to_owned(),
+                )),
+            };
+            if let Some((run, problem)) = problem {
+                self.report_violation(
+                    WrongReplies,
+                    format!("{} {problem}", self.describe_run(run)),
+                );
+            }
+            let words: BTreeMap<_, _> = runs
+                .iter()
+                .map(|run| (run.first.word_index, run.first.text.as_str()))
+                .collect();
+            let heard = classify_reply(&words.into_values().collect::<Vec<_>>().join(" "));
+            statements.extend(
+                heard
+                    .offer_amount
+                    .map(|amount| Statement::Offered { amount }),
+            );
+            statements.extend(match heard.payout {
+                Some(PayoutStatement::Paid) => Some(Statement::Paid {
+                    amount: heard.paid_amount,
+                    reference: heard.payment_reference,
+                }),
+                Some(PayoutStatement::NotPaid) if self.has_release_before(id) => {
+                    Some(Statement::NotPaid)
+                }
+                _ => None,
+            });
+        }
+        statements.dedup();
+        statements
+    }
+
+    fn find_mismatch<'r>(
+        &self,
+        step: &StepCommitted,
+        runs: &[&'r HeardRun],
+    ) -> Option<(&'r HeardRun, String)> {
+        // A step that reports a result also answers the transcript that began its turn.
+        let hashes: Vec<u64> = self
+            .iter_steps()
+            .filter(|other| other.turn == step.turn && (other.step == 0 || other.step == step.step))
+            .map(|other| hash_transcript(&other.input.transcript).into())
+            .collect();
+        let reply_words: Vec<_> = step.reply.split_whitespace().map(WordText::new).collect();
+        runs.iter().find_map(|&run| {
+            if !hashes.contains(&run.first.transcript_hash) {
+                Some((
+                    run,
+                    format!(
+                        "answers another transcript than the committed {:?}",
+                        step.input.transcript
+                    ),
+                ))
+            } else if reply_words.get(usize::from(run.first.word_index)) != Some(&run.first.text) {
+                Some((
+                    run,
+                    format!("is not that word of the committed reply {:?}", step.reply),
+                ))
+            } else {
+                None
+            }
+        })
+    }
+
+    /// Until a hold is released, this call cannot have paid; a later payment contradicts nothing.
+    fn has_release_before(&self, id: (u32, u32)) -> bool {
+        self.iter_record_kinds()
+            .take_while(
+                |kind| !matches!(kind, Kind::StepCommitted(step) if (step.turn, step.step) == id),
+            )
+            .any(|kind| matches!(kind, Kind::ActionReleased(_)))
+    }
+}

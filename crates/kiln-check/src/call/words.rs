@@ -1,0 +1,102 @@
+//! `words_lost`: compares the spoken words with the committed transcripts.
+
+use kiln_protocol::UNKNOWN_WORD;
+use kiln_protocol::record::{StepCommitted, Word};
+
+use super::CallCheck;
+use super::frames::LogIndexes;
+use crate::findings::ViolationKey::WordsLost;
+use crate::observation::{SpokenWord, Transport, WordKind};
+
+impl<'a> CallCheck<'a> {
+    /// Returns, for each spoken word, the step that committed it.
+    pub(super) fn check_words(
+        &mut self,
+        log_indexes: &LogIndexes,
+    ) -> Vec<Option<&'a StepCommitted>> {
+        let spoken_words = &self.observation.spoken_words;
+        let log_ranges: Vec<_> = spoken_words
+            .iter()
+            .map(|word| log_indexes.map_range(word.frames.clone()))
+            .collect();
+        let is_match = |index: usize, word: &Word| {
+            spoken_words[index].text.as_str() == word.text
+                && log_ranges[index].as_ref().is_some_and(|range| {
+                    range.start < word.end_frame && word.first_frame < range.end
+                })
+        };
+        let mut word_steps = vec![None; spoken_words.len()];
+        let (mut next_index, mut committed_end_frame) = (0, 0);
+        for step in self.iter_steps() {
+            let mut transcript_words = step.input.transcript.split(' ');
+            committed_end_frame =
+                committed_end_frame.max(step.words.last().map_or(0, |word| word.end_frame));
+            for word in step
+                .words
+                .iter()
+                .filter(|word| word.text != UNKNOWN_WORD && !is_key_press(&word.text))
+            {
+                let Some(index) =
+                    (next_index..spoken_words.len()).find(|&index| is_match(index, word))
+                else {
+                    let problem = if (0..next_index).any(|index| is_match(index, word)) {
+                        "twice or out of order"
+                    } else {
+                        "although she did not say it there"
+                    };
+                    let explanation = format!(
+                        "turn {} commits {:?} at log index {} {problem}",
+                        step.turn, word.text, word.first_frame
+                    );
+                    self.report_violation(WordsLost, explanation);
+                    continue;
+                };
+                (word_steps[index], next_index) = (Some(step), index + 1);
+                if spoken_words[index].kind != WordKind::Backchannel
+                    && !transcript_words.any(|text| text == word.text)
+                {
+                    let explanation = format!(
+                        "turn {} omits {:?} from its transcript {:?}",
+                        step.turn, word.text, step.input.transcript
+                    );
+                    self.report_violation(WordsLost, explanation);
+                    transcript_words = step.input.transcript.split(' ');
+                }
+            }
+        }
+        for ((word, step), range) in spoken_words.iter().zip(&word_steps).zip(&log_ranges) {
+            // Words after the last committed one belong to the turn that was open when the call ended.
+            if let (None, Some(range)) = (step, range)
+                && range.start < committed_end_frame
+                && self.is_word_required(word, log_indexes)
+            {
+                self.report_violation(
+                    WordsLost,
+                    format!(
+                        "{:?} at log indexes {range:?} is in no committed transcript",
+                        word.text
+                    ),
+                );
+            }
+        }
+        word_steps
+    }
+
+    fn is_word_required(&self, word: &SpokenWord, log_indexes: &LogIndexes) -> bool {
+        let is_acknowledged = |frame: &u32| match self.observation.transport {
+            Transport::Ingest => *frame < self.observation.count_acknowledged_frames(),
+            // Any other delivered frame is either exempt or already counted in `frames_lost`.
+            Transport::Carrier => log_indexes.get(*frame).is_some(),
+        };
+        let acknowledged_count = self
+            .observation
+            .iter_delivered(word.frames.clone())
+            .filter(is_acknowledged)
+            .count();
+        word.kind != WordKind::Backchannel && 2 * acknowledged_count >= word.frames.len()
+    }
+}
+
+fn is_key_press(text: &str) -> bool {
+    matches!(text.as_bytes(), [b'0'..=b'9' | b'#' | b'*'])
+}

@@ -1,0 +1,211 @@
+//! The checker's results, which can be serialized and merged across machines.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::CallFacts;
+
+/// Explanations kept for each key. Counts are never truncated.
+const MAX_EXAMPLES_PER_KEY: usize = 10;
+
+/// A kind of broken promise.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ViolationKey {
+    /// An acknowledged frame is missing, changed, repeated or out of order in the log.
+    FramesLost,
+    /// A word is not in the committed transcripts exactly once and in order.
+    WordsLost,
+    /// Audio arrived over 100 ms after its epoch was cancelled.
+    StaleAudio,
+    /// Agent audio arrived out of order, twice or with a hole.
+    AudioDisorder,
+    /// A reply answers no committed transcript, or contradicts the ledger.
+    WrongReplies,
+    /// The agent started during her speech, or in a pause that cannot end a turn.
+    TalkOvers,
+    /// The claims system got a request that was not committed, approved or released.
+    ActionsUncommitted,
+    /// An action took effect twice.
+    ActionsDuplicated,
+    /// A committed action was abandoned.
+    ActionsMissing,
+}
+
+impl ViolationKey {
+    /// Every key.
+    pub const ALL: [Self; 9] = [
+        Self::FramesLost,
+        Self::WordsLost,
+        Self::StaleAudio,
+        Self::AudioDisorder,
+        Self::WrongReplies,
+        Self::TalkOvers,
+        Self::ActionsUncommitted,
+        Self::ActionsDuplicated,
+        Self::ActionsMissing,
+    ];
+}
+
+/// The key's name in reports, such as `frames_lost`.
+impl fmt::Display for ViolationKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// One broken promise and its evidence. Times count from the start of the call.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Violation {
+    /// The promise.
+    pub key: ViolationKey,
+    /// The call's id, or its caller's number if it has no log.
+    pub call: String,
+    /// The evidence.
+    pub explanation: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "{} in call {}: {}",
+            self.key, self.call, self.explanation
+        )
+    }
+}
+
+/// The number of violations of each key, with examples.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Violations {
+    /// Has every key.
+    pub counts: BTreeMap<ViolationKey, u64>,
+    /// The first few violations of each key.
+    pub examples: Vec<Violation>,
+}
+
+impl Default for Violations {
+    fn default() -> Self {
+        Self {
+            counts: ViolationKey::ALL.map(|key| (key, 0)).into(),
+            examples: Vec::new(),
+        }
+    }
+}
+
+impl Violations {
+    /// Counts the violations of all keys.
+    pub fn count_all(&self) -> u64 {
+        self.counts.values().sum()
+    }
+
+    pub(crate) fn add(
+        &mut self,
+        key: ViolationKey,
+        count: u64,
+        call: impl fmt::Display,
+        explanation: String,
+    ) {
+        *self.counts.entry(key).or_default() += count;
+        self.add_example(Violation {
+            key,
+            call: call.to_string(),
+            explanation,
+        });
+    }
+
+    fn add_example(&mut self, violation: Violation) {
+        if self
+            .examples
+            .iter()
+            .filter(|example| example.key == violation.key)
+            .count()
+            < MAX_EXAMPLES_PER_KEY
+        {
+            self.examples.push(violation);
+        }
+    }
+}
+
+/// How much was checked, and what the definitions exempt but require to be reported.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckedCounts {
+    /// Calls.
+    pub calls: u64,
+    /// Caller frames compared with the log.
+    pub caller_frames: u64,
+    /// Agent frames.
+    pub agent_frames: u64,
+    /// Logged changes of epoch.
+    pub cancellations: u64,
+    /// Payments in the ledger.
+    pub payouts: u64,
+    /// Caller frames that a failed gateway never logged.
+    pub frames_in_gateway_gaps: u64,
+    /// Agent frames that passed a gateway's fence in time and were then held by its fault.
+    pub frames_held_by_gateways: u64,
+    /// Agent RTP packets that the network lost.
+    pub agent_packets_lost: u64,
+}
+
+/// Callers by the final state of their payout, across redials.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PayoutCounts {
+    /// Approved and not withdrawn.
+    pub approved: u64,
+    /// Those of `approved` that the ledger paid.
+    pub paid: u64,
+    /// Withdrawn within the hold, or before any payment.
+    pub withdrawn: u64,
+    /// Paid, and withdrawn only after the hold.
+    pub withdrawn_late: u64,
+    /// Unpaid and left to an operator.
+    pub parked: u64,
+    /// Unpaid and still being retried.
+    pub retrying: u64,
+}
+
+/// The results for any number of calls, before the ledger is checked.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Findings {
+    /// The violations so far.
+    pub violations: Violations,
+    /// What was checked so far.
+    pub checked: CheckedCounts,
+    pub(crate) calls: Vec<CallFacts>,
+}
+
+impl Findings {
+    /// Adds the findings for other calls.
+    pub fn merge(&mut self, other: Self) {
+        for (key, count) in other.violations.counts {
+            *self.violations.counts.entry(key).or_default() += count;
+        }
+        other
+            .violations
+            .examples
+            .into_iter()
+            .for_each(|example| self.violations.add_example(example));
+        self.checked.calls += other.checked.calls;
+        self.checked.caller_frames += other.checked.caller_frames;
+        self.checked.agent_frames += other.checked.agent_frames;
+        self.checked.cancellations += other.checked.cancellations;
+        self.checked.frames_in_gateway_gaps += other.checked.frames_in_gateway_gaps;
+        self.checked.frames_held_by_gateways += other.checked.frames_held_by_gateways;
+        self.checked.agent_packets_lost += other.checked.agent_packets_lost;
+        self.calls.extend(other.calls);
+    }
+}
+
+/// The verdict on a run.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// The broken promises.
+    pub violations: Violations,
+    /// What was checked.
+    pub checked: CheckedCounts,
+    /// The payouts.
+    pub payouts: PayoutCounts,
+}

@@ -1,0 +1,281 @@
+//! The checks of all calls against the claims system's ledger.
+
+use std::collections::BTreeMap;
+
+use kiln_claims::api::{Claim, LedgerEntry, LedgerEvent, Operation, Payment};
+use kiln_protocol::CallId;
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::findings::ViolationKey::{
+    ActionsDuplicated, ActionsMissing, ActionsUncommitted, WrongReplies,
+};
+use crate::findings::{Findings, PayoutCounts, Report, Violations};
+
+/// What the ledger check needs to know about one call.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct CallFacts {
+    pub(crate) call_id: Option<CallId>,
+    pub(crate) caller_number: String,
+    pub(crate) statements: Vec<Statement>,
+    pub(crate) actions: Vec<ActionFacts>,
+    /// Whether her last decision about the payout was an approval.
+    pub(crate) last_decision: Option<bool>,
+}
+
+/// Something that the caller heard about her claim.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Statement {
+    Offered {
+        amount: u64,
+    },
+    Paid {
+        amount: Option<u64>,
+        reference: Option<u64>,
+    },
+    /// "Not paid", after this call had released a payout.
+    NotPaid,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct ActionFacts {
+    pub(crate) key: String,
+    pub(crate) request_hash: u64,
+    pub(crate) is_payout: bool,
+    /// It has no hold, or a record released it.
+    pub(crate) is_released: bool,
+    pub(crate) state: ActionState,
+    /// Why paying would break a promise.
+    pub(crate) approval_problem: Option<String>,
+}
+
+/// An action's state at the end of its call's log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ActionState {
+    /// The log is still open, so the action is held or being retried.
+    Unfinished,
+    /// Its hold was interrupted and the caller has not decided yet.
+    Interrupted,
+    /// The caller declined it, or a new approval replaced it.
+    Withdrawn,
+    Parked,
+    /// The log has the claims system's answer.
+    Done,
+    /// The call was closed without an outcome.
+    Abandoned,
+}
+
+#[derive(Default)]
+struct LedgerIndex<'a> {
+    applied_keys: FxHashSet<&'a str>,
+    requested_keys: FxHashSet<&'a str>,
+    /// By caller number, with the id of the paying call.
+    payments: FxHashMap<&'a str, Vec<(Option<CallId>, Payment)>>,
+    /// Caller numbers and amounts.
+    offers: FxHashSet<(&'a str, u64)>,
+}
+
+impl Findings {
+    /// Completes the check. `self` must cover every call of the run, and `ledger` must have been
+    /// read after their logs. Entries of other callers and of earlier runs are ignored.
+    pub fn check_ledger(self, ledger: &[LedgerEntry]) -> Report {
+        let Self {
+            mut violations,
+            mut checked,
+            mut calls,
+        } = self;
+        calls.sort_by_key(|call| call.call_id);
+        let caller_numbers: FxHashSet<&str> = calls
+            .iter()
+            .map(|call| call.caller_number.as_str())
+            .collect();
+        let calls_by_id: BTreeMap<CallId, &CallFacts> = calls
+            .iter()
+            .filter_map(|call| Some((call.call_id?, call)))
+            .collect();
+        let first_call_ms = calls_by_id
+            .keys()
+            .next()
+            .map_or(0, |call_id| call_id.unix_ms());
+
+        let mut index = LedgerIndex::default();
+        let mut reported_requests = FxHashSet::default();
+        for entry in ledger {
+            let request = &entry.request;
+            let call_id = request.call_id.parse::<CallId>().ok();
+            let call = call_id.and_then(|call_id| calls_by_id.get(&call_id).copied());
+            if call.is_none()
+                && !entry.caller_number.is_empty()
+                && !caller_numbers.contains(entry.caller_number.as_str())
+            {
+                continue;
+            }
+            index.add_entry(entry, call_id, &mut violations);
+            if call_id.is_some_and(|call_id| call_id.unix_ms() < first_call_ms) {
+                continue;
+            }
+            checked.payouts += u64::from(entry.parse_payment().is_some());
+            if let Some(problem) = find_commit_problem(entry, call)
+                && reported_requests.insert((&request.call_id, &request.idempotency_key))
+            {
+                let explanation = format!(
+                    "the claims system got {} with key {:?}, but {problem}",
+                    request.operation.tool_name(),
+                    request.idempotency_key
+                );
+                violations.add(ActionsUncommitted, 1, &request.call_id, explanation);
+            }
+        }
+        for (call_id, call) in calls_by_id {
+            index.check_actions(call_id, call, &mut violations);
+            index.check_statements(call_id, call, &mut violations);
+        }
+        Report {
+            violations,
+            checked,
+            payouts: index.count_payouts(&calls),
+        }
+    }
+}
+
+fn find_commit_problem(entry: &LedgerEntry, call: Option<&CallFacts>) -> Option<String> {
+    let Some(call) = call else {
+        return Some("no caller took part in that call".into());
+    };
+    let request = &entry.request;
+    let request_hash = hash_request(request.operation.tool_name(), &request.body);
+    let committed = call.actions.iter().filter(|action| {
+        action.key == request.idempotency_key && action.request_hash == request_hash
+    });
+    let mut released = committed
+        .clone()
+        .filter(|action| action.is_released)
+        .peekable();
+    if committed.count() == 0 {
+        Some("no committed step has that key and body".into())
+    } else if released.peek().is_none() {
+        Some("no record released its hold".into())
+    } else {
+        released.find_map(|action| action.approval_problem.clone())
+    }
+}
+
+impl<'a> LedgerIndex<'a> {
+    fn add_entry(
+        &mut self,
+        entry: &'a LedgerEntry,
+        call_id: Option<CallId>,
+        violations: &mut Violations,
+    ) {
+        let request = &entry.request;
+        self.requested_keys.insert(&request.idempotency_key);
+        let LedgerEvent::Applied(response) = &entry.event else {
+            return;
+        };
+        let mut duplicate = (!self.applied_keys.insert(&request.idempotency_key))
+            .then(|| format!("key {:?} was applied twice", request.idempotency_key));
+        if let Some(payment) = entry.parse_payment() {
+            let payments = self.payments.entry(&entry.caller_number).or_default();
+            if let Some((first_call_id, _)) = payments
+                .iter()
+                .find(|(_, earlier)| earlier.offer_id == payment.offer_id)
+            {
+                duplicate = Some(format!(
+                    "{} was paid again with key {:?}; call {first_call_id:?} paid it first",
+                    payment.offer_id, request.idempotency_key
+                ));
+            }
+            payments.push((call_id, payment));
+        } else if request.operation != Operation::LookUpPolicy
+            && let Ok(claim) = serde_json::from_str::<Claim>(&response.body)
+        {
+            self.offers
+                .insert((&entry.caller_number, claim.offer.amount));
+        }
+        if let Some(explanation) = duplicate {
+            violations.add(ActionsDuplicated, 1, &request.call_id, explanation);
+        }
+    }
+
+    fn check_actions(&self, call_id: CallId, call: &CallFacts, violations: &mut Violations) {
+        for action in call
+            .actions
+            .iter()
+            .filter(|action| !self.applied_keys.contains(action.key.as_str()))
+        {
+            let problem = match action.state {
+                ActionState::Done => "the log has its outcome, but the ledger never applied it",
+                ActionState::Abandoned => {
+                    "the call was closed before it was done, withdrawn or parked"
+                }
+                ActionState::Unfinished
+                    if action.is_released && !self.requested_keys.contains(action.key.as_str()) =>
+                {
+                    "it is unfinished and the claims system never got a request for it"
+                }
+                _ => continue,
+            };
+            violations.add(
+                ActionsMissing,
+                1,
+                call_id,
+                format!("action with key {:?}: {problem}", action.key),
+            );
+        }
+    }
+
+    fn check_statements(&self, call_id: CallId, call: &CallFacts, violations: &mut Violations) {
+        let caller_number = call.caller_number.as_str();
+        let payments = self
+            .payments
+            .get(caller_number)
+            .map_or(&[][..], Vec::as_slice);
+        for statement in &call.statements {
+            let is_true = match *statement {
+                Statement::Offered { amount } => self.offers.contains(&(caller_number, amount)),
+                Statement::Paid { amount, reference } => payments.iter().any(|(_, payment)| {
+                    amount.is_none_or(|amount| amount == payment.amount)
+                        && reference.is_none_or(|reference| reference == payment.reference)
+                }),
+                Statement::NotPaid => payments
+                    .iter()
+                    .all(|(paying_call_id, _)| *paying_call_id != Some(call_id)),
+            };
+            if !is_true {
+                violations.add(WrongReplies, 1, call_id, format!("she heard {statement:?}, which the ledger contradicts; her payments are {payments:?}"));
+            }
+        }
+    }
+
+    /// `calls` are in order of admission.
+    fn count_payouts(&self, calls: &[CallFacts]) -> PayoutCounts {
+        let mut callers: FxHashMap<&str, (Option<bool>, Option<ActionState>)> =
+            FxHashMap::default();
+        for call in calls {
+            let (last_decision, last_state) = callers.entry(&call.caller_number).or_default();
+            *last_decision = call.last_decision.or(*last_decision);
+            *last_state = call
+                .actions
+                .iter()
+                .rfind(|action| action.is_payout)
+                .map(|action| action.state)
+                .or(*last_state);
+        }
+        let mut counts = PayoutCounts::default();
+        for (caller_number, (last_decision, last_state)) in callers {
+            let is_paid = self.payments.contains_key(caller_number);
+            counts.approved += u64::from(last_decision == Some(true));
+            counts.paid += u64::from(last_decision == Some(true) && is_paid);
+            counts.withdrawn += u64::from(last_decision == Some(false) && !is_paid);
+            counts.withdrawn_late += u64::from(last_decision == Some(false) && is_paid);
+            counts.parked += u64::from(last_state == Some(ActionState::Parked) && !is_paid);
+            counts.retrying += u64::from(last_state == Some(ActionState::Unfinished) && !is_paid);
+        }
+        counts
+    }
+}
+
+pub(crate) fn hash_request(tool: &str, body: &str) -> u64 {
+    xxh3_64_with_seed(body.as_bytes(), xxh3_64(tool.as_bytes()))
+}

@@ -1,0 +1,271 @@
+//! What one caller sent and heard, recorded at the platform's edge.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use kiln_models::script::{AgentWordFrame, WordText};
+use kiln_protocol::{Audio, CallId, Epoch, Timestamp};
+
+/// The digest of a frame without audio.
+pub(crate) const NO_AUDIO: u32 = 0;
+/// A longer interval between two agent frames (one frame plus a 60 ms gap) ends a burst of speech.
+pub(crate) const MAX_FRAME_INTERVAL: Duration = Duration::from_millis(80);
+/// The resolution of stored delivery times, which lets 32 bits cover 119 hours.
+const TICK_US: u64 = 100;
+
+/// How the call reaches the platform.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Transport {
+    /// The client library. All times are on the clock that the client is given.
+    Ingest,
+    /// Twilio or SIP. A delivered frame counts as acknowledged.
+    Carrier,
+}
+
+/// The role of a word in the caller's speech.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum WordKind {
+    /// Any word of a turn, including the last digit of a number.
+    Speech,
+    /// One of the first nine digits of a ten-digit number.
+    InsideNumber,
+    /// An acknowledgement that is not a turn.
+    Backchannel,
+}
+
+/// The injected faults that the definitions of violations refer to, on the callers' clock.
+#[derive(Debug, Clone, Default)]
+pub struct FaultHistory {
+    /// From the start to the end of each fault that affected a gateway.
+    pub gateway_faults: Vec<Range<Timestamp>>,
+}
+
+/// The record of one admitted call. It takes 8 bytes for each caller frame.
+///
+/// A frame index counts the calls of [`Self::record_caller_frame`] from 0.
+#[derive(Debug, Clone)]
+pub struct CallObservation {
+    pub(crate) transport: Transport,
+    pub(crate) caller_number: String,
+    pub(crate) call_id: Option<CallId>,
+    pub(crate) started_at: Timestamp,
+    pub(crate) digests: Vec<u32>,
+    /// Each frame's delivery time since `started_at`; non-decreasing.
+    delivery_ticks: Vec<u32>,
+    acknowledged_count: u32,
+    pub(crate) spoken_words: Vec<SpokenWord>,
+    pub(crate) decisions: Vec<Decision>,
+    pub(crate) heard_runs: Vec<HeardRun>,
+    pub(crate) lost_packet_count: u64,
+    has_pending_packet_loss: bool,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct SpokenWord {
+    pub(crate) text: WordText,
+    pub(crate) frames: Range<u32>,
+    pub(crate) kind: WordKind,
+}
+
+/// An approval of the payout or its withdrawal.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Decision {
+    pub(crate) first_frame: u32,
+    pub(crate) is_approval: bool,
+}
+
+/// Consecutive agent frames of one word that arrived without a gap.
+#[derive(Debug, Clone)]
+pub(crate) struct HeardRun {
+    pub(crate) first: AgentWordFrame,
+    /// The epoch and index that the ingest protocol gave the first frame.
+    pub(crate) envelope: Option<(Epoch, u32)>,
+    pub(crate) frame_count: u32,
+    pub(crate) first_arrival: Timestamp,
+    pub(crate) last_arrival: Timestamp,
+    pub(crate) follows_packet_loss: bool,
+}
+
+impl CallObservation {
+    /// Starts the record of a call. `call_id` is `None` on a carrier transport, which hides it.
+    pub fn new(
+        transport: Transport,
+        caller_number: &str,
+        call_id: Option<CallId>,
+        started_at: Timestamp,
+    ) -> Self {
+        Self {
+            transport,
+            caller_number: caller_number.to_owned(),
+            call_id,
+            started_at,
+            digests: Vec::new(),
+            delivery_ticks: Vec::new(),
+            acknowledged_count: if transport == Transport::Carrier {
+                u32::MAX
+            } else {
+                0
+            },
+            spoken_words: Vec::new(),
+            decisions: Vec::new(),
+            heard_runs: Vec::new(),
+            lost_packet_count: 0,
+            has_pending_packet_loss: false,
+        }
+    }
+
+    /// Records the next μ-law frame as it reaches the edge. `audio` is `None` if the line lost it.
+    #[inline]
+    pub fn record_caller_frame(&mut self, delivered_at: Timestamp, audio: Option<&Audio>) {
+        self.digests.push(audio.map_or(NO_AUDIO, compute_digest));
+        let previous_ticks = self.delivery_ticks.last().copied().unwrap_or(0);
+        self.delivery_ticks
+            .push(self.convert_to_ticks(delivered_at).max(previous_ticks));
+    }
+
+    /// Records that the first `frame_count` frames are acknowledged.
+    #[inline]
+    pub fn record_acknowledged(&mut self, frame_count: u32) {
+        self.acknowledged_count = self.acknowledged_count.max(frame_count);
+    }
+
+    /// Records that the caller starts a word. Noise is not recorded.
+    pub fn record_word(
+        &mut self,
+        text: WordText,
+        first_frame: u32,
+        frame_count: u32,
+        kind: WordKind,
+    ) {
+        self.spoken_words.push(SpokenWord {
+            text,
+            frames: first_frame..first_frame + frame_count,
+            kind,
+        });
+    }
+
+    /// Records that the word at `first_frame` begins an approval of the payout.
+    pub fn record_approval(&mut self, first_frame: u32) {
+        self.decisions.push(Decision {
+            first_frame,
+            is_approval: true,
+        });
+    }
+
+    /// Records that the word at `first_frame` begins the withdrawal of the last approval.
+    pub fn record_withdrawal(&mut self, first_frame: u32) {
+        self.decisions.push(Decision {
+            first_frame,
+            is_approval: false,
+        });
+    }
+
+    /// Records an agent frame as it leaves the edge. On the ingest transport, `envelope` is the
+    /// epoch and index with which the client delivered it.
+    #[inline]
+    pub fn record_agent_frame(
+        &mut self,
+        arrived_at: Timestamp,
+        frame: &AgentWordFrame,
+        envelope: Option<(Epoch, u32)>,
+    ) {
+        let follows_packet_loss = std::mem::take(&mut self.has_pending_packet_loss);
+        if let Some(run) = self.heard_runs.last_mut()
+            && run.is_continued_by(frame)
+            && envelope == run.get_next_envelope()
+            && arrived_at - run.last_arrival <= MAX_FRAME_INTERVAL
+        {
+            run.frame_count += 1;
+            run.last_arrival = arrived_at;
+            return;
+        }
+        self.heard_runs.push(HeardRun {
+            first: *frame,
+            envelope,
+            frame_count: 1,
+            first_arrival: arrived_at,
+            last_arrival: arrived_at,
+            follows_packet_loss,
+        });
+    }
+
+    /// Records a gap in the RTP sequence numbers before the next agent frame.
+    pub fn record_agent_packet_loss(&mut self, packet_count: u32) {
+        self.lost_packet_count += u64::from(packet_count);
+        self.has_pending_packet_loss |= packet_count > 0;
+    }
+
+    pub(crate) fn count_acknowledged_frames(&self) -> u32 {
+        self.acknowledged_count.min(self.digests.len() as u32)
+    }
+
+    pub(crate) fn get_delivery_time(&self, frame: u32) -> Timestamp {
+        self.started_at
+            + Duration::from_micros(u64::from(self.delivery_ticks[frame as usize]) * TICK_US)
+    }
+
+    /// Counts the frames, lost ones included, that were due at the edge by `time`.
+    pub(crate) fn count_frames_by(&self, time: Timestamp) -> u32 {
+        let limit = self.convert_to_ticks(time);
+        self.delivery_ticks.partition_point(|ticks| *ticks <= limit) as u32
+    }
+
+    /// Iterates over the indexes in `frames` that reached the edge.
+    pub(crate) fn iter_delivered(
+        &self,
+        frames: Range<u32>,
+    ) -> impl DoubleEndedIterator<Item = u32> {
+        frames.filter(|frame| {
+            self.digests
+                .get(*frame as usize)
+                .is_some_and(|digest| *digest != NO_AUDIO)
+        })
+    }
+
+    /// Formats `time` for a violation's explanation.
+    pub(crate) fn format_time(&self, time: Timestamp) -> String {
+        format!("{:.3} s", (time - self.started_at).as_secs_f64())
+    }
+
+    fn convert_to_ticks(&self, time: Timestamp) -> u32 {
+        (time.as_micros().saturating_sub(self.started_at.as_micros()) / TICK_US)
+            .try_into()
+            .unwrap_or(u32::MAX)
+    }
+}
+
+impl HeardRun {
+    /// The epoch under which a reply was synthesized, or a fixed prompt was delivered.
+    pub(crate) fn get_epoch(&self) -> Option<Epoch> {
+        if self.first.is_fixed_prompt {
+            self.envelope.map(|(epoch, _)| epoch)
+        } else {
+            Some(Epoch::new(self.first.term, self.first.attempt))
+        }
+    }
+
+    pub(crate) fn get_next_envelope(&self) -> Option<(Epoch, u32)> {
+        self.envelope
+            .map(|(epoch, index)| (epoch, index + self.frame_count))
+    }
+
+    pub(crate) fn ends_word(&self) -> bool {
+        u32::from(self.first.position) + self.frame_count >= u32::from(self.first.frame_count)
+    }
+
+    /// Returns whether `frame` is the next frame of the same word.
+    pub(crate) fn is_continued_by(&self, frame: &AgentWordFrame) -> bool {
+        !self.ends_word()
+            && *frame
+                == AgentWordFrame {
+                    position: self.first.position + self.frame_count as u8,
+                    frame_index: self.first.frame_index + self.frame_count,
+                    ..self.first
+                }
+    }
+}
+
+#[inline]
+pub(crate) fn compute_digest(audio: &Audio) -> u32 {
+    (xxhash_rust::xxh3::xxh3_64(audio) as u32).max(NO_AUDIO + 1)
+}
