@@ -36,6 +36,7 @@ impl NodeHandle {
         let mut status = self.lock_status().clone();
         status.is_draining = self.is_draining();
         status.is_ready &= !status.is_draining;
+        status.total_cpu_us = Some(crate::read_cpu_us());
         status
     }
 

@@ -43,12 +43,23 @@ pub use tls::{Tls, generate_certificates};
 pub use transport::{Event, MAX_SOCKET_TOKEN};
 
 use kiln_protocol::Timestamp;
+use rustix::time::ClockId;
 
 /// Reads the monotonic clock, which all processes on a machine share.
 #[inline]
 pub fn read_clock() -> Timestamp {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
-    Timestamp::from_micros(time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000)
+    Timestamp::from_micros(read_micros(ClockId::Monotonic))
+}
+
+/// Reads this process's user plus system CPU time, in microseconds. It costs a system call.
+pub fn read_cpu_us() -> u64 {
+    read_micros(ClockId::ProcessCPUTime)
+}
+
+#[inline]
+fn read_micros(clock: ClockId) -> u64 {
+    let time = rustix::time::clock_gettime(clock);
+    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000
 }
 
 /// Reads the wall clock, in milliseconds since 1970. No safety property may depend on it.

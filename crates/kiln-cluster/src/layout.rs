@@ -1,0 +1,205 @@
+//! Sizes a cluster for one machine and finds free ports for it.
+
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use kiln_protocol::ZONE_COUNT;
+use kiln_protocol::node::Stage;
+use rand::seq::SliceRandom;
+use serde::Deserialize;
+
+use crate::config::{get_default_first_port, parse_table};
+use crate::topology::{
+    MAX_CONTROLLERS_PER_HOST, MAX_GATEWAYS_PER_HOST, MAX_LOGS_PER_HOST, PORTS_PER_HOST,
+    RESERVATION_PORT_OFFSET,
+};
+use crate::{ClusterFile, Fault, Host, Override};
+
+const MAX_LOCAL_CALLS: u32 = 200_000;
+// Each leaves room for the calls of a lost zone. `docs/performance.md` has the measurements.
+const CALLS_PER_CONTROLLER: u32 = 3_400;
+const CALLS_PER_GATEWAY: u32 = 1_000;
+const CALLS_PER_LOG_GROUP: u32 = 20_000;
+/// Below Linux's ephemeral ports, so that no outgoing connection takes a restarting node's port.
+const PORT_RANGE: std::ops::Range<u16> = 10_000..32_000;
+
+/// What to start on this machine.
+#[derive(Clone, Debug, Default)]
+pub struct LocalOptions {
+    /// The rated capacity, which sizes every role.
+    pub calls: u32,
+    /// The model profile; the built-in one by default.
+    pub profile: Option<PathBuf>,
+    /// Seeds the simulated stages and the claims server; random by default.
+    pub seed: Option<u64>,
+    /// Whether to start gateways.
+    pub has_gateways: bool,
+    /// Whether to start the console.
+    pub has_console: bool,
+    /// The `[claims_server]` section: latencies, error rates and the concurrency limit.
+    pub claims_server: toml::Table,
+    /// Changes to the cluster file, and to the sizing through `layout.*`.
+    pub overrides: Vec<Override>,
+    /// The faults that will be applied. Traffic passes through a proxy only if one of them needs it.
+    pub faults: Vec<Fault>,
+    /// The `kiln` binary; the running program by default.
+    pub program: Option<PathBuf>,
+}
+
+/// Node counts that replace the ones derived from `calls`. Each is a total over the zones.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Layout {
+    gateways: Option<u32>,
+    controllers: Option<u32>,
+    log_groups: Option<u32>,
+    workers: std::collections::BTreeMap<Stage, u32>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct LayoutOverrides {
+    layout: Layout,
+}
+
+/// Keeps other local clusters away from a cluster's ports until it is dropped.
+#[derive(Debug)]
+pub struct PortReservation(Vec<TcpListener>);
+
+impl PortReservation {
+    fn reserve_block(&mut self) -> Result<u16> {
+        let mut candidates: Vec<u16> = PORT_RANGE.step_by(PORTS_PER_HOST.into()).collect();
+        candidates.shuffle(&mut rand::rng());
+        let is_free = |port| {
+            TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()
+                && UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).is_ok()
+        };
+        let try_block = |first_port: u16| {
+            let reserved_port = first_port + RESERVATION_PORT_OFFSET;
+            let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, reserved_port)).ok()?;
+            let mut other_ports =
+                (first_port..first_port + PORTS_PER_HOST).filter(|port| *port != reserved_port);
+            other_ports.all(is_free).then_some((first_port, listener))
+        };
+        let (first_port, listener) =
+            candidates
+                .into_iter()
+                .find_map(try_block)
+                .with_context(|| {
+                    format!("no {PORTS_PER_HOST} consecutive ports are free in {PORT_RANGE:?}")
+                })?;
+        self.0.push(listener);
+        Ok(first_port)
+    }
+}
+
+/// Builds the cluster file of a loopback cluster whose processes are labelled with zones and machines.
+pub fn plan_local_cluster(options: &LocalOptions) -> Result<(ClusterFile, PortReservation)> {
+    let calls = options.calls;
+    ensure!(
+        (1..=MAX_LOCAL_CALLS).contains(&calls),
+        "--calls {calls}: a local cluster takes 1 to {MAX_LOCAL_CALLS} calls"
+    );
+    let (layout_overrides, overrides): (Vec<_>, Vec<_>) = options
+        .overrides
+        .iter()
+        .cloned()
+        .partition(|setting| setting.key.starts_with("layout."));
+    let mut table = toml::Table::new();
+    layout_overrides
+        .iter()
+        .try_for_each(|setting| setting.apply_to(&mut table))?;
+    let layout = parse_table::<LayoutOverrides>("", table)
+        .context("--set")?
+        .layout;
+
+    let mut hosts = plan_hosts(options, &layout)?;
+    let mut reservation = PortReservation(Vec::new());
+    for host in hosts.iter_mut().filter(|host| host.has_listeners()) {
+        host.first_port = reservation.reserve_block()?;
+    }
+    let file = ClusterFile {
+        calls,
+        profile: options
+            .profile
+            .as_ref()
+            .map(std::path::absolute)
+            .transpose()?,
+        seed: options.seed.map(|seed| (seed ^ seed >> 32) as u32),
+        claims_server: options.claims_server.clone(),
+        hosts,
+        ..ClusterFile::default()
+    };
+    Ok((file.apply_overrides(&overrides)?, reservation))
+}
+
+fn plan_hosts(options: &LocalOptions, layout: &Layout) -> Result<Vec<Host>> {
+    let calls = options.calls;
+    let fleet = kiln_models::Profile::load(options.profile.as_deref())?.size_fleet(calls);
+    let fleet = [
+        fleet.asr,
+        fleet.turn_detector,
+        fleet.reasoning,
+        fleet.tts,
+        fleet.tool,
+    ];
+    let default_gateways = if options.has_gateways {
+        calls.div_ceil(CALLS_PER_GATEWAY)
+    } else {
+        0
+    };
+    let gateways = layout
+        .gateways
+        .unwrap_or(default_gateways)
+        .div_ceil(ZONE_COUNT);
+    let controllers = layout
+        .controllers
+        .unwrap_or(calls.div_ceil(CALLS_PER_CONTROLLER))
+        .div_ceil(ZONE_COUNT);
+    let log_groups = layout
+        .log_groups
+        .unwrap_or(calls.div_ceil(CALLS_PER_LOG_GROUP));
+    let limits = [
+        (gateways, MAX_GATEWAYS_PER_HOST),
+        (controllers, MAX_CONTROLLERS_PER_HOST),
+        (log_groups, MAX_LOGS_PER_HOST),
+    ];
+    let machine_count = limits
+        .iter()
+        .map(|(count, limit)| count.div_ceil((*limit).into()))
+        .fold(2, u32::max);
+
+    let build_host = |zone: u32, machine: u32| {
+        let get_share =
+            |zone_total: u32| (zone_total + machine_count - 1 - machine) / machine_count;
+        let count_workers = |stage: Stage| {
+            layout
+                .workers
+                .get(&stage)
+                .unwrap_or(&fleet[stage as usize])
+                .div_ceil(ZONE_COUNT)
+        };
+        let is_first = zone == 0 && machine == 0;
+        Host {
+            name: format!("z{zone}m{machine}"),
+            address: Ipv4Addr::LOCALHOST.to_string(),
+            zone,
+            first_port: get_default_first_port(),
+            gateways: get_share(gateways) as u16,
+            controllers: get_share(controllers) as u16,
+            log_groups: (machine as u16..log_groups as u16)
+                .step_by(machine_count as usize)
+                .collect(),
+            claims_server: is_first,
+            console: is_first && options.has_console,
+            workers: Stage::ALL
+                .into_iter()
+                .map(|stage| (stage, get_share(count_workers(stage))))
+                .collect(),
+        }
+    };
+    Ok((0..ZONE_COUNT * machine_count)
+        .map(|index| build_host(index / machine_count, index % machine_count))
+        .collect())
+}

@@ -1,0 +1,321 @@
+//! Runs nodes as child processes and restarts the ones that exit.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::Thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
+
+use crate::usage::read_cpu_seconds;
+use crate::{ClusterConfig, NodeKind, NodeSpec};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const CRASH_RESTART_DELAY: Duration = Duration::from_secs(1);
+const MAX_RECORDED_CRASHES: usize = 100;
+
+pub(crate) struct Process {
+    pub(crate) node: NodeSpec,
+    pub(crate) child: Option<Child>,
+    /// CPU time of this node's earlier processes.
+    pub(crate) past_cpu_seconds: f64,
+    extra_arguments: Vec<String>,
+    /// When to start the process if it is not running. `None` keeps it stopped.
+    start_at: Option<Instant>,
+}
+
+pub(crate) struct State {
+    program: PathBuf,
+    config: ClusterConfig,
+    pub(crate) processes: BTreeMap<String, Process>,
+    crashes: Vec<String>,
+}
+
+/// Owns one machine's node processes. Dropping it kills them.
+pub struct Supervisor {
+    state: Arc<Mutex<State>>,
+    /// Spawns every child, because a child receives SIGKILL when the thread that spawned it ends.
+    monitor: Thread,
+    _lock: File,
+}
+
+fn get_lock_path(config: &ClusterConfig, host: Option<&str>) -> PathBuf {
+    get_pid_path(config, &format!("supervisor-{}", host.unwrap_or("all")))
+}
+
+pub(crate) fn get_pid_path(config: &ClusterConfig, name: &str) -> PathBuf {
+    config.get_data_path(&format!("run/{name}.pid"))
+}
+
+pub(crate) fn read_pid(path: &Path) -> Option<Pid> {
+    Pid::from_raw(std::fs::read_to_string(path).ok()?.parse().ok()?)
+}
+
+/// Returns the process id of the running supervisor of `host`, or of all hosts.
+pub fn find_supervisor(config: &ClusterConfig, host: Option<&str>) -> Option<Pid> {
+    let path = get_lock_path(config, host);
+    File::open(&path)
+        .ok()?
+        .try_lock_shared()
+        .err()
+        .and_then(|_| read_pid(&path))
+}
+
+impl Supervisor {
+    /// Creates a supervisor with no nodes. Fails if `host` already has one.
+    pub fn new(program: PathBuf, config: ClusterConfig, host: Option<&str>) -> Result<Self> {
+        for directory in ["run", "output"].map(|name| config.get_data_path(name)) {
+            std::os::unix::fs::DirBuilderExt::mode(
+                std::fs::DirBuilder::new().recursive(true),
+                0o700,
+            )
+            .create(&directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        }
+        let mut lock = File::options()
+            .append(true)
+            .create(true)
+            .open(get_lock_path(&config, host))?;
+        lock.try_lock().map_err(|_| {
+            anyhow!(
+                "the cluster of {} is already running",
+                config.path.display()
+            )
+        })?;
+        lock.set_len(0)?;
+        lock.write_all(std::process::id().to_string().as_bytes())?;
+
+        let state = Arc::new(Mutex::new(State {
+            program,
+            config,
+            processes: BTreeMap::new(),
+            crashes: Vec::new(),
+        }));
+        let weak_state = Arc::downgrade(&state);
+        let monitor = std::thread::spawn(move || {
+            while let Some(state) = weak_state.upgrade() {
+                state
+                    .lock()
+                    .unwrap_or_else(PoisonError::into_inner)
+                    .reap_and_spawn();
+                drop(state);
+                std::thread::park_timeout(POLL_INTERVAL);
+            }
+        });
+        Ok(Self {
+            state,
+            monitor: monitor.thread().clone(),
+            _lock: lock,
+        })
+    }
+
+    pub(crate) fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Starts `node` unless it is running.
+    pub fn add_node(&self, node: NodeSpec, extra_arguments: Vec<String>) {
+        let name = node.name.clone();
+        let process = Process {
+            node,
+            child: None,
+            past_cpu_seconds: 0.0,
+            extra_arguments,
+            start_at: None,
+        };
+        self.lock_state()
+            .processes
+            .entry(name.clone())
+            .or_insert(process);
+        self.start_nodes(&[name]);
+    }
+
+    /// Lists the nodes that have been added.
+    pub fn list_nodes(&self) -> Vec<NodeSpec> {
+        self.lock_state()
+            .processes
+            .values()
+            .map(|process| process.node.clone())
+            .collect()
+    }
+
+    /// Describes each process that failed to start or exited without being asked to.
+    pub fn list_crashes(&self) -> Vec<String> {
+        self.lock_state().crashes.clone()
+    }
+
+    /// Returns the first crash as an error.
+    pub fn check_crashes(&self) -> Result<()> {
+        self.lock_state()
+            .crashes
+            .first()
+            .map_or(Ok(()), |crash| bail!("{crash}"))
+    }
+
+    fn update_processes(&self, names: &[String], mut update: impl FnMut(&mut Process)) {
+        let mut state = self.lock_state();
+        names
+            .iter()
+            .for_each(|name| state.processes.get_mut(name).map_or((), &mut update));
+    }
+
+    pub(crate) fn start_nodes(&self, names: &[String]) {
+        self.update_processes(names, |process| process.start_at = Some(Instant::now()));
+        self.monitor.unpark();
+    }
+
+    /// Sends `signal` and returns the number of processes that received it.
+    pub(crate) fn signal_nodes(&self, names: &[String], signal: Signal) -> usize {
+        let mut signalled_count = 0;
+        self.update_processes(names, |process| {
+            let result = process
+                .child
+                .as_ref()
+                .map(|child| rustix::process::kill_process(Pid::from_child(child), signal));
+            signalled_count += usize::from(result == Some(Ok(())));
+        });
+        signalled_count
+    }
+
+    /// Sends `signal`, keeps the nodes stopped and waits up to `timeout` for them to exit.
+    fn stop_nodes(&self, names: &[String], signal: Signal, timeout: Duration) -> usize {
+        self.update_processes(names, |process| process.start_at = None);
+        let signalled_count = self.signal_nodes(names, signal);
+        let start = Instant::now();
+        loop {
+            let mut is_running = false;
+            self.update_processes(names, |process| is_running |= process.child.is_some());
+            if !is_running || start.elapsed() > timeout {
+                return signalled_count;
+            }
+            self.monitor.unpark();
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    /// Kills the nodes and returns the number that were running.
+    pub(crate) fn kill_nodes(&self, names: &[String]) -> usize {
+        self.stop_nodes(names, Signal::KILL, Duration::from_secs(60))
+    }
+
+    pub(crate) fn kill_all_nodes(&self) {
+        let names: Vec<String> = self.lock_state().processes.keys().cloned().collect();
+        self.kill_nodes(&names);
+    }
+
+    /// Drains `nodes` role by role, gateways first, and kills a role that takes over `timeout`.
+    pub fn drain_nodes(&self, mut nodes: Vec<NodeSpec>, timeout: Duration) {
+        nodes.sort_by_key(|node| std::cmp::Reverse(node.kind));
+        for group in nodes.chunk_by(|left, right| left.kind.command() == right.kind.command()) {
+            let names: Vec<String> = group.iter().map(|node| node.name.clone()).collect();
+            self.stop_nodes(&names, Signal::TERM, timeout);
+            self.kill_nodes(&names);
+        }
+    }
+}
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        self.kill_all_nodes();
+    }
+}
+
+impl State {
+    fn reap_and_spawn(&mut self) {
+        let mut processes: Vec<&mut Process> = self.processes.values_mut().collect();
+        // Workers start last, so that their first attempt to connect succeeds.
+        processes.sort_by_key(|process| matches!(process.node.kind, NodeKind::Worker { .. }));
+        for process in processes {
+            if let Err(error) = process
+                .reap(&self.config)
+                .and_then(|()| process.spawn_if_due(&self.program, &self.config))
+            {
+                let crash = format!("{}: {error:#}", process.node.name);
+                tracing::error!("{crash}");
+                process.start_at = Some(Instant::now() + CRASH_RESTART_DELAY);
+                self.crashes.push(crash);
+                self.crashes.truncate(MAX_RECORDED_CRASHES);
+            }
+        }
+    }
+}
+
+impl Process {
+    fn get_output_path(&self, config: &ClusterConfig) -> PathBuf {
+        config.get_data_path(&format!("output/{}.log", self.node.name))
+    }
+
+    fn reap(&mut self, config: &ClusterConfig) -> Result<()> {
+        let Some(child) = &mut self.child else {
+            return Ok(());
+        };
+        // NOWAIT keeps the process in /proc until its CPU time has been read.
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        if rustix::process::waitid(WaitId::Pid(Pid::from_child(child)), options)?.is_none() {
+            return Ok(());
+        }
+        self.past_cpu_seconds += read_cpu_seconds(child.id());
+        let _ = std::fs::remove_file(get_pid_path(config, &self.node.name));
+        let status = child.wait()?;
+        self.child = None;
+        if status.success() || self.start_at.is_none() {
+            return Ok(());
+        }
+        let output = std::fs::read_to_string(self.get_output_path(config)).unwrap_or_default();
+        let lines: Vec<&str> = output.lines().collect();
+        bail!(
+            "ended with {status}:\n{}",
+            lines[lines.len().saturating_sub(6)..].join("\n")
+        )
+    }
+
+    fn spawn_if_due(&mut self, program: &Path, config: &ClusterConfig) -> Result<()> {
+        if self.child.is_some()
+            || self
+                .start_at
+                .is_none_or(|start_at| start_at > Instant::now())
+        {
+            return Ok(());
+        }
+        let output = File::options()
+            .append(true)
+            .create(true)
+            .open(self.get_output_path(config))?;
+        let mut command = Command::new(program);
+        command
+            .args([
+                self.node.kind.command(),
+                "--name",
+                &self.node.name,
+                "--config",
+            ])
+            .arg(&config.path);
+        if let NodeKind::Worker { stage } = self.node.kind {
+            command.args(["--stage", stage.name()]);
+        }
+        command
+            .args(&self.extra_arguments)
+            .env("KILN_SUPERVISOR_PID", std::process::id().to_string());
+        // Its own process group keeps Ctrl-C from reaching the child before the supervisor.
+        command
+            .process_group(0)
+            .stdin(Stdio::null())
+            .stdout(output.try_clone()?)
+            .stderr(output);
+        let child = self.child.insert(
+            command
+                .spawn()
+                .with_context(|| format!("cannot run {}", program.display()))?,
+        );
+        Ok(std::fs::write(
+            get_pid_path(config, &self.node.name),
+            child.id().to_string(),
+        )?)
+    }
+}
