@@ -1,0 +1,54 @@
+//! The archive's error type.
+
+/// A failed archive operation. Every operation is safe to retry.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The settings do not describe a usable store.
+    #[error("invalid archive setting `{key}`: {cause}")]
+    InvalidSetting {
+        /// The field of [`Settings`](crate::Settings).
+        key: &'static str,
+        /// Why its value is invalid.
+        cause: String,
+    },
+    /// The store failed or timed out. A write may still have taken effect.
+    #[error("archive is unavailable: {0}")]
+    Unavailable(String),
+    /// The store is reachable and does not hold the object at this path.
+    #[error("archive object {0} does not exist")]
+    NotFound(String),
+    /// An object failed its checksum or has an unknown format.
+    #[error("archive object {path} is invalid: {cause}")]
+    Corrupt {
+        /// The object's path in the store.
+        path: String,
+        /// The check that failed.
+        cause: String,
+    },
+    /// None of the given parts holds the frame with this index.
+    #[error("no archived part holds frame {0}")]
+    MissingFrame(u32),
+}
+
+impl From<object_store::Error> for Error {
+    fn from(error: object_store::Error) -> Self {
+        match error {
+            object_store::Error::NotFound { path, .. } => Self::NotFound(path),
+            error => Self::Unavailable(error.to_string()),
+        }
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+/// Converts [`Error::NotFound`] to `None`.
+pub(crate) fn allow_missing<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+    match result {
+        Err(Error::NotFound(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,87 @@
+//! The log replica's archive operations as values, so that a sans-IO core can emit them.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use kiln_protocol::CallId;
+
+use crate::{Archive, AudioPart, Error, Manifest, PackPart};
+
+/// An archive operation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request {
+    /// [`Archive::put_pack`].
+    PutPack {
+        /// The pack's content.
+        parts: Vec<PackPart>,
+    },
+    /// [`Archive::put_manifest`].
+    PutManifest(Manifest),
+    /// [`Archive::has_manifest`].
+    HasManifest(CallId),
+    /// [`Archive::read_frames`].
+    ReadFrames {
+        /// The call's parts, ordered by `first_frame`.
+        parts: Vec<AudioPart>,
+        /// The frame indexes to read.
+        frames: Range<u32>,
+    },
+}
+
+/// The result of a successful [`Request`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Response {
+    /// The pack is durable. Holds a reference to each part, in request order.
+    PackStored(Vec<AudioPart>),
+    /// This manifest or an earlier one of the call is durable.
+    ManifestStored,
+    /// Whether the call has a durable manifest.
+    ManifestExists(bool),
+    /// An array of [`CallerFrame`](kiln_protocol::frame::CallerFrame).
+    Frames(Bytes),
+}
+
+impl Archive {
+    /// Runs `request` on the calling thread.
+    pub fn execute(&self, request: Request) -> Result<Response, Error> {
+        match request {
+            Request::PutPack { parts } => self.put_pack(parts).map(Response::PackStored),
+            Request::PutManifest(manifest) => self
+                .put_manifest(&manifest)
+                .map(|()| Response::ManifestStored),
+            Request::HasManifest(call_id) => {
+                self.has_manifest(call_id).map(Response::ManifestExists)
+            }
+            Request::ReadFrames { parts, frames } => {
+                self.read_frames(&parts, frames).map(Response::Frames)
+            }
+        }
+    }
+}
+
+/// A deterministic archive for simulations, with a switch for outages.
+pub struct MemoryArchive {
+    /// The content, which stays readable during an outage.
+    pub archive: Archive,
+    /// While set, [`Self::execute`] fails.
+    pub is_unavailable: bool,
+}
+
+impl Default for MemoryArchive {
+    fn default() -> Self {
+        Self {
+            archive: Archive::in_memory(),
+            is_unavailable: false,
+        }
+    }
+}
+
+impl MemoryArchive {
+    /// Runs `request` at once.
+    pub fn execute(&self, request: Request) -> Result<Response, Error> {
+        if self.is_unavailable {
+            return Err(Error::Unavailable("simulated outage".to_owned()));
+        }
+        self.archive.execute(request)
+    }
+}

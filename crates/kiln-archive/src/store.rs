@@ -1,0 +1,307 @@
+//! Blocking, durable access to the object store.
+
+use std::fs::{DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::local::LocalFileSystem;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{
+    ListResult, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig, UpdateVersion,
+};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::{Error, S3Settings, Settings};
+
+/// An object whose presence shows that the bucket exists or that the directory is mounted.
+const MARKER_PATH: &str = "kiln-archive";
+
+/// Runs the HTTP client. Started only in processes that use S3.
+static S3_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(2)
+        .thread_name("archive-s3")
+        .enable_all()
+        .build();
+    runtime.expect("cannot start the S3 client's threads")
+});
+
+/// A handle to the archive. Every method blocks, so call none from an async task. A write is
+/// durable when it returns.
+#[derive(Clone)]
+pub struct Archive {
+    store: Arc<dyn ObjectStore>,
+    backend: Arc<Backend>,
+}
+
+enum Backend {
+    Directory(PathBuf),
+    S3 { has_marker: AtomicBool },
+    Memory { next_id: AtomicU64 },
+}
+
+impl Archive {
+    /// Opens the archive. An S3 server is not contacted until the first operation.
+    pub fn open(settings: &Settings) -> Result<Self, Error> {
+        match &settings.s3 {
+            Some(s3) => {
+                Self::open_s3(s3).map_err(|cause| Error::InvalidSetting { key: "s3", cause })
+            }
+            None => {
+                Self::open_directory(&settings.directory).map_err(|error| Error::InvalidSetting {
+                    key: "directory",
+                    cause: format!("{}: {error}", settings.directory.display()),
+                })
+            }
+        }
+    }
+
+    /// Creates an empty archive in memory, whose object ids are deterministic.
+    pub fn in_memory() -> Self {
+        Self::new(
+            InMemory::new(),
+            Backend::Memory {
+                next_id: AtomicU64::new(1),
+            },
+        )
+    }
+
+    fn new(store: impl ObjectStore, backend: Backend) -> Self {
+        Self {
+            store: Arc::new(store),
+            backend: Arc::new(backend),
+        }
+    }
+
+    fn open_directory(directory: &std::path::Path) -> Result<Self, Error> {
+        let directory = std::path::absolute(directory)?;
+        let missing_count = directory
+            .ancestors()
+            .take_while(|path| !path.exists())
+            .count();
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(&directory)?;
+        for path in directory.ancestors().take(missing_count + 1) {
+            File::open(path)?.sync_all()?;
+        }
+        let store = LocalFileSystem::new_with_prefix(&directory)?.with_fsync(true);
+        let archive = Self::new(store, Backend::Directory(directory));
+        archive.put_marker()?;
+        Ok(archive)
+    }
+
+    fn open_s3(settings: &S3Settings) -> Result<Self, String> {
+        if settings.bucket.is_empty() {
+            return Err("`bucket` is empty".to_owned());
+        }
+        let retry = RetryConfig {
+            max_retries: 3,
+            retry_timeout: Duration::from_secs(30),
+            ..RetryConfig::default()
+        };
+        let mut builder = AmazonS3Builder::from_env()
+            .with_bucket_name(&settings.bucket)
+            .with_retry(retry);
+        match settings.endpoint.as_deref() {
+            Some(endpoint) if endpoint.starts_with("http://") => {
+                builder = builder.with_allow_http(true)
+            }
+            Some(endpoint) if !endpoint.starts_with("https://") => {
+                return Err(format!(
+                    "`endpoint` {endpoint:?} must start with http:// or https://"
+                ));
+            }
+            _ => {}
+        }
+        for (key, value) in [
+            (AmazonS3ConfigKey::Region, settings.region.as_ref()),
+            (AmazonS3ConfigKey::Endpoint, settings.endpoint.as_ref()),
+            (
+                AmazonS3ConfigKey::AccessKeyId,
+                settings.access_key_id.as_ref(),
+            ),
+            (
+                AmazonS3ConfigKey::SecretAccessKey,
+                settings.secret_access_key.as_ref().map(|secret| &secret.0),
+            ),
+        ] {
+            if let Some(value) = value {
+                builder = builder.with_config(key, value);
+            }
+        }
+        let store = PrefixStore::new(
+            builder.build().map_err(|error| error.to_string())?,
+            settings.prefix.as_str(),
+        );
+        Ok(Self::new(
+            store,
+            Backend::S3 {
+                has_marker: AtomicBool::new(false),
+            },
+        ))
+    }
+
+    pub(crate) fn generate_id(&self) -> crate::ObjectId {
+        let (unix_ms, random) = match &*self.backend {
+            Backend::Memory { next_id } => (0, next_id.fetch_add(1, Ordering::Relaxed).into()),
+            _ => (
+                SystemTime::UNIX_EPOCH
+                    .elapsed()
+                    .unwrap_or_default()
+                    .as_millis() as u64,
+                rand::random(),
+            ),
+        };
+        crate::ObjectId::new(unix_ms, random)
+    }
+
+    pub(crate) fn put_object(&self, path: &Path, payload: PutPayload) -> Result<(), Error> {
+        self.run_operation(self.store.put(path, payload)).map(drop)
+    }
+
+    /// Returns `false`, and changes nothing, if the object exists.
+    pub(crate) fn put_if_absent(&self, path: &Path, payload: PutPayload) -> Result<bool, Error> {
+        self.run_operation(self.put_conditionally(path, payload, PutMode::Create))
+    }
+
+    pub(crate) fn get_object(&self, path: &Path) -> Result<Bytes, Error> {
+        self.run_operation(async { self.store.get(path).await?.bytes().await })
+    }
+
+    /// The result is shorter than `range` if the object ends first.
+    pub(crate) fn get_range(
+        &self,
+        path: &Path,
+        range: std::ops::Range<usize>,
+    ) -> Result<Bytes, Error> {
+        self.run_operation(
+            self.store
+                .get_range(path, range.start as u64..range.end as u64),
+        )
+    }
+
+    pub(crate) fn get_modified_unix_ms(&self, path: &Path) -> Result<u64, Error> {
+        Ok(self
+            .run_operation(self.store.head(path))?
+            .last_modified
+            .timestamp_millis()
+            .max(0) as u64)
+    }
+
+    pub(crate) fn list_children(&self, prefix: &Path) -> Result<ListResult, Error> {
+        self.run_operation(self.store.list_with_delimiter(Some(prefix)))
+    }
+
+    pub(crate) fn delete_object(&self, path: &Path) -> Result<(), Error> {
+        crate::error::allow_missing(self.run_operation(self.store.delete(path))).map(drop)
+    }
+
+    /// Replaces an object with `update` of its content, without losing a concurrent update.
+    pub(crate) fn update_object(
+        &self,
+        path: &Path,
+        update: impl Fn(Bytes) -> Result<Bytes, Error>,
+    ) -> Result<(), Error> {
+        if let Backend::Directory(directory) = &*self.backend {
+            // A file system has no compare-and-swap, so updates hold a lock.
+            let lock = File::options()
+                .write(true)
+                .open(directory.join(MARKER_PATH))?;
+            lock.lock()?;
+            return self.put_object(path, update(self.get_object(path)?)?.into());
+        }
+        // Each failed attempt means that another update succeeded.
+        loop {
+            let object = self.run_operation(self.store.get(path))?;
+            let version = UpdateVersion {
+                e_tag: object.meta.e_tag.clone(),
+                version: object.meta.version.clone(),
+            };
+            let content = update(self.run_operation(object.bytes())?)?;
+            if self.run_operation(self.put_conditionally(
+                path,
+                content.into(),
+                PutMode::Update(version),
+            ))? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns whether the condition of `mode` held.
+    async fn put_conditionally(
+        &self,
+        path: &Path,
+        payload: PutPayload,
+        mode: PutMode,
+    ) -> object_store::Result<bool> {
+        use object_store::Error::{AlreadyExists, Precondition};
+        match self.store.put_opts(path, payload, mode.into()).await {
+            Ok(_) => Ok(true),
+            // S3 also reports a conflict with a concurrent write, which may yet fail.
+            Err(AlreadyExists { .. } | Precondition { .. }) => {
+                self.store.head(path).await.map(|_| false)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Makes an object durable that another process has published but may not have synced yet.
+    pub(crate) fn sync_parent_directory(&self, path: &Path) -> Result<(), Error> {
+        if let Backend::Directory(directory) = &*self.backend
+            && let Some(parent) = directory.join(path.as_ref()).parent()
+        {
+            File::open(parent)?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    /// Checks the marker first: a missing bucket or an unmounted directory must not read as an
+    /// empty archive, or an archived call would appear to have no tombstone.
+    fn run_operation<T>(
+        &self,
+        operation: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T, Error> {
+        match &*self.backend {
+            Backend::Directory(directory) if !directory.join(MARKER_PATH).try_exists()? => {
+                return Err(Error::Unavailable(format!(
+                    "{} has no {MARKER_PATH} file",
+                    directory.display()
+                )));
+            }
+            Backend::S3 { has_marker } if !has_marker.load(Ordering::Relaxed) => {
+                self.put_marker()?;
+                has_marker.store(true, Ordering::Relaxed);
+            }
+            _ => {}
+        }
+        Ok(self.block_on(operation)?)
+    }
+
+    fn put_marker(&self) -> Result<(), Error> {
+        self.block_on(self.put_conditionally(
+            &MARKER_PATH.into(),
+            "Kiln call archive\n".into(),
+            PutMode::Create,
+        ))
+        .map(drop)
+        .map_err(|error| Error::Unavailable(error.to_string()))
+    }
+
+    fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        match *self.backend {
+            Backend::S3 { .. } => S3_RUNTIME.block_on(future),
+            // Outside a Tokio runtime, `object_store` does file I/O on the calling thread.
+            _ => futures::executor::block_on(future),
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! The search keys of a call, derived from its records.
+
+use std::collections::BTreeMap;
+
+use kiln_protocol::Message;
+use kiln_protocol::dialogue::ActionStatus;
+use kiln_protocol::record::{CloseReason, Record, record::Kind};
+
+/// What a listing shows of a call, live or archived.
+#[derive(Clone, PartialEq, Eq, Hash, Message)]
+pub struct CallSummary {
+    /// The caller's number.
+    #[prost(string, tag = 1)]
+    pub caller_number: String,
+    /// The latest value of each label in the call's plans.
+    #[prost(btree_map = "string, string", tag = 2)]
+    pub labels: BTreeMap<String, String>,
+    /// Number of committed caller turns.
+    #[prost(uint32, tag = 3)]
+    pub turn_count: u32,
+    /// An action was parked for an operator.
+    #[prost(bool, tag = 4)]
+    pub has_parked_action: bool,
+    /// Absent while the call is open.
+    #[prost(enumeration = "CloseReason", optional, tag = 5)]
+    pub close_reason: Option<i32>,
+}
+
+impl CallSummary {
+    /// Summarizes a call's `records`.
+    pub fn from_records(records: &[crate::LoggedRecord]) -> Self {
+        let mut summary = Self::default();
+        records
+            .iter()
+            .for_each(|record| summary.apply_record(&record.body));
+        summary
+    }
+
+    /// Updates the summary with the next encoded record. Unknown records are ignored.
+    pub fn apply_record(&mut self, body: &[u8]) {
+        match Record::decode(body).ok().and_then(|record| record.kind) {
+            Some(Kind::CallOpened(opened)) => self.caller_number = opened.caller_number,
+            Some(Kind::StepCommitted(step)) => {
+                self.turn_count = self.turn_count.max(step.turn);
+                self.labels.extend(step.plan.labels);
+            }
+            Some(Kind::ActionFinished(result)) => {
+                self.has_parked_action |= result.status() == ActionStatus::Parked
+            }
+            Some(Kind::CallClosed(closed)) => self.close_reason = Some(closed.reason),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,217 @@
+use std::collections::BTreeSet;
+use std::thread;
+
+use kiln_archive::{Archive, ArchiveWorker, Error, Request, Response};
+
+use crate::*;
+
+fn create_archive() -> (TempDir, Settings, Archive) {
+    let (root, mut settings) = create_directory_settings();
+    settings.s3 = std::env::var("KILN_TEST_S3_ENDPOINT")
+        .ok()
+        .map(create_s3_settings);
+    let archive = Archive::open(&settings).unwrap();
+    (root, settings, archive)
+}
+
+#[test]
+fn frames_are_read_across_overlapping_parts() {
+    let (_root, _, archive) = create_archive();
+    let (call_id, other_id) = (make_call_id(1), make_call_id(2));
+    let parts = [0..4, 2..3, 3..8].map(|frames| {
+        archive
+            .put_pack(vec![make_part(other_id, 0..2), make_part(call_id, frames)])
+            .unwrap()[1]
+    });
+    for start in 0..=8 {
+        for end in start..=8 {
+            assert_eq!(
+                archive.read_frames(&parts, start..end).unwrap(),
+                make_frames(call_id, start..end)
+            );
+        }
+    }
+    assert_eq!(
+        archive.read_frames(&parts, 6..9),
+        Err(Error::MissingFrame(8))
+    );
+    assert_eq!(
+        archive.read_frames(&parts[1..], 0..8),
+        Err(Error::MissingFrame(0))
+    );
+}
+
+#[test]
+fn packs_are_listed_read_and_deleted() {
+    let (_root, _, archive) = create_archive();
+    let call_ids = [1, 2, 3].map(make_call_id);
+    let parts = archive
+        .put_pack(call_ids.map(|call_id| make_part(call_id, 5..3000)).into())
+        .unwrap();
+    let pack_id = parts[0].pack_id;
+    assert_eq!(archive.list_packs(0..=u64::MAX).unwrap(), [pack_id]);
+    assert_eq!(archive.list_packs(0..=pack_id.unix_ms() - 1).unwrap(), []);
+
+    let stored = archive
+        .read_pack(pack_id)
+        .unwrap()
+        .into_iter()
+        .map(|part| (part.call_id, part.first_frame, part.frames));
+    assert!(stored.eq(call_ids.map(|call_id| (call_id, 5, make_frames(call_id, 5..3000)))));
+
+    archive.delete_pack(pack_id).unwrap();
+    archive.delete_pack(pack_id).unwrap();
+    assert!(matches!(
+        archive.read_frames(&parts[..1], 5..6),
+        Err(Error::NotFound(_))
+    ));
+}
+
+#[test]
+fn first_manifest_is_kept() {
+    let (_root, _, archive) = create_archive();
+    let call_id = make_call_id(1);
+    assert_eq!(archive.has_manifest(call_id), Ok(false));
+    assert_eq!(archive.read_manifest(call_id), Ok(None));
+    archive
+        .put_manifest(&make_manifest(call_id, "first"))
+        .unwrap();
+    archive
+        .put_manifest(&make_manifest(call_id, "second"))
+        .unwrap();
+    assert_eq!(archive.has_manifest(call_id), Ok(true));
+    assert_eq!(
+        archive.read_manifest(call_id),
+        Ok(Some(make_manifest(call_id, "first")))
+    );
+    assert_eq!(archive.list_calls(0..=u64::MAX).unwrap(), [call_id]);
+}
+
+#[test]
+fn concurrent_document_writers_agree() {
+    let (_root, _, archive) = create_archive();
+    let archive = &archive;
+    let results = thread::scope(|scope| {
+        ["a", "b", "c", "d", "e", "f"]
+            .map(|content| {
+                scope.spawn(move || {
+                    archive
+                        .put_document("audit", "name", content.into())
+                        .unwrap()
+                })
+            })
+            .map(|thread| thread.join().unwrap())
+    });
+    let stored = archive.read_document("audit", "name").unwrap().unwrap();
+    assert!(
+        results.iter().all(|result| *result == stored),
+        "{results:?}"
+    );
+}
+
+#[test]
+fn concurrent_erasures_remove_only_their_calls() {
+    let (_root, _, archive) = create_archive();
+    let call_ids = [1, 2, 3, 4, 5].map(make_call_id);
+    let put_pack = || {
+        archive
+            .put_pack(call_ids.map(|call_id| make_part(call_id, 0..9)).into())
+            .unwrap()
+    };
+    let (parts, unreferenced_parts) = (put_pack(), put_pack());
+    thread::scope(|scope| {
+        for (&call_id, &part) in call_ids.iter().zip(&parts).take(4) {
+            let archive = &archive;
+            scope.spawn(move || {
+                let manifest = Manifest {
+                    parts: vec![part],
+                    ..make_manifest(call_id, "transcript")
+                };
+                archive.put_manifest(&manifest).unwrap();
+                archive.erase_audio(&manifest).unwrap();
+                archive
+                    .erase_manifests(std::slice::from_ref(&manifest), 7, |_| Vec::new())
+                    .unwrap();
+                archive.put_manifest(&manifest).unwrap();
+                let expected = Manifest {
+                    call_id,
+                    erased_unix_ms: Some(7),
+                    ..Manifest::default()
+                };
+                assert_eq!(archive.read_manifest(call_id), Ok(Some(expected)));
+            });
+        }
+    });
+    for parts in [parts, unreferenced_parts] {
+        let remaining: Vec<_> = archive
+            .read_pack(parts[0].pack_id)
+            .unwrap()
+            .iter()
+            .map(|part| part.call_id)
+            .collect();
+        assert_eq!(remaining, call_ids[4..]);
+        assert!(matches!(
+            archive.read_frames(&parts[..1], 0..9),
+            Err(Error::Corrupt { .. })
+        ));
+        assert_eq!(
+            archive.read_frames(&parts[4..], 0..9).unwrap(),
+            make_frames(call_ids[4], 0..9)
+        );
+    }
+}
+
+#[test]
+fn worker_stores_and_announces_every_manifest() {
+    let (_root, settings, archive) = create_archive();
+    let thread = thread::current();
+    let worker = ArchiveWorker::spawn(&settings, move || thread.unpark()).unwrap();
+    let call_ids: BTreeSet<_> = (0..100).map(make_call_id).collect();
+    for (id, &call_id) in (0..).zip(&call_ids) {
+        worker.submit(id, Request::PutManifest(make_manifest(call_id, "record")));
+    }
+    let mut outstanding: BTreeSet<u64> = (0..100).collect();
+    while !outstanding.is_empty() {
+        match worker.poll_response() {
+            Some((id, result)) => assert_eq!(
+                (outstanding.remove(&id), result),
+                (true, Ok(Response::ManifestStored))
+            ),
+            None => thread::park(),
+        }
+    }
+    let list_ids = archive.list_change_lists(0..=u64::MAX).unwrap();
+    assert!(list_ids.len() < 50, "manifests must share change lists");
+    let announced = list_ids
+        .iter()
+        .flat_map(|&id| archive.read_change_list(id).unwrap().call_ids);
+    assert_eq!(announced.collect::<BTreeSet<_>>(), call_ids);
+    assert!(
+        archive
+            .list_calls(0..=u64::MAX)
+            .unwrap()
+            .iter()
+            .eq(&call_ids)
+    );
+}
+
+#[test]
+fn missing_store_is_unavailable_and_not_empty() {
+    let (root, mut settings, mut archive) = create_archive();
+    match &mut settings.s3 {
+        Some(s3) => {
+            s3.bucket = "missing".to_owned();
+            archive = Archive::open(&settings).unwrap();
+        }
+        None => std::fs::rename(&settings.directory, root.path().join("unmounted")).unwrap(),
+    }
+    let call_id = make_call_id(1);
+    assert!(matches!(
+        archive.has_manifest(call_id),
+        Err(Error::Unavailable(_))
+    ));
+    assert!(matches!(
+        archive.put_pack(vec![make_part(call_id, 0..1)]),
+        Err(Error::Unavailable(_))
+    ));
+}

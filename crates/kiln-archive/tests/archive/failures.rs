@@ -1,0 +1,52 @@
+use std::fs;
+
+use kiln_archive::{Archive, Error};
+
+use crate::*;
+
+#[test]
+fn any_changed_or_missing_byte_of_a_pack_is_detected() {
+    let (_root, settings) = create_directory_settings();
+    let archive = Archive::open(&settings).unwrap();
+    let pack_id = archive
+        .put_pack(vec![make_part(make_call_id(1), 0..1)])
+        .unwrap()[0]
+        .pack_id;
+    let name = pack_id.to_string();
+    let path = settings
+        .directory
+        .join("packs")
+        .join(&name[..7])
+        .join(&name);
+    let original = fs::read(&path).unwrap();
+    for index in 0..original.len() {
+        let mut changed = original.clone();
+        changed[index] ^= 1;
+        for content in [&changed, &original[..index]] {
+            fs::write(&path, content).unwrap();
+            assert!(
+                matches!(archive.read_pack(pack_id), Err(Error::Corrupt { .. })),
+                "byte {index}"
+            );
+        }
+    }
+}
+
+#[test]
+fn invalid_setting_is_named_and_the_secret_is_not_printed() {
+    let (_root, mut settings) = create_directory_settings();
+    fs::write(&settings.directory, "regular file").unwrap();
+    assert!(matches!(
+        Archive::open(&settings),
+        Err(Error::InvalidSetting {
+            key: "directory",
+            ..
+        })
+    ));
+    settings.s3 = Some(create_s3_settings("no-scheme".to_owned()));
+    assert!(matches!(
+        Archive::open(&settings),
+        Err(Error::InvalidSetting { key: "s3", .. })
+    ));
+    assert!(!format!("{settings:?}").contains("kiln-test-secret"));
+}
