@@ -1,1 +1,39 @@
-//! The `kiln-call` crate.
+//! One call's state machine: turns, speculation, playout and actions.
+//!
+//! [`Call`] owns no socket, timer or thread. Its host passes each input to a `handle_*` method
+//! with a [`Context`], drains the context's frames and outputs, and calls
+//! [`Call::handle_timeout`] at [`Call::get_deadline`].
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `line`, `recognizer` | Split the caller's frames into utterances and obtain their transcripts |
+//! | `policy` | Decide how long a pause must be to end the turn |
+//! | `history`, `heard` | The state that the log records imply |
+//! | `commit` | The proof of durability that audio and tool requests need |
+//! | `playout` | Pace the agent's audio |
+//! | `actions` | Hold, send and retry tool requests |
+//! | `call` | Coordinate these after each input |
+
+mod actions;
+mod call;
+mod commit;
+mod context;
+mod heard;
+mod history;
+mod line;
+mod metrics;
+mod playout;
+pub mod policy;
+mod prompts;
+mod recognizer;
+mod request;
+mod settings;
+mod timing;
+
+pub use call::{Call, RestoredLog};
+pub use commit::{CommittedAction, Receipt};
+pub use context::{Context, LoadHint, Output};
+pub use metrics::Metrics;
+pub use prompts::{Prompt, PromptKind, Prompts};
+pub use request::{RequestBody, RequestId, StageRequest};
+pub use settings::{Settings, SettingsError, SpeculationMode, SynthesisMode};

@@ -1,0 +1,272 @@
+//! Starts, cancels and commits attempts at a dialogue step.
+
+use kiln_protocol::Timestamp;
+use kiln_protocol::dialogue::{Plan, StepInput};
+use kiln_protocol::record::{AttemptTiming, EpochCause, StepCommitted, record::Kind};
+use kiln_protocol::worker::ReplyWords;
+
+use super::Call;
+use super::turn::OpenTurn;
+use crate::commit::StepId;
+use crate::timing::{compute_stage_backoff, to_duration};
+use crate::{Context, Output, RequestBody, RequestId, SpeculationMode};
+
+/// A longer reply counts as a failure of `reasoning`.
+const MAX_REPLY_BYTES: usize = 16 * 1024;
+
+/// A step that `reasoning` has started and that is not committed.
+#[derive(Debug)]
+pub(super) struct Attempt {
+    pub id: StepId,
+    pub input: StepInput,
+    /// `None` once the plan has arrived.
+    pub request: Option<RequestId>,
+    /// `Some` while the input may still be revised.
+    pub confidence: Option<f32>,
+    timeout_at: Timestamp,
+    pub reply: String,
+    pub plan: Option<Plan>,
+    /// Words of `reply` that are requested from `tts`.
+    pub requested_word_count: u32,
+    pub timing: AttemptTiming,
+}
+
+impl Call {
+    pub(super) fn advance_attempt(&mut self, turn: Option<&OpenTurn>, context: &mut Context) {
+        if let Some(attempt) = &self.attempt
+            && attempt.request.is_some()
+            && self.wakeup.has_passed(attempt.timeout_at, context.now)
+        {
+            self.fail_attempt(context);
+        }
+        match turn {
+            Some(turn) => self.advance_turn_attempt(turn, context),
+            None => self.advance_result_attempt(context),
+        }
+    }
+
+    fn advance_turn_attempt(&mut self, turn: &OpenTurn, context: &mut Context) {
+        let id = StepId {
+            turn: self.history.last_step.turn + 1,
+            step: 0,
+        };
+        if self.requester.turn != id.turn {
+            let cause = if self.has_unfinished_speech() {
+                EpochCause::BargeIn
+            } else {
+                EpochCause::NextReply
+            };
+            self.raise_epoch(cause, self.recognizer.get_last_onset(), context);
+            self.requester.turn = id.turn;
+        }
+        let mode = context.settings.speculation;
+        let is_usable = turn.is_at_pause || mode == SpeculationMode::EveryPartial;
+        if let Some(attempt) = &self.attempt {
+            if !is_usable {
+                self.raise_epoch(EpochCause::MoreSpeech, context.now, context);
+            } else if attempt.input != turn.input {
+                self.raise_epoch(EpochCause::Revision, context.now, context);
+            }
+        }
+
+        let may_speculate = is_usable
+            && mode != SpeculationMode::Off
+            && turn.confidence >= context.load.min_speculation_confidence
+            && self.reasoning_backoff.0 == 0;
+        let start_at =
+            self.estimate_wait_end(turn.wait.shorten(context.settings.reasoning_lead_ms));
+        if self.attempt.is_none()
+            && (turn.is_final || may_speculate)
+            && self.wakeup.has_passed(start_at, context.now)
+        {
+            self.start_attempt(
+                id,
+                turn.input.clone(),
+                (!turn.is_final).then_some(turn.confidence),
+                context,
+            );
+        }
+
+        let Some(attempt) = self.attempt.as_mut().filter(|_| turn.is_final) else {
+            return;
+        };
+        if attempt.confidence.take().is_some() {
+            context.outputs.extend(attempt.request.map(Output::Promote));
+        }
+        if attempt.plan.is_some()
+            && self.has_wait_ended(
+                turn.wait.shorten(context.settings.commit_lead_ms),
+                context.now,
+            )
+        {
+            self.commit_attempt(Some(turn), context);
+        }
+    }
+
+    /// Runs the step that tells action results, while the caller has no open turn.
+    fn advance_result_attempt(&mut self, context: &mut Context) {
+        if self
+            .attempt
+            .as_ref()
+            .is_some_and(|attempt| attempt.id.step == 0)
+        {
+            // The final transcript has none of the partial's words.
+            self.raise_epoch(EpochCause::Revision, context.now, context);
+        }
+        let last_step = self.history.last_step;
+        self.requester.turn = last_step.turn;
+        match &self.attempt {
+            None if !self.history.results.is_empty() => {
+                let id = StepId {
+                    turn: last_step.turn,
+                    step: last_step.step + 1,
+                };
+                self.start_attempt(
+                    id,
+                    self.history.build_result_input(self.playout.played),
+                    None,
+                    context,
+                );
+            }
+            Some(attempt) if attempt.plan.is_some() && self.recognizer.is_idle() => {
+                self.commit_attempt(None, context);
+                self.advance_result_attempt(context);
+            }
+            _ => {}
+        }
+    }
+
+    fn start_attempt(
+        &mut self,
+        id: StepId,
+        input: StepInput,
+        confidence: Option<f32>,
+        context: &mut Context,
+    ) {
+        if !self
+            .wakeup
+            .has_passed(self.reasoning_backoff.1, context.now)
+        {
+            return;
+        }
+        context.metrics.speculation_attempts += u64::from(id.step == 0);
+        let body = RequestBody::Reasoning(input.clone());
+        let timeout_at = context.now + to_duration(context.settings.stage_timeout_ms);
+        self.wakeup.wake_at(timeout_at);
+        self.attempt = Some(Box::new(Attempt {
+            id,
+            input,
+            request: Some(
+                self.requester
+                    .start_with_confidence(body, confidence, context),
+            ),
+            confidence,
+            timeout_at,
+            reply: String::new(),
+            plan: None,
+            requested_word_count: 0,
+            timing: AttemptTiming {
+                started_frame: self.line.frame_count,
+                ..Default::default()
+            },
+        }));
+    }
+
+    pub(super) fn handle_reply_words(
+        &mut self,
+        id: RequestId,
+        words: ReplyWords,
+        context: &mut Context,
+    ) {
+        let Some(attempt) = self
+            .attempt
+            .as_mut()
+            .filter(|attempt| attempt.request == Some(id))
+        else {
+            return;
+        };
+        for word in words.text.split_whitespace() {
+            if !attempt.reply.is_empty() {
+                attempt.reply.push(' ');
+            }
+            attempt.reply.push_str(word);
+        }
+        attempt.timeout_at = context.now + to_duration(context.settings.stage_timeout_ms);
+        attempt.request = attempt.request.filter(|_| words.plan.is_none());
+        attempt
+            .timing
+            .first_word_frame
+            .get_or_insert(self.line.frame_count);
+        attempt.timing.reply_finished_frame = words.plan.is_some().then_some(self.line.frame_count);
+        attempt.plan = words.plan;
+        if attempt.reply.len() > MAX_REPLY_BYTES {
+            self.fail_attempt(context);
+        }
+    }
+
+    /// Discards the attempt. The next one may reply differently, so none of its output is kept.
+    pub(super) fn fail_attempt(&mut self, context: &mut Context) {
+        context.metrics.stage_failures += 1;
+        let failure_count = self.reasoning_backoff.0 + 1;
+        self.reasoning_backoff = (
+            failure_count,
+            context.now + compute_stage_backoff(failure_count),
+        );
+        match self
+            .attempt
+            .take_if(|attempt| attempt.requested_word_count == 0)
+        {
+            Some(attempt) => {
+                context.metrics.speculation_misses += u64::from(attempt.id.step == 0);
+                context.outputs.extend(attempt.request.map(Output::Abort));
+            }
+            None => self.raise_epoch(EpochCause::StageFailure, context.now, context),
+        }
+    }
+
+    /// Logs the attempt as the step's only plan. Its input equals that of the final `turn`.
+    fn commit_attempt(&mut self, turn: Option<&OpenTurn>, context: &mut Context) {
+        let Some(Attempt {
+            id,
+            input,
+            reply,
+            plan: Some(plan),
+            requested_word_count,
+            timing,
+            ..
+        }) = self.attempt.take().map(|attempt| *attempt)
+        else {
+            return;
+        };
+        let mut commit = StepCommitted {
+            turn: id.turn,
+            step: id.step,
+            epoch: self.requester.epoch,
+            first_frame: self.history.committed_end_frame,
+            end_frame: self.history.committed_end_frame,
+            input,
+            reply,
+            plan,
+            timing: Some(timing),
+            ..Default::default()
+        };
+        if let Some(turn) = turn {
+            commit.end_frame = self.line.frame_count;
+            commit.words = self
+                .history
+                .utterances
+                .drain(..)
+                .flat_map(|utterance| utterance.words)
+                .collect();
+            commit.continues_previous_turn = turn.continues_previous_turn.then_some(true);
+            self.committed_wait = Some(turn.wait);
+            context.metrics.turns += 1;
+            context.metrics.continued_turns += u64::from(turn.continues_previous_turn);
+        }
+        self.reasoning_backoff = (0, Timestamp::ZERO);
+        self.append_record(Kind::StepCommitted(commit), context);
+        if let Some(reply) = self.history.replies.last_mut() {
+            reply.requested_word_count = requested_word_count;
+        }
+    }
+}

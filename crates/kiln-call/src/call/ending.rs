@@ -1,0 +1,174 @@
+//! The end of a call: goodbye, transfer, hang-up, loss and the close record.
+
+use std::time::Duration;
+
+use kiln_protocol::Timestamp;
+use kiln_protocol::dialogue::Ending;
+use kiln_protocol::record::{
+    CallClosed, CloseReason, EpochCause, LineClosed, TransferFailed, record::Kind,
+};
+
+use super::{Call, Client};
+use crate::timing::to_duration;
+use crate::{Context, Output, PromptKind};
+
+/// How long the apology before a failure transfer may take.
+const APOLOGY_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long the client may take to report a hang-up or the result of a transfer.
+const END_CALL_TIMEOUT: Duration = Duration::from_secs(90);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Phase {
+    Talking,
+    /// The platform cannot continue, and plays an apology until `timeout_at` at the latest.
+    Apologizing {
+        timeout_at: Timestamp,
+    },
+    /// The client has been asked to hang up or to transfer.
+    Ending {
+        reason: CloseReason,
+        timeout_at: Timestamp,
+    },
+    /// The caller is gone and actions are unfinished.
+    LineClosed(CloseReason),
+    /// The close record is appended.
+    Closed,
+}
+
+impl Phase {
+    pub fn apply_record(&mut self, kind: &Kind) {
+        match kind {
+            Kind::TransferFailed(_) => *self = Self::Talking,
+            Kind::LineClosed(closed) => *self = Self::LineClosed(closed.reason()),
+            Kind::CallClosed(_) => *self = Self::Closed,
+            _ => {}
+        }
+    }
+
+    pub fn is_line_closed(self) -> bool {
+        matches!(self, Self::LineClosed(_) | Self::Closed)
+    }
+}
+
+impl Call {
+    /// Handles the client's report that the caller is gone, after her last frame. Idempotent.
+    pub fn handle_close(&mut self, reason: CloseReason, context: &mut Context) {
+        self.close_line(reason, context);
+        self.advance(context);
+    }
+
+    /// Handles the client's report that a transfer failed and the caller is still on the line.
+    pub fn handle_transfer_failure(&mut self, context: &mut Context) {
+        // A new owner may get the report of a transfer that the previous owner asked for.
+        let is_expected = match self.phase {
+            Phase::Ending { .. } => true,
+            Phase::Talking => self.history.ending == Ending::Transfer,
+            _ => false,
+        };
+        if is_expected {
+            self.append_record(Kind::TransferFailed(TransferFailed {}), context);
+            self.owed_prompt = Some(PromptKind::TransferFailed);
+            self.wakeup.wake_at_frame(0);
+        }
+    }
+
+    /// Returns whether the caller is gone. Such a call cannot be resumed.
+    pub fn is_line_closed(&self) -> bool {
+        self.phase.is_line_closed()
+    }
+
+    fn close_line(&mut self, reason: CloseReason, context: &mut Context) {
+        if self.phase.is_line_closed() {
+            return;
+        }
+        if !self.needs_takeover_epoch && (self.attempt.is_some() || !self.playout.clips.is_empty())
+        {
+            self.raise_epoch(EpochCause::CallEnding, context.now, context);
+        }
+        if let Some(gap) = self.line.get_open_gap() {
+            self.log_gap(gap, context);
+        }
+        self.client = Client::Absent;
+        self.append_record(
+            Kind::LineClosed(LineClosed {
+                reason: reason.into(),
+            }),
+            context,
+        );
+    }
+
+    pub(super) fn detect_lost_client(&mut self, context: &mut Context) {
+        let timeout_at = self.last_frame_at + to_duration(context.settings.resume_timeout_ms);
+        if !self.phase.is_line_closed() && self.wakeup.has_passed(timeout_at, context.now) {
+            self.close_line(CloseReason::Lost, context);
+        }
+        if let Phase::Ending { reason, timeout_at } = self.phase
+            && self.wakeup.has_passed(timeout_at, context.now)
+        {
+            self.close_line(reason, context);
+        }
+    }
+
+    pub(super) fn start_failure_transfer(&mut self, context: &mut Context) {
+        context.metrics.platform_failures += 1;
+        self.raise_epoch(EpochCause::CallEnding, context.now, context);
+        self.queue_prompt(PromptKind::Transfer, context);
+        self.phase = Phase::Apologizing {
+            timeout_at: context.now + APOLOGY_TIMEOUT,
+        };
+    }
+
+    /// Asks the client to end the call once the caller has heard the last words.
+    pub(super) fn advance_ending(&mut self, has_open_turn: bool, context: &mut Context) {
+        let reason = match (self.phase, self.history.ending) {
+            (Phase::Apologizing { .. }, _) => CloseReason::PlatformFailure,
+            (Phase::Talking, Ending::Transfer) => CloseReason::Transferred,
+            (Phase::Talking, Ending::HangUp) => CloseReason::AgentHungUp,
+            (Phase::Talking, _) if self.silence.has_said_goodbye(context) => {
+                CloseReason::AgentHungUp
+            }
+            _ => return,
+        };
+        let is_ready = match self.phase {
+            Phase::Apologizing { timeout_at } => {
+                self.playout.clips.is_empty() || self.wakeup.has_passed(timeout_at, context.now)
+            }
+            _ => {
+                !has_open_turn
+                    && self.recognizer.is_idle()
+                    && !self.has_unfinished_speech()
+                    && !self.actions.is_result_expected()
+                    && self.history.results.is_empty()
+                    && (self.history.replies.is_empty()
+                        || self
+                            .durable_step
+                            .is_some_and(|proof| proof.covers(self.history.last_step)))
+            }
+        };
+        if is_ready {
+            let timeout_at = context.now + END_CALL_TIMEOUT;
+            self.phase = Phase::Ending { reason, timeout_at };
+            self.wakeup.wake_at(timeout_at);
+            context.outputs.push(Output::EndCall(reason));
+        }
+    }
+
+    pub(super) fn close_if_finished(&mut self, context: &mut Context) {
+        let Phase::LineClosed(reason) = self.phase else {
+            return;
+        };
+        if self.actions.has_held() {
+            // The hold depends on whether her last sound was a word.
+            return self.recognizer.end_utterance(&mut self.requester, context);
+        }
+        self.recognizer.abort_all(context);
+        if self.actions.is_empty() {
+            self.append_record(
+                Kind::CallClosed(CallClosed {
+                    reason: reason.into(),
+                }),
+                context,
+            );
+        }
+    }
+}

@@ -1,0 +1,306 @@
+//! The inputs of a call, and the pass that follows each one.
+//!
+//! An input only updates state. [`Call::advance`] then compares the state with what should be
+//! happening and acts on the difference, so the order of inputs needs no special cases. Most
+//! frames skip that pass.
+
+mod attempt;
+mod ending;
+mod frames;
+mod hold;
+mod silence;
+mod speech;
+mod takeover;
+mod turn;
+
+use std::time::Duration;
+
+use kiln_protocol::dialogue::ActionStatus;
+use kiln_protocol::record::{EpochCause, EpochRaised, PlayoutPosition, Record, record::Kind};
+use kiln_protocol::worker::{ToolResponse, ToolStatus, response};
+use kiln_protocol::{CallId, Epoch, Timestamp};
+
+use self::attempt::Attempt;
+use self::ending::Phase;
+use self::silence::Silence;
+pub use self::takeover::RestoredLog;
+use self::turn::Wait;
+use crate::actions::Actions;
+use crate::commit::{Durable, DurableStep};
+use crate::history::History;
+use crate::line::Line;
+use crate::playout::Playout;
+use crate::recognizer::Recognizer;
+use crate::request::Requester;
+use crate::timing::{Wakeup, to_duration};
+use crate::{Context, Output, PromptKind, Receipt, RequestId};
+
+/// One call under one owner term.
+// The fields that each frame touches come first.
+#[derive(Debug)]
+#[repr(C)]
+pub struct Call {
+    wakeup: Wakeup,
+    last_frame_at: Timestamp,
+    line: Line,
+    playout: Playout,
+    recognizer: Recognizer,
+    requester: Requester,
+    client: Client,
+    /// The client may hold audio of an earlier owner or leg, which its first frame must cancel.
+    needs_takeover_epoch: bool,
+    phase: Phase,
+    history: History,
+    actions: Actions,
+    attempt: Option<Box<Attempt>>,
+    /// Consecutive attempts that `reasoning` has failed, and when the next may start.
+    reasoning_backoff: (u32, Timestamp),
+    durable_step: Option<DurableStep>,
+    /// The wait of the last committed turn, which outlasts its commit by `commit_lead_ms`.
+    committed_wait: Option<Wait>,
+    silence: Silence,
+    /// A prompt to queue once the client is streaming.
+    owed_prompt: Option<PromptKind>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Client {
+    /// The call was adopted without a client.
+    Absent,
+    /// The client opened or resumed the call at this position and has sent no frame since.
+    Connecting(PlayoutPosition),
+    Streaming,
+}
+
+impl Call {
+    /// Starts a new call, whose `CallOpened` record the host has appended. The greeting follows
+    /// the first caller frame.
+    pub fn open(call_id: CallId, term: u32, caller_number: String, context: &mut Context) -> Self {
+        let mut call = Self::new(call_id, term, Duration::ZERO, context);
+        call.history.caller_number = caller_number;
+        call.client = Client::Connecting(PlayoutPosition::default());
+        call.advance(context);
+        call
+    }
+
+    fn new(call_id: CallId, term: u32, age: Duration, context: &Context) -> Self {
+        let epoch = Epoch::new(term, 0);
+        let key_lifetime = to_duration(context.settings.idempotency_window_ms).saturating_sub(age);
+        let mut playout = Playout::default();
+        playout.reset(epoch);
+        Self {
+            wakeup: Wakeup::NEVER,
+            last_frame_at: context.now,
+            line: Line::new(0, context.now),
+            playout,
+            recognizer: Recognizer::default(),
+            requester: Requester::new(epoch),
+            client: Client::Absent,
+            needs_takeover_epoch: false,
+            phase: Phase::Talking,
+            history: History::default(),
+            actions: Actions::new(call_id, context.now + key_lifetime),
+            attempt: None,
+            reasoning_backoff: (0, Timestamp::ZERO),
+            durable_step: None,
+            committed_wait: None,
+            silence: Silence::default(),
+            owed_prompt: None,
+        }
+    }
+
+    /// Returns when [`Self::handle_timeout`] is due. It may change with every input.
+    #[inline]
+    pub fn get_deadline(&self) -> Timestamp {
+        self.wakeup.time.min(self.playout.get_deadline())
+    }
+
+    /// Returns the live epoch.
+    pub fn get_epoch(&self) -> Epoch {
+        self.requester.epoch
+    }
+
+    /// Returns the number of caller frames in the call's log.
+    #[inline]
+    pub fn get_frame_count(&self) -> u32 {
+        self.line.frame_count
+    }
+
+    /// Handles the passing of time. Calling it before the deadline is cheap and harmless.
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        if context.now >= self.wakeup.time || self.playout.send_due_frames(context.now, context) {
+            self.advance(context);
+        }
+    }
+
+    /// Handles a worker's response to request `id`. Responses to ended requests are ignored.
+    pub fn handle_response(
+        &mut self,
+        id: RequestId,
+        response: response::Kind,
+        context: &mut Context,
+    ) {
+        match response {
+            response::Kind::Transcript(transcript) => {
+                self.recognizer.handle_transcript(id, transcript, context)
+            }
+            response::Kind::Score(score) => self.recognizer.handle_score(id, Some(score)),
+            response::Kind::NoScore(_) => self.recognizer.handle_score(id, None),
+            response::Kind::Words(words) => self.handle_reply_words(id, words, context),
+            response::Kind::Tool(response) => self.handle_tool_response(id, response, context),
+            response::Kind::Failure(_) => return self.handle_request_failure(id, context),
+            response::Kind::Chunk(chunk) => return self.handle_audio_chunk(id, chunk, context),
+        }
+        self.advance(context);
+    }
+
+    /// Handles the end of request `id` without its result. The call sends it again if necessary.
+    pub fn handle_request_failure(&mut self, id: RequestId, context: &mut Context) {
+        self.recognizer.handle_request_failure(id, context.now);
+        if self
+            .attempt
+            .as_ref()
+            .is_some_and(|attempt| attempt.request == Some(id))
+        {
+            self.fail_attempt(context);
+        }
+        for clip in self
+            .playout
+            .clips
+            .iter_mut()
+            .filter(|clip| clip.has_request(id))
+        {
+            clip.handle_failure(context);
+        }
+        let unknown_outcome = ToolResponse {
+            status: ToolStatus::Retry.into(),
+            ..Default::default()
+        };
+        self.handle_tool_response(id, unknown_outcome, context);
+        self.advance(context);
+    }
+
+    fn handle_tool_response(
+        &mut self,
+        id: RequestId,
+        response: ToolResponse,
+        context: &mut Context,
+    ) {
+        if let Some(outcome) = self.actions.handle_response(id, response, context) {
+            self.append_record(outcome, context);
+        }
+    }
+
+    /// Handles the sync on a quorum of the record that `receipt` came with.
+    pub fn handle_durable(&mut self, receipt: Receipt, context: &mut Context) {
+        self.redeem_receipt(receipt, context);
+        self.advance(context);
+    }
+
+    fn redeem_receipt(&mut self, receipt: Receipt, context: &mut Context) {
+        let proof = receipt.into_proof();
+        self.actions.handle_durable(&proof, context.now);
+        match proof {
+            Durable::Step(step) => self.durable_step = Some(step),
+            Durable::Release(_) => {}
+            Durable::LineClosed(reason) => context.outputs.push(Output::LineClosed(reason)),
+            Durable::CallClosed(reason) => context.outputs.push(Output::Closed(reason)),
+        }
+    }
+
+    /// Handles the client's report that it dropped frame `next_index` of `epoch`.
+    pub fn handle_rewind(&mut self, epoch: Epoch, next_index: u32, context: &mut Context) {
+        if epoch == self.requester.epoch {
+            self.playout.rewind(next_index, context);
+            // The caller frames of the same batch follow, and may close the gate.
+            self.playout.stop();
+            self.wakeup.time = context.now;
+        }
+    }
+
+    fn advance(&mut self, context: &mut Context) {
+        loop {
+            self.wakeup = Wakeup::NEVER;
+            if self.phase == Phase::Closed {
+                return;
+            }
+            self.playout.remove_played_clips();
+            self.log_final_utterances(context);
+            self.detect_lost_client(context);
+            self.advance_actions(context);
+            if self.client == Client::Streaming {
+                self.advance_conversation(context);
+            } else {
+                self.playout.stop();
+                self.wakeup.wake_at_frame(0);
+            }
+            self.close_if_finished(context);
+            self.recognizer
+                .replay_overdue(&mut self.requester, &mut self.wakeup, context);
+            if !self.playout.send_due_frames(context.now, context) {
+                return;
+            }
+        }
+    }
+
+    fn advance_conversation(&mut self, context: &mut Context) {
+        if let Some(kind) = self.owed_prompt.take() {
+            self.queue_prompt(kind, context);
+        }
+        let turn = self.assess_turn(context);
+        if self.phase == Phase::Talking {
+            self.advance_attempt(turn.as_ref(), context);
+            self.advance_silence(turn.as_ref(), context);
+        }
+        self.advance_synthesis(turn.as_ref(), context);
+        self.advance_playout(turn.as_ref(), context);
+        self.advance_ending(turn.is_some(), context);
+    }
+
+    /// Appends a record to the log and applies it to the state.
+    fn append_record(&mut self, kind: Kind, context: &mut Context) {
+        if let Kind::ActionFinished(result) = &kind {
+            context.metrics.actions_withdrawn +=
+                u64::from(result.status() == ActionStatus::Withdrawn);
+            context.metrics.actions_parked += u64::from(result.status() == ActionStatus::Parked);
+        }
+        let receipt = Receipt::for_record(&kind);
+        let record = Box::new(Record {
+            frame_count: self.line.frame_count,
+            client_clock_us: context.client_clock_us,
+            kind: Some(kind),
+            ..Default::default()
+        });
+        self.apply_record(&record);
+        context.outputs.push(Output::Append { record, receipt });
+    }
+
+    fn apply_record(&mut self, record: &Record) {
+        self.history.apply_record(record);
+        if let Some(kind) = &record.kind {
+            self.actions.apply_record(kind, self.history.word_end_frame);
+            self.phase.apply_record(kind);
+        }
+    }
+
+    /// Cancels the live epoch's attempt, requests and audio.
+    fn raise_epoch(&mut self, cause: EpochCause, invalidated_at: Timestamp, context: &mut Context) {
+        let epoch = self.requester.epoch.next();
+        self.requester.epoch = epoch;
+        self.playout.reset(epoch);
+        context.outputs.push(Output::Fence {
+            epoch,
+            invalidated_at,
+        });
+        let missed_attempt = self.attempt.take().filter(|attempt| attempt.id.step == 0);
+        context.metrics.speculation_misses += u64::from(missed_attempt.is_some());
+        let raised = EpochRaised {
+            epoch,
+            cause: cause.into(),
+            timing: missed_attempt.as_ref().map(|attempt| attempt.timing),
+            cancelled_transcript: missed_attempt.map(|attempt| attempt.input.transcript),
+            played: Some(self.playout.played),
+        };
+        self.append_record(Kind::EpochRaised(raised), context);
+    }
+}

@@ -1,0 +1,165 @@
+//! Bounds dead air: fillers while the platform is late, and prompts while the caller is silent.
+
+use std::time::Duration;
+
+use kiln_protocol::Timestamp;
+use kiln_protocol::record::EpochCause;
+
+use super::Call;
+use super::turn::{OpenTurn, Wait};
+use crate::timing::to_duration;
+use crate::{Context, PromptKind};
+
+/// No filler starts this soon after a turn's wait, when the reply is about to be ready.
+const FILLER_GRACE: Duration = Duration::from_millis(600);
+/// Silence after a sound without words before the caller is asked to repeat.
+const UNRECOGNIZED_SOUND_WAIT_MS: u32 = 2_500;
+/// Silence after a gap before the caller is asked to repeat.
+const GAP_WAIT_MS: u32 = 800;
+/// A call whose open turn has a longer transcript is transferred. This bounds its memory.
+const MAX_TRANSCRIPT_BYTES: usize = 32 * 1024;
+/// A call with more utterances that await their transcripts is transferred.
+const MAX_PENDING_UTTERANCES: usize = 64;
+
+#[derive(Debug, Default)]
+pub(super) struct Silence {
+    /// Silence before this time does not count: the call was elsewhere, on hold or prompted.
+    pub counted_from: Timestamp,
+    /// The wait after something that may have been an answer but yielded no words.
+    missed_answer: Option<Wait>,
+    /// Prompts since the caller's last words.
+    reprompt_count: u32,
+    /// When the first filler since the last reply audio was due.
+    late_since: Option<Timestamp>,
+}
+
+impl Silence {
+    pub fn note_words(&mut self) {
+        self.missed_answer = None;
+        self.reprompt_count = 0;
+    }
+
+    pub fn note_unrecognized_sound(&mut self, end_frame: u32) {
+        self.missed_answer = Some(Wait {
+            start_frame: end_frame,
+            duration_ms: UNRECOGNIZED_SOUND_WAIT_MS,
+        });
+    }
+
+    pub fn note_gap(&mut self, end_frame: u32) {
+        self.missed_answer = Some(Wait {
+            start_frame: end_frame,
+            duration_ms: GAP_WAIT_MS,
+        });
+    }
+
+    pub fn note_reply(&mut self) {
+        self.missed_answer = None;
+        self.late_since = None;
+    }
+
+    /// Returns whether the last prompt was the goodbye.
+    pub fn has_said_goodbye(&self, context: &Context) -> bool {
+        self.reprompt_count > context.settings.max_reprompts
+    }
+}
+
+impl Call {
+    pub(super) fn advance_silence(&mut self, turn: Option<&OpenTurn>, context: &mut Context) {
+        if turn.is_some_and(|turn| turn.input.transcript.len() > MAX_TRANSCRIPT_BYTES)
+            || self.recognizer.iter_pending().count() > MAX_PENDING_UTTERANCES
+            || self.recognizer.is_saturated()
+        {
+            return self.start_failure_transfer(context);
+        }
+        if self.line.is_on_hold
+            || self.playout.is_running()
+            || self.playout.clips.iter().any(|clip| clip.step_id.is_none())
+        {
+            return;
+        }
+        let is_agent_late = turn.is_some()
+            || !self.recognizer.is_idle()
+            || !self.history.results.is_empty()
+            || self.actions.is_result_expected()
+            || self.has_unfinished_speech();
+        let silent_since = (self.playout.next_due)
+            .max(self.line.estimate_time(self.history.word_end_frame))
+            .max(self.silence.counted_from);
+        let prompt = if is_agent_late {
+            self.choose_filler(turn, silent_since, context)
+        } else {
+            self.choose_reprompt(silent_since, context)
+        };
+        if let Some(kind) = prompt {
+            self.queue_prompt(kind, context);
+            self.silence.counted_from = context.now;
+            self.wakeup.wake_at_frame(self.line.frame_count + 1);
+        }
+    }
+
+    fn choose_filler(
+        &mut self,
+        turn: Option<&OpenTurn>,
+        silent_since: Timestamp,
+        context: &mut Context,
+    ) -> Option<PromptKind> {
+        let is_repeated = self.silence.late_since.is_some();
+        let mut due =
+            silent_since + to_duration(context.settings.filler_delay_ms << u32::from(is_repeated));
+        if let Some(wait) = self.find_gate_wait(turn) {
+            if !self.has_wait_ended(wait, context.now) {
+                return None;
+            }
+            due = due.max(self.estimate_wait_end(wait) + FILLER_GRACE);
+        }
+        // Audio that is about to pass the gate needs no filler.
+        if !self.wakeup.has_passed(due, context.now)
+            || self.playout.has_playable_audio(self.durable_step)
+        {
+            return None;
+        }
+        let late_since = *self.silence.late_since.get_or_insert(context.now);
+        if context.now - late_since >= to_duration(context.settings.reply_timeout_ms) {
+            self.silence.late_since = None;
+            self.start_failure_transfer(context);
+            return None;
+        }
+        if self
+            .playout
+            .clips
+            .iter()
+            .any(|clip| clip.start_index.is_some() && !clip.is_complete())
+        {
+            // A filler cannot start inside a clip, so the reply restarts at its next word.
+            self.raise_epoch(EpochCause::StageFailure, context.now, context);
+        }
+        context.metrics.fillers += 1;
+        Some(PromptKind::Filler)
+    }
+
+    fn choose_reprompt(
+        &mut self,
+        silent_since: Timestamp,
+        context: &mut Context,
+    ) -> Option<PromptKind> {
+        let mut due = silent_since + to_duration(context.settings.reprompt_delay_ms);
+        // What the line lost while the agent was speaking was not an answer.
+        let missed_answer = (self.silence.missed_answer)
+            .filter(|wait| self.line.estimate_time(wait.start_frame) >= self.playout.next_due);
+        if let Some(wait) = missed_answer {
+            due = due.min(self.estimate_wait_end(wait));
+        }
+        if self.silence.has_said_goodbye(context) || !self.wakeup.has_passed(due, context.now) {
+            return None;
+        }
+        self.silence.missed_answer = None;
+        self.silence.reprompt_count += 1;
+        context.metrics.reprompts += 1;
+        Some(match missed_answer {
+            _ if self.silence.has_said_goodbye(context) => PromptKind::Goodbye,
+            Some(_) => PromptKind::SayAgain,
+            None => PromptKind::StillThere,
+        })
+    }
+}

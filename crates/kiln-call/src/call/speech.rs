@@ -1,0 +1,243 @@
+//! Cuts replies into `tts` requests and operates the playout gate.
+
+use kiln_protocol::record::{AttemptTiming, EpochCause, record::Kind};
+use kiln_protocol::worker::{AudioChunk, TtsRequest};
+use kiln_protocol::{FRAME_DURATION, hash_transcript};
+
+use super::attempt::Attempt;
+use super::turn::OpenTurn;
+use super::{Call, Phase};
+use crate::commit::StepId;
+use crate::playout::Clip;
+use crate::timing::to_frame_count;
+use crate::{Context, PromptKind, RequestId, SynthesisMode};
+
+/// The next clause is requested when this little audio is left, which leaves time for a hedge.
+const LOOKAHEAD_FRAMES: u32 = to_frame_count(1_200);
+/// Each request holds its slot until its first audio, so later clauses are long.
+const MAX_CLAUSE_WORDS: u32 = 20;
+/// Shorter clauses waste less of a saturated `tts` on replies that are interrupted.
+const MAX_SATURATED_CLAUSE_WORDS: u32 = 10;
+
+/// The text of a reply, which `reasoning` may still be extending.
+struct ReplyText<'a> {
+    id: StepId,
+    text: &'a str,
+    is_complete: bool,
+    transcript_hash: u32,
+}
+
+impl ReplyText<'_> {
+    /// Cuts a clause of `min_words` to `max_words` words at `requested_word_count`, and advances
+    /// that count. Only the end of the reply may be shorter, or up to two words longer.
+    fn cut_clause(
+        &self,
+        requested_word_count: &mut u32,
+        min_words: u32,
+        max_words: u32,
+    ) -> Option<Clip> {
+        let mut words: Vec<&str> = self
+            .text
+            .split_whitespace()
+            .skip(*requested_word_count as usize)
+            .collect();
+        let max_words = max_words.max(min_words) as usize;
+        let ends_reply = self.is_complete && words.len() <= max_words + 2;
+        if words.is_empty() || (!ends_reply && words.len() < min_words as usize) {
+            return None;
+        }
+        if !ends_reply {
+            words.truncate(max_words);
+        }
+        let request = TtsRequest {
+            text: words.join(" "),
+            step: self.id.step,
+            first_word_index: *requested_word_count,
+            ends_reply,
+            transcript_hash: Some(self.transcript_hash),
+            ..Default::default()
+        };
+        *requested_word_count += words.len() as u32;
+        Some(Clip::from_request(self.id, request))
+    }
+}
+
+/// Returns the timing of `attempt` if `clip` is part of its reply.
+fn find_timing<'a>(
+    attempt: &'a mut Option<Box<Attempt>>,
+    clip: &Clip,
+) -> Option<&'a mut AttemptTiming> {
+    attempt
+        .as_mut()
+        .filter(|attempt| clip.step_id == Some(attempt.id))
+        .map(|attempt| &mut attempt.timing)
+}
+
+impl Call {
+    /// Returns whether a prompt or a committed reply is not yet played in full.
+    pub(super) fn has_unfinished_speech(&self) -> bool {
+        let last_step = self.history.last_step;
+        self.playout
+            .clips
+            .iter()
+            .any(|clip| clip.step_id.is_none_or(|id| id <= last_step))
+            || self
+                .history
+                .replies
+                .iter()
+                .any(|reply| reply.requested_word_count < reply.word_count)
+    }
+
+    pub(super) fn queue_prompt(&mut self, kind: PromptKind, context: &Context) {
+        let prompt = context.prompts.get_prompt(kind);
+        if !prompt.audio.is_empty() {
+            self.playout.insert_prompt(Clip::from_prompt(prompt));
+        }
+    }
+
+    pub(super) fn handle_audio_chunk(
+        &mut self,
+        id: RequestId,
+        chunk: AudioChunk,
+        context: &mut Context,
+    ) {
+        let is_running = self.playout.is_running();
+        let Some(clip) = self
+            .playout
+            .clips
+            .iter_mut()
+            .find(|clip| clip.has_request(id))
+        else {
+            return;
+        };
+        if let Some(timing) = find_timing(&mut self.attempt, clip) {
+            timing
+                .first_audio_frame
+                .get_or_insert(self.line.frame_count);
+        }
+        let is_awaited = !is_running && (clip.start_index.is_some() || clip.get_audio().is_empty());
+        if clip.handle_chunk(chunk, context).is_err() {
+            self.raise_epoch(EpochCause::StageFailure, context.now, context);
+        } else if !is_awaited && !clip.is_complete() {
+            return;
+        }
+        self.advance(context);
+    }
+
+    pub(super) fn advance_synthesis(&mut self, turn: Option<&OpenTurn>, context: &mut Context) {
+        if self.phase != Phase::Talking {
+            return;
+        }
+        let is_turn_committed = self.requester.turn == self.history.last_step.turn;
+        while let Some(clip) = match turn.filter(|_| !is_turn_committed) {
+            Some(turn) => self.cut_speculative_clause(turn, context),
+            None => self.cut_committed_clause(context),
+        } {
+            if let Some(timing) = find_timing(&mut self.attempt, &clip) {
+                timing
+                    .tts_started_frame
+                    .get_or_insert(self.line.frame_count);
+            }
+            self.playout.clips.push_back(clip);
+        }
+        let confidence = self.attempt.as_ref().and_then(|attempt| attempt.confidence);
+        for clip in &mut self.playout.clips {
+            clip.drive_synthesis(confidence, &mut self.requester, &mut self.wakeup, context);
+        }
+    }
+
+    fn cut_speculative_clause(&mut self, turn: &OpenTurn, context: &Context) -> Option<Clip> {
+        let settings = &context.settings;
+        let start_at = self.estimate_wait_end(turn.wait.shorten(settings.synthesis_lead_ms));
+        let attempt = self.attempt.as_mut()?;
+        let is_first = attempt.requested_word_count == 0;
+        let is_due = match settings.synthesis {
+            _ if context.load.is_tts_saturated && !turn.is_final => false,
+            SynthesisMode::AfterCommit => false,
+            SynthesisMode::FirstClause => is_first && self.wakeup.has_passed(start_at, context.now),
+            SynthesisMode::WholeReply => true,
+        };
+        let reply = is_due.then(|| ReplyText {
+            id: attempt.id,
+            text: &attempt.reply,
+            is_complete: attempt.plan.is_some(),
+            transcript_hash: hash_transcript(&attempt.input.transcript),
+        })?;
+        let max_words = if is_first {
+            settings.first_clause_words
+        } else {
+            MAX_CLAUSE_WORDS
+        };
+        reply.cut_clause(
+            &mut attempt.requested_word_count,
+            settings.first_clause_words,
+            max_words,
+        )
+    }
+
+    fn cut_committed_clause(&mut self, context: &Context) -> Option<Clip> {
+        let reply = self
+            .history
+            .replies
+            .iter_mut()
+            .find(|reply| reply.requested_word_count < reply.word_count)?;
+        if context.settings.synthesis != SynthesisMode::WholeReply && !self.playout.clips.is_empty()
+        {
+            // A sound may turn out to be words that cancel the reply.
+            if !self.recognizer.is_idle() || !self.playout.clips.iter().all(Clip::is_complete) {
+                return None;
+            }
+            let excess_frame_count = self
+                .playout
+                .count_unsent_frames()
+                .saturating_sub(LOOKAHEAD_FRAMES);
+            if excess_frame_count > 0 {
+                self.wakeup
+                    .wake_at(context.now + FRAME_DURATION * excess_frame_count);
+                return None;
+            }
+        }
+        let text = ReplyText {
+            id: reply.id,
+            text: &reply.text,
+            is_complete: true,
+            transcript_hash: self.history.transcript_hash,
+        };
+        let max_words = if context.load.is_tts_saturated {
+            MAX_SATURATED_CLAUSE_WORDS
+        } else {
+            MAX_CLAUSE_WORDS
+        };
+        text.cut_clause(
+            &mut reply.requested_word_count,
+            context.settings.first_clause_words,
+            max_words,
+        )
+    }
+
+    /// Opens or closes the playout gate. No audio leaves by another path.
+    pub(super) fn advance_playout(&mut self, turn: Option<&OpenTurn>, context: &mut Context) {
+        let is_open = !self.playout.clips.is_empty()
+            && !self.line.is_on_hold
+            && self
+                .find_gate_wait(turn)
+                .is_none_or(|wait| self.has_wait_ended(wait, context.now));
+        if !is_open {
+            return self.playout.stop();
+        }
+        if let Some(segment) = self.playout.start_next_clip(self.durable_step) {
+            if !segment.is_fixed_prompt {
+                self.silence.note_reply();
+                if let Some(wait) = self.committed_wait.take() {
+                    context
+                        .metrics
+                        .reply_latency
+                        .record(context.now - self.line.estimate_time(wait.start_frame));
+                }
+            }
+            self.append_record(Kind::SegmentStarted(segment), context);
+        }
+        self.playout
+            .resume(self.line.frame_count, &mut self.wakeup, context);
+    }
+}

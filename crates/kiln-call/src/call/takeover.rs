@@ -1,0 +1,136 @@
+//! Rebuilds a call from its log, and continues it when a client connects.
+
+use std::time::Duration;
+
+use kiln_protocol::CallId;
+use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::record::{EpochCause, PlayoutPosition, Record, record::Kind};
+
+use super::{Call, Client};
+use crate::line::Line;
+use crate::{Context, PromptKind, Receipt};
+
+/// The previous owner may have been silent for this long already.
+const ASSUMED_DEAD_AIR: Duration = Duration::from_secs(2);
+
+/// What a new owner has recovered of a call's log. All of it is durable on a quorum.
+#[derive(Clone, Copy, Debug)]
+pub struct RestoredLog<'a> {
+    /// The call.
+    pub call_id: CallId,
+    /// The new owner's term.
+    pub term: u32,
+    /// Wall-clock time since [`CallId::unix_ms`]. It only limits how long actions are retried.
+    pub age: Duration,
+    /// Every control record, in order.
+    pub records: &'a [Record],
+    /// The index in the call of the first of `frames`. It is at most a value that
+    /// [`Call::get_replay_start`] or [`Call::find_replay_start`] returned for a prefix of the log.
+    pub first_frame: u32,
+    /// The frames from `first_frame` to the end of the log.
+    pub frames: &'a [CallerFrame],
+}
+
+impl Call {
+    /// Returns the first frame that a new owner would need, once the records output so far are in
+    /// the log.
+    #[inline]
+    pub fn get_replay_start(&self) -> u32 {
+        // The last frame has the playout position.
+        let last_frame = self
+            .line
+            .frame_count
+            .saturating_sub(self.line.lost_run_length + 1);
+        self.recognizer
+            .iter_pending()
+            .fold(last_frame, |start, utterance| {
+                start.min(utterance.first_frame)
+            })
+    }
+
+    /// Returns a frame from which a new owner can replay, given only the control `records`. It is
+    /// usually earlier than [`Self::get_replay_start`].
+    pub fn find_replay_start(records: &[Record]) -> u32 {
+        let find_start = |record: &Record| match &record.kind {
+            // A key press during the utterance is logged before it.
+            Some(Kind::UtteranceFinalized(utterance)) if !utterance.is_keypad => {
+                Some(utterance.end_frame)
+            }
+            Some(Kind::StepCommitted(commit)) if commit.step == 0 => Some(commit.end_frame),
+            _ => None,
+        };
+        records
+            .iter()
+            .rev()
+            .find_map(find_start)
+            .unwrap_or(0)
+            .saturating_sub(1)
+    }
+
+    /// Rebuilds a call under a new term.
+    ///
+    /// `played` is the position of the client that resumes it. Without one the call is an orphan:
+    /// it parks its held actions, finishes the others and closes after `resume_timeout_ms`. For a
+    /// replacement gateway, also call [`Self::handle_new_leg`].
+    pub fn restore(
+        log: RestoredLog,
+        played: Option<PlayoutPosition>,
+        context: &mut Context,
+    ) -> Self {
+        let mut call = Self::new(log.call_id, log.term, log.age, context);
+        for record in log.records {
+            call.apply_record(record);
+            if let Some(receipt) = record.kind.as_ref().and_then(Receipt::for_record) {
+                call.redeem_receipt(receipt, context);
+            }
+        }
+        call.requester.turn = call.history.last_step.turn;
+        call.needs_takeover_epoch = true;
+        call.line = Line::new(log.first_frame, context.now);
+        for frame in log.frames {
+            call.push_frame(frame, context);
+        }
+        call.line.reset_clock(context.now);
+        if let Some(played) = played.filter(|_| !call.phase.is_line_closed()) {
+            call.client = Client::Connecting(played);
+        }
+        call.advance(context);
+        call
+    }
+
+    /// Handles a client that resumes the call, at position `played`, without a change of term.
+    pub fn handle_resume(&mut self, played: PlayoutPosition, context: &mut Context) {
+        if !self.phase.is_line_closed() {
+            self.client = Client::Connecting(played);
+            self.last_frame_at = context.now;
+            self.advance(context);
+        }
+    }
+
+    /// Handles a replacement gateway, after [`Self::restore`] or [`Self::handle_resume`]. The host
+    /// has appended `LegStarted`. Speech since the last frame never reached the log.
+    pub fn handle_new_leg(&mut self, context: &mut Context) {
+        let frame_count = self.line.frame_count;
+        self.recognizer.end_utterance(&mut self.requester, context);
+        // The previous gateway can no longer report a loss in its suppressed frames.
+        self.log_gap(self.line.verified_frame_count..frame_count, context);
+        self.silence.note_gap(frame_count);
+        self.needs_takeover_epoch = true;
+        self.advance(context);
+    }
+
+    /// Starts the conversation with a client whose first frames have arrived.
+    pub(super) fn start_streaming(&mut self, played: PlayoutPosition, context: &mut Context) {
+        self.client = Client::Streaming;
+        self.line.reset_clock(context.now);
+        self.silence.counted_from = context.now - ASSUMED_DEAD_AIR;
+        self.playout.update_position(played, self.line.frame_count);
+        if std::mem::take(&mut self.needs_takeover_epoch) {
+            self.raise_epoch(EpochCause::Takeover, context.now, context);
+        }
+        self.playout.rewind(0, context);
+        if self.playout.clips.is_empty() && self.history.needs_greeting(self.playout.played) {
+            self.owed_prompt = Some(PromptKind::Greeting);
+        }
+    }
+}

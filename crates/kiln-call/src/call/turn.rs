@@ -1,0 +1,191 @@
+//! Assesses the caller's open turn and when the agent may speak.
+
+use kiln_protocol::Timestamp;
+use kiln_protocol::dialogue::StepInput;
+use kiln_protocol::record::{PlayoutPosition, Word};
+
+use super::Call;
+use crate::Context;
+use crate::history::TurnText;
+use crate::policy::{MAX_WAIT_MS, Pause, lexicon};
+use crate::recognizer::Utterance;
+use crate::timing::{FRAME_MS, to_duration, to_frame_count};
+
+/// Frames of a wait that may still be in transit when it ends.
+const FRAMES_IN_TRANSIT: u32 = 2;
+/// Over the agent's speech, only the final transcript can tell whether a sound this short is a
+/// backchannel.
+const MAX_BACKCHANNEL_FRAMES: u32 = to_frame_count(400);
+/// The shortest wait after a gap, in which the caller may have been in the middle of a sentence.
+const MIN_WAIT_AFTER_GAP_MS: u32 = 1_200;
+/// Speculation assumes this score until the detector answers.
+const ASSUMED_SCORE: f32 = 0.6;
+
+/// Silence that must follow a caller frame before the agent speaks.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Wait {
+    pub start_frame: u32,
+    pub duration_ms: u32,
+}
+
+impl Wait {
+    /// Returns the wait that ends `lead_ms` earlier.
+    pub fn shorten(self, lead_ms: u32) -> Self {
+        Self {
+            duration_ms: self.duration_ms.saturating_sub(lead_ms),
+            ..self
+        }
+    }
+}
+
+/// The caller's uncommitted words and what the turn policy makes of them.
+#[derive(Debug)]
+pub(super) struct OpenTurn {
+    pub input: StepInput,
+    pub continues_previous_turn: bool,
+    /// Every sound has a final transcript.
+    pub is_final: bool,
+    /// She is silent, and the transcript accounts for all her sounds.
+    pub is_at_pause: bool,
+    pub wait: Wait,
+    pub confidence: f32,
+}
+
+impl Call {
+    /// Returns whether the words of `utterance` only acknowledge the agent's speech.
+    pub(super) fn is_backchannel(&self, utterance: &Utterance) -> bool {
+        match utterance.words.as_slice() {
+            [] => false,
+            [word] if lexicon::is_acknowledgement(&word.text) => {
+                utterance.overlaps_agent && self.history.iter_turn_utterances().next().is_none()
+            }
+            words => words.iter().all(|word| lexicon::is_backchannel(&word.text)),
+        }
+    }
+
+    fn may_be_backchannel(&self, utterance: &Utterance) -> bool {
+        let is_short = utterance.sound_end_frame - utterance.first_frame <= MAX_BACKCHANNEL_FRAMES;
+        (is_short && utterance.overlaps_agent && !utterance.is_final)
+            || self.is_backchannel(utterance)
+    }
+
+    /// Returns the open turn, if the caller has said a word since the last commit.
+    pub(super) fn assess_turn(&mut self, context: &Context) -> Option<OpenTurn> {
+        let mut text: Option<TurnText> = None;
+        let (mut word_end_frame, mut score) = (0, None);
+        let mut add_words =
+            |words: &[Word], played: PlayoutPosition, is_keypad: bool, words_score: Option<f32>| {
+                for word in words {
+                    let text = text.get_or_insert_with(|| TurnText {
+                        transcript: String::with_capacity(128),
+                        first_frame: word.first_frame,
+                        played,
+                        is_keypad,
+                    });
+                    if !text.transcript.is_empty() {
+                        text.transcript.push(' ');
+                    }
+                    text.transcript.push_str(&word.text);
+                    text.is_keypad = is_keypad;
+                    word_end_frame = word.end_frame.max(word_end_frame);
+                    score = words_score;
+                }
+            };
+        for utterance in self.history.iter_turn_utterances() {
+            let score = utterance
+                .score
+                .or_else(|| self.recognizer.get_score(utterance.first_frame));
+            add_words(
+                &utterance.words,
+                utterance.played,
+                utterance.is_keypad,
+                score,
+            );
+        }
+        let mut is_at_pause = true;
+        for utterance in self.recognizer.iter_pending() {
+            let is_recognized = utterance.recognized_end_frame >= utterance.sound_end_frame;
+            is_at_pause &=
+                utterance.is_final || (is_recognized && utterance.silent_frame_count > 0);
+            if !self.may_be_backchannel(utterance) {
+                let score = self
+                    .recognizer
+                    .get_score(utterance.first_frame)
+                    .or(Some(ASSUMED_SCORE));
+                add_words(
+                    &utterance.words,
+                    utterance.played,
+                    utterance.is_keypad,
+                    score,
+                );
+            } else if !utterance.has_ended && !utterance.words.is_empty() {
+                self.wakeup.wake_at_frame(self.line.frame_count + 1);
+            }
+        }
+
+        let text = text?;
+        let input = self.history.build_turn_input(&text, self.playout.played);
+        let pause = Pause {
+            transcript: &input.transcript,
+            score,
+            expectation: self.history.get_expectation(&text),
+            is_keypad: text.is_keypad,
+            has_gap: input.has_gap,
+        };
+        let decision = context
+            .settings
+            .turn
+            .decide_wait(&pause, self.history.pauses);
+        let last_gap = self
+            .line
+            .get_open_gap()
+            .or_else(|| self.history.gaps.last().cloned());
+        let wait = match last_gap.filter(|gap| gap.end >= word_end_frame) {
+            Some(gap) => Wait {
+                start_frame: gap.end,
+                duration_ms: decision.wait_ms.max(MIN_WAIT_AFTER_GAP_MS),
+            },
+            None => Wait {
+                start_frame: word_end_frame,
+                duration_ms: decision.wait_ms,
+            },
+        };
+        Some(OpenTurn {
+            input,
+            continues_previous_turn: self.history.is_continuation(&text),
+            is_final: self.recognizer.is_idle(),
+            is_at_pause,
+            wait,
+            confidence: decision.confidence,
+        })
+    }
+
+    /// Returns the wait that keeps the playout gate closed, for prompts as well as replies.
+    pub(super) fn find_gate_wait(&self, turn: Option<&OpenTurn>) -> Option<Wait> {
+        // A sound without a final transcript may end in any word.
+        let unrecognized_end = self
+            .recognizer
+            .iter_pending()
+            .map(|utterance| utterance.sound_end_frame)
+            .max();
+        unrecognized_end
+            .map(|start_frame| Wait {
+                start_frame,
+                duration_ms: MAX_WAIT_MS,
+            })
+            .or(turn.map(|turn| turn.wait))
+            .or(self.committed_wait)
+    }
+
+    pub(super) fn estimate_wait_end(&self, wait: Wait) -> Timestamp {
+        self.line.estimate_time(wait.start_frame) + to_duration(wait.duration_ms)
+    }
+
+    /// Returns whether `wait` is over on the clock and in frames. A stalled line is not silence.
+    pub(super) fn has_wait_ended(&mut self, wait: Wait, now: Timestamp) -> bool {
+        let end_frame =
+            wait.start_frame + (wait.duration_ms / FRAME_MS).saturating_sub(FRAMES_IN_TRANSIT);
+        self.wakeup.has_passed(self.estimate_wait_end(wait), now)
+            && self.wakeup.has_reached(end_frame, self.line.frame_count)
+    }
+}

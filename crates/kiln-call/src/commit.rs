@@ -1,0 +1,114 @@
+//! Proofs that a record is durable. Reply audio and tool requests cannot leave without one.
+//!
+//! A [`Receipt`] leaves the call with its record, and the host returns it after the sync. Only
+//! that return, or a log that a quorum has recovered, yields a [`DurableStep`] or a
+//! [`DurableRelease`]: their fields are private to this module.
+
+use kiln_protocol::CallId;
+use kiln_protocol::dialogue::{Action, ActionId};
+use kiln_protocol::record::{CloseReason, record::Kind};
+use kiln_protocol::worker::ToolRequest;
+
+/// Identifies a dialogue step. Steps commit in this order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct StepId {
+    pub turn: u32,
+    pub step: u32,
+}
+
+/// Stands for a record whose durability the call is waiting for.
+#[derive(Debug)]
+pub struct Receipt(Durable);
+
+impl Receipt {
+    /// Returns a receipt if some effect waits for a record of this `kind`.
+    pub(crate) fn for_record(kind: &Kind) -> Option<Self> {
+        Some(Self(match kind {
+            Kind::StepCommitted(commit) => Durable::Step(DurableStep(StepId {
+                turn: commit.turn,
+                step: commit.step,
+            })),
+            Kind::ActionReleased(release) => Durable::Release(DurableRelease(release.id)),
+            Kind::LineClosed(closed) => Durable::LineClosed(closed.reason()),
+            Kind::CallClosed(closed) => Durable::CallClosed(closed.reason()),
+            _ => return None,
+        }))
+    }
+
+    pub(crate) fn into_proof(self) -> Durable {
+        self.0
+    }
+}
+
+/// What a returned receipt proves.
+#[derive(Debug)]
+pub(crate) enum Durable {
+    Step(DurableStep),
+    Release(DurableRelease),
+    LineClosed(CloseReason),
+    CallClosed(CloseReason),
+}
+
+/// The step's commit record, and every earlier frame and record, is synced on a quorum.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct DurableStep(StepId);
+
+impl DurableStep {
+    pub fn covers(self, step_id: StepId) -> bool {
+        step_id <= self.0
+    }
+
+    /// Returns the tool request of `action` if this proof covers its step and it needs no hold.
+    pub fn authorize_action(
+        self,
+        call_id: CallId,
+        id: ActionId,
+        action: &Action,
+    ) -> Option<CommittedAction> {
+        (self.covers(StepId {
+            turn: id.turn,
+            step: id.step,
+        }) && !action.needs_hold)
+            .then(|| CommittedAction::new(call_id, id, action))
+    }
+}
+
+/// The record that ends an action's hold is synced on a quorum.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct DurableRelease(ActionId);
+
+impl DurableRelease {
+    /// Returns the tool request of `action` if it is the released one.
+    pub fn authorize_action(
+        self,
+        call_id: CallId,
+        id: ActionId,
+        action: &Action,
+    ) -> Option<CommittedAction> {
+        (self.0 == id).then(|| CommittedAction::new(call_id, id, action))
+    }
+}
+
+/// A tool request whose cause is durable. Only the commit path can construct one.
+///
+/// ```compile_fail,E0423
+/// kiln_call::CommittedAction(kiln_protocol::worker::ToolRequest::default());
+/// ```
+#[derive(Clone, Debug)]
+pub struct CommittedAction(ToolRequest);
+
+impl CommittedAction {
+    fn new(call_id: CallId, id: ActionId, action: &Action) -> Self {
+        Self(ToolRequest {
+            tool: action.tool.clone(),
+            arguments: action.arguments.clone(),
+            idempotency_key: action.build_idempotency_key(call_id, id),
+            ..Default::default()
+        })
+    }
+
+    /// Returns the request for a `tool` worker.
+    pub fn into_request(self) -> ToolRequest {
+        self.0
+    }
+}

@@ -1,0 +1,93 @@
+//! What a host passes to a call with each input, and what it gets back.
+
+use bytes::Bytes;
+use kiln_protocol::frame::AgentFrame;
+use kiln_protocol::record::{CloseReason, Record};
+use kiln_protocol::{Epoch, Timestamp};
+
+use crate::{Metrics, Prompts, Receipt, RequestId, Settings, StageRequest};
+
+/// Inputs and output buffers that all calls of one host share.
+///
+/// The host sets `now`, `stream` and `client_clock_us` before each input and drains `frames` and
+/// `outputs` after it.
+#[derive(Debug, Default)]
+pub struct Context {
+    /// The host's monotonic time.
+    pub now: Timestamp,
+    /// The call's stream on its ingest connection; copied into each agent frame.
+    pub stream: u32,
+    /// The newest client clock value up to which the call's input has been handled, including the
+    /// input being passed. It stamps agent frames and records.
+    pub client_clock_us: u64,
+    /// The state of the worker pools.
+    pub load: LoadHint,
+    /// Settings of all calls.
+    pub settings: Settings,
+    /// The synthesized fixed prompts.
+    pub prompts: Prompts,
+    /// Agent frames for the client. They follow any [`Output::Fence`] of the same input.
+    pub frames: Vec<AgentFrame>,
+    /// All other outputs, in order.
+    pub outputs: Vec<Output>,
+    /// Totals over all calls.
+    pub metrics: Metrics,
+}
+
+/// How much optional work the worker pools can take.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct LoadHint {
+    /// Attempts on a partial transcript need this confidence. Above 1 stops speculation.
+    pub min_speculation_confidence: f32,
+    /// Synthesize only for final transcripts, and no further ahead than playout needs.
+    pub is_tts_saturated: bool,
+}
+
+/// Something that the host must do for a call.
+#[derive(Debug)]
+pub enum Output {
+    /// Append `record` to the call's log, after the frames passed so far.
+    Append {
+        /// The record.
+        record: Box<Record>,
+        /// To be passed to [`crate::Call::handle_durable`] once a quorum has synced the record.
+        receipt: Option<Receipt>,
+    },
+    /// Tell the client and the workers that epochs below `epoch` are cancelled.
+    ///
+    /// This ends the call's earlier `reasoning` and `tts` requests. Requests to the other stages
+    /// outlive attempts.
+    Fence {
+        /// The lowest live epoch.
+        epoch: Epoch,
+        /// When the speech or revision that caused the cancellation reached the host.
+        invalidated_at: Timestamp,
+    },
+    /// Send a request to a worker. Answer with [`crate::Call::handle_response`] or
+    /// [`crate::Call::handle_request_failure`].
+    Start(Box<StageRequest>),
+    /// Send audio to an `asr` stream. The call has already batched it, so send it without delay.
+    AsrAudio {
+        /// The stream.
+        id: RequestId,
+        /// Index in the call of the first frame of `audio`.
+        first_frame: u32,
+        /// Consecutive frames.
+        audio: Bytes,
+        /// Indexes in the call of the frames in `audio` that were lost.
+        lost_frames: Vec<u32>,
+        /// The utterance ends with this audio. Its final transcript ends the stream.
+        finalize: bool,
+    },
+    /// Raise a speculative request to committed priority.
+    Promote(RequestId),
+    /// Cancel a request whose epoch is still live.
+    Abort(RequestId),
+    /// Ask the client to hang up or to transfer the call.
+    EndCall(CloseReason),
+    /// The end of the conversation is durable, so the client can be released. The call remains
+    /// hosted while it finishes its actions.
+    LineClosed(CloseReason),
+    /// The call's last record is durable. Drop the call.
+    Closed(CloseReason),
+}

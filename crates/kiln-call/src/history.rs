@@ -1,0 +1,248 @@
+//! The dialogue as the call's log records describe it.
+//!
+//! A live call and a new owner both build it with [`History::apply_record`], so a takeover cannot
+//! arrive at a different state.
+
+use std::ops::Range;
+
+use kiln_protocol::dialogue::{ActionResult, Ending, Expectation, StepInput, Trigger};
+use kiln_protocol::hash_transcript;
+use kiln_protocol::record::{
+    PlayoutPosition, Record, StepCommitted, UtteranceFinalized, record::Kind,
+};
+
+use crate::commit::StepId;
+use crate::heard::Reply;
+use crate::policy::PauseStatistics;
+use crate::timing::{FRAME_MS, to_frame_count};
+
+/// Speech that begins before the caller has heard more words than this continues her last turn.
+const MAX_WORDS_BEFORE_CONTINUATION: u32 = 2;
+/// A gap that ends this close before a turn's first word may hide the start of the turn.
+const GAP_REACH_FRAMES: u32 = to_frame_count(2_000);
+const MAX_GAPS: usize = 16;
+
+#[derive(Debug, Default)]
+pub(crate) struct History {
+    pub caller_number: String,
+    pub last_step: StepId,
+    /// Labels the audio of every step of the last turn.
+    pub transcript_hash: u32,
+    state: String,
+    expectation: Expectation,
+    pub ending: Ending,
+    /// The replies since the last turn.
+    pub replies: Vec<Reply>,
+    /// Action results that no step has received.
+    pub results: Vec<ActionResult>,
+    /// Final utterances whose words no step has committed.
+    pub utterances: Vec<UtteranceFinalized>,
+    /// Gaps since the last committed word.
+    pub gaps: Vec<Range<u32>>,
+    /// The index after the caller's last final word other than a backchannel.
+    pub word_end_frame: u32,
+    /// The index after the frames of the last turn.
+    pub committed_end_frame: u32,
+    /// Every sound below this index has a logged transcript.
+    pub sound_end_frame: u32,
+    /// Every key press below this index is logged.
+    pub keypad_end_frame: u32,
+    pub pauses: PauseStatistics,
+    /// The position after the last prompt that began an epoch. Until the caller speaks, that is the
+    /// greeting.
+    greeting_end: Option<PlayoutPosition>,
+    /// The input of the last turn and what it answered, while that turn has had no effect.
+    revocable_turn: Option<(StepInput, Expectation)>,
+}
+
+/// The caller's uncommitted words.
+#[derive(Debug)]
+pub(crate) struct TurnText {
+    pub transcript: String,
+    pub first_frame: u32,
+    /// What she had heard when she began.
+    pub played: PlayoutPosition,
+    pub is_keypad: bool,
+}
+
+impl History {
+    pub fn apply_record(&mut self, record: &Record) {
+        match &record.kind {
+            Some(Kind::CallOpened(opened)) => self.caller_number.clone_from(&opened.caller_number),
+            Some(Kind::LegStarted(_)) => self.add_gap(record.frame_count..record.frame_count),
+            Some(Kind::GapDetected(gap)) => self.add_gap(gap.first_frame..gap.end_frame),
+            Some(Kind::UtteranceFinalized(utterance)) => self.add_utterance(utterance),
+            Some(Kind::StepCommitted(commit)) => self.add_step(commit),
+            Some(Kind::ActionFinished(result)) => {
+                self.results.retain(|earlier| earlier.id != result.id);
+                self.results.push(result.clone());
+            }
+            Some(Kind::EpochRaised(raised)) => {
+                for reply in &mut self.replies {
+                    reply.handle_cancellation(raised.played.unwrap_or_default());
+                }
+            }
+            Some(Kind::SegmentStarted(segment)) if !segment.is_fixed_prompt => {
+                let id = StepId {
+                    turn: segment.turn(),
+                    step: segment.step(),
+                };
+                if let Some(reply) = self.replies.iter_mut().find(|reply| reply.id == id) {
+                    reply.add_segment(segment);
+                }
+            }
+            Some(Kind::SegmentStarted(prompt)) if prompt.first_frame_index == 0 => {
+                let frame_count = prompt.word_frame_counts.iter().sum();
+                self.greeting_end = Some(PlayoutPosition {
+                    epoch: prompt.epoch,
+                    frame_count,
+                });
+            }
+            Some(Kind::TransferFailed(_)) => self.ending = Ending::Continue,
+            _ => {}
+        }
+    }
+
+    pub fn add_gap(&mut self, gap: Range<u32>) {
+        if self.gaps.len() == MAX_GAPS {
+            let oldest = self.gaps.remove(0);
+            self.gaps[0].start = self.gaps[0].start.min(oldest.start);
+        }
+        self.gaps.push(gap);
+    }
+
+    fn add_utterance(&mut self, utterance: &UtteranceFinalized) {
+        if utterance.is_keypad {
+            self.keypad_end_frame = utterance.end_frame;
+        } else {
+            self.sound_end_frame = utterance.end_frame;
+        }
+        let (Some(first_word), Some(last_word)) = (utterance.words.first(), utterance.words.last())
+        else {
+            return;
+        };
+        if !utterance.is_backchannel {
+            let follows_pause = self.iter_turn_utterances().next().is_some()
+                || self.find_continued_turn(utterance.played).is_some();
+            if follows_pause && !utterance.is_keypad {
+                let pause_frames = first_word.first_frame.saturating_sub(self.word_end_frame);
+                self.pauses.add_pause(pause_frames.saturating_mul(FRAME_MS));
+            }
+            self.word_end_frame = self.word_end_frame.max(last_word.end_frame);
+        }
+        self.utterances.push(utterance.clone());
+    }
+
+    fn add_step(&mut self, commit: &StepCommitted) {
+        let (input, plan) = (&commit.input, &commit.plan);
+        let revoked_turn = self
+            .revocable_turn
+            .take()
+            .filter(|_| commit.continues_previous_turn());
+        if commit.step == 0 {
+            if plan.actions.is_empty() && plan.withdrawn_keys.is_empty() && !input.has_gap {
+                let expectation =
+                    revoked_turn.map_or(self.expectation, |(_, expectation)| expectation);
+                self.revocable_turn = Some((input.clone(), expectation));
+            }
+            self.transcript_hash = hash_transcript(&input.transcript);
+            self.committed_end_frame = commit.end_frame;
+            self.replies.clear();
+            self.utterances.clear();
+            self.gaps.retain(|gap| gap.end >= self.word_end_frame);
+        }
+        self.last_step = StepId {
+            turn: commit.turn,
+            step: commit.step,
+        };
+        self.state.clone_from(&plan.next_state);
+        self.expectation = plan.expectation;
+        self.ending = plan.ending();
+        self.results
+            .retain(|result| !input.results.contains(result));
+        self.replies
+            .push(Reply::new(self.last_step, commit.reply.clone()));
+    }
+
+    /// Returns whether the caller has neither spoken nor, at `played`, heard the greeting.
+    pub fn needs_greeting(&self, played: PlayoutPosition) -> bool {
+        self.word_end_frame == 0
+            && self
+                .greeting_end
+                .is_none_or(|end| (played.epoch, played.frame_count) < (end.epoch, end.frame_count))
+    }
+
+    /// Returns the uncommitted utterances other than backchannels.
+    pub fn iter_turn_utterances(&self) -> impl Iterator<Item = &UtteranceFinalized> {
+        self.utterances
+            .iter()
+            .filter(|utterance| !utterance.is_backchannel)
+    }
+
+    /// Returns the last turn if speech that began with the client at `played` continues it.
+    fn find_continued_turn(&self, played: PlayoutPosition) -> Option<&(StepInput, Expectation)> {
+        let reply = self.replies.first()?;
+        let heard_word_count = reply.count_heard_words(played);
+        self.revocable_turn.as_ref().filter(|_| {
+            heard_word_count <= MAX_WORDS_BEFORE_CONTINUATION && heard_word_count < reply.word_count
+        })
+    }
+
+    pub fn is_continuation(&self, text: &TurnText) -> bool {
+        self.find_continued_turn(text.played).is_some()
+    }
+
+    /// Returns the kind of answer that `text` was asked for.
+    pub fn get_expectation(&self, text: &TurnText) -> Expectation {
+        self.find_continued_turn(text.played)
+            .map_or(self.expectation, |(_, expectation)| *expectation)
+    }
+
+    /// Builds the input of the step that answers `text`, with the client now at `played`.
+    pub fn build_turn_input(&self, text: &TurnText, played: PlayoutPosition) -> StepInput {
+        let mut input = match self.find_continued_turn(text.played) {
+            Some((previous, _)) => {
+                let mut input = previous.clone();
+                input.transcript.push(' ');
+                input.results.extend_from_slice(&self.results);
+                input
+            }
+            None => self.build_input(played, text.played),
+        };
+        input.transcript.push_str(&text.transcript);
+        input.set_trigger(if text.is_keypad {
+            Trigger::Keypad
+        } else {
+            Trigger::Speech
+        });
+        input.has_gap = self
+            .gaps
+            .iter()
+            .any(|gap| gap.end.saturating_add(GAP_REACH_FRAMES) >= text.first_frame);
+        input
+    }
+
+    /// Builds the input of a step that reports `results`, with the client at `played`.
+    pub fn build_result_input(&self, played: PlayoutPosition) -> StepInput {
+        self.build_input(played, played)
+    }
+
+    fn build_input(
+        &self,
+        played: PlayoutPosition,
+        played_before_turn: PlayoutPosition,
+    ) -> StepInput {
+        StepInput {
+            caller_number: self.caller_number.clone(),
+            state: self.state.clone(),
+            trigger: Trigger::ActionResult.into(),
+            heard: self
+                .replies
+                .iter()
+                .map(|reply| reply.build_heard_reply(played, played_before_turn))
+                .collect(),
+            results: self.results.clone(),
+            ..Default::default()
+        }
+    }
+}

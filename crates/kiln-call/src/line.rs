@@ -1,0 +1,99 @@
+//! Follows the caller's line frame by frame: numbering, loss, silence suppression and hold.
+
+use std::ops::Range;
+
+use kiln_protocol::Timestamp;
+use kiln_protocol::frame::CallerFrame;
+
+use crate::timing::{FRAME_MS, to_frame_count};
+
+/// A run of lost frames this long may hide a whole word.
+pub(crate) const MIN_GAP_FRAMES: u32 = to_frame_count(200);
+
+const FRAME_MICROS: i64 = FRAME_MS as i64 * 1000;
+
+/// How far the frame clock may fall behind the host's in one input.
+const CLOCK_DRIFT_MICROS: i64 = 100;
+
+#[derive(Debug)]
+pub(crate) struct Line {
+    /// Frames in the call's log.
+    pub frame_count: u32,
+    /// Below this index, every loss is known.
+    pub verified_frame_count: u32,
+    /// Consecutive lost frames at the end of the log.
+    pub lost_run_length: u32,
+    pub is_on_hold: bool,
+    /// When frame 0 would have arrived with the least delay seen lately.
+    origin_micros: i64,
+}
+
+impl Line {
+    pub fn new(frame_count: u32, now: Timestamp) -> Self {
+        let mut line = Self {
+            frame_count,
+            verified_frame_count: 0,
+            lost_run_length: 0,
+            is_on_hold: false,
+            origin_micros: 0,
+        };
+        line.reset_clock(now);
+        line
+    }
+
+    /// Counts a frame and returns the gap that it ends or reveals.
+    #[inline]
+    pub fn push_frame(&mut self, flags: u8) -> Option<Range<u32>> {
+        let index = self.frame_count;
+        self.frame_count += 1;
+        self.is_on_hold = flags & CallerFrame::ON_HOLD != 0;
+        let unverified = self.verified_frame_count..index;
+        let reveals_loss = flags & CallerFrame::REVEALS_LOSS != 0;
+        let mut gap =
+            (reveals_loss && unverified.len() as u32 >= MIN_GAP_FRAMES).then_some(unverified);
+        if flags & CallerFrame::LOST != 0 {
+            self.lost_run_length += 1;
+            return gap;
+        }
+        let lost_run_length = std::mem::take(&mut self.lost_run_length);
+        if lost_run_length >= MIN_GAP_FRAMES {
+            gap.get_or_insert(index - lost_run_length..index);
+        }
+        let is_assumed = flags & (CallerFrame::SUPPRESSED | CallerFrame::ON_HOLD) != 0;
+        if !is_assumed || reveals_loss || flags & CallerFrame::CONFIRMS_SILENCE != 0 {
+            self.verified_frame_count = self.frame_count;
+        }
+        gap
+    }
+
+    /// Returns the gap that the newest frame is part of.
+    pub fn get_open_gap(&self) -> Option<Range<u32>> {
+        (self.lost_run_length >= MIN_GAP_FRAMES)
+            .then(|| self.frame_count - self.lost_run_length..self.frame_count)
+    }
+
+    /// Notes that the newest frame arrived at `now`. The minimum over arrivals removes jitter.
+    #[inline]
+    pub fn update_clock(&mut self, now: Timestamp) {
+        self.origin_micros = self
+            .compute_origin(now)
+            .min(self.origin_micros + CLOCK_DRIFT_MICROS);
+    }
+
+    /// Forgets earlier arrivals, because the client's clock may have stepped since.
+    pub fn reset_clock(&mut self, now: Timestamp) {
+        self.origin_micros = self.compute_origin(now);
+    }
+
+    #[inline]
+    fn compute_origin(&self, now: Timestamp) -> i64 {
+        now.as_micros() as i64 - i64::from(self.frame_count) * FRAME_MICROS
+    }
+
+    /// Estimates when the log has `frame_count` frames, in the past or the future.
+    pub fn estimate_time(&self, frame_count: u32) -> Timestamp {
+        Timestamp::from_micros(
+            (self.origin_micros + i64::from(frame_count) * FRAME_MICROS).max(0) as u64,
+        )
+    }
+}

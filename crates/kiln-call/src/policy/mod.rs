@@ -1,0 +1,243 @@
+//! The turn policy: how long a pause must last before the agent answers.
+//!
+//! The detector's score gives the odds that the turn has ended. The last word, the expected answer
+//! and this caller's earlier pauses adjust them. Good odds get the base wait, and the wait grows
+//! as they fall.
+
+pub(crate) mod lexicon;
+
+use kiln_protocol::UNKNOWN_WORD;
+use kiln_protocol::dialogue::{AnswerKind, Expectation};
+use serde::{Deserialize, Serialize};
+
+use self::lexicon::{WordClass, classify_word, count_digits, is_polar_answer};
+use crate::settings::{SettingsError, check_range};
+
+/// The wait inside a number or after a word that cannot end a sentence. No wait is longer.
+pub const MAX_WAIT_MS: u32 = 4_200;
+
+/// The score that stands in for a missing one.
+const NEUTRAL_SCORE: f32 = 0.3;
+
+/// A score that outweighs the evidence of a short run of digits.
+const CONCLUSIVE_SCORE: f32 = 0.97;
+
+/// A named balance between latency and interruptions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Preset {
+    /// Aims at a p90 of 620 ms.
+    Fast,
+    /// Aims at a p90 of 700 ms.
+    #[default]
+    Balanced,
+    /// Aims at a p90 of 1.2 s, for lines with many slow speakers.
+    Conservative,
+    /// A fixed wait that ignores the score and the words. It needs no `turn_detector` but
+    /// interrupts often, so it serves only as a baseline. See `journal/turn-policy.md`.
+    SilenceTimer,
+}
+
+/// Settings of the turn policy.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TurnSettings {
+    /// Supplies the values that the other fields do not override.
+    pub preset: Preset,
+    /// The wait when the turn has probably ended.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub base_wait_ms: Option<u32>,
+    /// The probability that the turn has ended below which the wait is longer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_confidence: Option<f32>,
+    /// Digits in a complete dictated number.
+    pub number_length: u32,
+}
+
+impl Default for TurnSettings {
+    fn default() -> Self {
+        Self {
+            preset: Preset::default(),
+            base_wait_ms: None,
+            min_confidence: None,
+            number_length: 10,
+        }
+    }
+}
+
+/// What is known about the caller's turn at a pause.
+#[derive(Clone, Copy, Debug)]
+pub struct Pause<'a> {
+    /// The words of the turn so far.
+    pub transcript: &'a str,
+    /// The detector's score of the last word.
+    pub score: Option<f32>,
+    /// What the agent's last reply asked for.
+    pub expectation: Expectation,
+    /// The last word is a key press.
+    pub is_keypad: bool,
+    /// Words may be missing from `transcript`.
+    pub has_gap: bool,
+}
+
+/// The policy's verdict on a pause.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Decision {
+    /// Silence after the last word before the agent may speak.
+    pub wait_ms: u32,
+    /// The estimated probability that the turn has ended.
+    pub confidence: f32,
+}
+
+/// The pauses after which one caller has gone on speaking.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PauseStatistics {
+    count: u32,
+    log_ratio_sum: f32,
+}
+
+impl PauseStatistics {
+    /// The geometric mean of conversational pauses that are long enough to end an utterance.
+    const TYPICAL_PAUSE_MS: f32 = 500.0;
+    /// The weight of the typical pause, in observations.
+    const PRIOR_COUNT: f32 = 4.0;
+
+    /// Adds a pause of `duration_ms`.
+    pub fn add_pause(&mut self, duration_ms: u32) {
+        self.count += 1;
+        self.log_ratio_sum +=
+            (duration_ms.clamp(100, MAX_WAIT_MS) as f32 / Self::TYPICAL_PAUSE_MS).ln();
+    }
+
+    /// Estimates how many times longer than typical this caller's pauses are.
+    fn estimate_scale(self) -> f32 {
+        (self.log_ratio_sum / (self.count as f32 + Self::PRIOR_COUNT)).exp()
+    }
+}
+
+impl TurnSettings {
+    pub(crate) fn validate(&self) -> Result<(), SettingsError> {
+        let (base_wait_ms, min_confidence) = self.resolve_preset();
+        check_range("turn.base_wait_ms", base_wait_ms, 200, MAX_WAIT_MS)?;
+        check_range("turn.min_confidence", min_confidence, 0.01, 0.99)?;
+        check_range("turn.number_length", self.number_length, 1, 64)
+    }
+
+    fn resolve_preset(&self) -> (u32, f32) {
+        let (base_wait_ms, min_confidence) = match self.preset {
+            Preset::Fast => (580, 0.15),
+            Preset::Balanced => (670, 0.42),
+            Preset::Conservative => (1_150, 0.55),
+            Preset::SilenceTimer => (600, 0.5),
+        };
+        (
+            self.base_wait_ms.unwrap_or(base_wait_ms),
+            self.min_confidence.unwrap_or(min_confidence),
+        )
+    }
+
+    /// Decides how long `pause` must last to end the turn of a caller with these `statistics`.
+    pub fn decide_wait(&self, pause: &Pause, statistics: PauseStatistics) -> Decision {
+        let (base_wait_ms, min_confidence) = self.resolve_preset();
+        if pause.is_keypad {
+            return self.decide_keypad_wait(pause);
+        }
+        if self.preset == Preset::SilenceTimer {
+            return Decision {
+                wait_ms: base_wait_ms,
+                confidence: 0.5,
+            };
+        }
+        let odds = self.estimate_odds(pause);
+        let scale = statistics.estimate_scale();
+        // Below 1.5, the scale is mostly sampling error.
+        let base_wait = base_wait_ms as f32 * if scale > 1.5 { scale } else { 1.0 };
+        let shortfall = to_odds(min_confidence) / odds;
+        // A reply just past the base wait already misses the latency goal, so the wait steps up.
+        let extra_wait = if shortfall > 1.0 {
+            (700.0 + 500.0 * shortfall.ln()) * scale
+        } else {
+            0.0
+        };
+        Decision {
+            wait_ms: ((base_wait + extra_wait) as u32).min(MAX_WAIT_MS),
+            confidence: odds / (1.0 + odds),
+        }
+    }
+
+    fn decide_keypad_wait(&self, pause: &Pause) -> Decision {
+        let expects_number = pause.expectation.kind() == AnswerKind::Digits;
+        let digit_count = count_trailing_digits(pause.transcript);
+        let is_complete = digit_count == self.number_length
+            || (expects_number && digit_count == pause.expectation.digit_count);
+        let (wait_ms, confidence) = match (pause.transcript.ends_with('#'), is_complete) {
+            (true, _) => (300, 1.0),
+            // Long enough for a closing "#".
+            (false, true) => (1_200, 0.8),
+            (false, false) => (MAX_WAIT_MS, 0.0),
+        };
+        Decision {
+            wait_ms,
+            confidence,
+        }
+    }
+
+    /// Estimates the odds that the turn has ended. 0 means that it cannot have.
+    fn estimate_odds(&self, pause: &Pause) -> f32 {
+        let score = pause.score.unwrap_or(NEUTRAL_SCORE);
+        let expected_kind = pause.expectation.kind();
+        let last_word = pause.transcript.rsplit(' ').next().unwrap_or_default();
+        let digit_count = count_trailing_digits(pause.transcript);
+        let word_factor = if digit_count == 0 {
+            match classify_word(last_word) {
+                WordClass::Continuation => 0.0,
+                WordClass::RarelyFinal => 0.01,
+                WordClass::SometimesFinal => 0.25,
+                WordClass::Content => 1.0,
+            }
+        } else if digit_count.is_multiple_of(self.number_length) && !pause.has_gap {
+            30.0
+        } else {
+            // One digit is often an ordinary word, and a caller who is asked for the rest of a
+            // number may give the rest or start again.
+            let may_be_complete = match expected_kind {
+                AnswerKind::Digits => {
+                    digit_count == pause.expectation.digit_count && score >= CONCLUSIVE_SCORE
+                }
+                _ => digit_count == 1 && !pause.has_gap,
+            };
+            if may_be_complete { 0.25 } else { 0.0 }
+        };
+        let mut words = pause.transcript.split(' ');
+        let dialogue_factor = match expected_kind {
+            AnswerKind::YesNo if words.any(is_polar_answer) => 3.0,
+            AnswerKind::Digits if words.all(|word| count_digits(word) == 0) => 0.05,
+            AnswerKind::Description => 0.7,
+            _ => 1.0,
+        };
+        to_odds(score) * word_factor * dialogue_factor
+    }
+}
+
+fn to_odds(probability: f32) -> f32 {
+    let probability = probability.clamp(0.001, 0.999);
+    probability / (1.0 - probability)
+}
+
+/// Counts the digits at the end of `transcript`. An unrecognized word after a digit counts as one.
+fn count_trailing_digits(transcript: &str) -> u32 {
+    let (mut digit_count, mut unknown_count) = (0, 0);
+    for word in transcript.rsplit(' ') {
+        match count_digits(word) {
+            0 if word == UNKNOWN_WORD => unknown_count += 1,
+            0 => break,
+            count => digit_count += count + std::mem::take(&mut unknown_count),
+        }
+    }
+    // An unrecognized word before a lone digit may have begun a number.
+    if digit_count == 1 {
+        1 + unknown_count
+    } else {
+        digit_count
+    }
+}

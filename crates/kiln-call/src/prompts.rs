@@ -1,0 +1,64 @@
+//! Fixed prompts, which answer no transcript and are synthesized before any call starts.
+
+use std::sync::Arc;
+
+use kiln_protocol::Audio;
+
+/// The purpose of a fixed prompt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PromptKind {
+    /// Opens the call.
+    Greeting,
+    /// Covers a late reply or a slow action.
+    Filler,
+    /// Follows a long silence.
+    StillThere,
+    /// Follows a sound without words, or a gap.
+    SayAgain,
+    /// Precedes a transfer when the platform cannot continue.
+    Transfer,
+    /// Follows a failed transfer.
+    TransferFailed,
+    /// Precedes a hang-up after repeated silence.
+    Goodbye,
+}
+
+impl PromptKind {
+    /// Every kind.
+    pub const ALL: [Self; 7] = [
+        Self::Greeting,
+        Self::Filler,
+        Self::StillThere,
+        Self::SayAgain,
+        Self::Transfer,
+        Self::TransferFailed,
+        Self::Goodbye,
+    ];
+}
+
+/// Synthesized speech.
+#[derive(Clone, Debug, Default)]
+pub struct Prompt {
+    /// The words.
+    pub text: String,
+    /// The length of each word.
+    pub word_frame_counts: Vec<u32>,
+    /// The frames.
+    pub audio: Arc<[Audio]>,
+}
+
+/// One prompt of each kind. A prompt that has not been set is empty, and calls skip it.
+#[derive(Clone, Debug, Default)]
+pub struct Prompts([Prompt; PromptKind::ALL.len()]);
+
+impl Prompts {
+    /// Replaces the prompt of `kind`.
+    pub fn set_prompt(&mut self, kind: PromptKind, prompt: Prompt) {
+        self.0[kind as usize] = prompt;
+    }
+
+    /// Returns the prompt of `kind`.
+    pub fn get_prompt(&self, kind: PromptKind) -> &Prompt {
+        &self.0[kind as usize]
+    }
+}

@@ -1,0 +1,258 @@
+//! Splits the caller's frames into utterances and obtains their transcripts and scores.
+//!
+//! An utterance runs from a sound to `utterance_silence_ms` of silence. The silence between
+//! utterances is logged but goes to no worker.
+
+mod utterance;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use kiln_protocol::Timestamp;
+use kiln_protocol::frame::{CallerFrame, SILENCE};
+use kiln_protocol::record::Word;
+use kiln_protocol::worker::{Transcript, TurnDetectorRequest};
+
+pub(crate) use self::utterance::Utterance;
+use crate::policy::Preset;
+use crate::request::Requester;
+use crate::timing::{Wakeup, to_frame_count};
+use crate::{Context, Output, RequestBody, RequestId, SpeculationMode};
+
+/// Frames per message to `asr` while a partial transcript could change a decision.
+const URGENT_RUN_FRAMES: u32 = 8;
+/// Frames per message to `asr` in the middle of speech.
+const BULK_RUN_FRAMES: u32 = 48;
+/// An utterance this long ends at its next silent frame.
+const SOFT_MAX_UTTERANCE_FRAMES: u32 = to_frame_count(20_000);
+/// An utterance this long ends even inside a word. This bounds its memory.
+const MAX_UTTERANCE_FRAMES: u32 = to_frame_count(90_000);
+/// Lost frames do not count as silence, but this long without sound ends an utterance.
+const MAX_SOUNDLESS_FRAMES: u32 = to_frame_count(1_200);
+/// Scores are kept for this many utterances.
+const MAX_SCORES: usize = 4;
+
+#[derive(Debug)]
+struct PauseScore {
+    first_frame: u32,
+    request: Option<RequestId>,
+    score: Option<f32>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Recognizer {
+    /// The utterance that frames are being added to. Inline, because each frame touches it.
+    current: Option<Utterance>,
+    /// Ended utterances, oldest first, that are not logged yet.
+    ended: VecDeque<Utterance>,
+    scores: VecDeque<PauseScore>,
+    last_onset: Timestamp,
+}
+
+impl Recognizer {
+    #[inline]
+    pub fn is_in_utterance(&self) -> bool {
+        self.current.is_some()
+    }
+
+    /// Returns whether every sound so far has a logged final transcript.
+    pub fn is_idle(&self) -> bool {
+        self.current.is_none() && self.ended.is_empty()
+    }
+
+    /// Returns whether a sound has reached the maximum length, so that no pause can be expected.
+    pub fn is_saturated(&self) -> bool {
+        self.ended
+            .iter()
+            .any(|utterance| utterance.end_frame - utterance.first_frame >= MAX_UTTERANCE_FRAMES)
+    }
+
+    /// Returns when the newest sound or key press arrived.
+    pub fn get_last_onset(&self) -> Timestamp {
+        self.last_onset
+    }
+
+    /// Returns the utterances that are not logged yet, oldest first.
+    pub fn iter_pending(&self) -> impl DoubleEndedIterator<Item = &Utterance> + Clone {
+        self.ended.iter().chain(&self.current)
+    }
+
+    fn iter_pending_mut(&mut self) -> impl Iterator<Item = &mut Utterance> {
+        self.ended.iter_mut().chain(&mut self.current)
+    }
+
+    pub fn start_utterance(&mut self, mut utterance: Utterance, now: Timestamp) {
+        self.last_onset = now;
+        utterance.audio.reserve(2 * BULK_RUN_FRAMES as usize);
+        self.current = Some(utterance);
+    }
+
+    /// Adds `frame` to the current utterance. Returns whether sound started or the utterance ended.
+    #[inline]
+    pub fn push_frame(
+        &mut self,
+        frame: &CallerFrame,
+        has_sound: bool,
+        requester: &mut Requester,
+        context: &mut Context,
+    ) -> bool {
+        let Some(utterance) = &mut self.current else {
+            return false;
+        };
+        let follows_sound = utterance.sound_end_frame == utterance.end_frame;
+        utterance.audio.push(frame.audio);
+        utterance.end_frame += 1;
+        if has_sound {
+            utterance.sound_end_frame = utterance.end_frame;
+            utterance.silent_frame_count = 0;
+        } else if frame.has_flag(CallerFrame::LOST) {
+            utterance.lost_frames.push(utterance.end_frame - 1);
+        } else {
+            utterance.silent_frame_count += 1;
+        }
+
+        let length = utterance.end_frame - utterance.first_frame;
+        let silent_frame_count = utterance.silent_frame_count;
+        let ending_frame_count = to_frame_count(context.settings.utterance_silence_ms);
+        if silent_frame_count >= ending_frame_count
+            || utterance.end_frame - utterance.sound_end_frame >= MAX_SOUNDLESS_FRAMES
+            || (length >= SOFT_MAX_UTTERANCE_FRAMES && silent_frame_count >= ending_frame_count / 2)
+            || length >= MAX_UTTERANCE_FRAMES
+        {
+            self.end_utterance(requester, context);
+            return true;
+        }
+        let needs_partial = silent_frame_count > 0
+            || (utterance.overlaps_agent && utterance.words.is_empty())
+            || context.settings.speculation == SpeculationMode::EveryPartial;
+        let run_length = if needs_partial {
+            URGENT_RUN_FRAMES
+        } else {
+            BULK_RUN_FRAMES
+        };
+        if length.is_multiple_of(run_length) || silent_frame_count == 1 {
+            utterance.send_new_audio(requester, context);
+        }
+        has_sound && (length == 1 || !follows_sound)
+    }
+
+    /// Ends the current utterance and requests its final transcript and its score.
+    pub fn end_utterance(&mut self, requester: &mut Requester, context: &mut Context) {
+        let Some(mut utterance) = self.current.take() else {
+            return;
+        };
+        // An utterance that is cut short gets the silence that the models need as padding.
+        let logged_end_frame = utterance.end_frame;
+        let padding = to_frame_count(context.settings.utterance_silence_ms)
+            .saturating_sub(utterance.silent_frame_count);
+        utterance
+            .audio
+            .extend(std::iter::repeat_n(SILENCE, padding as usize));
+        utterance.end_frame += padding;
+        utterance.logged_end_frame = logged_end_frame;
+        utterance.has_ended = true;
+        utterance.send_new_audio(requester, context);
+        if context.settings.turn.preset != Preset::SilenceTimer {
+            let window = to_frame_count(context.settings.detector_window_ms) as usize;
+            let audio = &utterance.audio[utterance.audio.len().saturating_sub(window)..];
+            let body = RequestBody::TurnDetector(TurnDetectorRequest {
+                audio: Bytes::copy_from_slice(audio.as_flattened()),
+                ..Default::default()
+            });
+            if self.scores.len() == MAX_SCORES {
+                let oldest_request = self.scores.pop_front().and_then(|pause| pause.request);
+                context.outputs.extend(oldest_request.map(Output::Abort));
+            }
+            self.scores.push_back(PauseScore {
+                first_frame: utterance.first_frame,
+                request: Some(requester.start_request(body, context)),
+                score: None,
+            });
+        }
+        self.ended.push_back(utterance);
+    }
+
+    /// Adds a key press, which needs no recognition, as a final utterance of one frame.
+    pub fn push_key(&mut self, key: char, mut utterance: Utterance, now: Timestamp) {
+        self.last_onset = now;
+        let (first_frame, end_frame) = (utterance.first_frame, utterance.first_frame + 1);
+        utterance.words = vec![Word {
+            text: key.to_lowercase().to_string(),
+            first_frame,
+            end_frame,
+        }];
+        utterance.logged_end_frame = end_frame;
+        utterance.is_keypad = true;
+        utterance.is_final = true;
+        self.ended.push_back(utterance);
+    }
+
+    pub fn handle_transcript(
+        &mut self,
+        id: RequestId,
+        transcript: Transcript,
+        context: &mut Context,
+    ) {
+        if let Some(utterance) = self
+            .iter_pending_mut()
+            .find(|utterance| utterance.has_stream(id))
+        {
+            utterance.handle_transcript(id, transcript, context);
+        }
+    }
+
+    pub fn handle_score(&mut self, id: RequestId, score: Option<f32>) {
+        if let Some(pause) = self
+            .scores
+            .iter_mut()
+            .find(|pause| pause.request == Some(id))
+        {
+            pause.request = None;
+            pause.score = score.filter(|score| (0.0..=1.0).contains(score));
+        }
+    }
+
+    pub fn handle_request_failure(&mut self, id: RequestId, now: Timestamp) {
+        self.handle_score(id, None);
+        if let Some(utterance) = self
+            .iter_pending_mut()
+            .find(|utterance| utterance.has_stream(id))
+        {
+            utterance.handle_stream_failure(id, now);
+        }
+    }
+
+    /// Returns the score of the utterance that starts at `first_frame`.
+    pub fn get_score(&self, first_frame: u32) -> Option<f32> {
+        self.scores
+            .iter()
+            .find(|pause| pause.first_frame == first_frame)?
+            .score
+    }
+
+    /// Removes the oldest utterance if it is final. Transcripts are thus logged in spoken order.
+    pub fn pop_final(&mut self) -> Option<Utterance> {
+        self.ended.pop_front_if(|utterance| utterance.is_final)
+    }
+
+    pub fn replay_overdue(
+        &mut self,
+        requester: &mut Requester,
+        wakeup: &mut Wakeup,
+        context: &mut Context,
+    ) {
+        for utterance in self.iter_pending_mut() {
+            utterance.replay_if_due(requester, wakeup, context);
+        }
+    }
+
+    /// Aborts every request and discards the pending utterances.
+    pub fn abort_all(&mut self, context: &mut Context) {
+        for utterance in self.iter_pending_mut() {
+            utterance.abort_streams(context);
+        }
+        let requests = self.scores.iter().filter_map(|pause| pause.request);
+        context.outputs.extend(requests.map(Output::Abort));
+        *self = Self::default();
+    }
+}

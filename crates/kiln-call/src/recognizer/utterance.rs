@@ -1,0 +1,185 @@
+//! One sound of the caller, kept with its audio until an `asr` stream returns its final transcript.
+
+use bytes::Bytes;
+use kiln_protocol::record::{PlayoutPosition, Word};
+use kiln_protocol::worker::Transcript;
+use kiln_protocol::{Audio, Timestamp};
+
+use crate::request::Requester;
+use crate::timing::{Wakeup, compute_stage_backoff, to_duration};
+use crate::{Context, Output, RequestBody, RequestId};
+
+/// The most frames in one message to `asr`.
+const MAX_MESSAGE_FRAMES: usize = 400;
+
+#[derive(Debug)]
+pub(crate) struct Utterance {
+    pub audio: Vec<Audio>,
+    pub first_frame: u32,
+    /// The index after the last frame of `audio`.
+    pub end_frame: u32,
+    /// `end_frame` without padding; set when the utterance ends.
+    pub logged_end_frame: u32,
+    /// The index after the last frame with sound.
+    pub sound_end_frame: u32,
+    /// The index after the last frame that the live streams have.
+    pub sent_end_frame: u32,
+    /// Silent frames, not counting lost ones, since the last sound.
+    pub silent_frame_count: u32,
+    pub lost_frames: Vec<u32>,
+    /// No more frames will be added.
+    pub has_ended: bool,
+    /// What the caller had heard when the sound began.
+    pub played: PlayoutPosition,
+    /// The agent had unfinished speech when the sound began.
+    pub overlaps_agent: bool,
+    pub is_keypad: bool,
+    pub words: Vec<Word>,
+    /// The index after the last frame that `words` accounts for.
+    pub recognized_end_frame: u32,
+    pub is_final: bool,
+    /// The first stream stays live while a replay races it.
+    streams: [Option<RequestId>; 2],
+    replay_at: Timestamp,
+    replay_count: u32,
+}
+
+impl Utterance {
+    pub fn new(first_frame: u32, played: PlayoutPosition, overlaps_agent: bool) -> Self {
+        Self {
+            audio: Vec::new(),
+            first_frame,
+            end_frame: first_frame,
+            logged_end_frame: first_frame,
+            sound_end_frame: first_frame,
+            sent_end_frame: first_frame,
+            silent_frame_count: 0,
+            lost_frames: Vec::new(),
+            has_ended: false,
+            played,
+            overlaps_agent,
+            is_keypad: false,
+            words: Vec::new(),
+            recognized_end_frame: first_frame,
+            is_final: false,
+            streams: [None; 2],
+            replay_at: Timestamp::MAX,
+            replay_count: 0,
+        }
+    }
+
+    pub fn has_stream(&self, id: RequestId) -> bool {
+        self.streams.contains(&Some(id))
+    }
+
+    /// Sends the frames that the stream lacks, and opens the stream with the first of them.
+    pub fn send_new_audio(&mut self, requester: &mut Requester, context: &mut Context) {
+        if self.sent_end_frame == self.first_frame {
+            self.streams[0] = Some(requester.start_request(RequestBody::Asr, context));
+        }
+        for id in self.streams.into_iter().flatten() {
+            self.send_audio(id, self.sent_end_frame, context);
+        }
+        self.sent_end_frame = self.end_frame;
+        if self.has_ended {
+            let timeout = to_duration(context.settings.final_timeout_ms);
+            self.replay_at = self.replay_at.min(context.now + timeout);
+        }
+    }
+
+    fn send_audio(&self, id: RequestId, mut first_frame: u32, context: &mut Context) {
+        let unsent = &self.audio[(first_frame - self.first_frame) as usize..];
+        for run in unsent.chunks(MAX_MESSAGE_FRAMES) {
+            let frames = first_frame..first_frame + run.len() as u32;
+            context.outputs.push(Output::AsrAudio {
+                id,
+                first_frame,
+                audio: Bytes::copy_from_slice(run.as_flattened()),
+                lost_frames: self
+                    .lost_frames
+                    .iter()
+                    .copied()
+                    .filter(|index| frames.contains(index))
+                    .collect(),
+                finalize: self.has_ended && frames.end == self.end_frame,
+            });
+            first_frame = frames.end;
+        }
+    }
+
+    pub fn handle_transcript(
+        &mut self,
+        id: RequestId,
+        transcript: Transcript,
+        context: &mut Context,
+    ) {
+        if transcript.is_final && !self.has_ended {
+            // The stream has ended before the sound, so its transcript is incomplete.
+            return self.handle_stream_failure(id, context.now);
+        }
+        let words = transcript
+            .words
+            .into_iter()
+            .filter(|word| !word.text.is_empty());
+        self.words = words
+            .map(|word| Word {
+                text: word.text,
+                first_frame: word.first_frame.min(self.end_frame),
+                end_frame: word.end_frame.clamp(self.first_frame, self.end_frame),
+            })
+            .collect();
+        self.recognized_end_frame = transcript.end_frame;
+        if transcript.is_final {
+            self.is_final = true;
+            self.audio = Vec::new();
+            self.remove_stream(id);
+            self.abort_streams(context);
+        }
+    }
+
+    pub fn handle_stream_failure(&mut self, id: RequestId, now: Timestamp) {
+        self.remove_stream(id);
+        self.replay_at = now + compute_stage_backoff(self.replay_count + 1);
+    }
+
+    fn remove_stream(&mut self, id: RequestId) {
+        for stream in &mut self.streams {
+            stream.take_if(|stream| *stream == id);
+        }
+    }
+
+    pub fn abort_streams(&mut self, context: &mut Context) {
+        self.replay_at = Timestamp::MAX;
+        let streams = std::mem::take(&mut self.streams);
+        context
+            .outputs
+            .extend(streams.into_iter().flatten().map(Output::Abort));
+    }
+
+    /// Sends the audio to a new stream if the stream has failed or the final transcript is late.
+    pub fn replay_if_due(
+        &mut self,
+        requester: &mut Requester,
+        wakeup: &mut Wakeup,
+        context: &mut Context,
+    ) {
+        while wakeup.has_passed(self.replay_at, context.now) {
+            let slot = usize::from(self.streams[0].is_some());
+            context
+                .outputs
+                .extend(self.streams[slot].map(Output::Abort));
+            let id = requester.start_request(RequestBody::Asr, context);
+            self.streams[slot] = Some(id);
+            self.send_audio(id, self.first_frame, context);
+            self.sent_end_frame = self.end_frame;
+            self.replay_count += 1;
+            context.metrics.asr_replays += 1;
+            let timeout_ms = context.settings.final_timeout_ms << self.replay_count.min(3);
+            self.replay_at = if self.has_ended {
+                context.now + to_duration(timeout_ms)
+            } else {
+                Timestamp::MAX
+            };
+        }
+    }
+}

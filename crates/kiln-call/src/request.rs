@@ -1,0 +1,126 @@
+//! Requests to the worker stages.
+
+use kiln_protocol::dialogue::StepInput;
+use kiln_protocol::node::Stage;
+use kiln_protocol::worker::{
+    AsrRequest, Priority, Request, TtsRequest, TurnDetectorRequest, request,
+};
+use kiln_protocol::{CallId, Epoch};
+
+use crate::{CommittedAction, Context, Output};
+
+/// Identifies a request among those of one [`crate::Call`] value. It is never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u32);
+
+/// A request for the host to place on a worker.
+#[derive(Clone, Debug)]
+pub struct StageRequest {
+    /// Names the request in later outputs and inputs.
+    pub id: RequestId,
+    /// The epoch that the request belongs to.
+    pub epoch: Epoch,
+    /// The turn that the request belongs to.
+    pub turn: u32,
+    /// Committed if the input is final, otherwise speculative.
+    pub priority: Priority,
+    /// The estimated probability that the result will be used.
+    pub confidence: f32,
+    /// The stage and its input.
+    pub body: RequestBody,
+}
+
+/// The input of a stage.
+#[derive(Clone, Debug)]
+pub enum RequestBody {
+    /// Opens a stream for one utterance.
+    Asr,
+    /// Scores a pause.
+    TurnDetector(TurnDetectorRequest),
+    /// Runs a dialogue step.
+    Reasoning(StepInput),
+    /// Synthesizes a clause.
+    Tts(TtsRequest),
+    /// Runs an action. The host sends it once and never hedges it.
+    Tool(CommittedAction),
+}
+
+impl StageRequest {
+    /// Returns the stage that serves this request.
+    pub fn get_stage(&self) -> Stage {
+        match self.body {
+            RequestBody::Asr => Stage::Asr,
+            RequestBody::TurnDetector(_) => Stage::TurnDetector,
+            RequestBody::Reasoning(_) => Stage::Reasoning,
+            RequestBody::Tts(_) => Stage::Tts,
+            RequestBody::Tool(_) => Stage::Tool,
+        }
+    }
+
+    /// Converts to the message for a worker connection on which the request is `request_id`.
+    pub fn into_message(self, call_id: CallId, request_id: u64) -> Request {
+        let kind = match self.body {
+            RequestBody::Asr => request::Kind::Asr(AsrRequest {
+                is_single_utterance: true,
+            }),
+            RequestBody::TurnDetector(body) => request::Kind::TurnDetector(body),
+            RequestBody::Reasoning(body) => request::Kind::Reasoning(body),
+            RequestBody::Tts(body) => request::Kind::Tts(body),
+            RequestBody::Tool(action) => request::Kind::Tool(action.into_request()),
+        };
+        Request {
+            request_id,
+            call_id,
+            epoch: self.epoch,
+            turn: self.turn,
+            priority: self.priority.into(),
+            confidence: self.confidence,
+            kind: Some(kind),
+            ..Default::default()
+        }
+    }
+}
+
+/// Tags each request of a call with a new id, the live epoch and the turn.
+#[derive(Debug)]
+pub(crate) struct Requester {
+    pub epoch: Epoch,
+    /// The turn whose reply the live epoch carries.
+    pub turn: u32,
+    request_count: u32,
+}
+
+impl Requester {
+    pub fn new(epoch: Epoch) -> Self {
+        Self {
+            epoch,
+            turn: 0,
+            request_count: 0,
+        }
+    }
+
+    /// Starts a request whose input is final.
+    pub fn start_request(&mut self, body: RequestBody, context: &mut Context) -> RequestId {
+        self.start_with_confidence(body, None, context)
+    }
+
+    /// Starts a request, which is speculative if it has a `confidence`.
+    pub fn start_with_confidence(
+        &mut self,
+        body: RequestBody,
+        confidence: Option<f32>,
+        context: &mut Context,
+    ) -> RequestId {
+        self.request_count += 1;
+        let id = RequestId(self.request_count);
+        context.outputs.push(Output::Start(Box::new(StageRequest {
+            id,
+            epoch: self.epoch,
+            turn: self.turn,
+            priority: confidence.map_or(Priority::Committed, |_| Priority::Speculative),
+            confidence: confidence.unwrap_or(1.0),
+            body,
+        })));
+        id
+    }
+}
