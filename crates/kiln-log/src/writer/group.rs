@@ -1,0 +1,228 @@
+//! The writer's connections to one log group, and the batches in flight on them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kiln_protocol::{ConnectionId, Timestamp};
+use zerocopy::IntoBytes;
+
+use super::{CallKey, OpenError, WriterStatistics};
+use crate::REPLICA_COUNT;
+use crate::incarnation::{IncarnationSet, InitialReplica};
+use crate::run::Run;
+use crate::wire::{BatchHeader, Body, ReplicaStatus, WriterHello, encode_control};
+
+/// Small enough to stay in the CPU cache on its way to three sockets.
+const MAX_BATCH_BYTES: usize = 120 << 10;
+/// A replica with an older unanswered batch is not counted when a group is chosen for a new call.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+const SLOT_PAIRS: [(usize, usize); 3] = [(0, 1), (0, 2), (1, 2)];
+
+/// Runs that have not been sent yet.
+#[derive(Default)]
+pub(super) struct BatchBuilder {
+    runs: Vec<u8>,
+    run_ends: Vec<RunEnd>,
+}
+
+/// The log length that a replica confirms by accepting a run.
+#[derive(Clone, Copy)]
+pub(super) struct RunEnd {
+    pub key: CallKey,
+    pub entry_count: u32,
+}
+
+impl BatchBuilder {
+    #[inline]
+    pub fn push_run(&mut self, key: CallKey, run: Run<'_>) {
+        run.encode(&mut self.runs);
+        self.run_ends.push(RunEnd { key, entry_count: run.end_index() });
+    }
+
+    pub fn byte_count(&self) -> usize {
+        self.runs.len()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.runs.len() >= MAX_BATCH_BYTES
+    }
+}
+
+struct InFlightBatch {
+    sequence: u64,
+    sent_at: Timestamp,
+    byte_count: usize,
+    run_ends: Arc<[RunEnd]>,
+}
+
+/// A connection to one incarnation of a replica.
+pub(super) struct Link {
+    pub connection: ConnectionId,
+    /// The digest of the replica's latest incarnation set. A vote remains true while its
+    /// incarnation lives, so every vote on this connection counts with this digest.
+    pub incarnation_digest: Option<u64>,
+    status: ReplicaStatus,
+    in_flight: VecDeque<InFlightBatch>,
+    in_flight_bytes: usize,
+    has_overflowed: bool,
+}
+
+impl Link {
+    pub fn new(connection: ConnectionId) -> Self {
+        Self {
+            connection,
+            incarnation_digest: None,
+            status: ReplicaStatus::default(),
+            in_flight: VecDeque::new(),
+            in_flight_bytes: 0,
+            has_overflowed: false,
+        }
+    }
+
+    /// Removes the oldest batch, which must be `sequence`, and returns its runs.
+    pub fn complete_batch(&mut self, sequence: u64) -> Option<Arc<[RunEnd]>> {
+        let batch = self.in_flight.pop_front_if(|batch| batch.sequence == sequence)?;
+        self.in_flight_bytes -= batch.byte_count;
+        self.has_overflowed &= !self.in_flight.is_empty();
+        Some(batch.run_ends)
+    }
+
+    /// Whether the replica has answered every batch that was sent at or before `time`.
+    pub fn has_answered_through(&self, time: Timestamp) -> bool {
+        self.in_flight.front().is_none_or(|batch| batch.sent_at > time)
+    }
+
+    fn is_responsive(&self, now: Timestamp) -> bool {
+        let is_recent = |batch: &InFlightBatch| now - batch.sent_at < RESPONSE_TIMEOUT;
+        !self.has_overflowed && self.in_flight.front().is_none_or(is_recent)
+    }
+}
+
+/// Outgoing messages.
+pub(super) struct Outbox {
+    pub messages: VecDeque<(ConnectionId, Bytes)>,
+    pub statistics: WriterStatistics,
+    next_sequence: u64,
+    max_in_flight_bytes: usize,
+}
+
+impl Outbox {
+    pub fn new(max_in_flight_bytes: usize) -> Self {
+        Self {
+            messages: VecDeque::new(),
+            statistics: WriterStatistics::default(),
+            next_sequence: 0,
+            max_in_flight_bytes,
+        }
+    }
+
+    pub fn send_control(&mut self, link: &Link, body: Body) {
+        self.messages.push_back((link.connection, encode_control(body)));
+    }
+
+    /// Empties `batch` into one message for each of `links` that has not overflowed.
+    pub fn send_batch(
+        &mut self,
+        batch: &mut BatchBuilder,
+        links: &mut [Option<Link>],
+        is_retransmission: bool,
+        now: Timestamp,
+    ) {
+        if batch.runs.is_empty() {
+            return;
+        }
+        let sequence = self.next_sequence;
+        self.next_sequence += 1;
+        let header = BatchHeader::new(sequence, is_retransmission);
+        let message = Bytes::from([header.as_bytes(), &batch.runs].concat());
+        let run_ends: Arc<[RunEnd]> = batch.run_ends.as_slice().into();
+        batch.runs.clear();
+        batch.run_ends.clear();
+        for link in links.iter_mut().flatten().filter(|link| !link.has_overflowed) {
+            link.in_flight_bytes += message.len();
+            link.in_flight.push_back(InFlightBatch {
+                sequence,
+                sent_at: now,
+                byte_count: message.len(),
+                run_ends: run_ends.clone(),
+            });
+            link.has_overflowed = link.in_flight_bytes > self.max_in_flight_bytes;
+            self.statistics.replica_overflows += u64::from(link.has_overflowed);
+            self.messages.push_back((link.connection, message.clone()));
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Group {
+    pub links: [Option<Link>; REPLICA_COUNT],
+    pub batch: BatchBuilder,
+    /// The calls of this writer in the group.
+    pub call_count: usize,
+    /// The union of the sets that the replicas have reported.
+    incarnations: IncarnationSet,
+}
+
+impl Group {
+    /// Records `status`, and relays missing incarnations so that the replicas' sets converge even
+    /// if they cannot reach each other.
+    pub fn handle_status(&mut self, slot: usize, status: ReplicaStatus, outbox: &mut Outbox) {
+        let mut reported = IncarnationSet::default();
+        reported.merge(&status.incarnations);
+        self.incarnations.merge(&status.incarnations);
+        if let Some(link) = &mut self.links[slot] {
+            link.incarnation_digest = Some(reported.digest());
+            link.status = status;
+        }
+        for link in self.links.iter().flatten() {
+            if link.incarnation_digest.is_some_and(|digest| digest != self.incarnations.digest()) {
+                let incarnations = self.incarnations.ids().to_vec();
+                outbox.send_control(link, Body::WriterHello(WriterHello { incarnations }));
+            }
+        }
+    }
+
+    pub fn flush_batch(&mut self, outbox: &mut Outbox, now: Timestamp) {
+        outbox.send_batch(&mut self.batch, &mut self.links, false, now);
+    }
+
+    /// Iterates over the pairs of slots whose votes count together.
+    #[inline]
+    pub fn iter_quorums(&self) -> impl Iterator<Item = (usize, usize)> + use<> {
+        let digests = self.links.each_ref().map(|link| link.as_ref()?.incarnation_digest);
+        SLOT_PAIRS
+            .into_iter()
+            .filter(move |&(first, second)| digests[first].is_some() && digests[first] == digests[second])
+    }
+
+    /// Returns the cost of opening a call here; the cheapest group is chosen. A group without
+    /// three healthy replicas gets calls only while it has a quarter of the load of the others.
+    pub fn compute_open_cost(&self, now: Timestamp) -> Result<usize, OpenError> {
+        let count_quorums = |predicate: &dyn Fn(&Link) -> bool| {
+            let qualifies = |slot: usize| {
+                self.links[slot].as_ref().is_some_and(|link| link.is_responsive(now) && predicate(link))
+            };
+            self.iter_quorums().filter(|&(first, second)| qualifies(first) && qualifies(second)).count()
+        };
+        if count_quorums(&|_| true) == 0 {
+            return Err(OpenError::NoQuorum);
+        }
+        if count_quorums(&|link| link.status.has_capacity) == 0 {
+            return Err(OpenError::DiskFull);
+        }
+        let is_healthy =
+            count_quorums(&|link| link.status.has_capacity && !link.status.is_degraded) == SLOT_PAIRS.len();
+        Ok((self.call_count + 1) * if is_healthy { 1 } else { 4 })
+    }
+
+    pub fn list_initial_replicas(&self) -> [InitialReplica; REPLICA_COUNT] {
+        self.links.each_ref().map(|link| {
+            link.as_ref().map_or_else(InitialReplica::default, |link| InitialReplica {
+                incarnation: link.status.incarnation,
+                archived_count: link.status.archived_count,
+            })
+        })
+    }
+}

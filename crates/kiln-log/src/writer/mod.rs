@@ -1,0 +1,355 @@
+//! The quorum writer, which a controller embeds.
+
+mod api;
+mod group;
+mod read;
+mod replication;
+mod tail;
+mod takeover;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+pub use api::*;
+use bytes::Bytes;
+use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::{CallId, ConnectionId, Timestamp};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use zerocopy::IntoBytes;
+
+use self::group::{Group, Link, Outbox};
+use self::read::PendingRead;
+use self::replication::Stall;
+use self::tail::Tail;
+use self::takeover::Takeover;
+use crate::incarnation::{Origin, hash_token};
+use crate::run::TermStart;
+use crate::wire::{Body, Message, WriterHello, decode_message};
+use crate::{LogLength, ProtocolError, ReplicaId};
+
+/// The period of retransmissions, keepalives and takeover timeouts.
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
+const FIRST_TERM: u32 = 1;
+
+/// Names one round of requests for one call, so that a late reply is ignored.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct CallKey {
+    handle: CallHandle,
+    generation: u32,
+}
+
+impl CallKey {
+    fn to_request_id(self) -> u64 {
+        u64::from(self.generation) << 32 | u64::from(self.handle.0)
+    }
+
+    fn from_request_id(request_id: u64) -> Self {
+        Self { handle: CallHandle(request_id as u32), generation: (request_id >> 32) as u32 }
+    }
+}
+
+struct Call {
+    key: CallKey,
+    group_index: u16,
+    /// Present while the writer holds a term.
+    tail: Option<Tail>,
+    /// Present until the takeover is reported.
+    takeover: Option<Box<Takeover>>,
+    read: Option<Box<PendingRead>>,
+    adopted_frame_count: u32,
+    stall: Stall,
+    is_lingering: bool,
+}
+
+#[inline]
+fn find_call(calls: &mut Slab<Call>, key: CallKey) -> Option<&mut Call> {
+    calls.get_mut(key.handle.index()).filter(|call| call.key == key)
+}
+
+/// `Durable` is queued without the size of the other variants, because there is one for each run.
+enum QueuedEvent {
+    Durable(LogLength),
+    Other(Box<WriterEvent>),
+}
+
+/// Appends to the logs of many calls in many groups, and takes calls over.
+///
+/// The driver connects to every log replica. After each batch of inputs it calls
+/// [`Self::handle_timeout`], then drains [`Self::poll_transmit`] and [`Self::poll_event`].
+pub struct Writer {
+    settings: WriterSettings,
+    rng: StdRng,
+    calls: Slab<Call>,
+    next_generation: u32,
+    groups: Vec<Group>,
+    /// The index in `groups` of each group that has been connected or named by a takeover.
+    group_indexes: FxHashMap<u16, u16>,
+    replicas: FxHashMap<ConnectionId, ReplicaId>,
+    outbox: Outbox,
+    events: VecDeque<(CallKey, QueuedEvent)>,
+    orphans: VecDeque<CallId>,
+    /// Calls to send at the next `handle_timeout`.
+    urgent_calls: Vec<CallKey>,
+    /// Calls to send at `linger_deadline`.
+    lingering_calls: Vec<CallKey>,
+    /// Calls whose read request is sent at the next `handle_timeout`.
+    due_reads: Vec<CallKey>,
+    linger_deadline: Timestamp,
+    tick_deadline: Timestamp,
+}
+
+impl Writer {
+    /// Creates a writer. `seed` determines call ids and resume tokens, so outside a simulation it
+    /// must come from the operating system.
+    pub fn new(settings: WriterSettings, seed: [u8; 32]) -> Self {
+        Self {
+            outbox: Outbox::new(settings.max_in_flight_bytes),
+            settings,
+            rng: StdRng::from_seed(seed),
+            calls: Slab::new(),
+            next_generation: 0,
+            groups: Vec::new(),
+            group_indexes: FxHashMap::default(),
+            replicas: FxHashMap::default(),
+            events: VecDeque::new(),
+            orphans: VecDeque::new(),
+            urgent_calls: Vec::new(),
+            lingering_calls: Vec::new(),
+            due_reads: Vec::new(),
+            linger_deadline: Timestamp::ZERO,
+            tick_deadline: Timestamp::ZERO,
+        }
+    }
+
+    /// Registers a new connection to `replica`, which replaces any earlier one.
+    pub fn handle_connected(&mut self, connection: ConnectionId, replica: ReplicaId, now: Timestamp) {
+        let group_index = usize::from(self.intern_group(replica.group));
+        let slot = usize::from(replica.slot);
+        if let Some(link) = &self.groups[group_index].links[slot] {
+            self.handle_disconnected(link.connection, now);
+        }
+        self.replicas.insert(connection, replica);
+        let link = self.groups[group_index].links[slot].insert(Link::new(connection));
+        self.outbox.send_control(link, Body::WriterHello(WriterHello::default()));
+    }
+
+    /// Drops a connection and its votes, because the next one may reach another incarnation.
+    pub fn handle_disconnected(&mut self, connection: ConnectionId, _now: Timestamp) {
+        let Some(replica) = self.replicas.remove(&connection) else {
+            return;
+        };
+        let group_index = self.intern_group(replica.group);
+        let slot = usize::from(replica.slot);
+        self.groups[usize::from(group_index)].links[slot] = None;
+        for (_, call) in self.calls.iter_mut().filter(|(_, call)| call.group_index == group_index) {
+            if let Some(tail) = &mut call.tail {
+                tail.synced_counts[slot] = None;
+            }
+            if let Some(takeover) = &mut call.takeover {
+                takeover.discard_reply(slot);
+            }
+        }
+    }
+
+    /// Handles a message from a replica. After an error, close the connection.
+    pub fn handle_message(
+        &mut self,
+        connection: ConnectionId,
+        message: Bytes,
+        now: Timestamp,
+    ) -> Result<(), ProtocolError> {
+        let &replica = self.replicas.get(&connection).ok_or(ProtocolError::Unexpected)?;
+        let group_index = usize::from(self.intern_group(replica.group));
+        let slot = usize::from(replica.slot);
+        let Message::Control(body) = decode_message(message)? else {
+            return Err(ProtocolError::Unexpected);
+        };
+        match body {
+            Body::AppendReply(reply) => self.handle_append_reply(group_index, slot, &reply, now)?,
+            Body::FenceReply(reply) => self.handle_fence_reply(slot, reply, now)?,
+            Body::ReadReply(reply) => self.handle_read_reply(reply)?,
+            Body::Status(status) => {
+                status.check_sender(replica)?;
+                self.groups[group_index].handle_status(slot, status, &mut self.outbox);
+                self.recount_votes(group_index, now);
+            }
+            Body::Orphans(orphans) => self.orphans.extend(orphans.call_ids),
+            _ => return Err(ProtocolError::Unexpected),
+        }
+        Ok(())
+    }
+
+    /// Sends the entries that are due and runs the timers. It is cheap when nothing is due.
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        if now >= self.tick_deadline {
+            self.tick_deadline = now + TICK_INTERVAL;
+            self.handle_tick(now);
+        }
+        self.flush_calls(now);
+    }
+
+    /// Returns the time at which [`Self::handle_timeout`] is next needed.
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        if !self.urgent_calls.is_empty() || !self.due_reads.is_empty() {
+            Some(Timestamp::ZERO)
+        } else if !self.lingering_calls.is_empty() {
+            Some(self.linger_deadline.min(self.tick_deadline))
+        } else {
+            (!self.calls.is_empty()).then_some(self.tick_deadline)
+        }
+    }
+
+    /// Returns the next message. The messages of a connection must be delivered in this order.
+    pub fn poll_transmit(&mut self) -> Option<(ConnectionId, Bytes)> {
+        self.outbox.messages.pop_front()
+    }
+
+    /// Returns the next event.
+    #[inline]
+    pub fn poll_event(&mut self) -> Option<WriterEvent> {
+        while let Some((key, event)) = self.events.pop_front() {
+            if find_call(&mut self.calls, key).is_some() {
+                return Some(match event {
+                    QueuedEvent::Durable(length) => WriterEvent::Durable { handle: key.handle, length },
+                    QueuedEvent::Other(event) => *event,
+                });
+            }
+        }
+        self.orphans.pop_front().map(|call_id| WriterEvent::Orphan { call_id })
+    }
+
+    /// Totals since the writer was created.
+    pub fn statistics(&self) -> WriterStatistics {
+        self.outbox.statistics
+    }
+
+    /// Returns whether [`Self::open_call`] would succeed.
+    pub fn can_open(&self, now: Timestamp) -> bool {
+        self.choose_group(now).is_ok()
+    }
+
+    /// Opens a call in the least loaded healthy group. `unix_ms` only orders call ids.
+    pub fn open_call(&mut self, unix_ms: u64, now: Timestamp) -> Result<OpenedCall, OpenError> {
+        let log_group = self.choose_group(now)?;
+        let group_index = self.intern_group(log_group);
+        let call_id = CallId::new(unix_ms, log_group, self.rng.random());
+        let resume_token = Bytes::copy_from_slice(&self.rng.random::<[u8; 16]>());
+        let origin = Origin {
+            replicas: self.groups[usize::from(group_index)].list_initial_replicas(),
+            token_hash: hash_token(&resume_token),
+        };
+        let call = self.insert_call(call_id);
+        call.tail = Some(Tail::new(call_id, FIRST_TERM, TermStart { origin, base_term: 0 }, 0));
+        let key = call.key;
+        self.urgent_calls.push(key);
+        Ok(OpenedCall { handle: key.handle, call_id, resume_token, term: FIRST_TERM })
+    }
+
+    /// Appends caller frames, which are sent within `linger_ms`. Returns the new length.
+    #[inline]
+    pub fn append_frames(&mut self, handle: CallHandle, frames: &[CallerFrame]) -> Result<LogLength, AppendError> {
+        // Half of the limit is reserved for records.
+        let tail = self.prepare_append(handle, Flush::Deferred, self.settings.max_pending_bytes / 2)?;
+        tail.push_frames(frames.as_bytes());
+        Ok(tail.end_length())
+    }
+
+    /// Appends a control record. Returns the new length.
+    pub fn append_record(&mut self, handle: CallHandle, record: Bytes, flush: Flush) -> Result<LogLength, AppendError> {
+        let tail = self.prepare_append(handle, flush, self.settings.max_pending_bytes)?;
+        tail.push_record(record);
+        Ok(tail.end_length())
+    }
+
+    /// Appends the last record, even if the buffer is full. Once it is durable, the replicas
+    /// archive the call. Returns the final length.
+    pub fn close_call(&mut self, handle: CallHandle, record: Bytes) -> Result<LogLength, AppendError> {
+        let tail = self.prepare_append(handle, Flush::Immediate, usize::MAX)?;
+        tail.push_record(record);
+        tail.is_closed = true;
+        Ok(tail.end_length())
+    }
+
+    /// Frees `handle` and drops its queued events. A call without a durable close record and
+    /// without another writer becomes an orphan.
+    pub fn release_call(&mut self, handle: CallHandle) {
+        let Some(call) = self.calls.try_remove(handle.index()) else {
+            return;
+        };
+        let group = &mut self.groups[usize::from(call.group_index)];
+        group.call_count -= 1;
+        if let Some(mut tail) = call.tail
+            && (tail.has_unannounced_commit() || tail.has_unsent_entries())
+        {
+            tail.encode_unsent(call.key, &mut group.batch, tail.sent_at);
+            // The key is stale, but it makes `poll_timeout` request a flush of the batch.
+            self.urgent_calls.push(call.key);
+        }
+    }
+
+    #[inline]
+    fn prepare_append(&mut self, handle: CallHandle, flush: Flush, max_pending_bytes: usize) -> Result<&mut Tail, AppendError> {
+        let Some(Call { key, tail: Some(tail), takeover: None, is_lingering, .. }) = self.calls.get_mut(handle.index()) else {
+            return Err(AppendError::NotOwner);
+        };
+        if tail.is_closed {
+            return Err(AppendError::Closed);
+        }
+        if tail.pending_bytes() >= max_pending_bytes {
+            return Err(AppendError::BufferFull);
+        }
+        if flush == Flush::Immediate {
+            self.urgent_calls.push(*key);
+        } else if !std::mem::replace(is_lingering, true) {
+            self.lingering_calls.push(*key);
+        }
+        Ok(tail)
+    }
+
+    fn choose_group(&self, now: Timestamp) -> Result<u16, OpenError> {
+        let mut error = OpenError::NoQuorum;
+        let costs = self.group_indexes.iter().filter_map(|(&log_group, &index)| {
+            let cost = self.groups[usize::from(index)].compute_open_cost(now);
+            if cost == Err(OpenError::DiskFull) {
+                error = OpenError::DiskFull;
+            }
+            Some((cost.ok()?, log_group))
+        });
+        costs.min().map(|(_, log_group)| log_group).ok_or(error)
+    }
+
+    fn intern_group(&mut self, log_group: u16) -> u16 {
+        *self.group_indexes.entry(log_group).or_insert_with(|| {
+            self.groups.push(Group::default());
+            (self.groups.len() - 1) as u16
+        })
+    }
+
+    fn allocate_key(&mut self, handle: CallHandle) -> CallKey {
+        self.next_generation = self.next_generation.wrapping_add(1);
+        CallKey { handle, generation: self.next_generation }
+    }
+
+    fn insert_call(&mut self, call_id: CallId) -> &mut Call {
+        let group_index = self.intern_group(call_id.log_group());
+        self.groups[usize::from(group_index)].call_count += 1;
+        let key = self.allocate_key(CallHandle(self.calls.vacant_key() as u32));
+        self.calls.vacant_entry().insert(Call {
+            key,
+            group_index,
+            tail: None,
+            takeover: None,
+            read: None,
+            adopted_frame_count: 0,
+            stall: Stall::default(),
+            is_lingering: false,
+        })
+    }
+
+    fn emit_event(&mut self, key: CallKey, event: WriterEvent) {
+        self.events.push_back((key, QueuedEvent::Other(Box::new(event))));
+    }
+}

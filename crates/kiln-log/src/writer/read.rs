@@ -1,0 +1,92 @@
+//! Reading the log that a takeover adopted.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kiln_protocol::Timestamp;
+
+use super::{Call, CallHandle, CallKey, Writer, WriterEvent, find_call};
+use crate::wire::{Body, FrameRange, Read, ReadReply};
+use crate::{FRAME_SIZE, ProtocolError, REPLICA_COUNT, count_frames};
+
+const READ_TIMEOUT: Duration = Duration::from_millis(300);
+/// Five minutes of audio.
+const MAX_READ_FRAMES: u32 = 15_000;
+
+pub(super) struct PendingRead {
+    /// `None` reads the records and the last frame.
+    range: Option<FrameRange>,
+    /// The replica to try next.
+    slot: usize,
+    pub retry_at: Timestamp,
+}
+
+impl Writer {
+    /// Requests the frames from `first_frame` to the end of the log that was taken over. The result
+    /// is a [`WriterEvent::FramesRead`], retried while the writer owns the call. A request replaces
+    /// an earlier one that has no result yet.
+    pub fn read_frames(&mut self, handle: CallHandle, first_frame: u32, _now: Timestamp) {
+        let Some(call @ Call { takeover: None, .. }) = self.calls.get_mut(handle.index()) else {
+            return;
+        };
+        let (key, end) = (call.key, call.adopted_frame_count);
+        let start = first_frame.clamp(end.saturating_sub(MAX_READ_FRAMES), end);
+        if start == end {
+            call.read = None;
+            self.emit_event(key, WriterEvent::FramesRead { handle, first_frame: end, frames: Bytes::new() });
+        } else {
+            self.start_read(key, Some(FrameRange { start, end }), handle.index() % REPLICA_COUNT);
+        }
+    }
+
+    pub(super) fn start_read(&mut self, key: CallKey, range: Option<FrameRange>, slot: usize) {
+        let read = PendingRead { range, slot, retry_at: Timestamp::MAX };
+        self.calls[key.handle.index()].read = Some(Box::new(read));
+        self.due_reads.push(key);
+    }
+
+    pub(super) fn send_read(&mut self, key: CallKey, now: Timestamp) {
+        let Some(Call { read: Some(read), tail: Some(tail), group_index, .. }) = find_call(&mut self.calls, key) else {
+            return;
+        };
+        let links = &self.groups[usize::from(*group_index)].links;
+        read.retry_at = now + READ_TIMEOUT;
+        // The next replica in rotation, preferring one that has confirmed the term.
+        let candidates = (read.slot..read.slot + REPLICA_COUNT).map(|slot| slot % REPLICA_COUNT);
+        if let Some((slot, link)) = candidates
+            .filter_map(|slot| Some((slot, links[slot].as_ref()?)))
+            .min_by_key(|&(slot, _)| tail.synced_counts[slot].is_none())
+        {
+            read.slot = slot + 1;
+            let request = Read { request_id: key.to_request_id(), call_id: tail.call_id, term: tail.term, range: read.range };
+            self.outbox.send_control(link, Body::Read(request));
+        }
+    }
+
+    pub(super) fn handle_read_reply(&mut self, reply: ReadReply) -> Result<(), ProtocolError> {
+        let key = CallKey::from_request_id(reply.request.request_id);
+        let Some(call) = find_call(&mut self.calls, key) else { return Ok(()) };
+        let (Some(read), Some(tail)) = (&mut call.read, &call.tail) else { return Ok(()) };
+        if read.range != reply.request.range {
+            return Ok(());
+        }
+        if !reply.is_current {
+            read.retry_at = Timestamp::ZERO;
+            return Ok(());
+        }
+        let end = u64::from(reply.first_frame) + u64::from(count_frames(&reply.frames)) + reply.records.len() as u64;
+        let expected_end = read.range.map_or(tail.base_length().entry_count(), |range| range.end);
+        if end != u64::from(expected_end) || !reply.frames.len().is_multiple_of(FRAME_SIZE) {
+            return Err(ProtocolError::Malformed("read reply"));
+        }
+        call.read = None;
+        if let Some(takeover) = &mut call.takeover {
+            takeover.adopted_log = Some(reply);
+            self.finish_takeover(key);
+        } else {
+            let ReadReply { first_frame, frames, .. } = reply;
+            self.emit_event(key, WriterEvent::FramesRead { handle: key.handle, first_frame, frames });
+        }
+        Ok(())
+    }
+}

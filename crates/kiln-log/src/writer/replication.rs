@@ -1,0 +1,183 @@
+//! Sending entries, counting acknowledgements and retransmitting.
+
+use std::time::Duration;
+
+use kiln_protocol::Timestamp;
+
+use super::group::{BatchBuilder, Group};
+use super::{Call, CallKey, QueuedEvent, Writer, WriterEvent, find_call};
+use crate::wire::AppendReply;
+use crate::{ProtocolError, REPLICA_COUNT};
+
+/// Tells the replicas that a call without new entries still has a writer.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
+/// The committed count travels with the next run, or alone after this delay.
+const COMMIT_NOTICE_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRANSMISSION_BACKOFF: Duration = Duration::from_millis(500);
+/// The limit on the retransmissions to one replica in one tick.
+const MAX_RETRANSMISSION_BYTES: usize = 4 << 20;
+
+/// Detects sent entries that remain uncommitted for a whole tick.
+#[derive(Default)]
+pub(super) struct Stall {
+    /// The entries that had been sent at `since`.
+    sent_count: Option<u32>,
+    since: Timestamp,
+    /// A replica gets a retransmission once it has answered all batches up to this time. Before
+    /// that it may only be slow.
+    retransmit_after: [Timestamp; REPLICA_COUNT],
+}
+
+impl Call {
+    /// Adds the pending entries to the batch of each replica that has rejected or missed them.
+    /// Returns the number of such replicas.
+    fn retransmit_if_stalled(&mut self, group: &Group, batches: &mut [BatchBuilder; REPLICA_COUNT], now: Timestamp) -> u64 {
+        let Some(tail) = &self.tail else { return 0 };
+        let stall = &mut self.stall;
+        if tail.committed_count() >= stall.sent_count {
+            *stall = Stall { sent_count: tail.sent_count, since: now, retransmit_after: [now; REPLICA_COUNT] };
+            return 0;
+        }
+        let mut retransmission_count = 0;
+        for (slot, batch) in batches.iter_mut().enumerate() {
+            let retransmit_after = &mut stall.retransmit_after[slot];
+            if tail.synced_counts[slot] < stall.sent_count
+                && now > *retransmit_after
+                && batch.byte_count() < MAX_RETRANSMISSION_BYTES
+                && group.links[slot].as_ref().is_some_and(|link| link.has_answered_through(*retransmit_after))
+            {
+                tail.encode_sent_after(tail.synced_counts[slot].max(tail.committed_count()), self.key, batch);
+                *retransmit_after = now + MAX_RETRANSMISSION_BACKOFF.min((now - stall.since) / 4);
+                retransmission_count += 1;
+            }
+        }
+        retransmission_count
+    }
+}
+
+impl Writer {
+    pub(super) fn flush_calls(&mut self, now: Timestamp) {
+        if now >= self.linger_deadline && !self.lingering_calls.is_empty() {
+            self.linger_deadline = now + Duration::from_millis(self.settings.linger_ms);
+            self.urgent_calls.append(&mut self.lingering_calls);
+        }
+        for key in self.urgent_calls.drain(..) {
+            let Some(call) = find_call(&mut self.calls, key) else { continue };
+            call.is_lingering = false;
+            if let Some(tail) = call.tail.as_mut().filter(|tail| tail.has_unsent_entries()) {
+                let group = &mut self.groups[usize::from(call.group_index)];
+                tail.encode_unsent(key, &mut group.batch, now);
+                if group.batch.is_full() {
+                    group.flush_batch(&mut self.outbox, now);
+                }
+            }
+        }
+        for group in &mut self.groups {
+            group.flush_batch(&mut self.outbox, now);
+        }
+        // After the batches, so that a replica has the start of the term when it gets the read.
+        for key in std::mem::take(&mut self.due_reads) {
+            self.send_read(key, now);
+        }
+    }
+
+    pub(super) fn handle_tick(&mut self, now: Timestamp) {
+        let mut retransmissions: Vec<[BatchBuilder; REPLICA_COUNT]> = Vec::new();
+        retransmissions.resize_with(self.groups.len(), Default::default);
+        let mut takeovers = Vec::new();
+        for (_, call) in &mut self.calls {
+            let group_index = usize::from(call.group_index);
+            let group = &mut self.groups[group_index];
+            self.outbox.statistics.retransmissions +=
+                call.retransmit_if_stalled(group, &mut retransmissions[group_index], now);
+            if let Some(tail) = call.tail.as_mut().filter(|tail| !tail.has_unsent_entries()) {
+                let delay = if tail.has_unannounced_commit() { COMMIT_NOTICE_DELAY } else { KEEPALIVE_INTERVAL };
+                if now >= tail.sent_at + delay {
+                    tail.encode_unsent(call.key, &mut group.batch, now);
+                }
+            }
+            if call.takeover.is_some() {
+                takeovers.push(call.key);
+            }
+            if call.read.as_ref().is_some_and(|read| now >= read.retry_at) {
+                self.due_reads.push(call.key);
+            }
+        }
+        for (group, batches) in self.groups.iter_mut().zip(&mut retransmissions) {
+            for (slot, batch) in batches.iter_mut().enumerate() {
+                self.outbox.send_batch(batch, &mut group.links[slot..=slot], true, now);
+            }
+        }
+        for key in takeovers {
+            self.handle_takeover_tick(key, now);
+        }
+    }
+
+    pub(super) fn handle_append_reply(
+        &mut self,
+        group_index: usize,
+        slot: usize,
+        reply: &AppendReply,
+        now: Timestamp,
+    ) -> Result<(), ProtocolError> {
+        let run_ends = self.groups[group_index].links[slot]
+            .as_mut()
+            .filter(|link| link.incarnation_digest == Some(reply.incarnation_digest))
+            .and_then(|link| link.complete_batch(reply.sequence))
+            .ok_or(ProtocolError::OutOfOrder)?;
+        let mut rejected_runs = reply.rejected_runs.iter().peekable();
+        for (run_index, run_end) in (0..).zip(run_ends.iter()) {
+            if rejected_runs.next_if_eq(&&run_index).is_none()
+                && let Some(Call { tail: Some(tail), .. }) = find_call(&mut self.calls, run_end.key)
+            {
+                let synced_count = Some(run_end.entry_count);
+                tail.synced_counts[slot] = tail.synced_counts[slot].max(synced_count);
+                if synced_count > tail.committed_count() {
+                    self.advance_commit(run_end.key);
+                }
+            }
+        }
+        for &run_index in &reply.fenced_runs {
+            let run_end = run_ends.get(run_index as usize).ok_or(ProtocolError::Malformed("run index"))?;
+            self.handle_fenced(run_end.key, now);
+        }
+        Ok(())
+    }
+
+    /// Counts the votes again after a replica's incarnation set may have changed.
+    pub(super) fn recount_votes(&mut self, group_index: usize, now: Timestamp) {
+        let calls = self.calls.iter().filter(|(_, call)| usize::from(call.group_index) == group_index);
+        for key in calls.map(|(_, call)| call.key).collect::<Vec<_>>() {
+            self.advance_commit(key);
+            self.advance_takeover(key, now);
+        }
+    }
+
+    #[inline]
+    fn advance_commit(&mut self, key: CallKey) {
+        let call = &mut self.calls[key.handle.index()];
+        let Some(tail) = &mut call.tail else { return };
+        if !tail.advance_commit(&self.groups[usize::from(call.group_index)]) {
+            return;
+        }
+        if call.takeover.is_some() {
+            return self.finish_takeover(key);
+        }
+        let length = tail.base_length();
+        match self.events.back_mut() {
+            Some((last_key, QueuedEvent::Durable(last_length))) if *last_key == key => *last_length = length,
+            _ => self.events.push_back((key, QueuedEvent::Durable(length))),
+        }
+    }
+
+    fn handle_fenced(&mut self, key: CallKey, now: Timestamp) {
+        let Some(call) = find_call(&mut self.calls, key) else { return };
+        if call.takeover.is_some() {
+            // The probe decides which of the competing takeovers has the later claim.
+            self.restart_takeover(key, now);
+        } else if call.tail.take().is_some() {
+            call.read = None;
+            self.emit_event(key, WriterEvent::Fenced { handle: key.handle });
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! The entries of one term of a call that are not yet durable, and the replicas' votes on them.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use kiln_protocol::{CallId, Timestamp};
+
+use super::CallKey;
+use super::group::{BatchBuilder, Group};
+use crate::run::{Payload, Run, TermStart};
+use crate::{FRAME_SIZE, LogLength, REPLICA_COUNT, count_frames};
+
+/// The capacity that the frame buffer returns to after a stall.
+const RETAINED_CAPACITY: usize = 32 * FRAME_SIZE;
+
+pub(super) struct Tail {
+    pub call_id: CallId,
+    pub term: u32,
+    /// Present until the start of the term is durable.
+    term_start: Option<Box<TermStart>>,
+    /// The entries before the tail: the durable ones, or the adopted log during `term_start`.
+    base_count: u32,
+    /// The records among the first `base_count` entries.
+    pub base_record_count: u32,
+    end_count: u32,
+    /// The entries sent to the group; `None` until the start of the term is sent.
+    pub sent_count: Option<u32>,
+    /// The committed count that the group was last told.
+    announced_count: u32,
+    /// The entries that each replica has synced in this term, on its current connection.
+    pub synced_counts: [Option<u32>; REPLICA_COUNT],
+    frames: Vec<u8>,
+    /// Each record with its entry index.
+    records: VecDeque<(u32, Bytes)>,
+    record_bytes: usize,
+    pub is_closed: bool,
+    pub sent_at: Timestamp,
+}
+
+impl Tail {
+    pub fn new(call_id: CallId, term: u32, term_start: TermStart, base_count: u32) -> Self {
+        Self {
+            call_id,
+            term,
+            term_start: Some(Box::new(term_start)),
+            base_count,
+            base_record_count: 0,
+            end_count: base_count,
+            sent_count: None,
+            announced_count: 0,
+            synced_counts: [None; REPLICA_COUNT],
+            frames: Vec::new(),
+            records: VecDeque::new(),
+            record_bytes: 0,
+            is_closed: false,
+            sent_at: Timestamp::ZERO,
+        }
+    }
+
+    /// The durable entries; `None` until the start of the term is durable.
+    #[inline]
+    pub fn committed_count(&self) -> Option<u32> {
+        self.term_start.is_none().then_some(self.base_count)
+    }
+
+    pub fn has_unannounced_commit(&self) -> bool {
+        self.committed_count() > Some(self.announced_count)
+    }
+
+    pub fn has_unsent_entries(&self) -> bool {
+        self.sent_count < Some(self.end_count)
+    }
+
+    #[inline]
+    pub fn pending_bytes(&self) -> usize {
+        self.frames.len() + self.record_bytes
+    }
+
+    #[inline]
+    pub fn base_length(&self) -> LogLength {
+        LogLength {
+            frame_count: self.base_count - self.base_record_count,
+            record_count: self.base_record_count,
+        }
+    }
+
+    #[inline]
+    pub fn end_length(&self) -> LogLength {
+        let record_count = self.base_record_count + self.records.len() as u32;
+        LogLength { frame_count: self.end_count - record_count, record_count }
+    }
+
+    #[inline]
+    pub fn push_frames(&mut self, packed_frames: &[u8]) {
+        self.frames.extend_from_slice(packed_frames);
+        self.end_count += count_frames(packed_frames);
+    }
+
+    pub fn push_record(&mut self, body: Bytes) {
+        self.record_bytes += body.len();
+        self.records.push_back((self.end_count, body));
+        self.end_count += 1;
+    }
+
+    /// Adds the unsent entries to `batch`, or a keepalive if there are none.
+    #[inline]
+    pub fn encode_unsent(&mut self, key: CallKey, batch: &mut BatchBuilder, now: Timestamp) {
+        let start = self.sent_count.replace(self.end_count);
+        self.encode_sent_after(start, key, batch);
+        self.announced_count = self.committed_count().unwrap_or(0);
+        self.sent_at = now;
+    }
+
+    /// Adds the sent entries that follow the first `start` to `batch`. `None` includes the start of
+    /// the term. `start` must be at least `committed_count`.
+    #[inline]
+    pub fn encode_sent_after(&self, start: Option<u32>, key: CallKey, batch: &mut BatchBuilder) {
+        let mut push_run = |first_index, payload| {
+            let committed_count = self.committed_count().unwrap_or(0);
+            let Self { call_id, term, .. } = *self;
+            batch.push_run(key, Run { call_id, term, first_index, committed_count, payload });
+        };
+        let end = self.sent_count.unwrap_or(self.base_count);
+        let mut index = start.unwrap_or(self.base_count);
+        match (start, &self.term_start) {
+            (None, Some(term_start)) => push_run(index, Payload::TermStart(term_start)),
+            _ if index == end => push_run(index, Payload::Frames(&[])),
+            _ => {}
+        }
+        let mut record_offset = self.records.partition_point(|record| record.0 < index);
+        while index < end {
+            match self.records.get(record_offset) {
+                Some((record_index, body)) if *record_index == index => {
+                    let is_close = self.is_closed && index + 1 == self.end_count;
+                    push_run(index, Payload::Record { body, is_close });
+                    record_offset += 1;
+                    index += 1;
+                }
+                next_record => {
+                    let run_end = next_record.map_or(end, |record| record.0.min(end));
+                    let to_byte_offset =
+                        |index: u32| ((index - self.base_count) as usize - record_offset) * FRAME_SIZE;
+                    let frames = &self.frames[to_byte_offset(index)..to_byte_offset(run_end)];
+                    push_run(index, Payload::Frames(frames));
+                    index = run_end;
+                }
+            }
+        }
+    }
+
+    /// Drops the entries that a quorum has synced. Returns whether `committed_count` rose.
+    #[inline]
+    pub fn advance_commit(&mut self, group: &Group) -> bool {
+        let quorum_count = group
+            .iter_quorums()
+            .filter_map(|(first, second)| self.synced_counts[first].min(self.synced_counts[second]))
+            .max();
+        let Some(count) = quorum_count.filter(|&count| Some(count) > self.committed_count()) else {
+            return false;
+        };
+        let mut frame_count = (count - self.base_count) as usize;
+        while let Some((_, body)) = self.records.pop_front_if(|record| record.0 < count) {
+            self.record_bytes -= body.len();
+            self.base_record_count += 1;
+            frame_count -= 1;
+        }
+        self.frames.drain(..frame_count * FRAME_SIZE);
+        if self.frames.len() <= RETAINED_CAPACITY / 4 {
+            self.frames.shrink_to(RETAINED_CAPACITY);
+        }
+        self.base_count = count;
+        self.term_start = None;
+        true
+    }
+}
