@@ -7,8 +7,11 @@
 //! The state machines do no I/O. They exchange encoded messages over connections that deliver in
 //! order or close.
 
+mod frame_buffer;
 mod incarnation;
+mod replica;
 mod run;
+mod stored_log;
 mod wire;
 mod writer;
 
@@ -16,6 +19,7 @@ use std::fmt;
 
 pub use kiln_archive::LoggedRecord;
 use kiln_protocol::frame::CallerFrame;
+pub use replica::{Replay, Replica, ReplicaSettings, ReplicaStatistics};
 pub use wire::ProtocolError;
 pub use writer::{
     AppendError, CallHandle, Claim, Flush, OpenError, OpenedCall, TakeoverError, Writer,
@@ -40,7 +44,10 @@ impl ReplicaId {
         let is_replica = member.role() == kiln_protocol::node::Role::Log
             && member.zone < kiln_protocol::ZONE_COUNT;
         let group = member.log_group.try_into().ok()?;
-        is_replica.then_some(Self { group, slot: member.zone as u8 })
+        is_replica.then_some(Self {
+            group,
+            slot: member.zone as u8,
+        })
     }
 }
 

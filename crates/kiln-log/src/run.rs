@@ -36,7 +36,10 @@ pub(crate) struct TermStart {
 pub(crate) enum Payload<'a> {
     /// Packed caller frames. A run without frames is a keepalive.
     Frames(&'a [u8]),
-    Record { body: &'a [u8], is_close: bool },
+    Record {
+        body: &'a [u8],
+        is_close: bool,
+    },
     TermStart(&'a TermStart),
 }
 
@@ -65,8 +68,13 @@ impl<'a> Run<'a> {
         let payload = match header.kind_and_length >> KIND_SHIFT {
             _ if header.first_index > u32::MAX / 2 => return Err(MALFORMED),
             FRAMES if body.len().is_multiple_of(FRAME_SIZE) => Payload::Frames(body),
-            kind @ (RECORD | CLOSE) => Payload::Record { body, is_close: kind == CLOSE },
-            TERM_START => Payload::TermStart(TermStart::ref_from_bytes(body).map_err(|_| MALFORMED)?),
+            kind @ (RECORD | CLOSE) => Payload::Record {
+                body,
+                is_close: kind == CLOSE,
+            },
+            TERM_START => {
+                Payload::TermStart(TermStart::ref_from_bytes(body).map_err(|_| MALFORMED)?)
+            }
             _ => return Err(MALFORMED),
         };
         *bytes = rest;

@@ -57,7 +57,11 @@ pub(crate) struct BatchHeader {
 
 impl BatchHeader {
     pub fn new(sequence: u64, is_retransmission: bool) -> Self {
-        let tag = if is_retransmission { RETRANSMISSION_TAG } else { APPEND_TAG };
+        let tag = if is_retransmission {
+            RETRANSMISSION_TAG
+        } else {
+            APPEND_TAG
+        };
         Self { tag, sequence }
     }
 
@@ -92,7 +96,9 @@ pub(crate) fn encode_control(body: Body) -> Bytes {
     let control = Control { body: Some(body) };
     let mut buffer = Vec::with_capacity(1 + control.encoded_len());
     buffer.push(CONTROL_TAG);
-    control.encode(&mut buffer).expect("a Vec has no capacity limit");
+    control
+        .encode(&mut buffer)
+        .expect("a Vec has no capacity limit");
     buffer.into()
 }
 
@@ -102,7 +108,11 @@ impl ReplicaStatus {
         if (group, slot) == (expected.group.into(), expected.slot.into()) {
             Ok(())
         } else {
-            Err(ProtocolError::WrongReplica { expected, group, slot })
+            Err(ProtocolError::WrongReplica {
+                expected,
+                group,
+                slot,
+            })
         }
     }
 }

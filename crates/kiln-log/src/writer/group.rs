@@ -38,7 +38,10 @@ impl BatchBuilder {
     #[inline]
     pub fn push_run(&mut self, key: CallKey, run: Run<'_>) {
         run.encode(&mut self.runs);
-        self.run_ends.push(RunEnd { key, entry_count: run.end_index() });
+        self.run_ends.push(RunEnd {
+            key,
+            entry_count: run.end_index(),
+        });
     }
 
     pub fn byte_count(&self) -> usize {
@@ -83,7 +86,9 @@ impl Link {
 
     /// Removes the oldest batch, which must be `sequence`, and returns its runs.
     pub fn complete_batch(&mut self, sequence: u64) -> Option<Arc<[RunEnd]>> {
-        let batch = self.in_flight.pop_front_if(|batch| batch.sequence == sequence)?;
+        let batch = self
+            .in_flight
+            .pop_front_if(|batch| batch.sequence == sequence)?;
         self.in_flight_bytes -= batch.byte_count;
         self.has_overflowed &= !self.in_flight.is_empty();
         Some(batch.run_ends)
@@ -91,7 +96,9 @@ impl Link {
 
     /// Whether the replica has answered every batch that was sent at or before `time`.
     pub fn has_answered_through(&self, time: Timestamp) -> bool {
-        self.in_flight.front().is_none_or(|batch| batch.sent_at > time)
+        self.in_flight
+            .front()
+            .is_none_or(|batch| batch.sent_at > time)
     }
 
     fn is_responsive(&self, now: Timestamp) -> bool {
@@ -119,7 +126,8 @@ impl Outbox {
     }
 
     pub fn send_control(&mut self, link: &Link, body: Body) {
-        self.messages.push_back((link.connection, encode_control(body)));
+        self.messages
+            .push_back((link.connection, encode_control(body)));
     }
 
     /// Empties `batch` into one message for each of `links` that has not overflowed.
@@ -140,7 +148,11 @@ impl Outbox {
         let run_ends: Arc<[RunEnd]> = batch.run_ends.as_slice().into();
         batch.runs.clear();
         batch.run_ends.clear();
-        for link in links.iter_mut().flatten().filter(|link| !link.has_overflowed) {
+        for link in links
+            .iter_mut()
+            .flatten()
+            .filter(|link| !link.has_overflowed)
+        {
             link.in_flight_bytes += message.len();
             link.in_flight.push_back(InFlightBatch {
                 sequence,
@@ -177,7 +189,10 @@ impl Group {
             link.status = status;
         }
         for link in self.links.iter().flatten() {
-            if link.incarnation_digest.is_some_and(|digest| digest != self.incarnations.digest()) {
+            if link
+                .incarnation_digest
+                .is_some_and(|digest| digest != self.incarnations.digest())
+            {
                 let incarnations = self.incarnations.ids().to_vec();
                 outbox.send_control(link, Body::WriterHello(WriterHello { incarnations }));
             }
@@ -191,10 +206,13 @@ impl Group {
     /// Iterates over the pairs of slots whose votes count together.
     #[inline]
     pub fn iter_quorums(&self) -> impl Iterator<Item = (usize, usize)> + use<> {
-        let digests = self.links.each_ref().map(|link| link.as_ref()?.incarnation_digest);
-        SLOT_PAIRS
-            .into_iter()
-            .filter(move |&(first, second)| digests[first].is_some() && digests[first] == digests[second])
+        let digests = self
+            .links
+            .each_ref()
+            .map(|link| link.as_ref()?.incarnation_digest);
+        SLOT_PAIRS.into_iter().filter(move |&(first, second)| {
+            digests[first].is_some() && digests[first] == digests[second]
+        })
     }
 
     /// Returns the cost of opening a call here; the cheapest group is chosen. A group without
@@ -202,9 +220,13 @@ impl Group {
     pub fn compute_open_cost(&self, now: Timestamp) -> Result<usize, OpenError> {
         let count_quorums = |predicate: &dyn Fn(&Link) -> bool| {
             let qualifies = |slot: usize| {
-                self.links[slot].as_ref().is_some_and(|link| link.is_responsive(now) && predicate(link))
+                self.links[slot]
+                    .as_ref()
+                    .is_some_and(|link| link.is_responsive(now) && predicate(link))
             };
-            self.iter_quorums().filter(|&(first, second)| qualifies(first) && qualifies(second)).count()
+            self.iter_quorums()
+                .filter(|&(first, second)| qualifies(first) && qualifies(second))
+                .count()
         };
         if count_quorums(&|_| true) == 0 {
             return Err(OpenError::NoQuorum);
@@ -213,16 +235,18 @@ impl Group {
             return Err(OpenError::DiskFull);
         }
         let is_healthy =
-            count_quorums(&|link| link.status.has_capacity && !link.status.is_degraded) == SLOT_PAIRS.len();
+            count_quorums(&|link| link.status.has_capacity && !link.status.is_degraded)
+                == SLOT_PAIRS.len();
         Ok((self.call_count + 1) * if is_healthy { 1 } else { 4 })
     }
 
     pub fn list_initial_replicas(&self) -> [InitialReplica; REPLICA_COUNT] {
         self.links.each_ref().map(|link| {
-            link.as_ref().map_or_else(InitialReplica::default, |link| InitialReplica {
-                incarnation: link.status.incarnation,
-                archived_count: link.status.archived_count,
-            })
+            link.as_ref()
+                .map_or_else(InitialReplica::default, |link| InitialReplica {
+                    incarnation: link.status.incarnation,
+                    archived_count: link.status.archived_count,
+                })
         })
     }
 }

@@ -47,7 +47,10 @@ impl CallKey {
     }
 
     fn from_request_id(request_id: u64) -> Self {
-        Self { handle: CallHandle(request_id as u32), generation: (request_id >> 32) as u32 }
+        Self {
+            handle: CallHandle(request_id as u32),
+            generation: (request_id >> 32) as u32,
+        }
     }
 }
 
@@ -66,7 +69,9 @@ struct Call {
 
 #[inline]
 fn find_call(calls: &mut Slab<Call>, key: CallKey) -> Option<&mut Call> {
-    calls.get_mut(key.handle.index()).filter(|call| call.key == key)
+    calls
+        .get_mut(key.handle.index())
+        .filter(|call| call.key == key)
 }
 
 /// `Durable` is queued without the size of the other variants, because there is one for each run.
@@ -125,7 +130,12 @@ impl Writer {
     }
 
     /// Registers a new connection to `replica`, which replaces any earlier one.
-    pub fn handle_connected(&mut self, connection: ConnectionId, replica: ReplicaId, now: Timestamp) {
+    pub fn handle_connected(
+        &mut self,
+        connection: ConnectionId,
+        replica: ReplicaId,
+        now: Timestamp,
+    ) {
         let group_index = usize::from(self.intern_group(replica.group));
         let slot = usize::from(replica.slot);
         if let Some(link) = &self.groups[group_index].links[slot] {
@@ -133,7 +143,8 @@ impl Writer {
         }
         self.replicas.insert(connection, replica);
         let link = self.groups[group_index].links[slot].insert(Link::new(connection));
-        self.outbox.send_control(link, Body::WriterHello(WriterHello::default()));
+        self.outbox
+            .send_control(link, Body::WriterHello(WriterHello::default()));
     }
 
     /// Drops a connection and its votes, because the next one may reach another incarnation.
@@ -144,7 +155,11 @@ impl Writer {
         let group_index = self.intern_group(replica.group);
         let slot = usize::from(replica.slot);
         self.groups[usize::from(group_index)].links[slot] = None;
-        for (_, call) in self.calls.iter_mut().filter(|(_, call)| call.group_index == group_index) {
+        for (_, call) in self
+            .calls
+            .iter_mut()
+            .filter(|(_, call)| call.group_index == group_index)
+        {
             if let Some(tail) = &mut call.tail {
                 tail.synced_counts[slot] = None;
             }
@@ -161,7 +176,10 @@ impl Writer {
         message: Bytes,
         now: Timestamp,
     ) -> Result<(), ProtocolError> {
-        let &replica = self.replicas.get(&connection).ok_or(ProtocolError::Unexpected)?;
+        let &replica = self
+            .replicas
+            .get(&connection)
+            .ok_or(ProtocolError::Unexpected)?;
         let group_index = usize::from(self.intern_group(replica.group));
         let slot = usize::from(replica.slot);
         let Message::Control(body) = decode_message(message)? else {
@@ -213,12 +231,17 @@ impl Writer {
         while let Some((key, event)) = self.events.pop_front() {
             if find_call(&mut self.calls, key).is_some() {
                 return Some(match event {
-                    QueuedEvent::Durable(length) => WriterEvent::Durable { handle: key.handle, length },
+                    QueuedEvent::Durable(length) => WriterEvent::Durable {
+                        handle: key.handle,
+                        length,
+                    },
                     QueuedEvent::Other(event) => *event,
                 });
             }
         }
-        self.orphans.pop_front().map(|call_id| WriterEvent::Orphan { call_id })
+        self.orphans
+            .pop_front()
+            .map(|call_id| WriterEvent::Orphan { call_id })
     }
 
     /// Totals since the writer was created.
@@ -242,23 +265,46 @@ impl Writer {
             token_hash: hash_token(&resume_token),
         };
         let call = self.insert_call(call_id);
-        call.tail = Some(Tail::new(call_id, FIRST_TERM, TermStart { origin, base_term: 0 }, 0));
+        call.tail = Some(Tail::new(
+            call_id,
+            FIRST_TERM,
+            TermStart {
+                origin,
+                base_term: 0,
+            },
+            0,
+        ));
         let key = call.key;
         self.urgent_calls.push(key);
-        Ok(OpenedCall { handle: key.handle, call_id, resume_token, term: FIRST_TERM })
+        Ok(OpenedCall {
+            handle: key.handle,
+            call_id,
+            resume_token,
+            term: FIRST_TERM,
+        })
     }
 
     /// Appends caller frames, which are sent within `linger_ms`. Returns the new length.
     #[inline]
-    pub fn append_frames(&mut self, handle: CallHandle, frames: &[CallerFrame]) -> Result<LogLength, AppendError> {
+    pub fn append_frames(
+        &mut self,
+        handle: CallHandle,
+        frames: &[CallerFrame],
+    ) -> Result<LogLength, AppendError> {
         // Half of the limit is reserved for records.
-        let tail = self.prepare_append(handle, Flush::Deferred, self.settings.max_pending_bytes / 2)?;
+        let tail =
+            self.prepare_append(handle, Flush::Deferred, self.settings.max_pending_bytes / 2)?;
         tail.push_frames(frames.as_bytes());
         Ok(tail.end_length())
     }
 
     /// Appends a control record. Returns the new length.
-    pub fn append_record(&mut self, handle: CallHandle, record: Bytes, flush: Flush) -> Result<LogLength, AppendError> {
+    pub fn append_record(
+        &mut self,
+        handle: CallHandle,
+        record: Bytes,
+        flush: Flush,
+    ) -> Result<LogLength, AppendError> {
         let tail = self.prepare_append(handle, flush, self.settings.max_pending_bytes)?;
         tail.push_record(record);
         Ok(tail.end_length())
@@ -266,7 +312,11 @@ impl Writer {
 
     /// Appends the last record, even if the buffer is full. Once it is durable, the replicas
     /// archive the call. Returns the final length.
-    pub fn close_call(&mut self, handle: CallHandle, record: Bytes) -> Result<LogLength, AppendError> {
+    pub fn close_call(
+        &mut self,
+        handle: CallHandle,
+        record: Bytes,
+    ) -> Result<LogLength, AppendError> {
         let tail = self.prepare_append(handle, Flush::Immediate, usize::MAX)?;
         tail.push_record(record);
         tail.is_closed = true;
@@ -291,8 +341,20 @@ impl Writer {
     }
 
     #[inline]
-    fn prepare_append(&mut self, handle: CallHandle, flush: Flush, max_pending_bytes: usize) -> Result<&mut Tail, AppendError> {
-        let Some(Call { key, tail: Some(tail), takeover: None, is_lingering, .. }) = self.calls.get_mut(handle.index()) else {
+    fn prepare_append(
+        &mut self,
+        handle: CallHandle,
+        flush: Flush,
+        max_pending_bytes: usize,
+    ) -> Result<&mut Tail, AppendError> {
+        let Some(Call {
+            key,
+            tail: Some(tail),
+            takeover: None,
+            is_lingering,
+            ..
+        }) = self.calls.get_mut(handle.index())
+        else {
             return Err(AppendError::NotOwner);
         };
         if tail.is_closed {
@@ -311,13 +373,16 @@ impl Writer {
 
     fn choose_group(&self, now: Timestamp) -> Result<u16, OpenError> {
         let mut error = OpenError::NoQuorum;
-        let costs = self.group_indexes.iter().filter_map(|(&log_group, &index)| {
-            let cost = self.groups[usize::from(index)].compute_open_cost(now);
-            if cost == Err(OpenError::DiskFull) {
-                error = OpenError::DiskFull;
-            }
-            Some((cost.ok()?, log_group))
-        });
+        let costs = self
+            .group_indexes
+            .iter()
+            .filter_map(|(&log_group, &index)| {
+                let cost = self.groups[usize::from(index)].compute_open_cost(now);
+                if cost == Err(OpenError::DiskFull) {
+                    error = OpenError::DiskFull;
+                }
+                Some((cost.ok()?, log_group))
+            });
         costs.min().map(|(_, log_group)| log_group).ok_or(error)
     }
 
@@ -330,7 +395,10 @@ impl Writer {
 
     fn allocate_key(&mut self, handle: CallHandle) -> CallKey {
         self.next_generation = self.next_generation.wrapping_add(1);
-        CallKey { handle, generation: self.next_generation }
+        CallKey {
+            handle,
+            generation: self.next_generation,
+        }
     }
 
     fn insert_call(&mut self, call_id: CallId) -> &mut Call {
@@ -350,6 +418,7 @@ impl Writer {
     }
 
     fn emit_event(&mut self, key: CallKey, event: WriterEvent) {
-        self.events.push_back((key, QueuedEvent::Other(Box::new(event))));
+        self.events
+            .push_back((key, QueuedEvent::Other(Box::new(event))));
     }
 }

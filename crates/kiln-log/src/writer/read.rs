@@ -33,20 +33,41 @@ impl Writer {
         let start = first_frame.clamp(end.saturating_sub(MAX_READ_FRAMES), end);
         if start == end {
             call.read = None;
-            self.emit_event(key, WriterEvent::FramesRead { handle, first_frame: end, frames: Bytes::new() });
+            self.emit_event(
+                key,
+                WriterEvent::FramesRead {
+                    handle,
+                    first_frame: end,
+                    frames: Bytes::new(),
+                },
+            );
         } else {
-            self.start_read(key, Some(FrameRange { start, end }), handle.index() % REPLICA_COUNT);
+            self.start_read(
+                key,
+                Some(FrameRange { start, end }),
+                handle.index() % REPLICA_COUNT,
+            );
         }
     }
 
     pub(super) fn start_read(&mut self, key: CallKey, range: Option<FrameRange>, slot: usize) {
-        let read = PendingRead { range, slot, retry_at: Timestamp::MAX };
+        let read = PendingRead {
+            range,
+            slot,
+            retry_at: Timestamp::MAX,
+        };
         self.calls[key.handle.index()].read = Some(Box::new(read));
         self.due_reads.push(key);
     }
 
     pub(super) fn send_read(&mut self, key: CallKey, now: Timestamp) {
-        let Some(Call { read: Some(read), tail: Some(tail), group_index, .. }) = find_call(&mut self.calls, key) else {
+        let Some(Call {
+            read: Some(read),
+            tail: Some(tail),
+            group_index,
+            ..
+        }) = find_call(&mut self.calls, key)
+        else {
             return;
         };
         let links = &self.groups[usize::from(*group_index)].links;
@@ -58,15 +79,24 @@ impl Writer {
             .min_by_key(|&(slot, _)| tail.synced_counts[slot].is_none())
         {
             read.slot = slot + 1;
-            let request = Read { request_id: key.to_request_id(), call_id: tail.call_id, term: tail.term, range: read.range };
+            let request = Read {
+                request_id: key.to_request_id(),
+                call_id: tail.call_id,
+                term: tail.term,
+                range: read.range,
+            };
             self.outbox.send_control(link, Body::Read(request));
         }
     }
 
     pub(super) fn handle_read_reply(&mut self, reply: ReadReply) -> Result<(), ProtocolError> {
         let key = CallKey::from_request_id(reply.request.request_id);
-        let Some(call) = find_call(&mut self.calls, key) else { return Ok(()) };
-        let (Some(read), Some(tail)) = (&mut call.read, &call.tail) else { return Ok(()) };
+        let Some(call) = find_call(&mut self.calls, key) else {
+            return Ok(());
+        };
+        let (Some(read), Some(tail)) = (&mut call.read, &call.tail) else {
+            return Ok(());
+        };
         if read.range != reply.request.range {
             return Ok(());
         }
@@ -74,8 +104,12 @@ impl Writer {
             read.retry_at = Timestamp::ZERO;
             return Ok(());
         }
-        let end = u64::from(reply.first_frame) + u64::from(count_frames(&reply.frames)) + reply.records.len() as u64;
-        let expected_end = read.range.map_or(tail.base_length().entry_count(), |range| range.end);
+        let end = u64::from(reply.first_frame)
+            + u64::from(count_frames(&reply.frames))
+            + reply.records.len() as u64;
+        let expected_end = read
+            .range
+            .map_or(tail.base_length().entry_count(), |range| range.end);
         if end != u64::from(expected_end) || !reply.frames.len().is_multiple_of(FRAME_SIZE) {
             return Err(ProtocolError::Malformed("read reply"));
         }
@@ -84,8 +118,19 @@ impl Writer {
             takeover.adopted_log = Some(reply);
             self.finish_takeover(key);
         } else {
-            let ReadReply { first_frame, frames, .. } = reply;
-            self.emit_event(key, WriterEvent::FramesRead { handle: key.handle, first_frame, frames });
+            let ReadReply {
+                first_frame,
+                frames,
+                ..
+            } = reply;
+            self.emit_event(
+                key,
+                WriterEvent::FramesRead {
+                    handle: key.handle,
+                    first_frame,
+                    frames,
+                },
+            );
         }
         Ok(())
     }

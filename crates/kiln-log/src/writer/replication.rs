@@ -31,11 +31,20 @@ pub(super) struct Stall {
 impl Call {
     /// Adds the pending entries to the batch of each replica that has rejected or missed them.
     /// Returns the number of such replicas.
-    fn retransmit_if_stalled(&mut self, group: &Group, batches: &mut [BatchBuilder; REPLICA_COUNT], now: Timestamp) -> u64 {
+    fn retransmit_if_stalled(
+        &mut self,
+        group: &Group,
+        batches: &mut [BatchBuilder; REPLICA_COUNT],
+        now: Timestamp,
+    ) -> u64 {
         let Some(tail) = &self.tail else { return 0 };
         let stall = &mut self.stall;
         if tail.committed_count() >= stall.sent_count {
-            *stall = Stall { sent_count: tail.sent_count, since: now, retransmit_after: [now; REPLICA_COUNT] };
+            *stall = Stall {
+                sent_count: tail.sent_count,
+                since: now,
+                retransmit_after: [now; REPLICA_COUNT],
+            };
             return 0;
         }
         let mut retransmission_count = 0;
@@ -44,9 +53,15 @@ impl Call {
             if tail.synced_counts[slot] < stall.sent_count
                 && now > *retransmit_after
                 && batch.byte_count() < MAX_RETRANSMISSION_BYTES
-                && group.links[slot].as_ref().is_some_and(|link| link.has_answered_through(*retransmit_after))
+                && group.links[slot]
+                    .as_ref()
+                    .is_some_and(|link| link.has_answered_through(*retransmit_after))
             {
-                tail.encode_sent_after(tail.synced_counts[slot].max(tail.committed_count()), self.key, batch);
+                tail.encode_sent_after(
+                    tail.synced_counts[slot].max(tail.committed_count()),
+                    self.key,
+                    batch,
+                );
                 *retransmit_after = now + MAX_RETRANSMISSION_BACKOFF.min((now - stall.since) / 4);
                 retransmission_count += 1;
             }
@@ -62,7 +77,9 @@ impl Writer {
             self.urgent_calls.append(&mut self.lingering_calls);
         }
         for key in self.urgent_calls.drain(..) {
-            let Some(call) = find_call(&mut self.calls, key) else { continue };
+            let Some(call) = find_call(&mut self.calls, key) else {
+                continue;
+            };
             call.is_lingering = false;
             if let Some(tail) = call.tail.as_mut().filter(|tail| tail.has_unsent_entries()) {
                 let group = &mut self.groups[usize::from(call.group_index)];
@@ -91,7 +108,11 @@ impl Writer {
             self.outbox.statistics.retransmissions +=
                 call.retransmit_if_stalled(group, &mut retransmissions[group_index], now);
             if let Some(tail) = call.tail.as_mut().filter(|tail| !tail.has_unsent_entries()) {
-                let delay = if tail.has_unannounced_commit() { COMMIT_NOTICE_DELAY } else { KEEPALIVE_INTERVAL };
+                let delay = if tail.has_unannounced_commit() {
+                    COMMIT_NOTICE_DELAY
+                } else {
+                    KEEPALIVE_INTERVAL
+                };
                 if now >= tail.sent_at + delay {
                     tail.encode_unsent(call.key, &mut group.batch, now);
                 }
@@ -105,7 +126,8 @@ impl Writer {
         }
         for (group, batches) in self.groups.iter_mut().zip(&mut retransmissions) {
             for (slot, batch) in batches.iter_mut().enumerate() {
-                self.outbox.send_batch(batch, &mut group.links[slot..=slot], true, now);
+                self.outbox
+                    .send_batch(batch, &mut group.links[slot..=slot], true, now);
             }
         }
         for key in takeovers {
@@ -128,7 +150,9 @@ impl Writer {
         let mut rejected_runs = reply.rejected_runs.iter().peekable();
         for (run_index, run_end) in (0..).zip(run_ends.iter()) {
             if rejected_runs.next_if_eq(&&run_index).is_none()
-                && let Some(Call { tail: Some(tail), .. }) = find_call(&mut self.calls, run_end.key)
+                && let Some(Call {
+                    tail: Some(tail), ..
+                }) = find_call(&mut self.calls, run_end.key)
             {
                 let synced_count = Some(run_end.entry_count);
                 tail.synced_counts[slot] = tail.synced_counts[slot].max(synced_count);
@@ -138,7 +162,9 @@ impl Writer {
             }
         }
         for &run_index in &reply.fenced_runs {
-            let run_end = run_ends.get(run_index as usize).ok_or(ProtocolError::Malformed("run index"))?;
+            let run_end = run_ends
+                .get(run_index as usize)
+                .ok_or(ProtocolError::Malformed("run index"))?;
             self.handle_fenced(run_end.key, now);
         }
         Ok(())
@@ -146,7 +172,10 @@ impl Writer {
 
     /// Counts the votes again after a replica's incarnation set may have changed.
     pub(super) fn recount_votes(&mut self, group_index: usize, now: Timestamp) {
-        let calls = self.calls.iter().filter(|(_, call)| usize::from(call.group_index) == group_index);
+        let calls = self
+            .calls
+            .iter()
+            .filter(|(_, call)| usize::from(call.group_index) == group_index);
         for key in calls.map(|(_, call)| call.key).collect::<Vec<_>>() {
             self.advance_commit(key);
             self.advance_takeover(key, now);
@@ -165,13 +194,17 @@ impl Writer {
         }
         let length = tail.base_length();
         match self.events.back_mut() {
-            Some((last_key, QueuedEvent::Durable(last_length))) if *last_key == key => *last_length = length,
+            Some((last_key, QueuedEvent::Durable(last_length))) if *last_key == key => {
+                *last_length = length
+            }
             _ => self.events.push_back((key, QueuedEvent::Durable(length))),
         }
     }
 
     fn handle_fenced(&mut self, key: CallKey, now: Timestamp) {
-        let Some(call) = find_call(&mut self.calls, key) else { return };
+        let Some(call) = find_call(&mut self.calls, key) else {
+            return;
+        };
         if call.takeover.is_some() {
             // The probe decides which of the competing takeovers has the later claim.
             self.restart_takeover(key, now);

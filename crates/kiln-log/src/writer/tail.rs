@@ -87,7 +87,10 @@ impl Tail {
     #[inline]
     pub fn end_length(&self) -> LogLength {
         let record_count = self.base_record_count + self.records.len() as u32;
-        LogLength { frame_count: self.end_count - record_count, record_count }
+        LogLength {
+            frame_count: self.end_count - record_count,
+            record_count,
+        }
     }
 
     #[inline]
@@ -118,7 +121,16 @@ impl Tail {
         let mut push_run = |first_index, payload| {
             let committed_count = self.committed_count().unwrap_or(0);
             let Self { call_id, term, .. } = *self;
-            batch.push_run(key, Run { call_id, term, first_index, committed_count, payload });
+            batch.push_run(
+                key,
+                Run {
+                    call_id,
+                    term,
+                    first_index,
+                    committed_count,
+                    payload,
+                },
+            );
         };
         let end = self.sent_count.unwrap_or(self.base_count);
         let mut index = start.unwrap_or(self.base_count);
@@ -138,8 +150,9 @@ impl Tail {
                 }
                 next_record => {
                     let run_end = next_record.map_or(end, |record| record.0.min(end));
-                    let to_byte_offset =
-                        |index: u32| ((index - self.base_count) as usize - record_offset) * FRAME_SIZE;
+                    let to_byte_offset = |index: u32| {
+                        ((index - self.base_count) as usize - record_offset) * FRAME_SIZE
+                    };
                     let frames = &self.frames[to_byte_offset(index)..to_byte_offset(run_end)];
                     push_run(index, Payload::Frames(frames));
                     index = run_end;

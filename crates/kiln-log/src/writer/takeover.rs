@@ -29,8 +29,13 @@ const START_TIMEOUT: Duration = Duration::from_millis(1500);
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     Probe,
-    Fence { term: u32, claim: Option<ClientClaim> },
-    Start { source_slot: usize },
+    Fence {
+        term: u32,
+        claim: Option<ClientClaim>,
+    },
+    Start {
+        source_slot: usize,
+    },
 }
 
 /// The state of the current round's request to one replica.
@@ -70,8 +75,21 @@ impl Takeover {
     /// Checks the claim against what a replica knows of the call.
     fn check_claim(&self, origin: &Origin, reply: &FenceReply) -> Result<(), TakeoverError> {
         match self.claim {
-            _ if self.token_hash.is_some_and(|hash| hash != origin.token_hash) => Err(TakeoverError::InvalidToken),
-            Claim::Resume { leg, resume_counter, .. } if (ClientClaim { leg, resume_counter }) < reply.claim => {
+            _ if self
+                .token_hash
+                .is_some_and(|hash| hash != origin.token_hash) =>
+            {
+                Err(TakeoverError::InvalidToken)
+            }
+            Claim::Resume {
+                leg,
+                resume_counter,
+                ..
+            } if (ClientClaim {
+                leg,
+                resume_counter,
+            }) < reply.claim =>
+            {
                 Err(TakeoverError::StaleClaim)
             }
             Claim::Orphan if reply.has_active_writer => Err(TakeoverError::NotOrphaned),
@@ -81,16 +99,29 @@ impl Takeover {
 
     fn build_fence_phase(&mut self) -> Phase {
         let claim = match self.claim {
-            Claim::Resume { leg, resume_counter, .. } => Some(ClientClaim { leg, resume_counter }),
+            Claim::Resume {
+                leg,
+                resume_counter,
+                ..
+            } => Some(ClientClaim {
+                leg,
+                resume_counter,
+            }),
             Claim::NewLeg { .. } => {
                 self.highest_leg = self.highest_leg.saturating_add(1);
-                Some(ClientClaim { leg: self.highest_leg, resume_counter: 0 })
+                Some(ClientClaim {
+                    leg: self.highest_leg,
+                    resume_counter: 0,
+                })
             }
             Claim::Orphan => None,
         };
         self.leg = claim.map_or(self.highest_leg, |claim| claim.leg);
         self.highest_term = self.highest_term.saturating_add(1);
-        Phase::Fence { term: self.highest_term, claim }
+        Phase::Fence {
+            term: self.highest_term,
+            claim,
+        }
     }
 }
 
@@ -123,9 +154,19 @@ impl Writer {
         key.handle
     }
 
-    pub(super) fn handle_fence_reply(&mut self, slot: usize, reply: FenceReply, now: Timestamp) -> Result<(), ProtocolError> {
+    pub(super) fn handle_fence_reply(
+        &mut self,
+        slot: usize,
+        reply: FenceReply,
+        now: Timestamp,
+    ) -> Result<(), ProtocolError> {
         let key = CallKey::from_request_id(reply.request_id);
-        let Some(Call { takeover: Some(takeover), group_index, .. }) = find_call(&mut self.calls, key) else {
+        let Some(Call {
+            takeover: Some(takeover),
+            group_index,
+            ..
+        }) = find_call(&mut self.calls, key)
+        else {
             return Ok(());
         };
         let link = self.groups[usize::from(*group_index)].links[slot].as_ref();
@@ -163,7 +204,11 @@ impl Writer {
     }
 
     pub(super) fn handle_takeover_tick(&mut self, key: CallKey, now: Timestamp) {
-        let Some(Call { takeover: Some(takeover), .. }) = find_call(&mut self.calls, key) else {
+        let Some(Call {
+            takeover: Some(takeover),
+            ..
+        }) = find_call(&mut self.calls, key)
+        else {
             return;
         };
         if now >= takeover.deadline {
@@ -178,18 +223,28 @@ impl Writer {
 
     /// Enters the next round if the replies allow it.
     pub(super) fn advance_takeover(&mut self, key: CallKey, now: Timestamp) {
-        let Some(Call { takeover: Some(takeover), group_index, .. }) = find_call(&mut self.calls, key) else {
+        let Some(Call {
+            takeover: Some(takeover),
+            group_index,
+            ..
+        }) = find_call(&mut self.calls, key)
+        else {
             return;
         };
         let replies = takeover.replies;
-        let probe_count = replies.iter().filter(|reply| matches!(reply, Reply::Probed | Reply::Unknown)).count();
+        let probe_count = replies
+            .iter()
+            .filter(|reply| matches!(reply, Reply::Probed | Reply::Unknown))
+            .count();
         match (takeover.phase, takeover.origin) {
             (Phase::Probe, _) if replies == [Reply::Unknown; REPLICA_COUNT] => {
                 self.fail_takeover(key, TakeoverError::NotFound);
             }
             (Phase::Probe, Some(_)) => {
-                let awaits_all = matches!(takeover.claim, Claim::Orphan) && now < takeover.phase_deadline;
-                if probe_count == REPLICA_COUNT || (probe_count > REPLICA_COUNT / 2 && !awaits_all) {
+                let awaits_all =
+                    matches!(takeover.claim, Claim::Orphan) && now < takeover.phase_deadline;
+                if probe_count == REPLICA_COUNT || (probe_count > REPLICA_COUNT / 2 && !awaits_all)
+                {
                     let phase = takeover.build_fence_phase();
                     self.enter_phase(key, phase, Timestamp::MAX);
                 }
@@ -197,16 +252,28 @@ impl Writer {
             (Phase::Fence { term, .. }, Some(origin)) => {
                 // Among equal logs the handle selects the source, which spreads the reads.
                 let rank_slot = |slot: usize| (slot + key.handle.index()) % REPLICA_COUNT;
-                let best_log = self.groups[usize::from(*group_index)].iter_quorums().find_map(|(first, second)| {
-                    let (Reply::Granted(first_version), Reply::Granted(second_version)) = (replies[first], replies[second]) else {
-                        return None;
-                    };
-                    Some((first_version, rank_slot(first), first).max((second_version, rank_slot(second), second)))
-                });
+                let best_log = self.groups[usize::from(*group_index)]
+                    .iter_quorums()
+                    .find_map(|(first, second)| {
+                        let (Reply::Granted(first_version), Reply::Granted(second_version)) =
+                            (replies[first], replies[second])
+                        else {
+                            return None;
+                        };
+                        Some((first_version, rank_slot(first), first).max((
+                            second_version,
+                            rank_slot(second),
+                            second,
+                        )))
+                    });
                 if let Some((version, _, source_slot)) = best_log {
-                    let term_start = TermStart { origin, base_term: version.last_term };
+                    let term_start = TermStart {
+                        origin,
+                        base_term: version.last_term,
+                    };
                     let tail = Tail::new(takeover.call_id, term, term_start, version.entry_count);
-                    let key = self.enter_phase(key, Phase::Start { source_slot }, now + START_TIMEOUT);
+                    let key =
+                        self.enter_phase(key, Phase::Start { source_slot }, now + START_TIMEOUT);
                     self.calls[key.handle.index()].tail = Some(tail);
                     self.urgent_calls.push(key);
                     self.start_read(key, None, source_slot);
@@ -219,8 +286,13 @@ impl Writer {
     /// Reports the takeover once the term has started and the records are read.
     pub(super) fn finish_takeover(&mut self, key: CallKey) {
         let call = &mut self.calls[key.handle.index()];
-        let (Some(takeover), Some(tail)) = (&mut call.takeover, &mut call.tail) else { return };
-        let Some(mut log) = takeover.adopted_log.take_if(|_| tail.committed_count().is_some()) else {
+        let (Some(takeover), Some(tail)) = (&mut call.takeover, &mut call.tail) else {
+            return;
+        };
+        let Some(mut log) = takeover
+            .adopted_log
+            .take_if(|_| tail.committed_count().is_some())
+        else {
             return;
         };
         tail.base_record_count = log.records.len() as u32;
@@ -228,7 +300,10 @@ impl Writer {
         let (handle, length) = (key.handle, tail.base_length());
         // A closed call keeps its tail, so that the replicas learn that the close is committed.
         let event = if log.is_closed {
-            WriterEvent::TakeoverFailed { handle, error: TakeoverError::Closed }
+            WriterEvent::TakeoverFailed {
+                handle,
+                error: TakeoverError::Closed,
+            }
         } else {
             // Copied, so that a long-lived record does not keep a receive buffer allocated.
             for record in &mut log.records {
@@ -239,7 +314,9 @@ impl Writer {
                 term: tail.term,
                 leg: takeover.leg,
                 length,
-                last_frame: CallerFrame::read_from_suffix(&log.frames).ok().map(|(_, frame)| frame),
+                last_frame: CallerFrame::read_from_suffix(&log.frames)
+                    .ok()
+                    .map(|(_, frame)| frame),
                 records: log.records,
             }
         };
@@ -274,8 +351,14 @@ impl Writer {
     /// Sends the current round's probe or fence to the connected replicas that lack it.
     fn send_fences(&mut self, key: CallKey) {
         let call = &mut self.calls[key.handle.index()];
-        let Some(takeover) = &mut call.takeover else { return };
-        let mut fence = Fence { request_id: key.to_request_id(), call_id: takeover.call_id, ..Default::default() };
+        let Some(takeover) = &mut call.takeover else {
+            return;
+        };
+        let mut fence = Fence {
+            request_id: key.to_request_id(),
+            call_id: takeover.call_id,
+            ..Default::default()
+        };
         match (takeover.phase, &takeover.origin) {
             (Phase::Probe, _) => {}
             (Phase::Fence { term, claim }, Some(origin)) => {
@@ -300,6 +383,12 @@ impl Writer {
         call.takeover = None;
         call.tail = None;
         call.read = None;
-        self.emit_event(key, WriterEvent::TakeoverFailed { handle: key.handle, error });
+        self.emit_event(
+            key,
+            WriterEvent::TakeoverFailed {
+                handle: key.handle,
+                error,
+            },
+        );
     }
 }

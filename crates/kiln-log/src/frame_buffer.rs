@@ -1,0 +1,127 @@
+//! The frames of one call that a replica holds in memory.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::{FRAME_SIZE, count_frames};
+
+/// Blocks have one size, so the allocator reuses them without fragmentation.
+const BLOCK_FRAMES: u32 = 32;
+const BLOCK_BYTES: usize = BLOCK_FRAMES as usize * FRAME_SIZE;
+
+/// Consecutive packed frames. Full blocks are shared with the archive thread without a copy.
+#[derive(Default)]
+pub(crate) struct FrameBuffer {
+    range: Range<u32>,
+    open_block: Vec<u8>,
+    full_blocks: VecDeque<Bytes>,
+}
+
+impl FrameBuffer {
+    pub fn starting_at(first_frame: u32) -> Self {
+        Self {
+            range: first_frame..first_frame,
+            ..Self::default()
+        }
+    }
+
+    pub fn start(&self) -> u32 {
+        self.range.start
+    }
+
+    #[inline]
+    pub fn end(&self) -> u32 {
+        self.range.end
+    }
+
+    #[inline]
+    pub fn extend(&mut self, mut packed_frames: &[u8]) {
+        self.range.end += count_frames(packed_frames);
+        while !packed_frames.is_empty() {
+            let free_bytes = BLOCK_BYTES - self.open_block.len();
+            let (chunk, rest) = packed_frames.split_at(free_bytes.min(packed_frames.len()));
+            self.open_block.reserve_exact(free_bytes);
+            self.open_block.extend_from_slice(chunk);
+            if self.open_block.len() == BLOCK_BYTES {
+                self.full_blocks
+                    .push_back(std::mem::take(&mut self.open_block).into());
+            }
+            packed_frames = rest;
+        }
+    }
+
+    /// Drops the frames from `end` on. `end` must be within the buffer.
+    pub fn truncate(&mut self, end: u32) {
+        let byte_count = (end - self.range.start) as usize * FRAME_SIZE;
+        if let Some(block) = self.full_blocks.drain(byte_count / BLOCK_BYTES..).next() {
+            self.open_block = block.into();
+        }
+        self.open_block.truncate(byte_count % BLOCK_BYTES);
+        self.range.end = end;
+    }
+
+    /// Drops the full blocks that end at or before `frame`.
+    pub fn drop_blocks_before(&mut self, frame: u32) {
+        while self.range.start + BLOCK_FRAMES <= frame && self.full_blocks.pop_front().is_some() {
+            self.range.start += BLOCK_FRAMES;
+        }
+    }
+
+    /// Returns the frames of `range`, which must be within the buffer, in chunks.
+    pub fn share_range(&self, range: Range<u32>) -> Vec<Bytes> {
+        let to_byte_offset = |frame: u32| (frame - self.range.start) as usize * FRAME_SIZE;
+        let (mut offset, end) = (to_byte_offset(range.start), to_byte_offset(range.end));
+        let mut chunks = Vec::new();
+        while offset < end {
+            let block_offset = offset % BLOCK_BYTES;
+            let chunk = block_offset..BLOCK_BYTES.min(block_offset + end - offset);
+            chunks.push(match self.full_blocks.get(offset / BLOCK_BYTES) {
+                Some(block) => block.slice(chunk.clone()),
+                None => Bytes::copy_from_slice(&self.open_block[chunk.clone()]),
+            });
+            offset += chunk.len();
+        }
+        chunks
+    }
+
+    pub fn copy_range(&self, range: Range<u32>) -> Bytes {
+        self.share_range(range).concat().into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn random_operations_match_a_flat_vector() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let mut buffer = FrameBuffer::default();
+        let mut expected = Vec::new();
+        for _ in 0..2000 {
+            let frame = rng.random_range(buffer.start()..=buffer.end());
+            match rng.random_range(0..4) {
+                0 => {
+                    buffer.truncate(frame);
+                    expected.truncate(frame as usize * FRAME_SIZE);
+                }
+                1 => buffer.drop_blocks_before(frame),
+                _ => {
+                    let mut frames = vec![0; rng.random_range(0..70) * FRAME_SIZE];
+                    rng.fill(&mut frames[..]);
+                    buffer.extend(&frames);
+                    expected.extend(frames);
+                }
+            }
+            assert_eq!(
+                buffer.copy_range(frame..buffer.end()),
+                expected[frame as usize * FRAME_SIZE..]
+            );
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Appending a writer's batch: the hot path of a replica.
+
+use kiln_protocol::{ConnectionId, Timestamp};
+use zerocopy::IntoBytes;
+
+use super::Replica;
+use super::catch_up::Priority;
+use crate::ProtocolError;
+use crate::run::{Payload, Run};
+use crate::stored_log::Rejection;
+use crate::wire::{AppendReply, BatchHeader, Body};
+
+impl Replica {
+    pub(super) fn handle_append(
+        &mut self,
+        connection: ConnectionId,
+        header: BatchHeader,
+        runs: &[u8],
+        now: Timestamp,
+    ) -> Result<(), ProtocolError> {
+        let mut reply = AppendReply {
+            sequence: header.sequence,
+            ..Default::default()
+        };
+        let can_catch_up = !self.journal.usage().is_over_limit();
+        self.append_runs(runs, now, |replica, rejected| {
+            reply.rejected_runs.push(rejected.index);
+            if rejected.rejection == Rejection::Fenced {
+                reply.fenced_runs.push(rejected.index);
+            } else if can_catch_up {
+                let blocks_quorum = header.is_retransmission()
+                    || matches!(rejected.run.payload, Payload::TermStart(_));
+                let priority = if blocks_quorum {
+                    Priority::Urgent
+                } else {
+                    Priority::Live
+                };
+                replica.request_catch_up(rejected.run.call_id, priority, rejected.bytes, now);
+            }
+        })?;
+        self.statistics.rejected_runs += reply.rejected_runs.len() as u64;
+        self.send_after_sync(connection, Body::AppendReply(reply));
+        Ok(())
+    }
+
+    /// Applies `runs`, and writes each span of accepted runs to the journal as one blob.
+    pub(super) fn append_runs(
+        &mut self,
+        runs: &[u8],
+        now: Timestamp,
+        mut handle_rejection: impl FnMut(&mut Self, RejectedRun<'_>),
+    ) -> Result<(), ProtocolError> {
+        let has_capacity = !self.journal.usage().is_over_limit();
+        let mut remaining = runs;
+        let mut span_start = 0;
+        for index in 0.. {
+            let run_start = runs.len() - remaining.len();
+            let run = match Run::parse(&mut remaining) {
+                Ok(run) => run,
+                Err(error) => {
+                    self.write_runs(&runs[span_start..run_start]);
+                    return if remaining.is_empty() {
+                        Ok(())
+                    } else {
+                        Err(error)
+                    };
+                }
+            };
+            if let Err(rejection) = self.apply_run(&run, has_capacity, now) {
+                self.write_runs(&runs[span_start..run_start]);
+                span_start = runs.len() - remaining.len();
+                handle_rejection(
+                    self,
+                    RejectedRun {
+                        index,
+                        run,
+                        bytes: &runs[run_start..span_start],
+                        rejection,
+                    },
+                );
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn apply_run(
+        &mut self,
+        run: &Run<'_>,
+        has_capacity: bool,
+        now: Timestamp,
+    ) -> Result<(), Rejection> {
+        if let (Payload::TermStart(start), true) = (run.payload, has_capacity) {
+            self.create_call_if_initial(run.call_id, &start.origin, now);
+        }
+        let call = match self.calls.get_mut(&run.call_id) {
+            Some(call) if run.term >= call.log.promised_term => call,
+            None if !self.archived_calls.contains(run.call_id) => return Err(Rejection::Gap),
+            _ => return Err(Rejection::Fenced),
+        };
+        call.active_at = now;
+        if !call.is_trusted || !has_capacity {
+            return Err(Rejection::Gap);
+        }
+        let previous_frame_count = call.log.frames.end();
+        call.log.apply_run(run)?;
+        self.statistics.appended_frames +=
+            u64::from(call.log.frames.end().saturating_sub(previous_frame_count));
+        Ok(())
+    }
+
+    fn write_runs(&mut self, runs: &[u8]) {
+        if !runs.is_empty() {
+            self.append_to_journal(&[BatchHeader::new(0, false).as_bytes(), runs]);
+        }
+    }
+}
+
+pub(super) struct RejectedRun<'a> {
+    /// The index in the batch.
+    pub index: u32,
+    pub run: Run<'a>,
+    /// The encoded run.
+    pub bytes: &'a [u8],
+    pub rejection: Rejection,
+}

@@ -1,0 +1,138 @@
+//! The calls of a replica, and their replay from the journal.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+
+use bytes::Bytes;
+use kiln_protocol::{CallId, Timestamp};
+use kiln_store::Location;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::ProtocolError;
+use crate::incarnation::Origin;
+use crate::run::{Payload, Run};
+use crate::stored_log::StoredLog;
+use crate::wire::{Body, Message, decode_message};
+
+/// About five minutes of calls at 40,000 concurrent calls in one group.
+const MAX_REMEMBERED_ARCHIVED_CALLS: usize = 1 << 16;
+
+pub(super) struct Call {
+    pub log: StoredLog,
+    /// This incarnation may vote: it has all that any incarnation in its slot voted for.
+    pub is_trusted: bool,
+    /// An archive request for the call is in flight.
+    pub is_archiving: bool,
+    /// The oldest segment that a replay of the call needs.
+    pub first_segment: u32,
+    pub checkpointed_at: Timestamp,
+    /// When the last part was archived.
+    pub archived_at: Timestamp,
+    /// When a writer last appended or was granted a term.
+    pub active_at: Timestamp,
+    pub orphan_reported_at: Timestamp,
+}
+
+impl Call {
+    pub fn new(log: StoredLog, is_trusted: bool, first_segment: u32, now: Timestamp) -> Self {
+        Self {
+            log,
+            is_trusted,
+            is_archiving: false,
+            first_segment,
+            checkpointed_at: now,
+            archived_at: now,
+            active_at: now,
+            orphan_reported_at: now,
+        }
+    }
+}
+
+/// The calls that were most recently dropped because they are archived.
+#[derive(Default)]
+pub(super) struct ArchivedCalls {
+    call_ids: FxHashSet<CallId>,
+    insertion_order: VecDeque<CallId>,
+    evicted_count: u64,
+}
+
+impl ArchivedCalls {
+    pub fn insert(&mut self, call_id: CallId) {
+        if self.call_ids.insert(call_id) {
+            self.insertion_order.push_back(call_id);
+        }
+        if self.insertion_order.len() > MAX_REMEMBERED_ARCHIVED_CALLS
+            && let Some(oldest) = self.insertion_order.pop_front()
+        {
+            self.call_ids.remove(&oldest);
+            self.evicted_count += 1;
+        }
+    }
+
+    pub fn contains(&self, call_id: CallId) -> bool {
+        self.call_ids.contains(&call_id)
+    }
+
+    pub fn total_count(&self) -> u64 {
+        self.evicted_count + self.insertion_order.len() as u64
+    }
+
+    /// Whether the set still has every call inserted since `total_count` was `count`.
+    pub fn is_complete_since(&self, count: u64) -> bool {
+        self.evicted_count <= count
+    }
+}
+
+/// The state that a replica reads from its journal at start. It may be old or incomplete, so the
+/// replica does not vote on these calls until it has recovered them from its peers.
+#[derive(Default)]
+pub struct Replay {
+    /// Each log with the oldest segment that it needs.
+    pub(super) logs: FxHashMap<CallId, (StoredLog, u32)>,
+    pub(super) archived_calls: ArchivedCalls,
+}
+
+impl Replay {
+    /// Applies the next blob of the journal.
+    pub fn apply_blob(&mut self, location: Location, blob: &[u8]) {
+        if let Err(error) = self.try_apply_blob(location.segment, blob) {
+            tracing::warn!(?location, %error, "skipped an invalid journal entry");
+        }
+    }
+
+    /// A run whose predecessors were in a deleted segment is skipped: a later checkpoint has it.
+    fn try_apply_blob(&mut self, segment: u32, blob: &[u8]) -> Result<(), ProtocolError> {
+        match decode_message(Bytes::copy_from_slice(blob))? {
+            Message::Append(_, runs) => {
+                let mut runs = &runs[..];
+                while !runs.is_empty() {
+                    let run = Run::parse(&mut runs)?;
+                    let (log, _) = match (self.logs.entry(run.call_id), run.payload) {
+                        (Entry::Occupied(entry), _) => entry.into_mut(),
+                        (Entry::Vacant(entry), Payload::TermStart(start)) => {
+                            entry.insert((StoredLog::new(start.origin), segment))
+                        }
+                        (Entry::Vacant(_), _) => continue,
+                    };
+                    let _ = log.apply_run(&run);
+                }
+            }
+            Message::Control(Body::State(state)) => {
+                let origin = Origin::parse(&state.origin)?;
+                let (log, _) = self
+                    .logs
+                    .entry(state.call_id)
+                    .or_insert_with(|| (StoredLog::new(origin), segment));
+                log.merge_state(&state);
+            }
+            Message::Control(Body::Archived(archived)) => {
+                for call_id in archived.call_ids {
+                    self.logs.remove(&call_id);
+                    self.archived_calls.insert(call_id);
+                }
+            }
+            Message::Control(_) => return Err(ProtocolError::Unexpected),
+        }
+        Ok(())
+    }
+}

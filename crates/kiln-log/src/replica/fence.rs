@@ -1,0 +1,83 @@
+//! Probes and fences: granting a call's term.
+
+use std::time::Duration;
+
+use kiln_protocol::{ConnectionId, Timestamp};
+
+use super::Replica;
+use super::catch_up::Priority;
+use crate::ProtocolError;
+use crate::incarnation::Origin;
+use crate::wire::{Body, Fence, FenceOutcome, FenceReply, encode_control};
+
+impl Replica {
+    pub(super) fn handle_fence(
+        &mut self,
+        connection: ConnectionId,
+        fence: &Fence,
+        now: Timestamp,
+    ) -> Result<(), ProtocolError> {
+        let is_probe = fence.term == 0;
+        if !is_probe {
+            self.create_call_if_initial(fence.call_id, &Origin::parse(&fence.origin)?, now);
+        }
+        let mut reply = FenceReply {
+            request_id: fence.request_id,
+            incarnation_digest: self.incarnations.digest(),
+            ..Default::default()
+        };
+        let outcome = self.decide_fence(fence, &mut reply, now);
+        reply.set_outcome(outcome);
+        if !is_probe && matches!(outcome, FenceOutcome::Unknown | FenceOutcome::Recovering) {
+            self.request_catch_up(fence.call_id, Priority::Urgent, &[], now);
+        }
+        if outcome == FenceOutcome::Granted {
+            self.send_after_sync(connection, Body::FenceReply(reply));
+        } else {
+            self.send_control(connection, Body::FenceReply(reply));
+        }
+        Ok(())
+    }
+
+    /// Fills `reply` with the state before the fence, and promises the term if it qualifies.
+    fn decide_fence(
+        &mut self,
+        fence: &Fence,
+        reply: &mut FenceReply,
+        now: Timestamp,
+    ) -> FenceOutcome {
+        let call = match self.calls.get_mut(&fence.call_id) {
+            Some(call) => call,
+            None if self.archived_calls.contains(fence.call_id) => return FenceOutcome::Closed,
+            None => return FenceOutcome::Unknown,
+        };
+        let log = &mut call.log;
+        reply.origin = log.origin.encode();
+        reply.promised_term = log.promised_term;
+        reply.claim = log.claim;
+        reply.version = log.version();
+        reply.has_active_writer =
+            now < call.active_at + Duration::from_millis(self.settings.orphan_timeout_ms);
+        if log.is_close_committed() {
+            return FenceOutcome::Closed;
+        }
+        if !call.is_trusted {
+            return FenceOutcome::Recovering;
+        }
+        let is_claim_valid = match fence.claim {
+            Some(claim) if fence.is_new_leg => claim.leg > log.claim.leg,
+            Some(claim) => claim >= log.claim,
+            None => !reply.has_active_writer,
+        };
+        if fence.term <= log.promised_term || !is_claim_valid {
+            return FenceOutcome::NotGranted;
+        }
+        log.promised_term = fence.term;
+        log.claim = fence.claim.unwrap_or(log.claim);
+        call.active_at = now;
+        let promise = encode_control(Body::State(log.build_promise(fence.call_id)));
+        self.append_to_journal(&[&promise]);
+        self.statistics.granted_fences += 1;
+        FenceOutcome::Granted
+    }
+}

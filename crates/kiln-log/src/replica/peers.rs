@@ -1,0 +1,180 @@
+//! Heartbeats, incarnation sets and the listing of the calls to recover.
+
+use std::time::Duration;
+
+use kiln_protocol::{ConnectionId, Timestamp};
+
+use super::Replica;
+use crate::wire::{Body, CallList, ListCalls, ReplicaStatus, encode_control};
+use crate::{ProtocolError, ReplicaId};
+
+/// A peer is not asked for data after this long without a heartbeat.
+const PEER_TIMEOUT: Duration = Duration::from_secs(1);
+/// The journal bytes of one call in one millisecond: frames, run headers and records.
+const CALL_BYTES_PER_MS: u64 = 11;
+
+pub(super) struct Peer {
+    pub slot: u8,
+    /// The connection that this replica dialled. It carries this replica's requests and notices.
+    pub connection: Option<ConnectionId>,
+    pub has_listed_calls: bool,
+    heartbeat_deadline: Timestamp,
+    is_degraded: bool,
+}
+
+impl Peer {
+    pub fn new(slot: u8) -> Self {
+        Self {
+            slot,
+            connection: None,
+            has_listed_calls: false,
+            heartbeat_deadline: Timestamp::ZERO,
+            is_degraded: false,
+        }
+    }
+
+    pub fn is_reachable(&self, now: Timestamp) -> bool {
+        self.connection.is_some() && now < self.heartbeat_deadline
+    }
+
+    pub fn is_healthy(&self, now: Timestamp) -> bool {
+        self.is_reachable(now) && !self.is_degraded
+    }
+}
+
+impl Replica {
+    /// Registers the connection that the driver dialled to the peer in `slot`.
+    pub fn handle_peer_connected(&mut self, connection: ConnectionId, slot: u8) {
+        let Some(peer) = self.peers.iter_mut().find(|peer| peer.slot == slot) else {
+            return;
+        };
+        peer.connection = Some(connection);
+        if !peer.has_listed_calls {
+            self.send_control(
+                connection,
+                Body::ListCalls(ListCalls {
+                    incarnation: Some(self.incarnation),
+                }),
+            );
+        }
+        self.send_control(connection, Body::Status(self.build_status()));
+    }
+
+    /// Whether the group keeps a quorum for every call if this replica stops.
+    pub fn has_healthy_peers(&self, now: Timestamp) -> bool {
+        self.peers.iter().all(|peer| peer.is_healthy(now))
+    }
+
+    /// Returns the index of the peer that sent a reply. Only replies to this incarnation count.
+    pub(super) fn identify_peer(
+        &self,
+        connection: ConnectionId,
+        echoed_incarnation: Option<u64>,
+    ) -> Result<usize, ProtocolError> {
+        let index = self
+            .peers
+            .iter()
+            .position(|peer| peer.connection == Some(connection));
+        index
+            .filter(|_| echoed_incarnation == Some(self.incarnation))
+            .ok_or(ProtocolError::Unexpected)
+    }
+
+    pub(super) fn handle_peer_status(
+        &mut self,
+        status: &ReplicaStatus,
+        now: Timestamp,
+    ) -> Result<(), ProtocolError> {
+        let group = self.id.group;
+        let is_sender = |peer: &&mut Peer| {
+            status
+                .check_sender(ReplicaId {
+                    group,
+                    slot: peer.slot,
+                })
+                .is_ok()
+        };
+        let peer = self
+            .peers
+            .iter_mut()
+            .find(is_sender)
+            .ok_or(ProtocolError::Unexpected)?;
+        peer.heartbeat_deadline = now + PEER_TIMEOUT;
+        peer.is_degraded = status.is_degraded;
+        self.merge_incarnations(&status.incarnations);
+        Ok(())
+    }
+
+    pub(super) fn handle_writer_hello(&mut self, connection: ConnectionId, incarnations: &[u64]) {
+        self.merge_incarnations(incarnations);
+        if !self.writers.contains(&connection) {
+            self.announce_status();
+            self.writers.push(connection);
+            self.send_control(connection, Body::Status(self.announced_status.clone()));
+        }
+    }
+
+    /// A call that is opened later without this incarnation is recovered when its first run arrives.
+    pub(super) fn handle_call_list(
+        &mut self,
+        connection: ConnectionId,
+        list: &CallList,
+    ) -> Result<(), ProtocolError> {
+        self.peers[self.identify_peer(connection, list.incarnation)?].has_listed_calls = true;
+        for call_id in list.calls.iter().map(|summary| summary.call_id) {
+            if !self.calls.contains_key(&call_id) && !self.archived_calls.contains(call_id) {
+                self.unrecovered_calls.insert(call_id);
+            }
+        }
+        self.maintenance_deadline = Timestamp::ZERO;
+        Ok(())
+    }
+
+    /// Writers learn of a larger set before they get any vote that carries its digest.
+    pub(super) fn merge_incarnations(&mut self, incarnations: &[u64]) {
+        if self.incarnations.merge(incarnations) {
+            self.announce_status();
+        }
+    }
+
+    pub(super) fn send_heartbeats(&mut self) {
+        self.announce_status();
+        self.send_to_peers(Body::Status(self.announced_status.clone()));
+    }
+
+    pub(super) fn send_to_peers(&mut self, body: Body) {
+        let message = encode_control(body);
+        let connections = self.peers.iter().filter_map(|peer| peer.connection);
+        self.outgoing
+            .extend(connections.map(|connection| (connection, message.clone())));
+    }
+
+    /// Sends the status to the writers if it has changed.
+    fn announce_status(&mut self) {
+        let status = self.build_status();
+        if status != self.announced_status {
+            let message = encode_control(Body::Status(status.clone()));
+            self.outgoing
+                .extend(self.writers.iter().map(|&writer| (writer, message.clone())));
+            self.announced_status = status;
+        }
+    }
+
+    fn build_status(&self) -> ReplicaStatus {
+        let usage = self.journal.usage();
+        // Each call reserves what it writes in one part interval, the shortest checkpoint period.
+        // The last quarter of the quota lets admitted calls continue while the archive is down.
+        let reserved_bytes =
+            self.calls.len() as u64 * self.settings.part_interval_ms * CALL_BYTES_PER_MS;
+        ReplicaStatus {
+            group: self.id.group.into(),
+            slot: self.id.slot.into(),
+            incarnation: self.incarnation,
+            incarnations: self.incarnations.ids().to_vec(),
+            archived_count: self.archived_calls.total_count(),
+            has_capacity: !usage.is_over_limit()
+                && usage.used_bytes.max(reserved_bytes) < usage.quota_bytes / 4 * 3,
+            is_degraded: self.is_draining || usage.is_over_limit() || !self.is_ready(),
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! Answering reads from a new owner, a peer or a reader.
+
+use bytes::Bytes;
+use kiln_protocol::ConnectionId;
+
+use super::Replica;
+use super::archiving::ArchiveJob;
+use crate::wire::{Body, CallList, CallSummary, Fetch, FetchReply, Read, ReadReply};
+
+impl Replica {
+    pub(super) fn handle_read(&mut self, connection: ConnectionId, request: Read) {
+        let mut reply = ReadReply {
+            request,
+            ..Default::default()
+        };
+        let log = self.calls.get(&request.call_id).map(|call| &call.log);
+        let Some(log) = log.filter(|log| log.version().last_term == request.term) else {
+            return self.send_control(connection, Body::ReadReply(reply));
+        };
+        let end = request
+            .range
+            .map_or(u32::MAX, |range| range.end)
+            .min(log.frames.end());
+        let start = request
+            .range
+            .map_or(end.saturating_sub(1), |range| range.start.min(end));
+        reply.is_current = true;
+        reply.is_closed = log.is_closed();
+        reply.first_frame = log.frames.start().clamp(start, end);
+        if reply.first_frame < end {
+            reply.frames = log.frames.copy_range(reply.first_frame..end);
+        }
+        if request.range.is_none() {
+            reply.records = log.records.clone();
+        }
+        if start < reply.first_frame {
+            let request = kiln_archive::Request::ReadFrames {
+                parts: log.parts.clone(),
+                frames: start..reply.first_frame,
+            };
+            // If too many lookups are in flight, the writer's timeout repeats the read.
+            self.archive
+                .try_submit_lookup(request, ArchiveJob::Read(connection, Box::new(reply)));
+        } else {
+            self.send_control(connection, Body::ReadReply(reply));
+        }
+    }
+
+    /// Sends `reply` with the frames from the archive that precede its own, if they could be read.
+    pub(super) fn finish_read(
+        &mut self,
+        connection: ConnectionId,
+        mut reply: ReadReply,
+        archived_frames: Bytes,
+    ) {
+        reply.first_frame -= crate::count_frames(&archived_frames);
+        reply.frames = [archived_frames, reply.frames].concat().into();
+        self.send_control(connection, Body::ReadReply(reply));
+    }
+
+    pub(super) fn handle_fetch(&mut self, connection: ConnectionId, fetch: &Fetch) {
+        // First, so that no later vote of this replica counts with one of the requester's
+        // earlier incarnations.
+        self.merge_incarnations(fetch.incarnation.as_slice());
+        let call = self.calls.get(&fetch.call_id);
+        let reply = FetchReply {
+            call_id: fetch.call_id,
+            incarnation: fetch.incarnation,
+            state: call.map(|call| {
+                let first_index =
+                    (call.log.version() > fetch.version).then_some(fetch.committed_count);
+                call.log.build_state(fetch.call_id, first_index)
+            }),
+            is_trusted: call.is_some_and(|call| call.is_trusted),
+            is_archived: self.archived_calls.contains(fetch.call_id),
+        };
+        self.send_control(connection, Body::FetchReply(reply));
+    }
+
+    pub(super) fn handle_list_calls(&mut self, connection: ConnectionId, incarnation: Option<u64>) {
+        self.merge_incarnations(incarnation.as_slice());
+        let calls = self.calls.iter().map(|(&call_id, call)| {
+            let length = call.log.committed_length();
+            CallSummary {
+                call_id,
+                frame_count: length.frame_count,
+                record_count: length.record_count,
+                is_closed: call.log.is_close_committed(),
+            }
+        });
+        self.send_control(
+            connection,
+            Body::CallList(CallList {
+                incarnation,
+                calls: calls.collect(),
+            }),
+        );
+    }
+}

@@ -1,0 +1,81 @@
+//! Configuration and counters of a replica.
+
+use serde::{Deserialize, Serialize};
+
+/// Configuration of a [`Replica`](crate::Replica).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReplicaSettings {
+    /// How often a call's audio moves from memory to the archive. Memory grows with it.
+    pub part_interval_ms: u64,
+    /// The shortest time between two checkpoints of a call. A checkpoint writes all the call's
+    /// records again, so that older segments can be deleted. Disk use grows with it.
+    pub checkpoint_interval_ms: u64,
+    /// An unfinished call without a writer for this long is reported as an orphan. At least 1000.
+    pub orphan_timeout_ms: u64,
+    /// The limit on the data copied from peers for calls that have a quorum without this replica.
+    pub catch_up_bytes_per_s: u64,
+}
+
+impl Default for ReplicaSettings {
+    fn default() -> Self {
+        Self {
+            part_interval_ms: 10_000,
+            checkpoint_interval_ms: 15_000,
+            orphan_timeout_ms: 5000,
+            catch_up_bytes_per_s: 128 << 20,
+        }
+    }
+}
+
+/// Totals since the replica started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReplicaStatistics {
+    /// Frames appended from writers.
+    pub appended_frames: u64,
+    /// Bytes appended to the journal.
+    pub journal_bytes: u64,
+    /// The part of `journal_bytes` that is checkpoints.
+    pub checkpoint_bytes: u64,
+    /// Runs that were not appended.
+    pub rejected_runs: u64,
+    /// Terms granted.
+    pub granted_fences: u64,
+    /// Calls recovered from both peers.
+    pub recovered_calls: u64,
+    /// Bytes copied from peers.
+    pub fetched_bytes: u64,
+    /// Orphan reports, repetitions included.
+    pub orphan_reports: u64,
+    /// Frames that this replica wrote to the archive.
+    pub archived_frames: u64,
+    /// Manifests that this replica wrote to the archive.
+    pub archived_calls: u64,
+    /// Calls dropped because a lookup found their manifest.
+    pub tombstone_hits: u64,
+    /// Failed archive requests.
+    pub archive_errors: u64,
+}
+
+impl ReplicaStatistics {
+    /// Returns each counter with its name.
+    pub fn list_counters(&self) -> [(&'static str, u64); 12] {
+        macro_rules! name_fields {
+            ($($field:ident),*) => { [$((stringify!($field), self.$field)),*] };
+        }
+        name_fields!(
+            appended_frames,
+            journal_bytes,
+            checkpoint_bytes,
+            rejected_runs,
+            granted_fences,
+            recovered_calls,
+            fetched_bytes,
+            orphan_reports,
+            archived_frames,
+            archived_calls,
+            tombstone_hits,
+            archive_errors
+        )
+    }
+}

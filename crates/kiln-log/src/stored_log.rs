@@ -1,0 +1,261 @@
+//! One replica's durable state of one call, and the rules that change it. The same rules apply to
+//! live requests and to the replay of the journal.
+
+use bytes::Bytes;
+use kiln_archive::AudioPart;
+use kiln_protocol::CallId;
+
+use crate::frame_buffer::FrameBuffer;
+use crate::incarnation::Origin;
+use crate::run::{Payload, Run};
+use crate::wire::{CallState, ClientClaim, LogSuffix, LogVersion};
+use crate::{FRAME_SIZE, LogLength, LoggedRecord};
+
+/// Why a run was not appended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rejection {
+    /// A higher term is promised.
+    Fenced,
+    /// The log lacks entries that precede the run, or the start of its term.
+    Gap,
+}
+
+pub(crate) struct StoredLog {
+    pub promised_term: u32,
+    /// The log is a prefix of the log of this term's writer, and includes all that it adopted.
+    last_term: u32,
+    /// A lower bound on the committed entries. No later term changes them.
+    committed_count: u32,
+    is_closed: bool,
+    pub frames: FrameBuffer,
+    pub records: Vec<LoggedRecord>,
+    pub claim: ClientClaim,
+    /// The archived frames, from frame 0. Only committed frames are archived, so the parts of
+    /// different replicas agree wherever they overlap.
+    pub parts: Vec<AudioPart>,
+    pub origin: Box<Origin>,
+}
+
+impl StoredLog {
+    pub fn new(origin: Origin) -> Self {
+        Self {
+            promised_term: 0,
+            last_term: 0,
+            committed_count: 0,
+            is_closed: false,
+            frames: FrameBuffer::default(),
+            records: Vec::new(),
+            claim: ClientClaim::default(),
+            parts: Vec::new(),
+            origin: Box::new(origin),
+        }
+    }
+
+    #[inline]
+    pub fn entry_count(&self) -> u32 {
+        self.frames.end() + self.records.len() as u32
+    }
+
+    pub fn version(&self) -> LogVersion {
+        LogVersion {
+            last_term: self.last_term,
+            entry_count: self.entry_count(),
+        }
+    }
+
+    pub fn committed_count(&self) -> u32 {
+        self.committed_count
+    }
+
+    pub fn committed_length(&self) -> LogLength {
+        self.split_entry_count(self.committed_count)
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed
+    }
+
+    pub fn is_close_committed(&self) -> bool {
+        self.is_closed && self.committed_count == self.entry_count()
+    }
+
+    pub fn archived_frame_count(&self) -> u32 {
+        count_archived_frames(&self.parts)
+    }
+
+    /// Appends the part of `run` that is new. Repeating a run changes nothing.
+    #[inline]
+    pub fn apply_run(&mut self, run: &Run<'_>) -> Result<(), Rejection> {
+        if run.term < self.promised_term {
+            return Err(Rejection::Fenced);
+        }
+        let held_count = self
+            .entry_count()
+            .checked_sub(run.first_index)
+            .ok_or(Rejection::Gap)?;
+        match run.payload {
+            Payload::TermStart(start) if run.term > self.last_term => {
+                self.start_term(run, start.base_term)?
+            }
+            _ if run.term != self.last_term => return Err(Rejection::Gap),
+            Payload::Frames(frames) => {
+                self.frames.extend(
+                    frames
+                        .get(held_count as usize * FRAME_SIZE..)
+                        .unwrap_or_default(),
+                );
+            }
+            Payload::Record { body, is_close } if held_count == 0 => {
+                let body = Bytes::copy_from_slice(body);
+                self.records.push(LoggedRecord {
+                    frame_count: self.frames.end(),
+                    body,
+                });
+                self.is_closed = is_close;
+            }
+            Payload::Record { .. } | Payload::TermStart(_) => {}
+        }
+        self.raise_committed_count(run.committed_count);
+        Ok(())
+    }
+
+    /// Takes from `state` whatever is newer.
+    pub fn merge_state(&mut self, state: &CallState) {
+        self.claim = self.claim.max(state.claim);
+        if count_archived_frames(&state.parts) > self.archived_frame_count() {
+            self.parts.clone_from(&state.parts);
+        }
+        if let Some(suffix) = state
+            .suffix
+            .as_ref()
+            .filter(|_| state.version > self.version())
+        {
+            self.replace_suffix(suffix, state.version.last_term);
+        }
+        // Every log of the sender's term or a later one holds what the sender knew as committed.
+        if self.last_term >= state.version.last_term {
+            self.raise_committed_count(state.committed_count);
+        }
+        self.promised_term = self
+            .promised_term
+            .max(state.promised_term)
+            .max(self.last_term);
+        self.frames
+            .drop_blocks_before(self.find_first_retained_frame());
+    }
+
+    /// Builds the state that records only the promised term and the claim.
+    pub fn build_promise(&self, call_id: CallId) -> CallState {
+        CallState {
+            call_id,
+            origin: self.origin.encode(),
+            promised_term: self.promised_term,
+            claim: self.claim,
+            ..Default::default()
+        }
+    }
+
+    /// Builds the whole state. With `first_index`, which the receiver must know as committed, it
+    /// includes the records and the unarchived frames from that entry on.
+    pub fn build_state(&self, call_id: CallId, first_index: Option<u32>) -> CallState {
+        let suffix = first_index.map(|index| {
+            let start = self.split_entry_count(index.min(self.entry_count()));
+            let first_frame = start
+                .frame_count
+                .saturating_sub(1)
+                .max(self.find_first_retained_frame());
+            LogSuffix {
+                first_record: start.record_count,
+                records: self.records[start.record_count as usize..].to_vec(),
+                first_frame,
+                frames: self.frames.copy_range(first_frame..self.frames.end()),
+                is_closed: self.is_closed,
+            }
+        });
+        CallState {
+            version: self.version(),
+            committed_count: self.committed_count,
+            parts: self.parts.clone(),
+            suffix,
+            ..self.build_promise(call_id)
+        }
+    }
+
+    /// One archived frame is retained, because a takeover needs the last frame at once.
+    fn find_first_retained_frame(&self) -> u32 {
+        let droppable_count = self
+            .archived_frame_count()
+            .min(self.committed_length().frame_count);
+        droppable_count.saturating_sub(1).max(self.frames.start())
+    }
+
+    /// Counts the frames and the records among the first `entry_count` entries. It searches from
+    /// the end, because callers ask about recent entries.
+    fn split_entry_count(&self, entry_count: u32) -> LogLength {
+        let mut records = self.records.iter().zip(0..self.records.len() as u32);
+        let last_included =
+            records.rfind(|(record, index)| record.frame_count + index < entry_count);
+        let record_count = last_included.map_or(0, |(_, index)| index + 1);
+        LogLength {
+            frame_count: entry_count - record_count,
+            record_count,
+        }
+    }
+
+    #[inline]
+    fn raise_committed_count(&mut self, count: u32) {
+        self.committed_count = self.committed_count.max(count.min(self.entry_count()));
+    }
+
+    /// Truncates the log to the one that the writer adopted, if that is a prefix of this log. The
+    /// term changes only together with the whole adopted log, never for part of it.
+    #[cold]
+    fn start_term(&mut self, run: &Run<'_>, base_term: u32) -> Result<(), Rejection> {
+        let length = self.split_entry_count(run.first_index);
+        let is_prefix = run.first_index == self.committed_count
+            || (run.first_index > self.committed_count && base_term == self.last_term);
+        if !is_prefix || length.frame_count < self.frames.start() {
+            return Err(Rejection::Gap);
+        }
+        self.is_closed &= run.first_index == self.entry_count();
+        self.records.truncate(length.record_count as usize);
+        self.frames.truncate(length.frame_count);
+        self.last_term = run.term;
+        self.promised_term = run.term;
+        Ok(())
+    }
+
+    /// Does nothing unless the entries before `suffix` are committed here or archived.
+    fn replace_suffix(&mut self, suffix: &LogSuffix, last_term: u32) {
+        let committed = self.committed_length();
+        if suffix.first_record > committed.record_count
+            || !suffix.frames.len().is_multiple_of(FRAME_SIZE)
+        {
+            return;
+        }
+        if (self.frames.start()..=committed.frame_count).contains(&suffix.first_frame) {
+            self.frames.truncate(suffix.first_frame);
+        } else if suffix.first_frame <= self.archived_frame_count() {
+            self.frames = FrameBuffer::starting_at(suffix.first_frame);
+        } else {
+            return;
+        }
+        self.frames.extend(&suffix.frames);
+        self.records.truncate(suffix.first_record as usize);
+        // Copied, so that a record does not keep the whole message allocated.
+        self.records
+            .extend(suffix.records.iter().map(|record| LoggedRecord {
+                frame_count: record.frame_count,
+                body: Bytes::copy_from_slice(&record.body),
+            }));
+        self.is_closed = suffix.is_closed;
+        self.last_term = last_term;
+        self.committed_count = self.committed_count.min(self.entry_count());
+    }
+}
+
+fn count_archived_frames(parts: &[AudioPart]) -> u32 {
+    parts
+        .last()
+        .map_or(0, |part| part.first_frame.saturating_add(part.frame_count))
+}
