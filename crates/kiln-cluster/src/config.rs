@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -58,6 +58,8 @@ pub struct ClaimsEndpoint {
     pub url: Option<String>,
     /// The bearer token.
     pub token: Option<String>,
+    /// The limit on concurrent requests. Defaults to the stand-in server's, or a tenth of `calls`.
+    pub max_in_flight: Option<u32>,
 }
 
 /// One machine and its share of the nodes.
@@ -276,7 +278,8 @@ pub struct ClusterConfig {
 impl ClusterConfig {
     /// Reads and validates the cluster file at `path`.
     pub fn load(path: &Path, overrides: &[Override]) -> Result<Self> {
-        let file = kiln_models::toml_file::load_toml::<ClusterFile>(path)?.apply_overrides(overrides)?;
+        let file =
+            kiln_models::toml_file::load_toml::<ClusterFile>(path)?.apply_overrides(overrides)?;
         file.validate()
             .with_context(|| path.display().to_string())?;
         Ok(Self {
@@ -304,6 +307,34 @@ impl ClusterConfig {
                 .unwrap_or(Path::new("data")),
         )
         .join(name)
+    }
+
+    /// Creates the directories for process ids and output, readable only by their owner.
+    pub fn create_data_directories(&self) -> Result<()> {
+        ["run", "output"]
+            .map(|name| self.get_data_path(name))
+            .iter()
+            .try_for_each(|directory| {
+                std::fs::DirBuilder::new()
+                    .recursive(true)
+                    .mode(0o700)
+                    .create(directory)
+                    .with_context(|| format!("cannot create {}", directory.display()))
+            })
+    }
+
+    /// Returns the number of concurrent requests that the claims system accepts.
+    pub fn get_claims_concurrency_limit(&self) -> u32 {
+        let server_limit = self
+            .file
+            .claims_server
+            .get("max_in_flight")
+            .and_then(|limit| limit.as_integer()?.try_into().ok());
+        self.file
+            .claims
+            .max_in_flight
+            .or(server_limit)
+            .unwrap_or(self.file.calls.div_ceil(10).max(4))
     }
 
     /// Loads the model profile.

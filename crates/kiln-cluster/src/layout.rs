@@ -68,6 +68,24 @@ struct LayoutOverrides {
 pub struct PortReservation(Vec<TcpListener>);
 
 impl PortReservation {
+    /// Reserves the ports of the loopback `hosts` that no other process has reserved.
+    pub fn reserve_hosts(hosts: &[Host]) -> Self {
+        let hosts = hosts
+            .iter()
+            .filter(|host| host.is_loopback() && host.has_listeners());
+        Self(
+            hosts
+                .filter_map(|host| {
+                    TcpListener::bind((
+                        Ipv4Addr::LOCALHOST,
+                        host.first_port + RESERVATION_PORT_OFFSET,
+                    ))
+                    .ok()
+                })
+                .collect(),
+        )
+    }
+
     fn reserve_block(&mut self) -> Result<u16> {
         let mut candidates: Vec<u16> = PORT_RANGE.step_by(PORTS_PER_HOST.into()).collect();
         candidates.shuffle(&mut rand::rng());
@@ -128,6 +146,16 @@ pub fn plan_local_cluster(options: &LocalOptions) -> Result<(ClusterFile, PortRe
             .transpose()?,
         seed: options.seed.map(|seed| (seed ^ seed >> 32) as u32),
         claims_server: options.claims_server.clone(),
+        console: options
+            .has_console
+            .then(|| {
+                (
+                    "token".to_owned(),
+                    format!("{:032x}", rand::random::<u128>()).into(),
+                )
+            })
+            .into_iter()
+            .collect(),
         hosts,
         ..ClusterFile::default()
     };

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::Thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
 
 use crate::usage::read_cpu_seconds;
@@ -70,24 +70,17 @@ pub fn find_supervisor(config: &ClusterConfig, host: Option<&str>) -> Option<Pid
 impl Supervisor {
     /// Creates a supervisor with no nodes. Fails if `host` already has one.
     pub fn new(program: PathBuf, config: ClusterConfig, host: Option<&str>) -> Result<Self> {
-        for directory in ["run", "output"].map(|name| config.get_data_path(name)) {
-            std::os::unix::fs::DirBuilderExt::mode(
-                std::fs::DirBuilder::new().recursive(true),
-                0o700,
-            )
-            .create(&directory)
-            .with_context(|| format!("cannot create {}", directory.display()))?;
-        }
+        config.create_data_directories()?;
         let mut lock = File::options()
             .append(true)
             .create(true)
             .open(get_lock_path(&config, host))?;
-        lock.try_lock().map_err(|_| {
-            anyhow!(
-                "the cluster of {} is already running",
-                config.path.display()
-            )
-        })?;
+        ensure!(
+            find_supervisor(&config, host).is_none(),
+            "the cluster of {} is already running",
+            config.path.display()
+        );
+        lock.lock()?;
         lock.set_len(0)?;
         lock.write_all(std::process::id().to_string().as_bytes())?;
 
@@ -120,7 +113,7 @@ impl Supervisor {
     }
 
     /// Starts `node` unless it is running.
-    pub fn add_node(&self, node: NodeSpec, extra_arguments: Vec<String>) {
+    pub(crate) fn add_node(&self, node: NodeSpec, extra_arguments: Vec<String>) {
         let name = node.name.clone();
         let process = Process {
             node,
@@ -134,15 +127,6 @@ impl Supervisor {
             .entry(name.clone())
             .or_insert(process);
         self.start_nodes(&[name]);
-    }
-
-    /// Lists the nodes that have been added.
-    pub fn list_nodes(&self) -> Vec<NodeSpec> {
-        self.lock_state()
-            .processes
-            .values()
-            .map(|process| process.node.clone())
-            .collect()
     }
 
     /// Describes each process that failed to start or exited without being asked to.
@@ -209,8 +193,24 @@ impl Supervisor {
         self.kill_nodes(&names);
     }
 
-    /// Drains `nodes` role by role, gateways first, and kills a role that takes over `timeout`.
-    pub fn drain_nodes(&self, mut nodes: Vec<NodeSpec>, timeout: Duration) {
+    /// Starts the missing `expected_nodes` and drains all others.
+    ///
+    /// Roles drain one after another, gateways first. A role that takes over `timeout` is killed.
+    pub fn set_nodes(&self, expected_nodes: Vec<NodeSpec>, timeout: Duration) {
+        let mut nodes: Vec<NodeSpec> = self
+            .lock_state()
+            .processes
+            .values()
+            .map(|process| process.node.clone())
+            .collect();
+        nodes.retain(|node| {
+            expected_nodes
+                .iter()
+                .all(|expected| expected.name != node.name)
+        });
+        expected_nodes
+            .into_iter()
+            .for_each(|node| self.add_node(node, Vec::new()));
         nodes.sort_by_key(|node| std::cmp::Reverse(node.kind));
         for group in nodes.chunk_by(|left, right| left.kind.command() == right.kind.command()) {
             let names: Vec<String> = group.iter().map(|node| node.name.clone()).collect();

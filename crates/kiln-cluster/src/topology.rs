@@ -122,7 +122,8 @@ fn get_listen_ip(address: &str) -> IpAddr {
 }
 
 impl Host {
-    pub(crate) fn is_loopback(&self) -> bool {
+    /// Returns whether only this machine can reach the host's address.
+    pub fn is_loopback(&self) -> bool {
         get_listen_ip(&self.address).is_loopback()
     }
 

@@ -19,7 +19,7 @@ pub use time::Timestamp;
 macro_rules! include_packages {
     ($($package:ident),*) => {$(
         #[doc = concat!("The messages of `proto/", stringify!($package), ".proto`.")]
-        #[allow(missing_docs, clippy::large_enum_variant)]
+        #[allow(missing_docs, clippy::large_enum_variant, clippy::module_inception)]
         pub mod $package {
             include!(concat!(env!("OUT_DIR"), "/kiln.", stringify!($package), ".rs"));
         }

@@ -1,0 +1,284 @@
+//! `kiln cluster`: starting, stopping and reconfiguring a host's share of a cluster.
+
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{ExitCode, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use kiln_cluster::{
+    Cluster, ClusterConfig, LocalOptions, NodeSpec, Override, PortReservation, Supervisor,
+    find_supervisor, plan_local_cluster,
+};
+use rustix::process::{Signal, kill_process};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
+
+use super::cluster_status::{print_endpoints, print_status};
+use super::{ConfigArgument, LOCAL_CONFIG_PATH};
+use crate::nodes::check_settings;
+
+const DEFAULT_CALLS: u32 = 100;
+const READY_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long each role may take to hand its calls to other hosts.
+const HOST_DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same when the whole cluster stops, so that no node is left to take a call.
+const CLUSTER_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// Act on this host's share of the nodes [default: every node]
+    #[arg(long, value_name = "NAME", env = "KILN_HOST", global = true)]
+    host: Option<String>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Start the nodes in the background and wait until the cluster is ready
+    Up(UpArguments),
+    /// Drain and stop the nodes; the data stays
+    Down,
+    /// Show each node's state; the exit status is 1 unless all are ready
+    Status {
+        /// Print every node's counters and gauges as JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Run the nodes in the foreground, for a service manager
+    Run,
+    /// Start the nodes that were added to the cluster file and drain the ones that were removed
+    Reload,
+    /// Drain and restart the nodes one after another, with the current binary and settings
+    Restart,
+    /// Validate the cluster file
+    Check,
+    /// Create the certificates for mutual TLS
+    Certificates {
+        /// The directory to create, for `tls_directory` on every host
+        output_directory: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+struct UpArguments {
+    /// Size a local cluster for this many concurrent calls [default: 100]
+    #[arg(long, value_name = "C", conflicts_with = "config")]
+    calls: Option<u32>,
+    /// The model profile of a local cluster [default: built in]
+    #[arg(long, value_name = "FILE", conflicts_with = "config")]
+    profile: Option<PathBuf>,
+    /// Change a setting of a local cluster
+    #[arg(
+        long = "set",
+        value_name = "SECTION.KEY=VALUE",
+        conflicts_with = "config"
+    )]
+    overrides: Vec<Override>,
+    /// Do not wait until the cluster is ready, as when other hosts start later
+    #[arg(long)]
+    no_wait: bool,
+}
+
+pub(crate) fn run(
+    Arguments {
+        config,
+        host,
+        command,
+    }: Arguments,
+) -> Result<ExitCode> {
+    let host = host.as_deref();
+    let load_checked = || load_checked_cluster(config.find_path()?, host);
+    match command {
+        Command::Up(arguments) => {
+            if config.config.is_none() {
+                write_local_config(&arguments)?;
+            }
+            start_in_background(&load_checked()?, host, arguments.no_wait)?;
+        }
+        Command::Down => {
+            let was_running = stop_supervisor(&config.load_cluster()?.config, host, Signal::TERM)?;
+            println!(
+                "{}",
+                if was_running {
+                    "The nodes have stopped."
+                } else {
+                    "No nodes were running."
+                }
+            );
+        }
+        Command::Status { json } => return print_status(&config.load_cluster()?, host, json),
+        Command::Run => supervise_nodes(&load_checked()?, host)?,
+        Command::Reload => kill_process(
+            find_supervisor(&load_checked()?.config, host)
+                .context("the cluster is not running on this machine")?,
+            Signal::HUP,
+        )?,
+        Command::Restart => load_checked()?.restart_nodes(host, |nodes| match nodes {
+            [node] => println!("Restarting {}", node.name),
+            _ => println!("Restarting {} workers", nodes.len()),
+        })?,
+        Command::Check => println!("{} is valid.", load_checked()?.config.path.display()),
+        Command::Certificates { output_directory } => {
+            kiln_net::generate_certificates(&output_directory)?
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn load_checked_cluster(path: &Path, host: Option<&str>) -> Result<Cluster> {
+    let cluster = Cluster::load(path)?;
+    check_settings(&cluster.config)?;
+    if let Some(host) = host {
+        ensure!(
+            cluster
+                .config
+                .file
+                .hosts
+                .iter()
+                .any(|entry| entry.name == host),
+            "--host {host}: {} has no host with this name",
+            path.display()
+        );
+    }
+    Ok(cluster)
+}
+
+/// Writes the local cluster file. An existing one is kept unless the arguments describe another cluster.
+fn write_local_config(arguments: &UpArguments) -> Result<()> {
+    let path = Path::new(LOCAL_CONFIG_PATH);
+    if path.exists()
+        && arguments.calls.is_none()
+        && arguments.profile.is_none()
+        && arguments.overrides.is_empty()
+    {
+        return Ok(());
+    }
+    let options = LocalOptions {
+        calls: arguments.calls.unwrap_or(DEFAULT_CALLS),
+        profile: arguments.profile.clone(),
+        overrides: arguments.overrides.clone(),
+        has_gateways: true,
+        has_console: true,
+        ..LocalOptions::default()
+    };
+    let config = ClusterConfig {
+        path: std::path::absolute(path)?,
+        file: plan_local_cluster(&options)?.0,
+    };
+    ensure!(
+        find_supervisor(&config, None).is_none(),
+        "a cluster is already running here: stop it with `kiln cluster down`"
+    );
+    check_settings(&config)?;
+    std::fs::create_dir_all(config.resolve_path(Path::new("")))?;
+    config.file.save(path)
+}
+
+fn start_in_background(cluster: &Cluster, host: Option<&str>, no_wait: bool) -> Result<()> {
+    let config = &cluster.config;
+    ensure!(
+        find_supervisor(config, host).is_none(),
+        "the cluster of {} is already running",
+        config.path.display()
+    );
+    config.create_data_directories()?;
+    let output_path =
+        config.get_data_path(&format!("output/supervisor-{}.log", host.unwrap_or("all")));
+    let mut command = std::process::Command::new(std::env::current_exe()?);
+    command
+        .args(["cluster", "run", "--config"])
+        .arg(&config.path)
+        .args(host.map(|host| format!("--host={host}")));
+    command
+        .process_group(0)
+        .stdin(Stdio::null())
+        .stdout(Stdio::null())
+        .stderr(std::fs::File::create(&output_path)?);
+    let mut supervisor = command.spawn()?;
+
+    // The supervisor's output holds only failures.
+    let check_output = || match std::fs::read_to_string(&output_path)? {
+        output if output.is_empty() => Ok(()),
+        output => bail!("{}", output.trim().trim_start_matches("error: ")),
+    };
+    while find_supervisor(config, host).is_none() && supervisor.try_wait()?.is_none() {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    if no_wait {
+        return check_output();
+    }
+    if let Err(error) = cluster.wait_until_ready(READY_TIMEOUT, check_output) {
+        if host.is_some() && check_output().is_ok() {
+            return Err(error.context("this host's nodes keep running"));
+        }
+        stop_supervisor(config, host, Signal::QUIT)?;
+        return Err(error);
+    }
+    println!(
+        "{} processes are ready for {} calls.",
+        cluster.nodes.len(),
+        config.file.calls
+    );
+    print_endpoints(cluster);
+    Ok(())
+}
+
+/// Signals the supervisor and waits until it has exited. Returns false if none was running.
+fn stop_supervisor(config: &ClusterConfig, host: Option<&str>, signal: Signal) -> Result<bool> {
+    let Some(pid) = find_supervisor(config, host) else {
+        return Ok(false);
+    };
+    kill_process(pid, signal)?;
+    while find_supervisor(config, host).is_some() {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    Ok(true)
+}
+
+fn list_share(cluster: &Cluster, host: Option<&str>) -> Result<Vec<NodeSpec>> {
+    let hosts = &cluster.config.file.hosts;
+    ensure!(
+        host.is_some() || hosts.iter().all(|entry| entry.is_loopback()),
+        "--host is required because the cluster spans several machines"
+    );
+    Ok(cluster
+        .nodes
+        .iter()
+        .filter(|node| host.is_none_or(|host| node.host == host))
+        .cloned()
+        .collect())
+}
+
+fn supervise_nodes(cluster: &Cluster, host: Option<&str>) -> Result<()> {
+    let mut signals = signal_hook::iterator::Signals::new([SIGHUP, SIGINT, SIGQUIT, SIGTERM])?;
+    let nodes = list_share(cluster, host)?;
+    let _ports = PortReservation::reserve_hosts(&cluster.config.file.hosts);
+    let supervisor = Supervisor::new(std::env::current_exe()?, cluster.config.clone(), host)?;
+    supervisor.set_nodes(nodes, HOST_DRAIN_TIMEOUT);
+    for signal in signals.forever() {
+        match signal {
+            SIGHUP => match load_checked_cluster(&cluster.config.path, host)
+                .and_then(|cluster| list_share(&cluster, host))
+            {
+                Ok(nodes) => supervisor.set_nodes(nodes, HOST_DRAIN_TIMEOUT),
+                Err(error) => tracing::error!("cannot reload: {error:#}"),
+            },
+            SIGQUIT => break,
+            _ => {
+                supervisor.set_nodes(
+                    Vec::new(),
+                    if host.is_some() {
+                        HOST_DRAIN_TIMEOUT
+                    } else {
+                        CLUSTER_DRAIN_TIMEOUT
+                    },
+                );
+                break;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,85 @@
+//! The output of `kiln cluster status` and `kiln cluster up`.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use kiln_cluster::{Cluster, NodeKind, Port};
+use kiln_protocol::node::{Role, Stage};
+
+pub(super) fn print_status(
+    cluster: &Cluster,
+    host: Option<&str>,
+    as_json: bool,
+) -> Result<ExitCode> {
+    let status = cluster.fetch_status()?;
+    let nodes = cluster
+        .nodes
+        .iter()
+        .filter(|node| host.is_none_or(|host| node.host == host));
+    let nodes: Vec<_> = nodes
+        .map(|node| (node, status.get_ready_process_id(node).is_some()))
+        .collect();
+    let is_ready = nodes.iter().all(|(_, is_ready)| *is_ready);
+    if as_json {
+        println!(
+            "{:#}",
+            serde_json::json!({ "is_ready": is_ready, "members": status.members })
+        );
+    } else {
+        println!("{:<26} {:<5} {:<22} STATE", "NODE", "ZONE", "ADDRESS");
+        for (node, is_ready) in nodes
+            .iter()
+            .filter(|(node, _)| node.kind.role() != Role::Worker)
+        {
+            let state = match status.members.get(&node.name) {
+                _ if *is_ready => "ready",
+                Some(member) if member.is_draining => "draining",
+                Some(_) => "not ready",
+                None => "unreachable",
+            };
+            println!(
+                "{:<26} {:<5} {:<22} {state}",
+                node.name,
+                node.zone,
+                node.get_address(Port::Main)
+            );
+        }
+        for stage in Stage::ALL {
+            let workers = nodes
+                .iter()
+                .filter(|(node, _)| node.kind == NodeKind::Worker { stage });
+            let ready_count = workers.clone().filter(|(_, is_ready)| *is_ready).count();
+            println!(
+                "{:<55} {ready_count} of {} ready",
+                format!("{} workers", stage.name()),
+                workers.count()
+            );
+        }
+    }
+    Ok(if is_ready {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
+}
+
+pub(super) fn print_endpoints(cluster: &Cluster) {
+    let find_node = |kind| cluster.nodes.iter().find(|node| node.kind == kind);
+    println!("Cluster file    {}", cluster.config.path.display());
+    if let Some(gateway) = find_node(NodeKind::Gateway) {
+        println!(
+            "Twilio webhook  http://{}/twilio/voice",
+            gateway.get_address(Port::Twilio)
+        );
+        println!(
+            "SIP             sip:claims@{}",
+            gateway.get_address(Port::Sip)
+        );
+    }
+    if let Some(console) = find_node(NodeKind::Console) {
+        println!(
+            "Console         http://{} (the token is `console.token` in the cluster file)",
+            console.get_address(Port::Main)
+        );
+    }
+}

@@ -1,0 +1,13 @@
+//! `kiln log`.
+
+use anyhow::Result;
+
+use super::NodeContext;
+
+pub(super) fn check_settings(_: &NodeContext) -> Result<()> {
+    Ok(())
+}
+
+pub(crate) fn run(_: &NodeContext, _: Option<std::path::PathBuf>) -> Result<()> {
+    anyhow::bail!("not implemented yet")
+}

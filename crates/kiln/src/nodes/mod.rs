@@ -1,0 +1,126 @@
+//! Builds each role's settings from the cluster file and runs one node.
+
+pub(crate) mod claims_server;
+pub(crate) mod console;
+pub(crate) mod controller;
+pub(crate) mod gateway;
+pub(crate) mod log;
+pub(crate) mod worker;
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use kiln_cluster::{ClusterConfig, NodeKind, NodeSpec, Override, Port};
+use kiln_net::{Node, NodeOptions};
+use kiln_protocol::node::Stage;
+
+use crate::commands::ConfigArgument;
+
+#[derive(clap::Args)]
+pub(crate) struct NodeArguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// The node's name, ROLE-HOST-INDEX; optional if the cluster has one node of this role
+    #[arg(long)]
+    name: Option<String>,
+    /// Change a setting for this node
+    #[arg(long = "set", value_name = "SECTION.KEY=VALUE")]
+    overrides: Vec<Override>,
+    /// A file with the milliseconds that a log replica adds to each sync, for the `slow` fault
+    #[arg(long, hide = true)]
+    pub(crate) sync_delay_file: Option<PathBuf>,
+}
+
+/// One node and its cluster.
+pub(crate) struct NodeContext {
+    pub(crate) config: ClusterConfig,
+    pub(crate) spec: NodeSpec,
+}
+
+impl NodeArguments {
+    /// Finds the node that `kiln <command>` is to run.
+    pub(crate) fn load_context(&self, command: &str, stage: Option<Stage>) -> Result<NodeContext> {
+        let config = ClusterConfig::load(self.config.find_path()?, &self.overrides)?;
+        let mut nodes = config.list_nodes();
+        nodes.retain(|node| {
+            node.kind.command() == command
+                && stage.is_none_or(|stage| node.kind == NodeKind::Worker { stage })
+        });
+        let is_selected = |node: &&NodeSpec| {
+            self.name
+                .as_ref()
+                .map_or(nodes.len() == 1, |name| node.name == *name)
+        };
+        let Some(spec) = nodes.iter().find(is_selected) else {
+            let names: Vec<&str> = nodes
+                .iter()
+                .take(12)
+                .map(|node| node.name.as_str())
+                .collect();
+            bail!(
+                "--name must be one of the {} {command} nodes in {}: {}",
+                nodes.len(),
+                config.path.display(),
+                names.join(", ")
+            );
+        };
+        Ok(NodeContext {
+            spec: spec.clone(),
+            config,
+        })
+    }
+}
+
+impl NodeContext {
+    /// Joins the cluster. SIGTERM then drains the node.
+    pub(crate) fn start_node(&self) -> Result<Node> {
+        let listen = self
+            .spec
+            .kind
+            .is_member()
+            .then(|| self.spec.get_listen_address(Port::Main));
+        let mut node = Node::start(NodeOptions {
+            member: self.config.build_member(&self.spec),
+            listen,
+            cluster: self.config.load_access()?,
+        })?;
+        node.drain_on_sigterm()?;
+        tracing::info!(
+            name = self.spec.name,
+            version = env!("CARGO_PKG_VERSION"),
+            "node started"
+        );
+        Ok(node)
+    }
+
+    /// Returns the directory of the node's durable data.
+    pub(crate) fn get_data_directory(&self) -> PathBuf {
+        self.config.get_data_path(&self.spec.name)
+    }
+
+    /// Derives the seed of the node's simulated latencies from the cluster's seed, if it has one.
+    pub(crate) fn derive_seed(&self) -> u64 {
+        let cluster_seed = self.config.file.seed.map_or_else(rand::random, u64::from);
+        xxhash_rust::xxh3::xxh3_64_with_seed(self.spec.name.as_bytes(), cluster_seed)
+    }
+}
+
+/// Validates every role's section, so that a bad setting is reported before any node starts.
+pub(crate) fn check_settings(config: &ClusterConfig) -> Result<()> {
+    let mut nodes = config.list_nodes();
+    nodes.dedup_by_key(|node| node.kind);
+    nodes.into_iter().try_for_each(|spec| {
+        let check = match spec.kind {
+            NodeKind::ClaimsServer => claims_server::check_settings,
+            NodeKind::Console => console::check_settings,
+            NodeKind::Controller => controller::check_settings,
+            NodeKind::Gateway => gateway::check_settings,
+            NodeKind::Log { .. } => log::check_settings,
+            NodeKind::Worker { .. } => worker::check_settings,
+        };
+        check(&NodeContext {
+            config: config.clone(),
+            spec,
+        })
+    })
+}

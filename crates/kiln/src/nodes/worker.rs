@@ -1,0 +1,82 @@
+//! `kiln worker`.
+
+use std::num::NonZeroU16;
+use std::sync::Arc;
+
+use anyhow::Result;
+use kiln_agent::{Dialogue, Toolbox};
+use kiln_cluster::{ClusterConfig, Host};
+use kiln_models::SimulatedModel;
+use kiln_protocol::node::Stage;
+use kiln_worker::{Settings, ToolModel};
+
+use super::{NodeArguments, NodeContext};
+use crate::ToolBackend;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// asr, turn_detector, reasoning, tts or tool
+    #[arg(long)]
+    stage: Stage,
+    #[command(flatten)]
+    node: NodeArguments,
+}
+
+fn count_workers<'a>(hosts: impl Iterator<Item = &'a Host>, stage: Stage) -> u32 {
+    hosts.filter_map(|host| host.workers.get(&stage)).sum()
+}
+
+/// Divides the external system's concurrency limit among the tool workers.
+pub(crate) fn build_tool_backend(config: &ClusterConfig) -> Result<ToolBackend> {
+    let share = config.get_claims_concurrency_limit()
+        / count_workers(config.file.hosts.iter(), Stage::Tool).max(1);
+    let max_in_flight =
+        NonZeroU16::new(share.try_into().unwrap_or(u16::MAX)).unwrap_or(NonZeroU16::MIN);
+    Ok(ToolBackend {
+        url: config.get_claims_url()?,
+        token: config.file.claims.token.clone(),
+        max_in_flight,
+    })
+}
+
+pub(super) fn check_settings(NodeContext { config, .. }: &NodeContext) -> Result<()> {
+    config.parse_section::<Settings>("worker", &config.file.worker)?;
+    config.load_profile()?;
+    build_tool_backend(config).map(drop)
+}
+
+pub(crate) fn run(
+    arguments: &Arguments,
+    agent: Arc<dyn Dialogue>,
+    build_toolbox: &dyn Fn(ToolBackend) -> Result<Toolbox>,
+) -> Result<()> {
+    let stage = arguments.stage;
+    let context = arguments.node.load_context("worker", Some(stage))?;
+    let NodeContext { config, spec } = &context;
+    let settings = Settings {
+        index_in_zone: spec.index_in_zone as usize,
+        zone_worker_count: count_workers(
+            config
+                .file
+                .hosts
+                .iter()
+                .filter(|host| host.zone == spec.zone),
+            stage,
+        ) as usize,
+        ..config.parse_section("worker", &config.file.worker)?
+    };
+    let node = context.start_node()?;
+    if stage == Stage::Tool {
+        let model = ToolModel::new(build_toolbox(build_tool_backend(config)?)?, node.handle())?;
+        kiln_worker::run(settings, node, model)?;
+    } else {
+        let model = SimulatedModel::new(
+            stage,
+            Arc::new(config.load_profile()?),
+            agent,
+            context.derive_seed(),
+        );
+        kiln_worker::run(settings, node, model)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,43 @@
+//! Process-wide set-up: logging, the descriptor limit and the tie to a supervisor.
+
+use std::io::IsTerminal;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Resource, Rlimit, Signal};
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
+
+pub(crate) fn set_up_process() -> Result<()> {
+    if let Ok(supervisor_pid) = std::env::var("KILN_SUPERVISOR_PID") {
+        // No node outlives its supervisor, even if that is killed.
+        rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+        ensure!(
+            Pid::as_raw(rustix::process::getppid()).to_string() == supervisor_pid,
+            "supervisor {supervisor_pid} has exited"
+        );
+    }
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    rustix::process::setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )?;
+
+    let filter: Targets = std::env::var("KILN_LOG")
+        .as_deref()
+        .unwrap_or("warn,kiln=info")
+        .parse()
+        .context("KILN_LOG")?;
+    // The SIP library logs whole messages, which hold callers' numbers.
+    let registry =
+        tracing_subscriber::registry().with(filter.with_target("rsipstack", LevelFilter::OFF));
+    let output = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
+    if std::io::stderr().is_terminal() {
+        registry.with(output).init();
+    } else {
+        registry.with(output.json().flatten_event(true)).init();
+    }
+    Ok(())
+}
