@@ -337,6 +337,25 @@ impl ClusterConfig {
             .unwrap_or(self.file.calls.div_ceil(10).max(4))
     }
 
+    /// Returns the `[archive]` section. Its default directory is `archive` in the data directory.
+    pub fn load_archive_settings(&self) -> Result<kiln_archive::Settings> {
+        let mut settings: kiln_archive::Settings =
+            self.parse_section("archive", &self.file.archive)?;
+        // An archive on each host's own disk would hide tombstones from the other replicas.
+        ensure!(
+            !self.file.archive.is_empty() || self.file.hosts.iter().all(Host::is_loopback),
+            "{}: `archive`: a cluster on several machines needs `archive.s3`, or an `archive.directory` that all hosts share",
+            self.path.display()
+        );
+        let has_directory = self.file.archive.contains_key("directory");
+        settings.directory = if has_directory {
+            self.resolve_path(&settings.directory)
+        } else {
+            self.get_data_path("archive")
+        };
+        Ok(settings)
+    }
+
     /// Loads the model profile.
     pub fn load_profile(&self) -> Result<kiln_models::Profile> {
         let path = self
