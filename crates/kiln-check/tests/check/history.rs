@@ -1,0 +1,313 @@
+//! A small, correct history of one call that ends in a payout, as editable data.
+
+use kiln_check::{
+    CallObservation, FaultHistory, Findings, LoggedCall, Report, Transport, WordKind,
+};
+use kiln_claims::api::{
+    Claim, Cover, LedgerEntry, LedgerEvent, Offer, Operation, Payment, Request, Response,
+};
+use kiln_models::script::{AgentWordFrame, ScriptEncoder, ScriptFrame};
+use kiln_protocol::dialogue::{Action, ActionId, ActionResult, ActionStatus, Plan, StepInput};
+use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::record::record::Kind;
+use kiln_protocol::record::{ActionReleased, CallClosed, EpochRaised, Record, StepCommitted, Word};
+use kiln_protocol::{Audio, CallId, Epoch, Timestamp, hash_transcript};
+use serde_json::json;
+
+const CALL_ID: CallId = CallId::new(1_800_000_000_000, 0, 1);
+const CALLER_NUMBER: &str = "+441632960001";
+pub const FRAME_COUNT: u32 = 1000;
+pub const WORD_FRAMES: u32 = 10;
+pub const OFFER_FRAME: u32 = 100;
+pub const APPROVAL_FRAME: u32 = 300;
+pub const CONFIRMATION_FRAME: u32 = 600;
+/// The gateway's clock minus the caller's.
+const GATEWAY_CLOCK_OFFSET_US: u64 = 7_000_000_000;
+
+pub struct AgentFrame {
+    pub arrived_at: Timestamp,
+    pub content: AgentWordFrame,
+    pub envelope: (Epoch, u32),
+}
+
+pub struct History {
+    transport: Transport,
+    pub sent_frames: Vec<Option<Audio>>,
+    pub acknowledged_count: u32,
+    /// Text, first frame and kind.
+    pub spoken_words: Vec<(&'static str, u32, WordKind)>,
+    pub approval_frame: Option<u32>,
+    pub withdrawal_frame: Option<u32>,
+    pub agent_frames: Vec<AgentFrame>,
+    pub logged_frames: Vec<CallerFrame>,
+    pub records: Vec<Record>,
+    pub ledger: Vec<LedgerEntry>,
+    pub faults: FaultHistory,
+}
+
+pub fn get_frame_time(frame: u32) -> Timestamp {
+    Timestamp::from_millis(1000 + 20 * u64::from(frame))
+}
+
+impl History {
+    pub fn new(transport: Transport) -> Self {
+        let mut history = Self {
+            transport,
+            sent_frames: Vec::new(),
+            acknowledged_count: FRAME_COUNT,
+            spoken_words: Vec::new(),
+            approval_frame: Some(APPROVAL_FRAME),
+            withdrawal_frame: None,
+            agent_frames: Vec::new(),
+            logged_frames: Vec::new(),
+            records: Vec::new(),
+            ledger: Vec::new(),
+            faults: FaultHistory::default(),
+        };
+        let mut encoder = ScriptEncoder::new(1);
+        for sequence in 0..FRAME_COUNT {
+            let audio = encoder.encode_frame(&ScriptFrame::Silence);
+            history.sent_frames.push(Some(audio));
+            history.logged_frames.push(CallerFrame {
+                sequence,
+                leg: 0,
+                flags: 0,
+                keypad: 0,
+                client_clock_us: history.get_client_clock(sequence),
+                played_epoch: Epoch::default(),
+                played_frame_count: 0,
+                audio,
+            });
+        }
+        let offer = Offer {
+            offer_id: "offer-1".into(),
+            amount: 2400,
+        };
+        let claim = Claim {
+            claim_id: "claim-1".into(),
+            policy_number: "4155501234".into(),
+            cover: Cover {
+                cover_limit: 50_000,
+                excess: 100,
+            },
+            offer: offer.clone(),
+            payment: None,
+        };
+        let lookup = Action {
+            tool: Operation::LookUpClaim.tool_name().into(),
+            arguments: "{}".into(),
+            ..Default::default()
+        };
+        history.add_turn(
+            1,
+            (20, "the payout please"),
+            (OFFER_FRAME, "Our offer is 2400 pounds. Do you approve?"),
+            lookup,
+            json!(claim),
+        );
+        let payout = Action {
+            tool: Operation::PayOffer.tool_name().into(),
+            arguments: json!(offer).to_string(),
+            business_key: Some(offer.offer_id.clone()),
+            needs_hold: true,
+            ..Default::default()
+        };
+        let payment = Payment {
+            offer_id: offer.offer_id,
+            amount: offer.amount,
+            reference: 7,
+        };
+        let confirmation = "Your 2400 pounds has been paid, and the reference is 7.";
+        history.add_turn(
+            2,
+            (APPROVAL_FRAME, "yes"),
+            (CONFIRMATION_FRAME, confirmation),
+            payout,
+            json!(payment),
+        );
+        history.add_record(FRAME_COUNT, Kind::CallClosed(CallClosed::default()));
+        history
+    }
+
+    /// Adds her words, their commit, an action with its `response`, and the reply.
+    fn add_turn(
+        &mut self,
+        turn: u32,
+        (first_frame, transcript): (u32, &'static str),
+        (reply_frame, reply): (u32, &str),
+        action: Action,
+        response: serde_json::Value,
+    ) {
+        let (epoch, id) = (
+            Epoch::new(1, turn),
+            ActionId {
+                turn,
+                step: 0,
+                index: 0,
+            },
+        );
+        let mut words = Vec::new();
+        for (first_frame, text) in (first_frame..)
+            .step_by(WORD_FRAMES as usize)
+            .zip(transcript.split(' '))
+        {
+            self.spoken_words
+                .push((text, first_frame, WordKind::Speech));
+            words.push(Word {
+                text: text.into(),
+                first_frame,
+                end_frame: first_frame + WORD_FRAMES,
+                ..Default::default()
+            });
+        }
+        self.ledger.push(LedgerEntry {
+            request: Request {
+                operation: Operation::from_tool_name(&action.tool).unwrap(),
+                idempotency_key: action.build_idempotency_key(CALL_ID, id),
+                call_id: CALL_ID.to_string(),
+                body: action.arguments.clone(),
+            },
+            caller_number: CALLER_NUMBER.into(),
+            event: LedgerEvent::Applied(Response {
+                status: 200,
+                body: response.to_string(),
+            }),
+        });
+        let needs_hold = action.needs_hold;
+        let step = StepCommitted {
+            turn,
+            epoch,
+            words,
+            input: StepInput {
+                transcript: transcript.into(),
+                ..Default::default()
+            },
+            reply: reply.into(),
+            plan: Plan {
+                actions: vec![action],
+                ..Default::default()
+            },
+            ..Default::default()
+        };
+        self.add_record(
+            first_frame,
+            Kind::EpochRaised(EpochRaised {
+                epoch,
+                ..Default::default()
+            }),
+        );
+        self.add_record(first_frame + 50, Kind::StepCommitted(step));
+        if needs_hold {
+            self.add_record(
+                reply_frame,
+                Kind::ActionReleased(ActionReleased {
+                    id,
+                    ..Default::default()
+                }),
+            );
+        }
+        self.add_record(
+            reply_frame,
+            Kind::ActionFinished(ActionResult {
+                id,
+                status: ActionStatus::Succeeded.into(),
+                ..Default::default()
+            }),
+        );
+        for (word_index, text) in (0..).zip(reply.split(' ')) {
+            for position in 0..WORD_FRAMES {
+                let frame_index = u32::from(word_index) * WORD_FRAMES + position;
+                let content = AgentWordFrame {
+                    text: text.into(),
+                    word_index,
+                    position: position as u8,
+                    frame_count: WORD_FRAMES as u8,
+                    frame_index,
+                    turn,
+                    term: epoch.term,
+                    attempt: epoch.attempt,
+                    transcript_hash: hash_transcript(transcript).into(),
+                    ..Default::default()
+                };
+                self.agent_frames.push(AgentFrame {
+                    arrived_at: get_frame_time(reply_frame + frame_index),
+                    content,
+                    envelope: (epoch, frame_index),
+                });
+            }
+        }
+    }
+
+    fn add_record(&mut self, frame_count: u32, kind: Kind) {
+        self.records.push(Record {
+            frame_count,
+            client_clock_us: self.get_client_clock(frame_count),
+            kind: Some(kind),
+            ..Default::default()
+        });
+    }
+
+    pub fn get_client_clock(&self, frame: u32) -> u64 {
+        get_frame_time(frame).as_micros()
+            + if self.transport == Transport::Carrier {
+                GATEWAY_CLOCK_OFFSET_US
+            } else {
+                0
+            }
+    }
+
+    pub fn get_step(&mut self, turn: u32) -> &mut StepCommitted {
+        self.records
+            .iter_mut()
+            .find_map(|record| match &mut record.kind {
+                Some(Kind::StepCommitted(step)) if step.turn == turn => Some(step),
+                _ => None,
+            })
+            .unwrap()
+    }
+
+    pub fn build_report(mut self) -> Report {
+        let is_ingest = self.transport == Transport::Ingest;
+        let mut observation = CallObservation::new(
+            self.transport,
+            CALLER_NUMBER,
+            is_ingest.then_some(CALL_ID),
+            get_frame_time(0),
+        );
+        for (index, audio) in (0..).zip(&self.sent_frames) {
+            observation.record_caller_frame(get_frame_time(index), audio.as_ref());
+        }
+        observation.record_acknowledged(self.acknowledged_count);
+        self.spoken_words
+            .sort_by_key(|(_, first_frame, _)| *first_frame);
+        for (text, first_frame, kind) in self.spoken_words {
+            observation.record_word(text.into(), first_frame, WORD_FRAMES, kind);
+        }
+        self.approval_frame
+            .into_iter()
+            .for_each(|frame| observation.record_approval(frame));
+        self.withdrawal_frame
+            .into_iter()
+            .for_each(|frame| observation.record_withdrawal(frame));
+        for frame in &self.agent_frames {
+            observation.record_agent_frame(
+                frame.arrived_at,
+                &frame.content,
+                is_ingest.then_some(frame.envelope),
+            );
+        }
+        let mut log = LoggedCall {
+            call_id: CALL_ID,
+            records: self.records,
+            ..Default::default()
+        };
+        log.frames.append_frames(&self.logged_frames);
+
+        let mut call_findings = Findings::default();
+        call_findings.check_call(&observation, Some(&log), &self.faults);
+        // The path that findings take between generator machines.
+        let mut findings = Findings::default();
+        findings.merge(serde_json::from_value(json!(call_findings)).unwrap());
+        findings.check_ledger(&self.ledger)
+    }
+}

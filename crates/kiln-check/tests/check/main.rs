@@ -1,0 +1,4 @@
+//! Each test corrupts a good history and expects exactly one violation key.
+
+mod history;
+mod violations;

@@ -1,0 +1,337 @@
+//! Corruptions for every violation key, with the boundary at which each definition applies.
+
+use kiln_check::ViolationKey::{self, *};
+use kiln_check::{PayoutCounts, Report, Transport, WordKind};
+use kiln_claims::api::LedgerEvent;
+use kiln_protocol::CallId;
+use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::record::record::Kind;
+
+use crate::history::*;
+
+#[track_caller]
+fn assert_key_on(
+    transport: Transport,
+    expected: Option<ViolationKey>,
+    corrupt: impl Fn(&mut History),
+) -> Report {
+    let mut history = History::new(transport);
+    corrupt(&mut history);
+    let report = history.build_report();
+    let keys: Vec<_> = report
+        .violations
+        .counts
+        .iter()
+        .filter(|(_, count)| **count > 0)
+        .map(|(key, _)| *key)
+        .collect();
+    assert_eq!(
+        keys,
+        Vec::from_iter(expected),
+        "{transport:?}: {:#?}",
+        report.violations.examples
+    );
+    report
+}
+
+/// Asserts that `corrupt` causes violations of the `expected` key and no other, on both transports.
+#[track_caller]
+fn assert_key(
+    expected: impl Into<Option<ViolationKey>> + Copy,
+    corrupt: impl Fn(&mut History),
+) -> Report {
+    assert_key_on(Transport::Carrier, expected.into(), &corrupt);
+    assert_key_on(Transport::Ingest, expected.into(), &corrupt)
+}
+
+fn remove_confirmation(history: &mut History) {
+    history.agent_frames.retain(|frame| frame.content.turn != 2);
+}
+
+#[test]
+fn good_history_has_no_violation() {
+    let Report {
+        checked, payouts, ..
+    } = assert_key(None, |_| {});
+    assert_eq!(
+        (
+            checked.caller_frames,
+            checked.agent_frames,
+            checked.cancellations,
+            checked.payouts
+        ),
+        (1000, 190, 2, 1)
+    );
+    assert_eq!(
+        payouts,
+        PayoutCounts {
+            approved: 1,
+            paid: 1,
+            ..Default::default()
+        }
+    );
+    assert_eq!(FramesLost.to_string(), "frames_lost");
+}
+
+#[test]
+fn detects_frames_lost() {
+    assert_key(FramesLost, |history| {
+        history.logged_frames[900].audio[159] ^= 1
+    });
+    assert_key(FramesLost, |history| {
+        history.logged_frames[900].flags = CallerFrame::LOST
+    });
+    assert_key(FramesLost, |history| history.logged_frames.swap(900, 901));
+    assert_key(FramesLost, |history| {
+        history
+            .logged_frames
+            .insert(900, history.logged_frames[900])
+    });
+    assert_key(FramesLost, |history| history.logged_frames.truncate(999));
+    assert_key_on(Transport::Ingest, None, |history| {
+        history.logged_frames.truncate(999);
+        history.acknowledged_count = 999;
+    });
+    assert_key(None, |history| {
+        history.sent_frames[900] = None;
+        history.logged_frames[900].flags = CallerFrame::LOST;
+    });
+}
+
+#[test]
+fn gateway_gap_is_exempt_only_if_logged_and_caused_by_a_fault() {
+    for (fault_frame, leg, expected) in [
+        (805, 1, None),
+        (805, 0, Some(FramesLost)),
+        (840, 1, Some(FramesLost)),
+    ] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history
+                .faults
+                .gateway_faults
+                .push(get_frame_time(fault_frame)..get_frame_time(900));
+            history.logged_frames.drain(800..850);
+            for (index, frame) in (0..).zip(&mut history.logged_frames[800..]) {
+                (frame.leg, frame.sequence) = (leg, if leg == 0 { 800 + index } else { index });
+            }
+        });
+    }
+}
+
+#[test]
+fn detects_words_lost() {
+    assert_key(WordsLost, |history| history.get_step(1).words.swap(0, 1));
+    assert_key(WordsLost, |history| {
+        history.get_step(1).words[1].text = "<unk>".into()
+    });
+    assert_key(WordsLost, |history| {
+        let word = history.get_step(1).words[2].clone();
+        history.get_step(2).words.insert(0, word);
+    });
+    assert_key(None, |history| {
+        history
+            .spoken_words
+            .push(("mm-hmm", 200, WordKind::Backchannel))
+    });
+    assert_key(None, |history| {
+        history.spoken_words.push(("open", 900, WordKind::Speech))
+    });
+    for (lost_count, expected) in [(5, Some(WordsLost)), (6, None)] {
+        assert_key(expected, |history| {
+            history
+                .spoken_words
+                .push(("kitchen", 200, WordKind::Speech));
+            for index in 200..200 + lost_count {
+                (
+                    history.sent_frames[index],
+                    history.logged_frames[index].flags,
+                ) = (None, CallerFrame::LOST);
+            }
+        });
+    }
+}
+
+#[test]
+fn detects_stale_audio() {
+    let last_offer_frame = OFFER_FRAME + 8 * WORD_FRAMES - 1;
+    for (stale_frame_count, expected) in [(5, None), (6, Some(StaleAudio))] {
+        assert_key(expected, |history| {
+            let client_clock_us = history.get_client_clock(last_offer_frame - stale_frame_count);
+            let cancellation = history
+                .records
+                .iter_mut()
+                .rfind(|record| matches!(record.kind, Some(Kind::EpochRaised(_))));
+            cancellation.unwrap().client_clock_us = client_clock_us;
+        });
+    }
+}
+
+#[test]
+fn detects_audio_disorder() {
+    assert_key(AudioDisorder, |history| history.agent_frames.swap(3, 4));
+    for hole in [0..1, 4..5, 9..10, 70..71] {
+        assert_key(AudioDisorder, |history| {
+            drop(history.agent_frames.drain(hole.clone()))
+        });
+    }
+    // A whole word.
+    assert_key(AudioDisorder, |history| {
+        drop(history.agent_frames.drain(60..70))
+    });
+    assert_key(AudioDisorder, |history| {
+        history.agent_frames.insert(
+            5,
+            AgentFrame {
+                ..history.agent_frames[5]
+            },
+        )
+    });
+    assert_key(AudioDisorder, |history| {
+        for frame in history
+            .agent_frames
+            .iter_mut()
+            .filter(|frame| frame.content.turn == 1)
+        {
+            (frame.content.attempt, frame.envelope.0.attempt) = (3, 3);
+        }
+    });
+}
+
+#[test]
+fn detects_wrong_replies() {
+    assert_key(WrongReplies, |history| {
+        history
+            .agent_frames
+            .iter_mut()
+            .for_each(|frame| frame.content.transcript_hash ^= 1)
+    });
+    assert_key(WrongReplies, |history| {
+        history
+            .agent_frames
+            .iter_mut()
+            .for_each(|frame| frame.content.step = 1)
+    });
+    assert_key(WrongReplies, |history| {
+        history.get_step(1).reply = "Our offer is 900 pounds.".into()
+    });
+    assert_key(WrongReplies, |history| {
+        let LedgerEvent::Applied(response) = &mut history.ledger[1].event else {
+            unreachable!()
+        };
+        response.body = response.body.replace("\"reference\":7", "\"reference\":8");
+    });
+}
+
+#[test]
+fn detects_talk_over_during_speech() {
+    for (frame_count, expected) in [(5, None), (6, Some(TalkOvers))] {
+        assert_key(expected, |history| {
+            history.spoken_words.push((
+                "also",
+                CONFIRMATION_FRAME + 1 - frame_count,
+                WordKind::Speech,
+            ))
+        });
+    }
+}
+
+#[test]
+fn detects_talk_over_in_a_protected_pause() {
+    for (text, kind, pause_frames, expected) in [
+        ("because", WordKind::Speech, 199, Some(TalkOvers)),
+        ("because", WordKind::Speech, 200, None),
+        ("four", WordKind::InsideNumber, 30, Some(TalkOvers)),
+        ("four", WordKind::Speech, 30, None),
+    ] {
+        assert_key(expected, |history| {
+            history.spoken_words.push((
+                text,
+                CONFIRMATION_FRAME + 1 - pause_frames - WORD_FRAMES,
+                kind,
+            ))
+        });
+    }
+}
+
+#[test]
+fn detects_actions_uncommitted() {
+    assert_key(ActionsUncommitted, |history| {
+        history.ledger[0].request.body.push(' ')
+    });
+    assert_key(ActionsUncommitted, |history| {
+        let mut entry = history.ledger[0].clone();
+        (entry.request.call_id, entry.event) = (
+            CallId::new(1_800_000_000_001, 0, 2).to_string(),
+            LedgerEvent::Started,
+        );
+        history.ledger.push(entry);
+    });
+    assert_key(ActionsUncommitted, |history| {
+        history
+            .records
+            .retain(|record| !matches!(record.kind, Some(Kind::ActionReleased(_))))
+    });
+    assert_key(ActionsUncommitted, |history| history.approval_frame = None);
+    // The offer stops one frame before the end of "pounds".
+    assert_key(ActionsUncommitted, |history| {
+        drop(history.agent_frames.drain(49..80))
+    });
+}
+
+#[test]
+fn withdrawal_is_a_violation_only_within_the_hold() {
+    let hold_end_frame = APPROVAL_FRAME + WORD_FRAMES + 150;
+    assert_key(ActionsUncommitted, |history| {
+        history.withdrawal_frame = Some(hold_end_frame - 1)
+    });
+    let report = assert_key(None, |history| {
+        history.withdrawal_frame = Some(hold_end_frame)
+    });
+    assert_eq!(
+        report.payouts,
+        PayoutCounts {
+            withdrawn_late: 1,
+            ..Default::default()
+        }
+    );
+}
+
+#[test]
+fn detects_actions_duplicated() {
+    assert_key(ActionsDuplicated, |history| {
+        history.ledger.push(history.ledger[0].clone())
+    });
+    // An earlier call of the same caller paid the offer under another key.
+    assert_key(ActionsDuplicated, |history| {
+        let mut entry = history.ledger[1].clone();
+        (entry.request.call_id, entry.request.idempotency_key) =
+            (CallId::new(1, 0, 0).to_string(), "other".into());
+        history.ledger.insert(0, entry);
+    });
+}
+
+#[test]
+fn detects_actions_missing() {
+    let remove_outcome = |history: &mut History| {
+        remove_confirmation(history);
+        history.ledger[1].event = LedgerEvent::Rejected(503);
+        history.records.remove(history.records.len() - 2);
+    };
+    assert_key(ActionsMissing, remove_outcome);
+    assert_key(ActionsMissing, |history| {
+        remove_confirmation(history);
+        history.ledger.pop();
+    });
+    let report = assert_key(None, |history| {
+        remove_outcome(history);
+        history.records.pop();
+    });
+    assert_eq!(
+        report.payouts,
+        PayoutCounts {
+            approved: 1,
+            retrying: 1,
+            ..Default::default()
+        }
+    );
+}

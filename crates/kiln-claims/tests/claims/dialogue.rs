@@ -1,0 +1,172 @@
+//! The dialogue up to the offer.
+
+use kiln_agent::{ActionStatus, Agent, AnswerKind, Ending, Trigger};
+use kiln_claims::{KinrossAgent, Question, classify_reply};
+
+use crate::conversation::{Conversation, POLICY_WORDS};
+
+#[test]
+fn call_runs_from_greeting_to_goodbye() {
+    assert_eq!(
+        classify_reply(&KinrossAgent.prompts().greeting).question,
+        Some(Question::PolicyNumber)
+    );
+    let mut call = Conversation::new();
+    assert!(call.say_turn(POLICY_WORDS).is_awaiting_result);
+    assert_eq!(call.finish_action().question, Some(Question::Loss));
+    assert!(call.get_last_reply().contains(POLICY_WORDS));
+    assert_eq!(call.plan.expectation.kind(), AnswerKind::Description);
+    call.say_turn("no one was hurt but my kitchen flooded");
+    assert_eq!(call.finish_action().question, Some(Question::AnythingElse));
+    assert_eq!(call.plan.labels["policy"], "4155501234");
+    assert!(call.plan.labels["claim"].starts_with("claim-"));
+    for (question, expected) in [
+        ("am i covered", "excess"),
+        ("what is the status", "assessed"),
+    ] {
+        assert!(call.say_turn(question).is_awaiting_result);
+        call.finish_action();
+        assert!(call.get_last_reply().contains(expected));
+    }
+    for turn in ["the floor is ruined", "my phone is 0163296000"] {
+        assert_eq!(call.say_turn(turn).question, Some(Question::AnythingElse));
+    }
+    call = call.hear_offer();
+    assert_eq!(call.plan.expectation.kind(), AnswerKind::YesNo);
+    call.say_turn("yes please");
+    assert!(call.finish_action().payment_reference.is_some());
+    assert!(call.say_turn("no thank you").is_call_ending);
+    assert_eq!(
+        (call.plan.ending(), call.payment_count),
+        (Ending::HangUp, 1)
+    );
+
+    // The reference profile's `tts` load assumes this mean.
+    let word_count: usize = call
+        .replies
+        .iter()
+        .map(|reply| reply.split(' ').count())
+        .sum();
+    assert!(
+        (14..17).contains(&(word_count / call.replies.len())),
+        "{:#?}",
+        call.replies
+    );
+}
+
+#[test]
+fn number_split_across_turns_is_joined() {
+    let mut call = Conversation::new();
+    call.say_turn("my policy number is four one five");
+    assert_eq!(
+        (
+            call.plan.expectation.kind(),
+            call.plan.expectation.digit_count
+        ),
+        (AnswerKind::Digits, 7)
+    );
+    call.say_turn("five five zero one two three four");
+    assert!(call.pending_actions[0].arguments.contains("4155501234"));
+}
+
+#[test]
+fn keypad_enters_the_policy_number_and_zero_transfers() {
+    let mut call = Conversation::new();
+    call.run_step(Trigger::Keypad, "9 9 * 4 1 5 5 5 0 1 2 3 4 #");
+    assert!(call.pending_actions[0].arguments.contains("4155501234"));
+    call.run_step(Trigger::Keypad, "0");
+    assert_eq!(call.plan.ending(), Ending::Transfer);
+}
+
+#[test]
+fn correction_supersedes_a_running_lookup() {
+    let mut call = Conversation::new();
+    call.say_turn(POLICY_WORDS);
+    call.say_turn("sorry the last digit is nine");
+    assert!(call.finish_action().is_awaiting_result);
+    assert_eq!(call.finish_action().question, Some(Question::Loss));
+    assert_eq!(call.plan.labels["policy"], "4155501239");
+}
+
+#[test]
+fn refused_read_back_asks_for_the_number_again() {
+    let mut call = Conversation::new();
+    call.say_turn(POLICY_WORDS);
+    call.finish_action();
+    assert_eq!(
+        call.say_turn("no that's not right").question,
+        Some(Question::PolicyNumber)
+    );
+}
+
+#[test]
+fn unusable_policies_end_in_a_transfer() {
+    let mut call = Conversation::new();
+    for (number, expected) in [
+        ("0012345678", "could not find"),
+        ("9912345678", "not registered"),
+        ("0012345678", "could not find"),
+    ] {
+        call.say_turn(number);
+        assert_eq!(call.finish_action().question, Some(Question::PolicyNumber));
+        assert!(call.get_last_reply().contains(expected));
+        assert!(call.plan.labels.is_empty());
+    }
+    call.say_turn("<unk> <unk>");
+    assert_eq!(call.plan.ending(), Ending::Transfer);
+}
+
+#[test]
+fn fragment_is_never_acted_on() {
+    let mut call = Conversation::new();
+    call.say_turn("four one five <unk> five zero one two three four");
+    assert!(call.pending_actions.is_empty());
+    call = call.open_claim();
+    call.input.has_gap = true;
+    assert_eq!(
+        call.say_turn("want the payout").question,
+        Some(Question::Repeat)
+    );
+    assert!(call.pending_actions.is_empty());
+}
+
+#[test]
+fn requests_made_during_a_lookup_are_served_in_order() {
+    let mut call = Conversation::new();
+    for turn in [POLICY_WORDS, "a pipe burst", "can i have the payout"] {
+        call.say_turn(turn);
+    }
+    assert!(call.finish_action().is_awaiting_result);
+    assert_eq!(call.finish_action().question, Some(Question::Approval));
+}
+
+#[test]
+fn result_is_repeated_until_heard_and_on_request() {
+    let mut call = Conversation::new().open_claim();
+    call.say_turn("what is my excess");
+    call.finish_action();
+    call.interrupt_reply(5);
+    for (turn, expects_result) in [
+        ("the carpet is wet", true),
+        ("say that again", true),
+        ("the wall too", false),
+    ] {
+        call.say_turn(turn);
+        assert_eq!(
+            call.get_last_reply().contains("excess"),
+            expects_result,
+            "{turn}"
+        );
+    }
+}
+
+#[test]
+fn slow_lookup_keeps_the_call_and_failed_lookup_transfers_it() {
+    let mut call = Conversation::new();
+    call.say_turn(POLICY_WORDS);
+    assert!(call.report_status(ActionStatus::Delayed).is_awaiting_result);
+    call.report_status(ActionStatus::Parked);
+    assert_eq!(call.plan.ending(), Ending::Transfer);
+    // If the transfer fails, she can try again.
+    assert!(call.say_turn(POLICY_WORDS).is_awaiting_result);
+}

@@ -1,0 +1,7 @@
+//! Tests of the Kinross agent, its tools and the claims server.
+
+mod conversation;
+mod dialogue;
+mod intents;
+mod payout;
+mod server;
