@@ -7,8 +7,10 @@
 //! The state machines do no I/O. They exchange encoded messages over connections that deliver in
 //! order or close.
 
+mod driver;
 mod frame_buffer;
 mod incarnation;
+mod reader;
 mod replica;
 mod run;
 mod stored_log;
@@ -17,8 +19,10 @@ mod writer;
 
 use std::fmt;
 
+pub use driver::{RunError, Settings, run};
 pub use kiln_archive::LoggedRecord;
 use kiln_protocol::frame::CallerFrame;
+pub use reader::{CallLog, LiveCall, LiveCalls, LogReader, ReadError};
 pub use replica::{Replay, Replica, ReplicaSettings, ReplicaStatistics};
 pub use wire::ProtocolError;
 pub use writer::{

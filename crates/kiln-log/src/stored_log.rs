@@ -255,7 +255,5 @@ impl StoredLog {
 }
 
 fn count_archived_frames(parts: &[AudioPart]) -> u32 {
-    parts
-        .last()
-        .map_or(0, |part| part.first_frame.saturating_add(part.frame_count))
+    parts.last().map_or(0, AudioPart::end_frame)
 }

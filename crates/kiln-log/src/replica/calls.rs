@@ -31,6 +31,9 @@ pub(super) struct Call {
     /// When a writer last appended or was granted a term.
     pub active_at: Timestamp,
     pub orphan_reported_at: Timestamp,
+    /// The encoded summary of the first `summarized_record_count` records.
+    pub summary: Bytes,
+    pub summarized_record_count: usize,
 }
 
 impl Call {
@@ -44,6 +47,8 @@ impl Call {
             archived_at: now,
             active_at: now,
             orphan_reported_at: now,
+            summary: Bytes::new(),
+            summarized_record_count: 0,
         }
     }
 }

@@ -20,6 +20,7 @@ impl Replica {
         for call_id in Vec::from_iter(self.unrecovered_calls.iter().copied()) {
             self.request_catch_up(call_id, Priority::Idle, &[], now);
         }
+        self.update_summaries();
         self.report_orphans(now);
         self.archive_due_calls(now);
         self.reclaim_segments(now);

@@ -1,13 +1,46 @@
 //! Answering reads from a new owner, a peer or a reader.
 
 use bytes::Bytes;
-use kiln_protocol::ConnectionId;
+use kiln_archive::CallSummary;
+use kiln_protocol::{CallId, ConnectionId, Message};
 
 use super::Replica;
 use super::archiving::ArchiveJob;
-use crate::wire::{Body, CallList, CallSummary, Fetch, FetchReply, Read, ReadReply};
+use crate::CallLog;
+use crate::wire::{Body, CallList, Fetch, FetchReply, ListedCall, Read, ReadReply};
 
 impl Replica {
+    /// Returns the entries of a call that this replica knows to be committed.
+    pub fn read_call(&self, call_id: CallId) -> Option<CallLog> {
+        Some(CallLog::from_stored_log(
+            call_id,
+            &self.calls.get(&call_id)?.log,
+        ))
+    }
+
+    /// Keeps the summaries current, so that a listing does not decode every record at once.
+    pub(super) fn update_summaries(&mut self) {
+        for call in self
+            .calls
+            .values_mut()
+            .filter(|call| call.summarized_record_count < call.log.records.len())
+        {
+            let record_count = call.log.committed_length().record_count as usize;
+            let mut summary = CallSummary::decode(&call.summary[..]).unwrap_or_default();
+            for record in call
+                .log
+                .records
+                .iter()
+                .take(record_count)
+                .skip(call.summarized_record_count)
+            {
+                summary.apply_record(&record.body);
+            }
+            call.summary = summary.encode_to_vec().into();
+            call.summarized_record_count = record_count;
+        }
+    }
+
     pub(super) fn handle_read(&mut self, connection: ConnectionId, request: Read) {
         let mut reply = ReadReply {
             request,
@@ -81,11 +114,16 @@ impl Replica {
         self.merge_incarnations(incarnation.as_slice());
         let calls = self.calls.iter().map(|(&call_id, call)| {
             let length = call.log.committed_length();
-            CallSummary {
+            ListedCall {
                 call_id,
                 frame_count: length.frame_count,
                 record_count: length.record_count,
                 is_closed: call.log.is_close_committed(),
+                summary: if incarnation.is_none() {
+                    call.summary.clone()
+                } else {
+                    Bytes::new()
+                },
             }
         });
         self.send_control(

@@ -1,0 +1,292 @@
+//! Runs a [`Replica`] on a real network, disk and archive.
+
+use std::time::Duration;
+
+use kiln_archive::ArchiveWorker;
+use kiln_net::{Event, Node, read_clock};
+use kiln_protocol::node::{NodeStatus, Service};
+use kiln_protocol::{ConnectionId, Lane, Timestamp};
+use kiln_store::Journal;
+use serde::{Deserialize, Serialize};
+
+use crate::{REPLICA_COUNT, Replay, Replica, ReplicaId, ReplicaSettings};
+
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+/// Long enough for two replicas that drain together to learn of each other.
+const MIN_DRAIN_DURATION: Duration = Duration::from_millis(300);
+const ARCHIVE_WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// Twice the writers' keepalive interval.
+const MIN_ORPHAN_TIMEOUT_MS: u64 = 1000;
+
+/// Configuration of a log replica process.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// How long a draining replica waits for its peers to be healthy or its calls to be archived.
+    pub drain_timeout_ms: u64,
+    /// The segment files.
+    pub store: kiln_store::Settings,
+    /// Archiving, orphans and catch-up.
+    pub replica: ReplicaSettings,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            drain_timeout_ms: 30_000,
+            store: kiln_store::Settings::default(),
+            replica: ReplicaSettings::default(),
+        }
+    }
+}
+
+/// A replica could not start or had to stop.
+#[derive(Debug, thiserror::Error)]
+pub enum RunError {
+    /// The node is not a log replica with a valid group and slot.
+    #[error("a log replica needs role log, a zone below 3 and a log_group below 65536")]
+    InvalidMember,
+    /// A setting is too small.
+    #[error("replica.{key} must be at least {minimum}")]
+    InvalidSetting {
+        /// The setting.
+        key: &'static str,
+        /// Its smallest valid value.
+        minimum: u64,
+    },
+    /// The journal could not be opened.
+    #[error(transparent)]
+    Store(#[from] kiln_store::OpenError),
+    /// The archive could not be opened.
+    #[error(transparent)]
+    Archive(#[from] kiln_archive::Error),
+    /// A disk write or the event loop failed.
+    #[error("log replica I/O failed: {0}")]
+    Io(#[from] std::io::Error),
+}
+
+/// Runs the replica that `node` names (its log group, and its zone as the slot) until it is drained.
+pub fn run(
+    settings: Settings,
+    archive: &kiln_archive::Settings,
+    node: Node,
+) -> Result<(), RunError> {
+    let id = ReplicaId::from_member(node.member()).ok_or(RunError::InvalidMember)?;
+    validate_settings(&settings.replica)?;
+    let handle = node.handle();
+    let wake = move || handle.wake();
+    let archive = ArchiveWorker::spawn(archive, wake.clone())?;
+    let mut replay = Replay::default();
+    let (journal, report) = Journal::open(&settings.store, wake, |location, blob| {
+        replay.apply_blob(location, blob)
+    })?;
+    if !report.corrupt_ranges.is_empty() {
+        tracing::warn!(ranges = ?report.corrupt_ranges, "the journal is corrupt; recovery copies the lost data from the peers");
+    }
+    let replica = Replica::new(
+        id,
+        settings.replica,
+        rand::random(),
+        journal,
+        replay,
+        read_clock(),
+    );
+    tracing::info!(replica = %id, call_count = replica.call_count(), "replayed the journal");
+    let peer_slots = (0..REPLICA_COUNT as u8).filter(|&slot| slot != id.slot);
+    let driver = Driver {
+        node,
+        replica,
+        archive,
+        peers: peer_slots
+            .map(|slot| PeerDialer {
+                id: ReplicaId { slot, ..id },
+                connection: None,
+                retry_at: Timestamp::ZERO,
+            })
+            .collect(),
+        status_deadline: Timestamp::ZERO,
+        archive_warning_deadline: Timestamp::ZERO,
+    };
+    driver.run_until_drained(Duration::from_millis(settings.drain_timeout_ms))
+}
+
+fn validate_settings(settings: &ReplicaSettings) -> Result<(), RunError> {
+    let limits = [
+        ("part_interval_ms", settings.part_interval_ms, 100),
+        (
+            "checkpoint_interval_ms",
+            settings.checkpoint_interval_ms,
+            100,
+        ),
+        (
+            "orphan_timeout_ms",
+            settings.orphan_timeout_ms,
+            MIN_ORPHAN_TIMEOUT_MS,
+        ),
+        (
+            "catch_up_bytes_per_s",
+            settings.catch_up_bytes_per_s,
+            1 << 20,
+        ),
+    ];
+    match limits
+        .into_iter()
+        .find(|(_, value, minimum)| value < minimum)
+    {
+        Some((key, _, minimum)) => Err(RunError::InvalidSetting { key, minimum }),
+        None => Ok(()),
+    }
+}
+
+struct PeerDialer {
+    id: ReplicaId,
+    connection: Option<ConnectionId>,
+    retry_at: Timestamp,
+}
+
+struct Driver {
+    node: Node,
+    replica: Replica,
+    archive: ArchiveWorker,
+    peers: Vec<PeerDialer>,
+    status_deadline: Timestamp,
+    archive_warning_deadline: Timestamp,
+}
+
+impl Driver {
+    fn run_until_drained(mut self, drain_timeout: Duration) -> Result<(), RunError> {
+        let mut drain_started_at = None;
+        loop {
+            self.node.poll(self.replica.poll_timeout())?;
+            let now = read_clock();
+            while let Some(event) = self.node.next_event() {
+                self.handle_event(event, now);
+            }
+            self.handle_archive_responses(now);
+            self.replica.handle_timeout(now)?;
+            while let Some((connection, message)) = self.replica.poll_transmit() {
+                self.node.send_parts(connection, Lane::Bulk, &[message]);
+            }
+            while let Some((request_id, request)) = self.replica.poll_archive_request() {
+                self.archive.submit(request_id, request);
+            }
+            self.dial_peers(now);
+            if now >= self.status_deadline {
+                self.status_deadline = now + STATUS_INTERVAL;
+                self.node.publish_status(self.build_status());
+            }
+            if self.node.is_draining() {
+                self.replica.start_drain();
+                let drain_duration = now - *drain_started_at.get_or_insert(now);
+                let can_stop =
+                    self.replica.call_count() == 0 || self.replica.has_healthy_peers(now);
+                if (can_stop && drain_duration >= MIN_DRAIN_DURATION)
+                    || drain_duration >= drain_timeout
+                {
+                    self.node.flush();
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    fn handle_event(&mut self, event: Event, now: Timestamp) {
+        match event {
+            Event::Message {
+                connection,
+                service: Service::Log,
+                payload,
+            } => {
+                if let Err(error) = self.replica.handle_message(connection, payload, now) {
+                    tracing::warn!(%error, "closing a log connection");
+                    self.node.close(connection);
+                    self.handle_disconnected(connection);
+                }
+            }
+            Event::Accepted { connection, hello } if hello.service() != Service::Log => {
+                self.node.close(connection)
+            }
+            Event::Connected { connection, .. } => {
+                if let Some(peer) = self
+                    .peers
+                    .iter()
+                    .find(|peer| peer.connection == Some(connection))
+                {
+                    self.replica.handle_peer_connected(connection, peer.id.slot);
+                }
+            }
+            Event::Disconnected { connection, .. } => self.handle_disconnected(connection),
+            _ => {}
+        }
+    }
+
+    fn handle_disconnected(&mut self, connection: ConnectionId) {
+        self.replica.handle_disconnected(connection);
+        for peer in &mut self.peers {
+            peer.connection.take_if(|current| *current == connection);
+        }
+    }
+
+    fn handle_archive_responses(&mut self, now: Timestamp) {
+        while let Some((request_id, result)) = self.archive.poll_response() {
+            if let Err(error) = &result
+                && now >= self.archive_warning_deadline
+            {
+                self.archive_warning_deadline = now + ARCHIVE_WARNING_INTERVAL;
+                tracing::warn!(%error, "an archive request failed");
+            }
+            self.replica
+                .handle_archive_response(request_id, result.ok(), now);
+        }
+    }
+
+    fn dial_peers(&mut self, now: Timestamp) {
+        for peer in self
+            .peers
+            .iter_mut()
+            .filter(|peer| peer.connection.is_none() && now >= peer.retry_at)
+        {
+            peer.retry_at = now + RECONNECT_INTERVAL;
+            let members = self
+                .node
+                .members()
+                .iter()
+                .filter(|member| ReplicaId::from_member(member) == Some(peer.id));
+            if let Some(address) = members
+                .min_by_key(|member| member.is_down)
+                .map(|member| member.address.clone())
+            {
+                peer.connection = Some(self.node.connect(&address, Service::Log));
+            }
+        }
+    }
+
+    fn build_status(&self) -> NodeStatus {
+        let usage = self.replica.journal().usage();
+        let gauges = [
+            ("calls", self.replica.call_count() as u64),
+            (
+                "unrecovered_calls",
+                self.replica.unrecovered_call_count() as u64,
+            ),
+            ("disk_used_bytes", usage.used_bytes),
+            ("disk_quota_bytes", usage.quota_bytes),
+            ("unsynced_bytes", usage.backlog_bytes),
+            ("disk_full", usage.is_disk_full.into()),
+        ];
+        NodeStatus {
+            is_ready: self.replica.is_ready(),
+            counters: self
+                .replica
+                .statistics()
+                .list_counters()
+                .map(|(name, value)| (format!("log_{name}"), value))
+                .into(),
+            gauges: gauges
+                .map(|(name, value)| (format!("log_{name}"), value as f64))
+                .into(),
+            ..Default::default()
+        }
+    }
+}

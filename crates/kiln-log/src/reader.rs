@@ -1,0 +1,321 @@
+//! Blocking access to live and archived calls, for commands, the console and the checker.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use bytes::Bytes;
+use kiln_archive::{Archive, AudioPart, CallSummary, Manifest};
+use kiln_net::{BlockingConnection, ClusterAccess, Tls};
+use kiln_protocol::CallId;
+use kiln_protocol::node::Service;
+use prost::Message as _;
+
+use crate::incarnation::Origin;
+use crate::stored_log::StoredLog;
+use crate::wire::{Body, Fetch, ListCalls, Message, decode_message, encode_control};
+use crate::{FRAME_SIZE, LogLength, LoggedRecord, ProtocolError, REPLICA_COUNT, ReplicaId};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A read failed.
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    /// The call is not archived, and fewer than two replicas of its group answered.
+    #[error("log group {0} has no reachable quorum")]
+    Unavailable(u16),
+    /// The archive could not be read.
+    #[error(transparent)]
+    Archive(#[from] kiln_archive::Error),
+    /// A replica sent an invalid reply.
+    #[error(transparent)]
+    Protocol(#[from] ProtocolError),
+}
+
+/// The committed entries of a call. For a live call, they can be about 100 ms behind the
+/// acknowledgements, or as far behind as its last writer left them until it is taken over.
+#[derive(Clone, Debug)]
+pub struct CallLog {
+    /// The call.
+    pub call_id: CallId,
+    /// The number of frames and records.
+    pub length: LogLength,
+    /// The control records.
+    pub records: Vec<LoggedRecord>,
+    /// The last record closes the call.
+    pub is_closed: bool,
+    /// The call was read from its manifest.
+    pub is_archived: bool,
+    /// When the recording and the transcript were erased.
+    pub erased_unix_ms: Option<u64>,
+    /// The archived frames.
+    pub parts: Vec<AudioPart>,
+    /// The last frames, which need not be in `parts`.
+    recent_frames: Bytes,
+}
+
+impl From<Manifest> for CallLog {
+    fn from(manifest: Manifest) -> Self {
+        Self {
+            call_id: manifest.call_id,
+            length: LogLength {
+                frame_count: manifest.frame_count,
+                record_count: manifest.records.len() as u32,
+            },
+            records: manifest.records,
+            is_closed: true,
+            is_archived: true,
+            erased_unix_ms: manifest.erased_unix_ms,
+            parts: manifest.parts,
+            recent_frames: Bytes::new(),
+        }
+    }
+}
+
+impl CallLog {
+    pub(crate) fn from_stored_log(call_id: CallId, log: &StoredLog) -> Self {
+        let length = log.committed_length();
+        let first_frame = log.frames.start();
+        Self {
+            call_id,
+            length,
+            records: log.records[..length.record_count as usize].to_vec(),
+            is_closed: log.is_close_committed(),
+            is_archived: false,
+            erased_unix_ms: None,
+            parts: log.parts.clone(),
+            recent_frames: log
+                .frames
+                .copy_range(first_frame..length.frame_count.max(first_frame)),
+        }
+    }
+
+    /// Returns the packed caller frames of the part of `range` that is in the log.
+    pub fn read_frames(
+        &self,
+        archive: &Archive,
+        range: Range<u32>,
+    ) -> Result<Bytes, kiln_archive::Error> {
+        let end = range.end.min(self.length.frame_count);
+        let start = range.start.min(end);
+        let first_recent_frame = self.length.frame_count - crate::count_frames(&self.recent_frames);
+        let to_byte_offset =
+            |frame: u32| frame.saturating_sub(first_recent_frame) as usize * FRAME_SIZE;
+        let recent_frames = self
+            .recent_frames
+            .slice(to_byte_offset(start)..to_byte_offset(end));
+        if start >= first_recent_frame.min(end) {
+            return Ok(recent_frames);
+        }
+        let archived_frames =
+            archive.read_frames(&self.parts, start..first_recent_frame.min(end))?;
+        Ok(if recent_frames.is_empty() {
+            archived_frames
+        } else {
+            [archived_frames, recent_frames].concat().into()
+        })
+    }
+}
+
+/// A call that the replicas hold.
+#[derive(Clone, Debug)]
+pub struct LiveCall {
+    /// The call.
+    pub call_id: CallId,
+    /// The committed entries.
+    pub length: LogLength,
+    /// The call is closed and about to be archived.
+    pub is_closed: bool,
+    /// A digest of the committed records.
+    pub summary: CallSummary,
+}
+
+/// The result of [`LogReader::list_live_calls`].
+#[derive(Clone, Debug, Default)]
+pub struct LiveCalls {
+    /// The calls, ordered by id.
+    pub calls: Vec<LiveCall>,
+    /// The groups without a reachable quorum, whose calls may be missing.
+    pub unavailable_groups: Vec<u16>,
+}
+
+struct ReplicaClient {
+    id: ReplicaId,
+    address: String,
+    idle_connections: Mutex<Vec<BlockingConnection>>,
+}
+
+impl ReplicaClient {
+    fn send_request(&self, request: &Bytes, tls: Option<&Tls>) -> Result<Bytes, kiln_net::Error> {
+        loop {
+            let pooled_connection = self.lock_connections().pop();
+            let was_pooled = pooled_connection.is_some();
+            let mut connection = match pooled_connection {
+                Some(connection) => connection,
+                None => BlockingConnection::open(&self.address, Service::Log, tls)?,
+            };
+            connection.send_bytes(request.clone());
+            match connection.receive_bytes(REQUEST_TIMEOUT) {
+                Ok(reply) => {
+                    self.lock_connections().push(connection);
+                    return Ok(reply);
+                }
+                // The replica may have restarted while the connection was idle.
+                Err(kiln_net::Error::Disconnected { .. }) if was_pooled => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    fn lock_connections(&self) -> MutexGuard<'_, Vec<BlockingConnection>> {
+        self.idle_connections
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Reads calls from the replicas and the archive. Threads can share it.
+pub struct LogReader {
+    replicas: Vec<ReplicaClient>,
+    tls: Option<Tls>,
+    archive: Archive,
+}
+
+impl LogReader {
+    /// Creates a reader for the log replicas among `cluster.seeds`. It connects when it needs to.
+    pub fn new(cluster: &ClusterAccess, archive: Archive) -> Self {
+        let replicas = cluster.seeds.iter().filter_map(|member| {
+            Some(ReplicaClient {
+                id: ReplicaId::from_member(member)?,
+                address: member.address.clone(),
+                idle_connections: Mutex::default(),
+            })
+        });
+        Self {
+            replicas: replicas.collect(),
+            tls: cluster.tls.clone(),
+            archive,
+        }
+    }
+
+    /// The archive.
+    pub fn archive(&self) -> &Archive {
+        &self.archive
+    }
+
+    /// Lists the calls that are not yet archived.
+    pub fn list_live_calls(&self) -> Result<LiveCalls, ReadError> {
+        let mut calls: BTreeMap<CallId, LiveCall> = BTreeMap::new();
+        let mut reply_counts: BTreeMap<u16, usize> = self
+            .replicas
+            .iter()
+            .map(|replica| (replica.id.group, 0))
+            .collect();
+        for (group, reply) in self.ask_replicas(None, Body::ListCalls(ListCalls::default())) {
+            let Message::Control(Body::CallList(list)) = decode_message(reply)? else {
+                return Err(ProtocolError::Unexpected.into());
+            };
+            *reply_counts.entry(group).or_default() += 1;
+            for entry in list.calls {
+                let length = LogLength {
+                    frame_count: entry.frame_count,
+                    record_count: entry.record_count,
+                };
+                if calls
+                    .get(&entry.call_id)
+                    .is_none_or(|call| call.length < length)
+                {
+                    let summary =
+                        CallSummary::decode(entry.summary).map_err(ProtocolError::from)?;
+                    calls.insert(
+                        entry.call_id,
+                        LiveCall {
+                            call_id: entry.call_id,
+                            length,
+                            is_closed: entry.is_closed,
+                            summary,
+                        },
+                    );
+                }
+            }
+        }
+        reply_counts.retain(|_, reply_count| *reply_count <= REPLICA_COUNT / 2);
+        Ok(LiveCalls {
+            calls: calls.into_values().collect(),
+            unavailable_groups: reply_counts.into_keys().collect(),
+        })
+    }
+
+    /// Reads a call's records. Returns `None` if the call does not exist.
+    pub fn read_call(&self, call_id: CallId) -> Result<Option<CallLog>, ReadError> {
+        if let Some(manifest) = self.archive.read_manifest(call_id)? {
+            return Ok(Some(manifest.into()));
+        }
+        let group = call_id.log_group();
+        let replies = self.ask_replicas(
+            Some(group),
+            Body::Fetch(Fetch {
+                call_id,
+                ..Default::default()
+            }),
+        );
+        let has_quorum = replies.len() > REPLICA_COUNT / 2;
+        let mut log: Option<StoredLog> = None;
+        for (_, reply) in replies {
+            let Message::Control(Body::FetchReply(reply)) = decode_message(reply)? else {
+                return Err(ProtocolError::Unexpected.into());
+            };
+            if let Some(state) = reply.state {
+                let origin = Origin::parse(&state.origin)?;
+                log.get_or_insert_with(|| StoredLog::new(origin))
+                    .merge_state(&state);
+            }
+        }
+        // The replicas with the end of the call may have archived and dropped it meanwhile.
+        if let Some(manifest) = self.archive.read_manifest(call_id)? {
+            return Ok(Some(manifest.into()));
+        }
+        if !has_quorum
+            && self
+                .replicas
+                .iter()
+                .any(|replica| replica.id.group == group)
+        {
+            return Err(ReadError::Unavailable(group));
+        }
+        Ok(log.map(|log| CallLog::from_stored_log(call_id, &log)))
+    }
+
+    /// Returns the packed caller frames of the part of `range` that is in `call`.
+    pub fn read_frames(&self, call: &CallLog, range: Range<u32>) -> Result<Bytes, ReadError> {
+        Ok(call.read_frames(&self.archive, range)?)
+    }
+
+    /// Sends `request` to the replicas of `group`, or of all groups, concurrently. Returns the
+    /// replies that arrive, each with its group.
+    fn ask_replicas(&self, group: Option<u16>, request: Body) -> Vec<(u16, Bytes)> {
+        let request = encode_control(request);
+        let ask_replica =
+            |replica: &ReplicaClient| match replica.send_request(&request, self.tls.as_ref()) {
+                Ok(reply) => Some((replica.id.group, reply)),
+                Err(error) => {
+                    tracing::debug!(replica = %replica.id, %error, "log replica did not answer");
+                    None
+                }
+            };
+        std::thread::scope(|scope| {
+            let replicas = self
+                .replicas
+                .iter()
+                .filter(|replica| group.is_none_or(|group| group == replica.id.group));
+            let threads: Vec<_> = replicas
+                .map(|replica| scope.spawn(|| ask_replica(replica)))
+                .collect();
+            threads
+                .into_iter()
+                .filter_map(|thread| thread.join().expect("a request thread panicked"))
+                .collect()
+        })
+    }
+}
