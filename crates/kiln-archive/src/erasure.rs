@@ -51,10 +51,9 @@ impl Archive {
 
     fn erase_from_pack(&self, pack_id: ObjectId, call_id: CallId) -> Result<(), Error> {
         if self
-            .read_pack_index(pack_id)?
-            .entries
+            .list_pack_parts(pack_id)?
             .iter()
-            .all(|entry| entry.call_id != call_id)
+            .all(|(id, _)| *id != call_id)
         {
             return Ok(());
         }

@@ -163,10 +163,16 @@ impl Archive {
         self.delete_object(&pack_id.to_path(PACKS))
     }
 
-    pub(crate) fn read_pack_index(&self, pack_id: ObjectId) -> Result<PackIndex, Error> {
+    /// Reads only a pack's index: each part and the call that it belongs to.
+    pub fn list_pack_parts(&self, pack_id: ObjectId) -> Result<Vec<(CallId, AudioPart)>, Error> {
         let path = pack_id.to_path(PACKS);
         let (length, _) = parse_header(&path, &self.get_range(&path, 0..HEADER_BYTES)?)?;
-        decode_envelope(&path, &self.get_range(&path, 0..length)?)
+        let index: PackIndex = decode_envelope(&path, &self.get_range(&path, 0..length)?)?;
+        Ok(index
+            .entries
+            .iter()
+            .map(|entry| (entry.call_id, entry.part))
+            .collect())
     }
 }
 
