@@ -73,7 +73,7 @@ pub fn run(
     node: Node,
 ) -> Result<(), RunError> {
     let id = ReplicaId::from_member(node.member()).ok_or(RunError::InvalidMember)?;
-    validate_settings(&settings.replica)?;
+    settings.validate()?;
     let handle = node.handle();
     let wake = move || handle.wake();
     let archive = ArchiveWorker::spawn(archive, wake.clone())?;
@@ -111,31 +111,35 @@ pub fn run(
     driver.run_until_drained(Duration::from_millis(settings.drain_timeout_ms))
 }
 
-fn validate_settings(settings: &ReplicaSettings) -> Result<(), RunError> {
-    let limits = [
-        ("part_interval_ms", settings.part_interval_ms, 100),
-        (
-            "checkpoint_interval_ms",
-            settings.checkpoint_interval_ms,
-            100,
-        ),
-        (
-            "orphan_timeout_ms",
-            settings.orphan_timeout_ms,
-            MIN_ORPHAN_TIMEOUT_MS,
-        ),
-        (
-            "catch_up_bytes_per_s",
-            settings.catch_up_bytes_per_s,
-            1 << 20,
-        ),
-    ];
-    match limits
-        .into_iter()
-        .find(|(_, value, minimum)| value < minimum)
-    {
-        Some((key, _, minimum)) => Err(RunError::InvalidSetting { key, minimum }),
-        None => Ok(()),
+impl Settings {
+    /// Checks the ranges of the `replica` settings.
+    pub fn validate(&self) -> Result<(), RunError> {
+        let settings = &self.replica;
+        let limits = [
+            ("part_interval_ms", settings.part_interval_ms, 100),
+            (
+                "checkpoint_interval_ms",
+                settings.checkpoint_interval_ms,
+                100,
+            ),
+            (
+                "orphan_timeout_ms",
+                settings.orphan_timeout_ms,
+                MIN_ORPHAN_TIMEOUT_MS,
+            ),
+            (
+                "catch_up_bytes_per_s",
+                settings.catch_up_bytes_per_s,
+                1 << 20,
+            ),
+        ];
+        match limits
+            .into_iter()
+            .find(|(_, value, minimum)| value < minimum)
+        {
+            Some((key, _, minimum)) => Err(RunError::InvalidSetting { key, minimum }),
+            None => Ok(()),
+        }
     }
 }
 

@@ -1,13 +1,36 @@
 //! `kiln log`.
 
-use anyhow::Result;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
 
 use super::NodeContext;
 
-pub(super) fn check_settings(_: &NodeContext) -> Result<()> {
-    Ok(())
+fn load_settings(context: &NodeContext) -> Result<kiln_log::Settings> {
+    let config = &context.config;
+    let mut settings: kiln_log::Settings = config.parse_section("log", &config.file.log)?;
+    settings
+        .validate()
+        .with_context(|| format!("{}: section `log`", config.path.display()))?;
+    // A configured directory is shared by the replicas of a host, so each gets a subdirectory.
+    let store_section = config.file.log.get("store");
+    settings.store.directory = match store_section.and_then(|store| store.get("directory")) {
+        Some(_) => config
+            .resolve_path(&settings.store.directory)
+            .join(&context.spec.name),
+        None => context.get_data_directory(),
+    };
+    Ok(settings)
 }
 
-pub(crate) fn run(_: &NodeContext, _: Option<std::path::PathBuf>) -> Result<()> {
-    anyhow::bail!("not implemented yet")
+pub(super) fn check_settings(context: &NodeContext) -> Result<()> {
+    context.config.load_archive_settings()?;
+    load_settings(context).map(drop)
+}
+
+pub(crate) fn run(context: &NodeContext, sync_delay_file: Option<PathBuf>) -> Result<()> {
+    let mut settings = load_settings(context)?;
+    settings.store.sync_delay_file = sync_delay_file.or(settings.store.sync_delay_file);
+    let archive = context.config.load_archive_settings()?;
+    Ok(kiln_log::run(settings, &archive, context.start_node()?)?)
 }
