@@ -56,6 +56,7 @@ impl Call {
             } else {
                 EpochCause::NextReply
             };
+            context.metrics.barge_ins += u64::from(cause == EpochCause::BargeIn);
             self.raise_epoch(cause, self.recognizer.get_last_onset(), context);
             self.requester.turn = id.turn;
         }

@@ -6,7 +6,7 @@ use kiln_protocol::CallId;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::{EpochCause, PlayoutPosition, Record, record::Kind};
 
-use super::{Call, Client};
+use super::{Call, Client, Phase};
 use crate::line::Line;
 use crate::{Context, PromptKind, Receipt};
 
@@ -65,6 +65,14 @@ impl Call {
             .find_map(find_start)
             .unwrap_or(0)
             .saturating_sub(1)
+    }
+
+    /// Returns whether a change of owner now would be inaudible and would repeat no tool request.
+    pub fn can_move(&self) -> bool {
+        self.attempt.is_none()
+            && self.actions.is_empty()
+            && self.phase == Phase::Talking
+            && !self.has_unfinished_speech()
     }
 
     /// Rebuilds a call under a new term.
