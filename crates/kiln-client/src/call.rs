@@ -91,6 +91,15 @@ impl Call {
         matches!(self.identity, Identity::Admitted(_))
     }
 
+    /// Returns whether a close or a transfer failure is in flight, so that an `EndCall` is a repeat.
+    pub fn has_answered_end_request(&self) -> bool {
+        self.is_closing
+            || self
+                .unacknowledged_controls
+                .iter()
+                .any(|(_, control)| matches!(control, client_control::Kind::TransferFailed(_)))
+    }
+
     /// Returns whether the call expects a message from a controller.
     #[inline]
     pub fn is_waiting(&self) -> bool {

@@ -78,6 +78,24 @@ pub enum ClientEvent {
     },
 }
 
+impl ClientEvent {
+    /// The call that the event is about. An adoption request has none yet.
+    #[inline]
+    pub fn call(&self) -> Option<CallHandle> {
+        match self {
+            Self::Opened { call, .. }
+            | Self::Adopted { call, .. }
+            | Self::Resumed { call, .. }
+            | Self::Acknowledged { call, .. }
+            | Self::AgentFrame { call, .. }
+            | Self::AudioCancelled { call }
+            | Self::EndRequested { call, .. }
+            | Self::Ended { call, .. } => Some(*call),
+            Self::AdoptionRequested { .. } => None,
+        }
+    }
+}
+
 /// How a call left the client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CallOutcome {

@@ -1,1 +1,42 @@
-//! The `kiln-gateway` crate.
+//! The carrier gateway: Twilio Media Streams and SIP with RTP, as adapters over the ingest client.
+//!
+//! Media runs on the node's event loop (`gateway`), with one protocol-neutral state machine for
+//! each call (`call`). HTTP and SIP signalling run on a Tokio thread, where a task controls its
+//! call through a `leg::Leg`. `docs/telephony.md` describes the external behaviour.
+
+mod call;
+mod gateway;
+mod leg;
+mod media;
+mod metrics;
+mod rtp;
+mod settings;
+mod signalling;
+mod sip;
+mod timeline;
+mod tls;
+mod twilio;
+
+use kiln_net::Node;
+use kiln_protocol::Audio;
+
+pub use settings::{Listeners, Settings, SipSettings, TlsSettings, TwilioSettings};
+pub use twilio::signature::sign_request;
+
+/// What the gateway says before it ends or transfers a call that no controller can continue.
+pub const APOLOGY_TEXT: &str =
+    "I am sorry, we have a technical problem and I cannot continue this call.";
+
+/// Serves carrier calls until `node` has drained. `apology` is the audio of [`APOLOGY_TEXT`].
+pub fn run(
+    settings: Settings,
+    node: Node,
+    listeners: Listeners,
+    apology: Vec<Audio>,
+) -> anyhow::Result<()> {
+    settings.validate(&listeners)?;
+    let (link, commands) = leg::MediaLink::new(node.handle());
+    let signalling =
+        signalling::Signalling::start(&settings, &listeners, &node.member().name, link)?;
+    gateway::Gateway::new(&settings, &listeners, node, signalling, commands, apology).run()
+}

@@ -152,7 +152,7 @@ impl<Id: Copy + Eq> Client<Id> {
                     self.push_event(ClientEvent::AudioCancelled { call: handle });
                 }
             }
-            (Kind::EndCall(end_call), _) if !call.is_closing => {
+            (Kind::EndCall(end_call), _) if !call.has_answered_end_request() => {
                 self.push_event(ClientEvent::EndRequested {
                     call: handle,
                     reason: end_call.reason(),

@@ -1,13 +1,99 @@
 //! `kiln gateway`.
 
-use anyhow::Result;
+use std::net::{SocketAddr, ToSocketAddrs};
+
+use anyhow::{Context, Result};
+use kiln_cluster::Port;
+use kiln_gateway::{APOLOGY_TEXT, Listeners, Settings};
+use kiln_models::script::{AgentWordFrame, ScriptEncoder, ScriptFrame, WordText};
+use kiln_protocol::Audio;
 
 use super::NodeContext;
 
-pub(super) fn check_settings(_: &NodeContext) -> Result<()> {
-    Ok(())
+/// About 170 words a minute.
+const APOLOGY_FRAMES_PER_WORD: u8 = 18;
+
+pub(super) fn check_settings(context: &NodeContext) -> Result<()> {
+    let settings = load_settings(context)?;
+    settings
+        .validate(&Listeners::default())
+        .with_context(|| context.config.path.display().to_string())
 }
 
-pub(crate) fn run(_: &NodeContext) -> Result<()> {
-    anyhow::bail!("not implemented yet")
+pub(crate) fn run(context: &NodeContext) -> Result<()> {
+    let mut settings = load_settings(context)?;
+    // Beyond loopback, a protocol is served only if its carrier check is configured.
+    let select_address = |port, is_checked, key| {
+        let address = context.spec.get_listen_address(port);
+        let is_enabled = is_checked || address.ip().is_loopback();
+        if !is_enabled {
+            tracing::warn!("not listening on {address}, because gateway.{key} is not set");
+        }
+        is_enabled.then_some(address)
+    };
+    let listeners = Listeners {
+        twilio: select_address(
+            Port::Twilio,
+            settings.twilio.auth_token_file.is_some(),
+            "twilio.auth_token_file",
+        ),
+        sip: select_address(
+            Port::Sip,
+            !settings.sip.allowed_networks.is_empty(),
+            "sip.allowed_networks",
+        ),
+        sip_tls: Some(context.spec.get_listen_address(Port::SipTls)),
+    };
+    if settings.sip.public_ip.is_none()
+        && listeners
+            .sip
+            .is_some_and(|address| address.ip().is_unspecified())
+    {
+        let address = context.spec.get_address(Port::Sip);
+        let mut resolved = address
+            .to_socket_addrs()
+            .with_context(|| format!("cannot resolve {address}"))?;
+        settings.sip.public_ip = resolved
+            .find(SocketAddr::is_ipv4)
+            .map(|address| address.ip());
+    }
+    let apology = load_apology(&settings)?;
+    kiln_gateway::run(settings, context.start_node()?, listeners, apology)
+}
+
+fn load_settings(context: &NodeContext) -> Result<Settings> {
+    let config = &context.config;
+    let mut settings: Settings = config.parse_section("gateway", &config.file.gateway)?;
+    for path in settings.list_paths() {
+        *path = config.resolve_path(path);
+    }
+    Ok(settings)
+}
+
+fn load_apology(settings: &Settings) -> Result<Vec<Audio>> {
+    let Some(path) = &settings.apology_file else {
+        return Ok(encode_scripted_prompt(APOLOGY_TEXT));
+    };
+    let channels = kiln_audio::wav::read_wav(path)
+        .with_context(|| format!("gateway.apology_file: cannot read {}", path.display()))?;
+    Ok(channels[0].as_chunks().0.to_vec())
+}
+
+fn encode_scripted_prompt(text: &str) -> Vec<Audio> {
+    let mut encoder = ScriptEncoder::new(rand::random());
+    let mut frames = Vec::new();
+    for (word, word_index) in text.split_whitespace().zip(0..) {
+        for position in 0..APOLOGY_FRAMES_PER_WORD {
+            frames.push(encoder.encode_frame(&ScriptFrame::Agent(AgentWordFrame {
+                text: WordText::new(word),
+                word_index,
+                position,
+                frame_count: APOLOGY_FRAMES_PER_WORD,
+                frame_index: frames.len() as u32,
+                is_fixed_prompt: true,
+                ..Default::default()
+            })));
+        }
+    }
+    frames
 }

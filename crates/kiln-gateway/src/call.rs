@@ -1,0 +1,359 @@
+//! One call on the event loop. This logic is the same for both carrier protocols.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kiln_client::{CallCredentials, CallHandle, CallOutcome, ClientDriver, ClientEvent};
+use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::ingest::Adopt;
+use kiln_protocol::record::CloseReason;
+use kiln_protocol::{Audio, FRAME_DURATION, Timestamp};
+use tokio::sync::mpsc;
+
+use crate::leg::{LegEvent, LegId, LegOutcome, StartedCall};
+use crate::media::{Media, MediaEnd};
+use crate::metrics::Metrics;
+use crate::timeline::Timeline;
+
+/// How long the caller must have been silent for a handover that is unlikely to lose speech.
+const HANDOVER_SILENCE: Duration = Duration::from_millis(300);
+
+/// What all calls share.
+pub(crate) struct Context {
+    pub driver: ClientDriver,
+    pub metrics: Metrics,
+    pub apology: Vec<Audio>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Active,
+    /// The signalling task is carrying out a transfer.
+    Transferring(CloseReason),
+    /// The carrier is told of the end only after the close is durable, because until then
+    /// another gateway may turn out to own the call.
+    Closing(CloseReason),
+    /// The media path is gone. The call is left open once its frames are acknowledged.
+    Disconnected,
+    /// The ingest client has lost the call, and the local prompt is playing.
+    Apologizing {
+        next_index: usize,
+        due_at: Timestamp,
+    },
+    Finished,
+}
+
+pub(crate) struct Call {
+    pub leg_id: LegId,
+    pub media: Media,
+    pub timeline: Timeline,
+    pub credentials: Option<CallCredentials>,
+    /// Valid until the phase is `Apologizing` or `Finished`.
+    handle: CallHandle,
+    phase: Phase,
+    events: mpsc::Sender<LegEvent>,
+    is_ringing_transfer_target: bool,
+    sent_frame_count: u32,
+    acknowledged_frame_count: u32,
+    carrier_state: Bytes,
+    /// The value of `sent_frame_count` at a save of the carrier state that is not yet durable.
+    unsaved_state_position: Option<u32>,
+    last_caller_speech_at: Timestamp,
+    last_agent_frame_at: Timestamp,
+}
+
+impl Call {
+    pub fn new(
+        leg_id: LegId,
+        handle: CallHandle,
+        credentials: Option<CallCredentials>,
+        events: mpsc::Sender<LegEvent>,
+    ) -> Self {
+        Self {
+            leg_id,
+            media: Media::None,
+            timeline: Timeline::default(),
+            credentials,
+            handle,
+            phase: Phase::Active,
+            events,
+            is_ringing_transfer_target: false,
+            sent_frame_count: 0,
+            acknowledged_frame_count: 0,
+            carrier_state: Bytes::new(),
+            unsaved_state_position: None,
+            last_caller_speech_at: Timestamp::ZERO,
+            last_agent_frame_at: Timestamp::ZERO,
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.phase == Phase::Finished
+    }
+
+    /// Returns whether the ingest client still accepts input for the call.
+    pub fn is_open(&self) -> bool {
+        matches!(self.phase, Phase::Active | Phase::Transferring(_))
+    }
+
+    pub fn handle_client_event(
+        &mut self,
+        now: Timestamp,
+        context: &mut Context,
+        event: ClientEvent,
+    ) {
+        match event {
+            ClientEvent::AgentFrame { audio, .. } => {
+                self.last_agent_frame_at = now;
+                let result = self.media.play_frame(now, &audio);
+                self.handle_media_result(now, context, result);
+            }
+            ClientEvent::AudioCancelled { .. } => {
+                let result = self.media.clear_audio();
+                self.handle_media_result(now, context, result);
+            }
+            ClientEvent::Acknowledged { frame_count, .. } => {
+                self.acknowledged_frame_count = frame_count;
+                if self
+                    .unsaved_state_position
+                    .take_if(|position| *position < frame_count)
+                    .is_some()
+                {
+                    self.notify_leg(LegEvent::StateSaved);
+                }
+                self.abandon_if_disconnected(context);
+            }
+            ClientEvent::Opened { credentials, .. } => {
+                context.metrics.admitted_count += 1;
+                self.credentials = Some(credentials);
+                self.notify_started(0, Bytes::new());
+            }
+            ClientEvent::Adopted {
+                leg, carrier_state, ..
+            } => {
+                context.metrics.adopted_count += 1;
+                self.notify_started(leg, carrier_state);
+            }
+            ClientEvent::EndRequested { reason, .. } if self.phase == Phase::Active => match reason
+            {
+                CloseReason::Transferred | CloseReason::PlatformFailure => {
+                    self.phase = Phase::Transferring(reason);
+                    self.notify_leg(LegEvent::TransferRequested(reason));
+                }
+                _ => self.close(now, context, reason),
+            },
+            ClientEvent::Ended { outcome, .. } => self.handle_ended(now, context, outcome),
+            ClientEvent::EndRequested { .. }
+            | ClientEvent::Resumed { .. }
+            | ClientEvent::AdoptionRequested { .. } => {}
+        }
+    }
+
+    /// Sends the frames that a media operation completed, then acts on its `result`.
+    #[inline]
+    pub fn handle_media_result(
+        &mut self,
+        now: Timestamp,
+        context: &mut Context,
+        result: Result<(), MediaEnd>,
+    ) {
+        self.send_frames(now, context);
+        let Err(end) = result else { return };
+        self.media = Media::None;
+        match end {
+            MediaEnd::HungUp => self.close(now, context, CloseReason::CallerHungUp),
+            MediaEnd::TimedOut => self.close(now, context, CloseReason::Lost),
+            MediaEnd::Disconnected if self.is_open() => {
+                self.phase = Phase::Disconnected;
+                self.abandon_if_disconnected(context);
+            }
+            MediaEnd::Disconnected => {}
+        }
+    }
+
+    pub fn save_state(&mut self, now: Timestamp, context: &mut Context, state: Bytes) {
+        if self.is_open() {
+            context
+                .driver
+                .client
+                .save_carrier_state(now, self.handle, state.clone());
+            self.carrier_state = state;
+            self.unsaved_state_position = Some(self.sent_frame_count);
+        }
+    }
+
+    pub fn start_transfer(&mut self, now: Timestamp) {
+        self.is_ringing_transfer_target = true;
+        self.update_hold(now);
+    }
+
+    pub fn fail_transfer(&mut self, now: Timestamp, context: &mut Context) {
+        self.is_ringing_transfer_target = false;
+        self.update_hold(now);
+        if self.phase == Phase::Transferring(CloseReason::PlatformFailure) {
+            self.close(now, context, CloseReason::PlatformFailure);
+        } else if self.is_open() {
+            self.phase = Phase::Active;
+            context
+                .driver
+                .client
+                .report_transfer_failure(now, self.handle);
+        }
+    }
+
+    pub fn update_hold(&mut self, now: Timestamp) {
+        let is_held_by_caller = matches!(&self.media, Media::Rtp(session) if session.is_on_hold());
+        self.timeline
+            .set_hold(now, is_held_by_caller || self.is_ringing_transfer_target);
+    }
+
+    pub fn close(&mut self, now: Timestamp, context: &mut Context, reason: CloseReason) {
+        if !self.is_open() {
+            return;
+        }
+        if let Media::Rtp(session) = &mut self.media {
+            session.flush_packets(now, &mut self.timeline);
+        }
+        self.timeline.flush_partial_frame();
+        self.send_frames(now, context);
+        self.phase = Phase::Closing(reason);
+        context.driver.client.close_call(now, self.handle, reason);
+    }
+
+    /// Returns whether the agent is speaking and the caller is not.
+    pub fn is_caller_listening(&self, now: Timestamp) -> bool {
+        now - self.last_caller_speech_at >= HANDOVER_SILENCE
+            && now - self.last_agent_frame_at <= 2 * FRAME_DURATION
+    }
+
+    /// Starts to move the call. For SIP, returns the request to send to another gateway.
+    pub fn start_handover(&mut self, now: Timestamp, context: &mut Context) -> Option<Adopt> {
+        match &mut self.media {
+            Media::Twilio(stream) => {
+                let result = stream.start_close(now);
+                self.handle_media_result(now, context, result);
+                None
+            }
+            Media::Rtp(_) if !self.carrier_state.is_empty() => {
+                let CallCredentials {
+                    call_id,
+                    resume_token,
+                } = self.credentials.clone()?;
+                Some(Adopt {
+                    call_id,
+                    resume_token,
+                    carrier_state: self.carrier_state.clone(),
+                    ..Default::default()
+                })
+            }
+            Media::Rtp(_) | Media::None => None,
+        }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.phase == Phase::Active
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp, context: &mut Context) {
+        self.timeline.handle_timeout(now);
+        let mut result = self.media.handle_timeout(now, &mut self.timeline);
+        if let Phase::Apologizing { next_index, due_at } = self.phase
+            && due_at <= now
+        {
+            let Some(audio) = context.apology.get(next_index) else {
+                return self.finish(LegOutcome::Failed);
+            };
+            self.phase = Phase::Apologizing {
+                next_index: next_index + 1,
+                due_at: due_at + FRAME_DURATION,
+            };
+            result = result.and_then(|()| self.media.play_frame(now, audio));
+        }
+        self.handle_media_result(now, context, result);
+    }
+
+    #[inline]
+    pub fn poll_timeout(&self) -> Timestamp {
+        let deadline = self.media.poll_timeout().min(self.timeline.poll_timeout());
+        match self.phase {
+            Phase::Apologizing { due_at, .. } => deadline.min(due_at),
+            _ => deadline,
+        }
+    }
+
+    #[inline]
+    fn send_frames(&mut self, now: Timestamp, context: &mut Context) {
+        let is_open = self.is_open();
+        for frame in self.timeline.drain_frames().filter(|_| is_open) {
+            if kiln_audio::vad::is_speech(&frame.audio) {
+                self.last_caller_speech_at = now;
+            }
+            self.sent_frame_count += 1;
+            context.metrics.caller_frame_count += 1;
+            context.metrics.lost_frame_count += u64::from(frame.flags & CallerFrame::LOST != 0);
+            context.driver.client.send_flagged_frame(
+                now,
+                self.handle,
+                &frame.audio,
+                frame.flags,
+                frame.keypad,
+            );
+        }
+    }
+
+    fn abandon_if_disconnected(&self, context: &mut Context) {
+        if self.phase == Phase::Disconnected
+            && self.acknowledged_frame_count == self.sent_frame_count
+        {
+            context.driver.client.abandon_call(self.handle);
+        }
+    }
+
+    fn handle_ended(&mut self, now: Timestamp, context: &mut Context, outcome: CallOutcome) {
+        let has_media = !matches!(self.media, Media::None);
+        let outcome = match (outcome, self.phase) {
+            (CallOutcome::Refused, _) => {
+                context.metrics.refused_count += 1;
+                LegOutcome::Refused
+            }
+            (CallOutcome::Superseded | CallOutcome::Abandoned, _) | (_, Phase::Disconnected) => {
+                LegOutcome::Moved
+            }
+            (_, Phase::Closing(CloseReason::PlatformFailure)) => LegOutcome::Aborted,
+            (_, Phase::Closing(_)) => LegOutcome::Completed,
+            _ if has_media => {
+                context.metrics.failed_count += 1;
+                self.phase = Phase::Apologizing {
+                    next_index: 0,
+                    due_at: now,
+                };
+                return;
+            }
+            (CallOutcome::Lost, _) => LegOutcome::Failed,
+            (CallOutcome::Closed | CallOutcome::UnknownCall, _) => LegOutcome::Completed,
+        };
+        self.finish(outcome);
+    }
+
+    fn finish(&mut self, outcome: LegOutcome) {
+        self.phase = Phase::Finished;
+        // `notify_leg` leaves a slot free, so this fails only if the task has ended.
+        let _ = self.events.try_send(LegEvent::Ended(outcome));
+    }
+
+    fn notify_started(&self, leg_number: u16, carrier_state: Bytes) {
+        if let Some(credentials) = self.credentials.clone() {
+            self.notify_leg(LegEvent::Started(StartedCall {
+                credentials,
+                leg_number,
+                carrier_state,
+            }));
+        }
+    }
+
+    fn notify_leg(&self, event: LegEvent) {
+        if self.events.capacity() > 1 {
+            let _ = self.events.try_send(event);
+        }
+    }
+}

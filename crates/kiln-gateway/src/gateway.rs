@@ -1,0 +1,396 @@
+//! The event loop: it routes sockets, commands and ingest events to the calls.
+
+mod drain;
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use kiln_client::{CallCredentials, ClientDriver, ClientEvent, ClientSettings};
+use kiln_net::{Event, Node, read_clock};
+use kiln_protocol::ingest::Adopt;
+use kiln_protocol::node::{NodeStatus, Service};
+
+use kiln_protocol::{Audio, Message, Timestamp};
+use mio::Token;
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use tokio::sync::mpsc;
+
+use crate::call::{Call, Context};
+use crate::leg::{CallSource, CarrierState, Command, LegEvent, LegId, LegOutcome};
+use crate::media::Media;
+use crate::metrics::Metrics;
+use crate::rtp::{FIRST_PORT_TOKEN, PortPool, RtpParameters, RtpSession};
+use crate::signalling::Signalling;
+use crate::{Listeners, Settings};
+
+/// The minimum duration of an iteration, so that a wake-up handles many packets.
+const TICK: Duration = Duration::from_millis(2);
+const TIMER_INTERVAL: Duration = Duration::from_millis(10);
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) struct Gateway {
+    node: Node,
+    context: Context,
+    signalling: Signalling,
+    commands: mpsc::Receiver<(LegId, Command)>,
+    /// A Twilio stream's token is its call's index.
+    calls: Slab<Call>,
+    /// Each call's next timeout, in a dense array that is cheap to scan.
+    deadlines: Vec<Timestamp>,
+    indexes_by_leg: FxHashMap<LegId, usize>,
+    indexes_by_handle: Vec<usize>,
+    ports: PortPool,
+    /// Sockets that reached their read limit for one iteration.
+    unfinished_sockets: Vec<Token>,
+    max_calls: usize,
+    max_calls_per_second: u32,
+    /// The start of the current second, and the new calls in it.
+    rate_window: (Timestamp, u32),
+}
+
+impl Gateway {
+    pub fn new(
+        settings: &Settings,
+        listeners: &Listeners,
+        node: Node,
+        signalling: Signalling,
+        commands: mpsc::Receiver<(LegId, Command)>,
+        apology: Vec<Audio>,
+    ) -> Self {
+        let rtp_ip = listeners
+            .sip
+            .map_or(Ipv4Addr::LOCALHOST.into(), |address| address.ip());
+        Self {
+            node,
+            context: Context {
+                driver: ClientDriver::new(ClientSettings::default()),
+                metrics: Metrics::default(),
+                apology,
+            },
+            signalling,
+            commands,
+            calls: Slab::new(),
+            deadlines: Vec::new(),
+            indexes_by_leg: FxHashMap::default(),
+            indexes_by_handle: Vec::new(),
+            ports: PortPool::new(rtp_ip, settings.sip.rtp_ports),
+            unfinished_sockets: Vec::new(),
+            max_calls: settings.max_calls,
+            max_calls_per_second: settings.max_calls_per_second,
+            rate_window: (Timestamp::ZERO, 0),
+        }
+    }
+
+    pub fn run(mut self) -> anyhow::Result<()> {
+        let (mut next_timer_at, mut next_status_at) = (Timestamp::ZERO, Timestamp::ZERO);
+        let mut drain = None;
+        let mut commands = Vec::new();
+        loop {
+            // Commands and the time for timeouts are taken before the sockets are read. So a BYE
+            // follows the audio sent before it, and a pause of this process times nothing out.
+            let started_at = read_clock();
+            commands.extend(std::iter::from_fn(|| self.commands.try_recv().ok()));
+            let deadline = if !commands.is_empty() || !self.unfinished_sockets.is_empty() {
+                started_at
+            } else if self.calls.is_empty() {
+                next_status_at
+            } else {
+                next_timer_at
+            };
+            self.node
+                .poll(deadline.min(self.context.driver.poll_timeout()))?;
+            let now = read_clock();
+            for token in std::mem::take(&mut self.unfinished_sockets) {
+                self.read_socket(now, token, true);
+            }
+            while let Some(event) = self.node.next_event() {
+                self.handle_node_event(now, event);
+            }
+            for (leg_id, command) in commands.drain(..) {
+                self.handle_command(now, leg_id, command);
+            }
+            self.context.driver.client.handle_timeout(now);
+            self.handle_client_events();
+            if now >= next_timer_at {
+                next_timer_at = now + TIMER_INTERVAL;
+                self.handle_timeouts(started_at);
+            }
+            if now >= next_status_at {
+                next_status_at = now + STATUS_INTERVAL;
+                self.publish_status(now);
+                if self.node.is_draining()
+                    && self.advance_drain(now, drain.get_or_insert_with(|| drain::Drain::new(now)))
+                {
+                    break;
+                }
+            }
+            self.context.driver.flush(&mut self.node, now);
+            if self.commands.is_empty() && self.unfinished_sockets.is_empty() {
+                std::thread::sleep(now + TICK - read_clock());
+            }
+        }
+        drop((self.calls, self.commands));
+        self.signalling.shut_down();
+        Ok(())
+    }
+
+    fn handle_node_event(&mut self, now: Timestamp, event: Event) {
+        match self.context.driver.handle_event(&mut self.node, now, event) {
+            Some(Event::Socket {
+                token, is_closed, ..
+            }) => self.read_socket(now, token, is_closed),
+            // A draining gateway offers its SIP calls directly.
+            Some(Event::Message {
+                connection,
+                service: Service::Admin,
+                payload,
+            }) => match Adopt::decode(payload) {
+                Ok(Adopt {
+                    call_id,
+                    resume_token,
+                    carrier_state,
+                    ..
+                }) => {
+                    self.handle_adoption_request(
+                        CallCredentials {
+                            call_id,
+                            resume_token,
+                        },
+                        &carrier_state,
+                    );
+                }
+                Err(_) => self.node.close(connection),
+            },
+            _ => {}
+        }
+    }
+
+    /// With `must_exhaust`, a short read is not taken as the end of the socket's input.
+    fn read_socket(&mut self, now: Timestamp, token: Token, must_exhaust: bool) {
+        let mut has_more = false;
+        if token.0 >= FIRST_PORT_TOKEN {
+            has_more = self.ports.receive_packets(token, |index, packet| {
+                if let Some(index) = index
+                    && let call = &mut self.calls[index]
+                    && let Media::Rtp(session) = &mut call.media
+                    && session
+                        .handle_packet(now, packet, &mut call.timeline)
+                        .is_some()
+                {
+                    call.handle_media_result(now, &mut self.context, Ok(()));
+                    self.deadlines[index] = call.poll_timeout();
+                } else {
+                    self.context.metrics.rejected_packet_count += 1;
+                }
+            });
+        } else {
+            self.update_call(now, token.0, |call, context| {
+                if let Media::Twilio(stream) = &mut call.media {
+                    let result = stream.read_messages(
+                        now,
+                        must_exhaust,
+                        &mut call.timeline,
+                        &mut context.metrics,
+                    );
+                    has_more = result == Ok(true);
+                    call.handle_media_result(now, context, result.map(drop));
+                }
+            });
+        }
+        if has_more && !self.unfinished_sockets.contains(&token) {
+            self.unfinished_sockets.push(token);
+        }
+    }
+
+    fn handle_command(&mut self, now: Timestamp, leg_id: LegId, command: Command) {
+        match (command, self.indexes_by_leg.get(&leg_id).copied()) {
+            (Command::Start(source, events), _) => self.start_call(now, leg_id, source, events),
+            (_, None) => {}
+            (Command::AttachStream(stream), Some(index)) => {
+                let result = stream.register(self.node.registry(), Token(index));
+                self.update_call(now, index, |call, context| {
+                    call.media = Media::Twilio(stream);
+                    call.handle_media_result(now, context, result);
+                });
+                self.read_socket(now, Token(index), true);
+            }
+            (Command::ConfigureRtp(parameters, reply), Some(index)) => {
+                match self.configure_rtp(now, index, *parameters) {
+                    Ok(port) => drop(reply.send(port)),
+                    Err(error) => tracing::warn!(%error, "cannot allocate an RTP port"),
+                }
+            }
+            (Command::SaveState(state), Some(index)) => {
+                self.update_call(now, index, |call, context| {
+                    call.save_state(now, context, state)
+                })
+            }
+            (Command::StartTransfer, Some(index)) => {
+                self.update_call(now, index, |call, _| call.start_transfer(now))
+            }
+            (Command::FailTransfer, Some(index)) => {
+                self.update_call(now, index, |call, context| call.fail_transfer(now, context))
+            }
+            (Command::Close(reason), Some(index)) => {
+                self.update_call(now, index, |call, context| call.close(now, context, reason))
+            }
+            (Command::Redirect, Some(index)) => self.update_call(now, index, |call, context| {
+                drop(call.start_handover(now, context))
+            }),
+        }
+    }
+
+    fn start_call(
+        &mut self,
+        now: Timestamp,
+        leg_id: LegId,
+        source: CallSource,
+        events: mpsc::Sender<LegEvent>,
+    ) {
+        let (handle, credentials) = match source {
+            CallSource::New { .. } if !self.admit_call(now) => {
+                self.context.metrics.refused_count += 1;
+                return drop(events.try_send(LegEvent::Ended(LegOutcome::Refused)));
+            }
+            CallSource::New { caller_number } => (
+                self.context
+                    .driver
+                    .client
+                    .open_call(now, &caller_number, self.node.member().zone),
+                None,
+            ),
+            CallSource::Adopted(credentials) => (
+                self.context
+                    .driver
+                    .client
+                    .adopt_call(now, credentials.clone()),
+                Some(credentials),
+            ),
+        };
+        let index = self
+            .calls
+            .insert(Call::new(leg_id, handle, credentials, events));
+        self.deadlines
+            .resize(self.deadlines.len().max(index + 1), Timestamp::MAX);
+        self.indexes_by_handle
+            .resize(self.indexes_by_handle.len().max(handle.index() + 1), 0);
+        self.indexes_by_handle[handle.index()] = index;
+        self.indexes_by_leg.insert(leg_id, index);
+    }
+
+    /// Applies the gateway's own limits. The controllers make the admission decision.
+    fn admit_call(&mut self, now: Timestamp) -> bool {
+        if now - self.rate_window.0 >= Duration::from_secs(1) {
+            self.rate_window = (now, 0);
+        }
+        self.rate_window.1 += 1;
+        self.rate_window.1 <= self.max_calls_per_second
+            && self.calls.len() < self.max_calls
+            && !self.node.is_draining()
+    }
+
+    fn configure_rtp(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        parameters: RtpParameters,
+    ) -> std::io::Result<u16> {
+        let port =
+            self.ports
+                .assign_port(now, self.node.registry(), index, parameters.remote.as_ref())?;
+        let port_number = port.number;
+        self.update_call(now, index, |call, context| {
+            match &mut call.media {
+                Media::Rtp(session) => session.reconfigure(now, port, parameters),
+                media => *media = Media::Rtp(Box::new(RtpSession::new(now, port, parameters))),
+            }
+            call.update_hold(now);
+            call.handle_media_result(now, context, Ok(()));
+        });
+        Ok(port_number)
+    }
+
+    fn handle_client_events(&mut self) {
+        loop {
+            // The fence needs the time of this write, not that of the iteration.
+            let now = read_clock();
+            match self.context.driver.client.poll_event(now) {
+                None => return,
+                Some(ClientEvent::AdoptionRequested {
+                    credentials,
+                    carrier_state,
+                }) => self.handle_adoption_request(credentials, &carrier_state),
+                Some(event) => {
+                    if let Some(handle) = event.call() {
+                        let index = self.indexes_by_handle[handle.index()];
+                        self.update_call(now, index, |call, context| {
+                            call.handle_client_event(now, context, event)
+                        });
+                    }
+                }
+            }
+        }
+    }
+
+    /// Adopts a SIP call. Twilio brings its calls back itself, by redirect.
+    fn handle_adoption_request(&self, credentials: CallCredentials, carrier_state: &[u8]) {
+        if let Some(CarrierState::Sip(state)) = CarrierState::decode(carrier_state)
+            && !self.node.is_draining()
+        {
+            self.signalling.adopt_sip_call(credentials, *state);
+        }
+    }
+
+    fn handle_timeouts(&mut self, now: Timestamp) {
+        for index in 0..self.deadlines.len() {
+            if self.deadlines[index] <= now {
+                self.update_call(now, index, |call, context| {
+                    call.handle_timeout(now, context)
+                });
+            }
+        }
+    }
+
+    /// Applies `update` to a call, then records its next timeout or removes it.
+    #[inline]
+    fn update_call(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        update: impl FnOnce(&mut Call, &mut Context),
+    ) {
+        let Some(call) = self.calls.get_mut(index) else {
+            return;
+        };
+        update(call, &mut self.context);
+        if call.is_finished() {
+            self.deadlines[index] = Timestamp::MAX;
+            self.indexes_by_leg.remove(&self.calls.remove(index).leg_id);
+            self.ports.release_port(now, index);
+        } else {
+            self.deadlines[index] = call.poll_timeout();
+        }
+    }
+
+    fn publish_status(&self, now: Timestamp) {
+        let client = &self.context.driver.client;
+        let controller_count = client.count_live_controllers(now);
+        self.signalling
+            .link
+            .set_capacity(client.has_capacity(now) && self.calls.len() < self.max_calls);
+        let mut status = NodeStatus {
+            is_ready: controller_count > 0,
+            ..Default::default()
+        };
+        status
+            .gauges
+            .insert("carrier_calls".to_owned(), self.calls.len() as f64);
+        status
+            .gauges
+            .insert("live_controllers".to_owned(), controller_count as f64);
+        self.context.metrics.write_status(&mut status);
+        client.metrics().write_status(&mut status);
+        self.node.publish_status(status);
+    }
+}

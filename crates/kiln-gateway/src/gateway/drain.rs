@@ -1,0 +1,97 @@
+//! Moves a draining gateway's calls to other gateways.
+
+use std::time::Duration;
+
+use kiln_net::{ConnectionId, Lane};
+use kiln_protocol::Timestamp;
+use kiln_protocol::node::{Role, Service};
+use rand::seq::IndexedRandom;
+use rustc_hash::FxHashMap;
+
+use super::Gateway;
+use crate::leg::LegId;
+
+/// Until this time, a call moves only while its caller is listening.
+const PREFERRED_HANDOVER_PERIOD: Duration = Duration::from_secs(15);
+/// At this time the gateway exits, and the remaining calls fail over as after a crash.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
+const RETRY_INTERVAL: Duration = Duration::from_millis(1500);
+
+pub(super) struct Drain {
+    started_at: Timestamp,
+    peers: Vec<ConnectionId>,
+    reconnect_at: Timestamp,
+    retry_times: FxHashMap<LegId, Timestamp>,
+}
+
+impl Drain {
+    pub fn new(now: Timestamp) -> Self {
+        Self {
+            started_at: now,
+            peers: Vec::new(),
+            reconnect_at: now,
+            retry_times: FxHashMap::default(),
+        }
+    }
+}
+
+impl Gateway {
+    /// Starts the handovers that are due. Returns whether the drain is complete.
+    pub(super) fn advance_drain(&mut self, now: Timestamp, drain: &mut Drain) -> bool {
+        let elapsed = now - drain.started_at;
+        if self.calls.is_empty() || elapsed >= DRAIN_TIMEOUT {
+            return true;
+        }
+        if now >= drain.reconnect_at {
+            drain.reconnect_at = now + RETRY_INTERVAL;
+            self.reconnect_peers(drain);
+        }
+        let indexes: Vec<usize> = self
+            .calls
+            .iter()
+            .filter(|(_, call)| {
+                call.is_active()
+                    && (call.is_caller_listening(now) || elapsed >= PREFERRED_HANDOVER_PERIOD)
+                    && drain
+                        .retry_times
+                        .get(&call.leg_id)
+                        .is_none_or(|retry_at| *retry_at <= now)
+            })
+            .map(|(index, _)| index)
+            .collect();
+        for index in indexes {
+            // The last gateway serves its calls until the timeout.
+            let Some(peer) = drain.peers.choose(&mut rand::rng()) else {
+                break;
+            };
+            drain
+                .retry_times
+                .insert(self.calls[index].leg_id, now + RETRY_INTERVAL);
+            let mut request = None;
+            self.update_call(now, index, |call, context| {
+                request = call.start_handover(now, context)
+            });
+            if let Some(request) = request {
+                self.node.send(*peer, Lane::Bulk, &request);
+            }
+        }
+        false
+    }
+
+    fn reconnect_peers(&mut self, drain: &mut Drain) {
+        for peer in drain.peers.drain(..) {
+            self.node.close(peer);
+        }
+        let mut members = self.node.members().to_vec();
+        members.retain(|member| {
+            member.role() == Role::Gateway
+                && !member.is_down
+                && member.name != self.node.member().name
+        });
+        drain.peers.extend(
+            members
+                .iter()
+                .map(|member| self.node.connect(&member.address, Service::Admin)),
+        );
+    }
+}

@@ -1,0 +1,180 @@
+//! The interface between a signalling task and its call on the event loop.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use bytes::Bytes;
+use kiln_client::CallCredentials;
+use kiln_net::NodeHandle;
+use kiln_protocol::record::CloseReason;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::rtp::RtpParameters;
+use crate::sip::SessionState;
+use crate::twilio::TwilioStream;
+
+const COMMAND_QUEUE_LENGTH: usize = 4096;
+/// One slot is reserved for `Ended`; each other kind of event is outstanding at most twice.
+const EVENT_QUEUE_LENGTH: usize = 8;
+
+pub(crate) type LegId = u64;
+
+/// What a gateway logs so that another can continue the call. It never holds an SRTP key.
+#[derive(Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum CarrierState {
+    /// The next redirect reconnects the stream.
+    TwilioStream,
+    /// The next redirect dials the transfer target.
+    TwilioTransfer(CloseReason),
+    Sip(Box<SessionState>),
+}
+
+impl CarrierState {
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        serde_json::from_slice(bytes).ok()
+    }
+}
+
+pub(crate) enum CallSource {
+    New { caller_number: String },
+    Adopted(CallCredentials),
+}
+
+pub(crate) enum Command {
+    Start(CallSource, mpsc::Sender<LegEvent>),
+    AttachStream(Box<TwilioStream>),
+    /// Starts or changes the RTP session. The reply is the local port.
+    ConfigureRtp(Box<RtpParameters>, oneshot::Sender<u16>),
+    SaveState(Bytes),
+    /// The carrier is ringing the transfer target; the call is on hold until the outcome.
+    StartTransfer,
+    FailTransfer,
+    Close(CloseReason),
+    /// Closes a Twilio stream and leaves the call open, so that Twilio follows the redirect.
+    Redirect,
+}
+
+pub(crate) enum LegEvent {
+    Started(StartedCall),
+    /// The state of the last `SaveState` is durable.
+    StateSaved,
+    /// Answer with `Close` and the same reason, or with `FailTransfer`.
+    TransferRequested(CloseReason),
+    Ended(LegOutcome),
+}
+
+pub(crate) struct StartedCall {
+    pub credentials: CallCredentials,
+    pub leg_number: u16,
+    pub carrier_state: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LegOutcome {
+    Refused,
+    /// The call is over; hang up unless the carrier already has.
+    Completed,
+    /// The call ended because Kiln failed, and a transfer has already been tried.
+    Aborted,
+    /// No controller can continue the call; transfer it or hang up.
+    Failed,
+    /// Another gateway has the call, so the carrier must not be told anything.
+    Moved,
+}
+
+/// The signalling thread's access to the event loop.
+#[derive(Clone)]
+pub(crate) struct MediaLink {
+    commands: mpsc::Sender<(LegId, Command)>,
+    node: NodeHandle,
+    next_leg_id: Arc<AtomicU64>,
+    has_capacity: Arc<AtomicBool>,
+}
+
+impl MediaLink {
+    pub fn new(node: NodeHandle) -> (Self, mpsc::Receiver<(LegId, Command)>) {
+        let (commands, receiver) = mpsc::channel(COMMAND_QUEUE_LENGTH);
+        (
+            Self {
+                commands,
+                node,
+                next_leg_id: Arc::default(),
+                has_capacity: Arc::default(),
+            },
+            receiver,
+        )
+    }
+
+    pub async fn start_leg(&self, source: CallSource) -> Leg {
+        let (sender, events) = mpsc::channel(EVENT_QUEUE_LENGTH);
+        let leg = Leg {
+            id: self.next_leg_id.fetch_add(1, Ordering::Relaxed),
+            link: self.clone(),
+            events,
+        };
+        leg.send_command(Command::Start(source, sender)).await;
+        leg
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.node.is_draining()
+    }
+
+    /// Returns whether a new call would probably be admitted.
+    pub fn has_capacity(&self) -> bool {
+        self.has_capacity.load(Ordering::Relaxed) && !self.is_draining()
+    }
+
+    pub fn set_capacity(&self, has_capacity: bool) {
+        self.has_capacity.store(has_capacity, Ordering::Relaxed);
+    }
+}
+
+/// A signalling task's control of one call. The task must close the call or see it end.
+pub(crate) struct Leg {
+    id: LegId,
+    link: MediaLink,
+    events: mpsc::Receiver<LegEvent>,
+}
+
+impl Leg {
+    pub async fn send_command(&self, command: Command) {
+        // Sending fails only after the event loop has ended, which `next_event` reports.
+        if self.link.commands.send((self.id, command)).await.is_ok() {
+            self.link.node.wake();
+        }
+    }
+
+    pub async fn next_event(&mut self) -> LegEvent {
+        self.events
+            .recv()
+            .await
+            .unwrap_or(LegEvent::Ended(LegOutcome::Moved))
+    }
+
+    /// Waits for the admission or adoption, which the ingest client's timeouts bound.
+    pub async fn wait_until_started(&mut self) -> Result<StartedCall, LegOutcome> {
+        loop {
+            match self.next_event().await {
+                LegEvent::Started(call) => return Ok(call),
+                LegEvent::Ended(outcome) => return Err(outcome),
+                LegEvent::StateSaved | LegEvent::TransferRequested(_) => {}
+            }
+        }
+    }
+
+    pub async fn save_state(&self, state: &CarrierState) {
+        let bytes = serde_json::to_vec(state).expect("the state has only string keys");
+        self.send_command(Command::SaveState(bytes.into())).await;
+    }
+
+    /// Returns the local RTP port, or `None` if no port is free or the call has ended.
+    pub async fn configure_rtp(&self, parameters: RtpParameters) -> Option<u16> {
+        let (sender, port) = oneshot::channel();
+        self.send_command(Command::ConfigureRtp(Box::new(parameters), sender))
+            .await;
+        port.await.ok()
+    }
+}

@@ -1,0 +1,63 @@
+//! A call's media path, in either carrier protocol.
+
+use kiln_protocol::{Audio, Timestamp};
+
+use crate::rtp::RtpSession;
+use crate::timeline::Timeline;
+use crate::twilio::TwilioStream;
+
+/// Why a media path ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum MediaEnd {
+    /// The carrier reported that the caller hung up.
+    HungUp,
+    /// The stream failed or was closed, and the carrier may reconnect through any gateway.
+    Disconnected,
+    /// The carrier stopped sending without ending the call.
+    TimedOut,
+}
+
+pub(crate) enum Media {
+    None,
+    Twilio(Box<TwilioStream>),
+    Rtp(Box<RtpSession>),
+}
+
+impl Media {
+    pub fn play_frame(&mut self, now: Timestamp, audio: &Audio) -> Result<(), MediaEnd> {
+        match self {
+            Self::None => {}
+            Self::Twilio(stream) => stream.play_frame(now, audio)?,
+            Self::Rtp(session) => session.play_frame(now, audio),
+        }
+        Ok(())
+    }
+
+    /// Discards audio that the carrier has queued. RTP has no such request.
+    pub fn clear_audio(&mut self) -> Result<(), MediaEnd> {
+        match self {
+            Self::Twilio(stream) => stream.clear_audio(),
+            Self::None | Self::Rtp(_) => Ok(()),
+        }
+    }
+
+    pub fn handle_timeout(
+        &mut self,
+        now: Timestamp,
+        timeline: &mut Timeline,
+    ) -> Result<(), MediaEnd> {
+        match self {
+            Self::None => Ok(()),
+            Self::Twilio(stream) => stream.handle_timeout(now),
+            Self::Rtp(session) => session.handle_timeout(now, timeline),
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Timestamp {
+        match self {
+            Self::None => Timestamp::MAX,
+            Self::Twilio(stream) => stream.poll_timeout(),
+            Self::Rtp(session) => session.poll_timeout(),
+        }
+    }
+}

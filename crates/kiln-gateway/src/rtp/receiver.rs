@@ -1,0 +1,250 @@
+//! Turns a carrier's RTP packets into audio, gaps, suppressed silence and key presses.
+
+use std::time::Duration;
+
+use kiln_audio::g711::convert_alaw_to_ulaw;
+use kiln_protocol::{FRAME_BYTES, Timestamp};
+use rtp_types::RtpPacket;
+
+use super::reorder::{Continuity, ReorderBuffer};
+use super::{PCMA, PCMU};
+use crate::timeline::{SAMPLE_DURATION, Timeline};
+
+/// How late a packet may be before its time is logged as suppressed silence.
+const JITTER_ALLOWANCE: Duration = Duration::from_millis(60);
+/// The same for the first frame of a silence that no comfort noise or event packet announced.
+/// The agent needs 200 ms of silence to end a turn, so this wait does not delay a reply.
+const UNANNOUNCED_SILENCE_DELAY: Duration = Duration::from_millis(200);
+/// The keys of RFC 4733's events 0 to 15.
+const EVENT_KEYS: &[u8; 16] = b"0123456789*#ABCD";
+/// A longer event continues in a segment with a new timestamp (RFC 4733, section 2.5.1.3).
+const MAX_SEGMENT_DURATION: u32 = 0xFFFF;
+
+#[derive(Default)]
+pub(super) struct RtpReceiver {
+    reorder_buffer: ReorderBuffer,
+    depacketizer: Depacketizer,
+}
+
+impl RtpReceiver {
+    /// `is_established` starts the silence timer, which otherwise starts at the first packet.
+    pub fn configure(
+        &mut self,
+        now: Timestamp,
+        event_payload_type: Option<u8>,
+        is_established: bool,
+    ) {
+        self.depacketizer.event_payload_type = event_payload_type;
+        if is_established {
+            self.depacketizer.next_audio_at.get_or_insert(now);
+        }
+    }
+
+    /// Returns `None` if `bytes` is not RTP.
+    pub fn handle_packet(
+        &mut self,
+        now: Timestamp,
+        bytes: &[u8],
+        timeline: &mut Timeline,
+    ) -> Option<()> {
+        self.reorder_buffer
+            .handle_packet(now, bytes, &mut |packet, continuity| {
+                self.depacketizer
+                    .handle_packet(now, packet, continuity, timeline)
+            })
+    }
+
+    /// Confirms the current silence if the source's `packet_count` shows that nothing is missing.
+    pub fn handle_sender_report(&mut self, ssrc: u32, packet_count: u32, timeline: &mut Timeline) {
+        if self.reorder_buffer.ssrc() != Some(ssrc) || self.reorder_buffer.poll_timeout().is_some()
+        {
+            return;
+        }
+        let counts = &mut self.depacketizer.counts;
+        let offset = packet_count.wrapping_sub(counts.packet_count);
+        counts.unverified_offset = Some(offset);
+        if offset == counts.offset {
+            timeline.resolve_silence(false);
+        }
+    }
+
+    pub fn flush_packets(&mut self, now: Timestamp, timeline: &mut Timeline) {
+        self.reorder_buffer.flush(&mut |packet, continuity| {
+            self.depacketizer
+                .handle_packet(now, packet, continuity, timeline)
+        });
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp, timeline: &mut Timeline) {
+        self.reorder_buffer
+            .release_packets(now, &mut |packet, continuity| {
+                self.depacketizer
+                    .handle_packet(now, packet, continuity, timeline)
+            });
+        while self.poll_timeout() <= now {
+            self.depacketizer.filled_sample_count += FRAME_BYTES as u32;
+            timeline.push_suppressed(FRAME_BYTES);
+        }
+    }
+
+    #[inline]
+    pub fn poll_timeout(&self) -> Timestamp {
+        self.reorder_buffer
+            .poll_timeout()
+            .unwrap_or_else(|| self.depacketizer.get_silence_deadline())
+    }
+}
+
+/// Relates the packets seen to the count in the source's sender reports.
+#[derive(Default)]
+struct PacketCounts {
+    /// Packets that were delivered or logged as lost.
+    packet_count: u32,
+    /// Packets that the source sent before the first one seen here.
+    offset: u32,
+    /// The difference at the last report. It becomes `offset` if the next packet shows no loss.
+    unverified_offset: Option<u32>,
+}
+
+#[derive(Clone, Copy)]
+struct TelephoneEvent {
+    timestamp: u32,
+    code: u8,
+    has_ended: bool,
+}
+
+/// Handles packets in sequence order.
+#[derive(Default)]
+struct Depacketizer {
+    event_payload_type: Option<u8>,
+    /// The RTP timestamp after the last audio packet's samples.
+    next_timestamp: Option<u32>,
+    /// When the next audio packet is due.
+    next_audio_at: Option<Timestamp>,
+    /// The samples logged as suppressed or lost since the last audio packet.
+    filled_sample_count: u32,
+    is_silence_announced: bool,
+    last_event: Option<TelephoneEvent>,
+    counts: PacketCounts,
+}
+
+impl Depacketizer {
+    fn handle_packet(
+        &mut self,
+        now: Timestamp,
+        packet: &RtpPacket,
+        continuity: Continuity,
+        timeline: &mut Timeline,
+    ) {
+        let lost_count = match continuity {
+            Continuity::Follows { lost_count } => u32::from(lost_count),
+            Continuity::Restarts => {
+                // Nothing can show that the previous source lost no packet in its last silence.
+                timeline.resolve_silence(self.counts.packet_count > 0);
+                (self.next_timestamp, self.last_event, self.counts) = Default::default();
+                0
+            }
+        };
+        self.counts.packet_count = self.counts.packet_count.wrapping_add(lost_count + 1);
+        if let (Some(offset), 0) = (self.counts.unverified_offset.take(), lost_count) {
+            self.counts.offset = offset;
+        }
+        if matches!(packet.payload_type(), PCMU | PCMA) && !packet.payload().is_empty() {
+            return self.handle_audio(now, packet, lost_count > 0, timeline);
+        }
+        // Comfort noise, a telephone event or a keep-alive. Its timestamp does not give the
+        // length of a loss, so each lost packet counts as one frame.
+        timeline.resolve_silence(lost_count > 0);
+        timeline.push_loss(lost_count as usize * FRAME_BYTES);
+        self.filled_sample_count = self
+            .filled_sample_count
+            .saturating_add(lost_count * FRAME_BYTES as u32);
+        self.next_audio_at.get_or_insert(now);
+        self.is_silence_announced = true;
+        if Some(packet.payload_type()) == self.event_payload_type {
+            self.handle_event(packet, timeline);
+        }
+    }
+
+    /// Audio that arrives after its time was logged as silence is still appended, so none is lost.
+    fn handle_audio(
+        &mut self,
+        now: Timestamp,
+        packet: &RtpPacket,
+        has_loss: bool,
+        timeline: &mut Timeline,
+    ) {
+        let skipped_count = self.next_timestamp.map_or(0, |expected| {
+            (packet.timestamp().wrapping_sub(expected) as i32).max(0) as u32
+        });
+        if has_loss {
+            timeline.resolve_silence(true);
+            timeline.push_loss(skipped_count.saturating_sub(self.filled_sample_count) as usize);
+        } else {
+            if skipped_count > 0 {
+                // Silence counts toward a payout's hold, so it cannot exceed the time that passed.
+                let elapsed = now - self.next_audio_at.unwrap_or(now) + JITTER_ALLOWANCE;
+                let silent_count = skipped_count.min(
+                    elapsed.div_duration_f64(SAMPLE_DURATION) as u32 / FRAME_BYTES as u32
+                        * FRAME_BYTES as u32,
+                );
+                timeline.push_suppressed(silent_count.saturating_sub(self.filled_sample_count) as usize);
+            }
+            timeline.resolve_silence(false);
+        }
+        let payload = packet.payload();
+        if packet.payload_type() == PCMU {
+            timeline.push_audio(payload);
+        } else {
+            for chunk in payload.chunks(FRAME_BYTES) {
+                let samples = &mut [0; FRAME_BYTES][..chunk.len()];
+                samples.copy_from_slice(chunk);
+                convert_alaw_to_ulaw(samples);
+                timeline.push_audio(samples);
+            }
+        }
+        self.next_timestamp = Some(packet.timestamp().wrapping_add(payload.len() as u32));
+        self.next_audio_at = Some(now + SAMPLE_DURATION * payload.len() as u32);
+        self.filled_sample_count = 0;
+        self.is_silence_announced = false;
+    }
+
+    /// All packets of one press have the same timestamp, whatever their marker and end bits.
+    fn handle_event(&mut self, packet: &RtpPacket, timeline: &mut Timeline) {
+        let &[code, end_and_volume, _, _, ..] = packet.payload() else {
+            return;
+        };
+        let event = TelephoneEvent {
+            timestamp: packet.timestamp(),
+            code,
+            has_ended: end_and_volume & 0x80 != 0,
+        };
+        let is_new_press = match self.last_event {
+            None => true,
+            Some(last) => match event.timestamp.wrapping_sub(last.timestamp) {
+                0 => false,
+                MAX_SEGMENT_DURATION => last.has_ended || last.code != code,
+                advance if advance as i32 > 0 => true,
+                _ => return,
+            },
+        };
+        self.last_event = Some(event);
+        if let Some(key) = EVENT_KEYS.get(usize::from(code)).filter(|_| is_new_press) {
+            timeline.push_key(*key);
+        }
+    }
+
+    #[inline]
+    fn get_silence_deadline(&self) -> Timestamp {
+        match self.next_audio_at {
+            None => Timestamp::MAX,
+            Some(due_at) if self.filled_sample_count == 0 && !self.is_silence_announced => {
+                due_at + UNANNOUNCED_SILENCE_DELAY
+            }
+            Some(due_at) => due_at + JITTER_ALLOWANCE + SAMPLE_DURATION * self.filled_sample_count,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

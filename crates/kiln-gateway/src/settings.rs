@@ -1,0 +1,183 @@
+//! The gateway's settings.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+/// One gateway's carrier-facing addresses. An absent address turns its protocol off.
+#[derive(Clone, Debug, Default)]
+pub struct Listeners {
+    /// Twilio's webhooks and media streams, over TCP.
+    pub twilio: Option<SocketAddr>,
+    /// SIP over UDP and TCP. RTP uses the same IP address.
+    pub sip: Option<SocketAddr>,
+    /// SIP over TLS. It is used only with `sip` and [`SipSettings::tls`].
+    pub sip_tls: Option<SocketAddr>,
+}
+
+/// The settings that all gateways of a cluster share.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// The number of calls at which one gateway refuses new ones. It still adopts calls.
+    pub max_calls: usize,
+    /// The number of new calls in one second above which one gateway refuses them.
+    pub max_calls_per_second: u32,
+    /// An 8 kHz WAV file to play when no controller can continue a call. Default: scripted audio.
+    pub apology_file: Option<PathBuf>,
+    /// Twilio Media Streams.
+    pub twilio: TwilioSettings,
+    /// SIP and RTP.
+    pub sip: SipSettings,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            max_calls: 10_000,
+            max_calls_per_second: 1000,
+            apology_file: None,
+            twilio: TwilioSettings::default(),
+            sip: SipSettings::default(),
+        }
+    }
+}
+
+/// The settings for Twilio Media Streams.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TwilioSettings {
+    /// A file with the account's auth token. With it, every request must be signed.
+    pub auth_token_file: Option<PathBuf>,
+    /// The scheme and host at which Twilio reaches the webhooks. Default: the request's `Host`.
+    pub public_url: Option<String>,
+    /// The stream URL given to Twilio; `{gateway}` is replaced with the gateway's name.
+    /// Default: `/twilio/stream` on the webhooks' host.
+    pub stream_url: Option<String>,
+    /// The phone number or SIP URI that transfers dial.
+    pub transfer_to: Option<String>,
+    /// Serves HTTPS and WSS instead of HTTP and WS.
+    pub tls: Option<TlsSettings>,
+}
+
+/// The settings for SIP and RTP.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SipSettings {
+    /// The networks that may send SIP. If empty, only loopback addresses may.
+    pub allowed_networks: Vec<IpNet>,
+    /// The address that SIP and SDP advertise. Default: that of the gateway's host.
+    pub public_ip: Option<IpAddr>,
+    /// The first and last UDP port for RTP and RTCP.
+    pub rtp_ports: [u16; 2],
+    /// Refuses calls that do not offer SRTP.
+    pub require_srtp: bool,
+    /// The SIP URI that transfers refer to.
+    pub transfer_to: Option<String>,
+    /// The certificate for SIP over TLS.
+    pub tls: Option<TlsSettings>,
+    /// The authorities that sign the carrier's certificate, for TLS connections to the carrier.
+    pub carrier_ca_file: PathBuf,
+}
+
+impl Default for SipSettings {
+    fn default() -> Self {
+        Self {
+            allowed_networks: Vec::new(),
+            public_ip: None,
+            rtp_ports: [10_000, 19_999],
+            require_srtp: false,
+            transfer_to: None,
+            tls: None,
+            carrier_ca_file: "/etc/ssl/certs/ca-certificates.crt".into(),
+        }
+    }
+}
+
+impl SipSettings {
+    pub(crate) fn is_allowed(&self, address: IpAddr) -> bool {
+        let address = address.to_canonical();
+        if self.allowed_networks.is_empty() {
+            return address.is_loopback();
+        }
+        self.allowed_networks
+            .iter()
+            .any(|network| network.contains(&address))
+    }
+}
+
+/// A server certificate.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsSettings {
+    /// The certificate chain, in PEM.
+    pub certificate_file: PathBuf,
+    /// The private key, in PEM.
+    pub key_file: PathBuf,
+}
+
+impl Settings {
+    /// Returns the paths of all files that the settings name, so that they can be resolved.
+    pub fn list_paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        let certificates = self.twilio.tls.iter_mut().chain(&mut self.sip.tls);
+        certificates
+            .flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file])
+            .chain(&mut self.apology_file)
+            .chain(&mut self.twilio.auth_token_file)
+            .chain([&mut self.sip.carrier_ca_file])
+    }
+
+    /// Checks the values, and that each listener beyond loopback has a carrier check.
+    pub fn validate(&self, listeners: &Listeners) -> anyhow::Result<()> {
+        if let Some(address) = listeners.twilio {
+            ensure!(
+                address.ip().is_loopback() || self.twilio.auth_token_file.is_some(),
+                "gateway.twilio.auth_token_file is required to listen on {address}, which is not a loopback address"
+            );
+        }
+        if let Some(address) = listeners.sip {
+            for address in listeners.sip_tls.iter().chain([&address]) {
+                ensure!(
+                    address.ip().is_loopback() || !self.sip.allowed_networks.is_empty(),
+                    "gateway.sip.allowed_networks is required to listen on {address}, which is not a loopback address"
+                );
+            }
+            ensure!(
+                !self.sip.public_ip.unwrap_or(address.ip()).is_unspecified(),
+                "gateway.sip.public_ip is required to listen on {address}"
+            );
+        }
+        let urls = [
+            ("public_url", &self.twilio.public_url, ["http", "https"]),
+            ("stream_url", &self.twilio.stream_url, ["ws", "wss"]),
+        ];
+        for (key, url, schemes) in urls {
+            let Some(url) = url else { continue };
+            ensure!(
+                url.split_once("://")
+                    .is_some_and(|(scheme, _)| schemes.contains(&scheme))
+                    && !url.contains('?'),
+                "gateway.twilio.{key} is {url:?}: expected a URL with a scheme in {schemes:?} and no query"
+            );
+        }
+        let [first_port, last_port] = self.sip.rtp_ports;
+        ensure!(
+            first_port > 0 && first_port % 2 == 0 && first_port < last_port,
+            "gateway.sip.rtp_ports is [{first_port}, {last_port}]: expected an even first port below the last"
+        );
+        if let Some(uri) = &self.sip.transfer_to {
+            ensure!(
+                ["sip:", "sips:", "tel:"]
+                    .iter()
+                    .any(|scheme| uri.starts_with(scheme)),
+                "gateway.sip.transfer_to is {uri:?}: expected a sip, sips or tel URI"
+            );
+            rsipstack::sip::parse_uri(uri)
+                .with_context(|| format!("gateway.sip.transfer_to is {uri:?}"))?;
+        }
+        Ok(())
+    }
+}

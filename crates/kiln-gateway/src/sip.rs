@@ -1,0 +1,23 @@
+//! SIP signalling, on rsipstack's parser and transaction layer.
+//!
+//! The dialog is a plain struct, because it goes through the call log to a replacement gateway.
+
+mod dialog;
+mod sdp;
+mod server;
+mod session;
+mod session_timer;
+mod transport;
+
+pub(crate) use server::SipServer;
+pub(crate) use session::SessionState;
+
+use rsipstack::sip::Header;
+
+const ALLOWED_METHODS: &str = "INVITE, ACK, CANCEL, BYE, OPTIONS, UPDATE, NOTIFY";
+/// Names the call's record in the answer and in a transfer.
+const CALL_ID_HEADER: &str = "X-Kiln-Call-Id";
+
+fn build_header(name: &str, value: impl ToString) -> Header {
+    rsipstack::sip::headers::make_header(name, value.to_string())
+}

@@ -1,0 +1,122 @@
+//! A dialog that the carrier started (RFC 3261, section 12).
+
+use rsipstack::sip::prelude::*;
+use rsipstack::sip::{Header, Method, Request, Version, parse_uri};
+use rsipstack::transaction::random_text;
+use serde::{Deserialize, Serialize};
+
+use super::build_header;
+
+const TAG_LENGTH: usize = 16;
+
+/// The Call-ID, the local tag and the remote tag.
+pub(super) type DialogKey = (String, String, String);
+
+/// Returns the key of the dialog that `request` belongs to. The local tag is empty outside one.
+pub(super) fn parse_dialog_key(request: &Request) -> Option<DialogKey> {
+    let [local_tag, remote_tag] = [
+        request.to_header().ok()?.tag().ok()?,
+        request.from_header().ok()?.tag().ok()?,
+    ]
+    .map(|tag| tag.map(|tag| tag.to_string()).unwrap_or_default());
+    Some((request.header_value("Call-ID")?, local_tag, remote_tag))
+}
+
+#[derive(Clone, Deserialize, Serialize)]
+pub(super) struct Dialog {
+    pub key: DialogKey,
+    /// The `From` of our requests.
+    pub local_party: String,
+    remote_party: String,
+    remote_target: String,
+    route_set: Vec<String>,
+    remote_sequence: u32,
+    #[serde(skip)]
+    local_sequence: u32,
+}
+
+impl Dialog {
+    /// Returns `None` if `invite` lacks a header that a dialog needs.
+    pub fn accept(invite: &Request) -> Option<Self> {
+        let (call_id, _, remote_tag) = parse_dialog_key(invite)?;
+        let local_tag = random_text(TAG_LENGTH);
+        Some(Self {
+            local_party: format!("{};tag={local_tag}", invite.header_value("To")?),
+            key: (call_id, local_tag, remote_tag),
+            remote_party: invite.header_value("From")?,
+            remote_target: parse_contact(invite)?,
+            route_set: invite
+                .typed_record_route_headers()
+                .ok()?
+                .iter()
+                .map(|route| format!("<{}>", route.uri))
+                .collect(),
+            remote_sequence: invite.cseq_header().ok()?.seq().ok()?,
+            local_sequence: 0,
+        })
+    }
+
+    /// Gives each leg its own range of CSeq numbers. The carrier then rejects requests from a
+    /// gateway that has lost the call, whatever that gateway sent after its last saved state.
+    pub fn start_leg(&mut self, leg_number: u16) {
+        self.local_sequence = u32::from(leg_number) << 15;
+    }
+
+    /// Records the CSeq of `request`. Returns false if the request is out of order.
+    pub fn accept_sequence(&mut self, request: &Request) -> bool {
+        let sequence = request
+            .cseq_header()
+            .and_then(|header| header.seq())
+            .unwrap_or(0);
+        let is_in_order = sequence >= self.remote_sequence;
+        self.remote_sequence = self.remote_sequence.max(sequence);
+        is_in_order
+    }
+
+    pub fn refresh_target(&mut self, message: &impl HeadersExt) {
+        if let Some(target) = parse_contact(message) {
+            self.remote_target = target;
+        }
+    }
+
+    /// Builds the dialog's next request, without `Via`.
+    pub fn build_request(
+        &mut self,
+        method: Method,
+        extra_headers: Vec<Header>,
+        body: Vec<u8>,
+    ) -> Option<Request> {
+        self.local_sequence += 1;
+        let mut headers: Vec<Header> = self
+            .route_set
+            .iter()
+            .map(|route| build_header("Route", route))
+            .collect();
+        headers.extend([
+            build_header("Max-Forwards", 70),
+            build_header("From", &self.local_party),
+            build_header("To", &self.remote_party),
+            build_header("Call-ID", &self.key.0),
+            build_header("CSeq", format!("{} {method}", self.local_sequence)),
+        ]);
+        headers.extend(extra_headers);
+        Some(Request {
+            method,
+            uri: parse_uri(&self.remote_target).ok()?,
+            version: Version::V2,
+            headers: headers.into(),
+            body,
+        })
+    }
+}
+
+fn parse_contact(message: &impl HeadersExt) -> Option<String> {
+    Some(
+        message
+            .typed_contact_headers()
+            .ok()?
+            .first()?
+            .uri
+            .to_string(),
+    )
+}

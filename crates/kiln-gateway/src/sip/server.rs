@@ -1,0 +1,194 @@
+//! Routes SIP requests to their dialogs, and answers those outside a dialog.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use kiln_client::CallCredentials;
+use rsipstack::sip::{Header, Method, Request, SipMessage, StatusCode};
+use rsipstack::transaction::Transaction;
+use tokio::sync::mpsc;
+
+use super::dialog::{DialogKey, parse_dialog_key};
+use super::session::{self, Input, SessionState};
+use super::transport::SipTransport;
+use super::{ALLOWED_METHODS, build_header};
+use crate::leg::MediaLink;
+use crate::{Listeners, SipSettings};
+
+const DIALOG_QUEUE_LENGTH: usize = 16;
+/// `Retry-After` stops all of a carrier's requests to this gateway, so only a drain sends it.
+const DRAIN_RETRY_AFTER_SECONDS: u32 = 30;
+
+pub(crate) struct SipServer {
+    pub(super) transport: Arc<SipTransport>,
+    pub(super) link: MediaLink,
+    pub(super) settings: Arc<SipSettings>,
+    dialogs: Mutex<HashMap<DialogKey, mpsc::Sender<Input>>>,
+}
+
+/// A dialog's queue of inputs. Dropping it removes the dialog from the server.
+pub(super) struct DialogQueue {
+    pub sender: mpsc::Sender<Input>,
+    pub receiver: mpsc::Receiver<Input>,
+    server: Arc<SipServer>,
+    key: DialogKey,
+}
+
+impl Drop for DialogQueue {
+    fn drop(&mut self) {
+        self.server.lock_dialogs().remove(&self.key);
+    }
+}
+
+impl SipServer {
+    pub async fn start(
+        address: SocketAddr,
+        listeners: &Listeners,
+        settings: &SipSettings,
+        link: MediaLink,
+    ) -> anyhow::Result<Arc<Self>> {
+        let settings = Arc::new(settings.clone());
+        let (transport, mut transactions) =
+            SipTransport::start(address, listeners, &settings).await?;
+        let server = Arc::new(Self {
+            transport,
+            link,
+            settings,
+            dialogs: Mutex::default(),
+        });
+        let dispatcher = server.clone();
+        tokio::spawn(async move {
+            while let Some(transaction) = transactions.recv().await {
+                dispatcher.dispatch_request(Box::new(transaction));
+            }
+        });
+        Ok(server)
+    }
+
+    /// Continues another gateway's call, unless this gateway already has its dialog.
+    pub async fn adopt_call(self: Arc<Self>, credentials: CallCredentials, state: SessionState) {
+        if let Some(queue) = self.register_dialog(&state.dialog.key) {
+            session::adopt_call(self, queue, credentials, state).await;
+        }
+    }
+
+    /// Returns `None` if the dialog is already registered.
+    pub(super) fn register_dialog(self: &Arc<Self>, key: &DialogKey) -> Option<DialogQueue> {
+        let (sender, receiver) = mpsc::channel(DIALOG_QUEUE_LENGTH);
+        match self.lock_dialogs().entry(key.clone()) {
+            Entry::Occupied(_) => return None,
+            Entry::Vacant(entry) => entry.insert(sender.clone()),
+        };
+        Some(DialogQueue {
+            sender,
+            receiver,
+            server: self.clone(),
+            key: key.clone(),
+        })
+    }
+
+    /// Answers 503, so that the carrier tries another server.
+    pub(super) fn refuse_request(&self, transaction: Box<Transaction>) {
+        let headers = self
+            .link
+            .is_draining()
+            .then(|| build_header("Retry-After", DRAIN_RETRY_AFTER_SECONDS));
+        send_reply(transaction, StatusCode::ServiceUnavailable, headers);
+    }
+
+    fn dispatch_request(self: &Arc<Self>, transaction: Box<Transaction>) {
+        let request = &transaction.original;
+        let Some(key) = parse_dialog_key(request) else {
+            return send_reply(transaction, StatusCode::BadRequest, None);
+        };
+        if let Some(extensions) = list_unsupported_extensions(request) {
+            return send_reply(
+                transaction,
+                StatusCode::BadExtension,
+                [build_header("Unsupported", extensions)],
+            );
+        }
+        let dialog = self.lock_dialogs().get(&key).cloned();
+        let is_outside_dialog = key.1.is_empty();
+        match (dialog, request.method) {
+            (Some(dialog), _) => match dialog.try_reserve() {
+                Ok(permit) => permit.send(Input::Request(transaction)),
+                Err(_) => send_reply(
+                    transaction,
+                    StatusCode::ServerInternalError,
+                    [build_header("Retry-After", 1)],
+                ),
+            },
+            (None, Method::Invite) if is_outside_dialog => drop(tokio::spawn(
+                session::answer_call(self.clone(), transaction),
+            )),
+            (None, Method::Options) if is_outside_dialog && !self.link.has_capacity() => {
+                self.refuse_request(transaction)
+            }
+            (None, Method::Bye | Method::Update | Method::Notify) => {
+                send_reply(transaction, StatusCode::CallTransactionDoesNotExist, None)
+            }
+            (None, _) if is_outside_dialog => send_capabilities(transaction),
+            (None, _) => send_reply(transaction, StatusCode::CallTransactionDoesNotExist, None),
+        }
+    }
+
+    fn lock_dialogs(&self) -> MutexGuard<'_, HashMap<DialogKey, mpsc::Sender<Input>>> {
+        self.dialogs.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Sends a final response with no body, and completes the transaction in the background.
+pub(super) fn send_reply(
+    mut transaction: Box<Transaction>,
+    status: StatusCode,
+    headers: impl IntoIterator<Item = Header>,
+) {
+    let headers = headers.into_iter().collect();
+    tokio::spawn(async move {
+        if transaction.reply_with(status, headers, None).await.is_ok()
+            && transaction.original.method == Method::Invite
+        {
+            wait_for_request(&mut transaction, Method::Ack).await;
+        }
+    });
+}
+
+/// Answers OPTIONS with 200, and any other request with 405.
+pub(super) fn send_capabilities(transaction: Box<Transaction>) {
+    let status = if transaction.original.method == Method::Options {
+        StatusCode::OK
+    } else {
+        StatusCode::MethodNotAllowed
+    };
+    let headers = [
+        build_header("Allow", ALLOWED_METHODS),
+        build_header("Accept", "application/sdp"),
+        build_header("Supported", "timer"),
+    ];
+    send_reply(transaction, status, headers);
+}
+
+/// Runs an INVITE's server transaction until its ACK or CANCEL, or `None` at its timeout.
+pub(super) async fn wait_for_request(
+    transaction: &mut Transaction,
+    method: Method,
+) -> Option<Request> {
+    loop {
+        match transaction.receive().await? {
+            SipMessage::Request(request) if request.method == method => return Some(request),
+            _ => {}
+        }
+    }
+}
+
+fn list_unsupported_extensions(request: &Request) -> Option<String> {
+    let extensions: Vec<&str> = (request.headers.iter())
+        .filter(|header| matches!(header, Header::Require(_)))
+        .flat_map(|header| header.value().split(',').map(str::trim))
+        .filter(|extension| !extension.is_empty() && !extension.eq_ignore_ascii_case("timer"))
+        .collect();
+    (!extensions.is_empty()).then(|| extensions.join(", "))
+}

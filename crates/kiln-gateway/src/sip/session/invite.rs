@@ -1,0 +1,242 @@
+//! INVITE and UPDATE in both directions: offers, answers, hold and session refreshes.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use kiln_protocol::record::CloseReason;
+use rsipstack::sip::prelude::*;
+use rsipstack::sip::{Header, Method, Request, Response, StatusCode};
+use rsipstack::transaction::Transaction;
+use tokio::time::Instant;
+
+use super::{Input, Session, SessionState, is_success};
+use crate::leg::CarrierState;
+use crate::rtp::RtpParameters;
+use crate::sip::server::{send_reply, wait_for_request};
+use crate::sip::session_timer::{MIN_INTERVAL_SECONDS, SessionTimer};
+use crate::sip::{ALLOWED_METHODS, CALL_ID_HEADER, build_header};
+
+/// The longest wait before another re-INVITE, for the side that did not choose the Call-ID
+/// (RFC 3261, section 14.1).
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// How long rejected re-INVITEs are retried before the call is lost.
+const REINVITE_TIMEOUT: Duration = Duration::from_secs(40);
+
+impl SessionState {
+    /// Applies an INVITE or UPDATE, or changes nothing and returns the rejection.
+    pub(super) fn apply_request(&mut self, request: &Request) -> Result<(), (StatusCode, Header)> {
+        let timer = SessionTimer::from_request(request);
+        if timer.is_some_and(|timer| timer.interval_seconds < MIN_INTERVAL_SECONDS) {
+            return Err((422.into(), build_header("Min-SE", MIN_INTERVAL_SECONDS)));
+        }
+        if !request.body.is_empty() {
+            let content_type = request.header_value("Content-Type").unwrap_or_default();
+            if !content_type
+                .to_ascii_lowercase()
+                .starts_with("application/sdp")
+            {
+                return Err((
+                    StatusCode::UnsupportedMediaType,
+                    build_header("Accept", "application/sdp"),
+                ));
+            }
+            self.negotiation
+                .apply_remote_description(&request.body)
+                .map_err(|error| {
+                    (
+                        StatusCode::NotAcceptableHere,
+                        build_header("Warning", format!("399 kiln \"{error}\"")),
+                    )
+                })?;
+        }
+        self.timer = timer;
+        self.dialog.refresh_target(request);
+        Ok(())
+    }
+}
+
+impl Session {
+    pub(super) async fn handle_session_update(&mut self, transaction: Box<Transaction>) {
+        let request = &transaction.original;
+        if self.is_offer_pending && (request.method == Method::Invite || !request.body.is_empty()) {
+            send_reply(transaction, StatusCode::RequestPending, None);
+        } else if let Err((status, header)) = self.state.apply_request(request) {
+            send_reply(transaction, status, [header]);
+        } else if self.has_leg_ended || self.configure_media().await {
+            self.accept_request(transaction).await;
+        } else {
+            send_reply(transaction, StatusCode::ServerInternalError, None);
+        }
+    }
+
+    /// Sends the 200 for an applied INVITE or UPDATE. An INVITE with no offer gets ours.
+    pub(super) async fn accept_request(&mut self, mut transaction: Box<Transaction>) {
+        let request = &transaction.original;
+        let is_invite = request.method == Method::Invite;
+        let is_offer = is_invite && request.body.is_empty();
+        let body =
+            (is_invite || !request.body.is_empty()).then(|| self.build_description(is_offer));
+        let mut headers = self.build_session_headers(false, body.is_some());
+        headers.extend(
+            request
+                .record_route_headers()
+                .into_iter()
+                .cloned()
+                .map(Header::RecordRoute),
+        );
+        if self.state.timer.is_some() && request.header_contains_token("Supported", "timer") {
+            headers.push(build_header("Require", "timer"));
+        }
+        let mut response = transaction
+            .endpoint_inner
+            .make_response(request, StatusCode::OK, body);
+        response
+            .headers
+            .unique_push(build_header("To", &self.state.dialog.local_party));
+        response.headers.extend(headers);
+
+        self.is_offer_pending |= is_offer;
+        // After an adoption, only an exchange of descriptions replaces our pending re-INVITE.
+        if self.is_established || is_invite {
+            self.restart_session_timer();
+        }
+        self.save_state().await;
+        if transaction.respond(response).await.is_err() {
+            return self.close_call(CloseReason::Lost).await;
+        }
+        if is_invite {
+            let inputs = self.queue.sender.clone();
+            tokio::spawn(async move {
+                let request = wait_for_request(&mut transaction, Method::Ack)
+                    .await
+                    .map(Box::new);
+                inputs
+                    .send(Input::Ack {
+                        request,
+                        carries_answer: is_offer,
+                    })
+                    .await
+                    .ok()
+            });
+        }
+    }
+
+    pub(super) async fn handle_ack(&mut self, ack: &Request, carries_answer: bool) {
+        if carries_answer {
+            self.is_offer_pending = false;
+            self.apply_answer(&ack.body).await;
+        } else if !std::mem::replace(&mut self.is_established, true) {
+            self.configure_media().await;
+        }
+    }
+
+    /// Offers the current session. This refreshes it, and moves the carrier to this gateway.
+    pub(super) async fn send_reinvite(&mut self) {
+        self.reinvite_at = None;
+        if self.is_terminated {
+            return;
+        }
+        if self.is_offer_pending {
+            return self.schedule_retry();
+        }
+        self.is_offer_pending = true;
+        self.expires_at
+            .get_or_insert(Instant::now() + REINVITE_TIMEOUT);
+        let body = self.build_description(true);
+        self.save_state().await;
+        self.send_request(Method::Invite, self.build_session_headers(true, true), body);
+    }
+
+    pub(super) async fn handle_reinvite_response(&mut self, response: Option<&Response>) {
+        self.is_offer_pending = false;
+        match response {
+            Some(response) if is_success(response) => {
+                self.state.dialog.refresh_target(response);
+                self.state.timer = SessionTimer::from_response(response);
+                self.restart_session_timer();
+                self.apply_answer(&response.body).await;
+            }
+            Some(response) if !matches!(response.status_code.code(), 408 | 481) => {
+                self.schedule_retry()
+            }
+            _ => self.close_call(CloseReason::Lost).await,
+        }
+    }
+
+    /// Sends the negotiated parameters to the event loop. On a failure, closes the call.
+    pub(super) async fn configure_media(&mut self) -> bool {
+        let negotiation = &self.state.negotiation;
+        let parameters = RtpParameters {
+            remote: negotiation.remote.clone(),
+            local_key: negotiation.local_key.clone(),
+            remote_key: negotiation.remote_key.clone(),
+            is_established: self.is_established,
+            is_adopted: self.is_adopted,
+        };
+        let port = self.leg.configure_rtp(parameters).await;
+        match port {
+            Some(port) => self.rtp_port = port,
+            None => self.close_call(CloseReason::PlatformFailure).await,
+        }
+        port.is_some()
+    }
+
+    async fn apply_answer(&mut self, body: &[u8]) {
+        if self
+            .state
+            .negotiation
+            .apply_remote_description(body)
+            .is_err()
+        {
+            return self.close_call(CloseReason::Lost).await;
+        }
+        self.is_established = true;
+        let offered_port = self.rtp_port;
+        if self.configure_media().await && self.rtp_port != offered_port {
+            // Another call on the offered port has the answer's address.
+            self.reinvite_at = Some(Instant::now());
+        }
+        self.save_state().await;
+    }
+
+    fn restart_session_timer(&mut self) {
+        let now = Instant::now();
+        (self.reinvite_at, self.expires_at) = match self.state.timer {
+            None => (None, None),
+            Some(timer) if timer.is_local_refresher => (
+                Some(now + timer.compute_timeout()),
+                Some(now + 2 * timer.compute_timeout()),
+            ),
+            Some(timer) => (None, Some(now + timer.compute_timeout())),
+        };
+    }
+
+    fn schedule_retry(&mut self) {
+        self.reinvite_at = Some(Instant::now() + MAX_RETRY_DELAY.mul_f64(rand::random()));
+    }
+
+    fn build_description(&mut self, is_offer: bool) -> Vec<u8> {
+        self.state.negotiation.build_description(
+            SocketAddr::new(self.server.transport.public_ip, self.rtp_port),
+            is_offer,
+        )
+    }
+
+    fn build_session_headers(&self, is_request: bool, has_body: bool) -> Vec<Header> {
+        let mut headers = vec![
+            self.server.transport.build_contact(self.state.protocol),
+            build_header("Allow", ALLOWED_METHODS),
+            build_header("Supported", "timer"),
+            build_header(CALL_ID_HEADER, self.call_id),
+        ];
+        headers.extend(self.state.timer.map(|timer| timer.build_header(is_request)));
+        headers.extend(has_body.then(|| build_header("Content-Type", "application/sdp")));
+        headers
+    }
+
+    async fn save_state(&self) {
+        self.leg
+            .save_state(&CarrierState::Sip(Box::new(self.state.clone())))
+            .await;
+    }
+}

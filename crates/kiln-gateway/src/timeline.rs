@@ -1,0 +1,158 @@
+//! Turns a carrier's audio, of any packet size, into consecutive 20 ms frames with honest gaps.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kiln_protocol::frame::{CallerFrame, SILENCE};
+use kiln_protocol::{Audio, FRAME_BYTES, FRAME_DURATION, Timestamp};
+
+pub(crate) const SAMPLE_DURATION: Duration = Duration::from_micros(125);
+/// A longer loss is logged as this many samples (5 s), which bounds the work for one packet.
+const MAX_GAP_SAMPLE_COUNT: usize = 40_000;
+const MAX_QUEUED_KEY_COUNT: usize = 32;
+
+/// One frame, with the flags and key of a [`CallerFrame`].
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct LineFrame {
+    pub audio: Audio,
+    pub flags: u8,
+    pub keypad: u8,
+}
+
+/// Assembles one call's frames. Received audio is never discarded, except on hold.
+#[derive(Default)]
+pub(crate) struct Timeline {
+    frames: Vec<LineFrame>,
+    partial_samples: Vec<u8>,
+    /// Whether `partial_samples` includes received samples.
+    has_partial_audio: bool,
+    /// Flags for the next completed frame.
+    pending_flags: u8,
+    keys: VecDeque<u8>,
+    has_unconfirmed_silence: bool,
+    /// On hold, when the next frame is due.
+    next_hold_frame_at: Option<Timestamp>,
+}
+
+impl Timeline {
+    /// Appends received μ-law samples.
+    pub fn push_audio(&mut self, mut samples: &[u8]) {
+        if self.is_on_hold() {
+            return;
+        }
+        while !samples.is_empty() {
+            let (head, tail) =
+                samples.split_at(samples.len().min(FRAME_BYTES - self.partial_samples.len()));
+            samples = tail;
+            match Audio::try_from(head) {
+                Ok(audio) => self.complete_frame(audio, 0),
+                Err(_) => {
+                    self.has_partial_audio = true;
+                    self.extend_partial_frame(head, 0);
+                }
+            }
+        }
+    }
+
+    /// Appends samples that the carrier sent and the line lost.
+    pub fn push_loss(&mut self, sample_count: usize) {
+        self.push_filler(sample_count, CallerFrame::LOST);
+    }
+
+    /// Appends samples for which the carrier sent nothing.
+    pub fn push_suppressed(&mut self, sample_count: usize) {
+        self.has_unconfirmed_silence |= sample_count > 0;
+        self.push_filler(sample_count, CallerFrame::SUPPRESSED);
+    }
+
+    /// Records on the next frame whether packets were lost in the suppressed samples so far.
+    pub fn resolve_silence(&mut self, has_loss: bool) {
+        if !std::mem::take(&mut self.has_unconfirmed_silence) {
+            return;
+        }
+        if has_loss || self.pending_flags & CallerFrame::REVEALS_LOSS != 0 {
+            self.pending_flags =
+                self.pending_flags & !CallerFrame::CONFIRMS_SILENCE | CallerFrame::REVEALS_LOSS;
+        } else {
+            self.pending_flags |= CallerFrame::CONFIRMS_SILENCE;
+        }
+    }
+
+    /// Attaches a key press to the next frame that has none.
+    pub fn push_key(&mut self, key: u8) {
+        if !self.is_on_hold() && self.keys.len() < MAX_QUEUED_KEY_COUNT {
+            self.keys.push_back(key);
+        }
+    }
+
+    /// On hold, the carrier's audio is music or ringing, and a timer makes the frames instead.
+    pub fn set_hold(&mut self, now: Timestamp, is_on_hold: bool) {
+        if is_on_hold == self.is_on_hold() {
+            return;
+        }
+        self.flush_partial_frame();
+        self.next_hold_frame_at = is_on_hold.then_some(now);
+    }
+
+    /// Completes a partial frame with silence, and adds a frame for each queued key.
+    pub fn flush_partial_frame(&mut self) {
+        while !self.partial_samples.is_empty() || !self.keys.is_empty() {
+            self.extend_partial_frame(
+                &SILENCE[self.partial_samples.len()..],
+                CallerFrame::SUPPRESSED,
+            );
+        }
+    }
+
+    pub fn is_on_hold(&self) -> bool {
+        self.next_hold_frame_at.is_some()
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        if let Some(due_at) = self.next_hold_frame_at.filter(|due_at| *due_at <= now) {
+            self.complete_frame(SILENCE, CallerFrame::ON_HOLD);
+            self.next_hold_frame_at = Some(due_at + FRAME_DURATION);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Timestamp {
+        self.next_hold_frame_at.unwrap_or(Timestamp::MAX)
+    }
+
+    pub fn drain_frames(&mut self) -> impl Iterator<Item = LineFrame> {
+        self.frames.drain(..)
+    }
+
+    fn push_filler(&mut self, sample_count: usize, flag: u8) {
+        let mut remaining_count = if self.is_on_hold() {
+            0
+        } else {
+            sample_count.min(MAX_GAP_SAMPLE_COUNT)
+        };
+        while remaining_count > 0 {
+            let count = remaining_count.min(FRAME_BYTES - self.partial_samples.len());
+            remaining_count -= count;
+            // Any lost sample makes its frame a gap.
+            self.pending_flags |= flag & CallerFrame::LOST;
+            self.extend_partial_frame(&SILENCE[..count], flag);
+        }
+    }
+
+    /// `empty_flag` marks a frame that these samples complete, if none of its samples was received.
+    fn extend_partial_frame(&mut self, samples: &[u8], empty_flag: u8) {
+        self.partial_samples.extend_from_slice(samples);
+        if let Ok(audio) = Audio::try_from(self.partial_samples.as_slice()) {
+            let has_audio = std::mem::take(&mut self.has_partial_audio);
+            self.partial_samples.clear();
+            self.complete_frame(audio, if has_audio { 0 } else { empty_flag });
+        }
+    }
+
+    fn complete_frame(&mut self, audio: Audio, flags: u8) {
+        self.frames.push(LineFrame {
+            audio,
+            flags: flags | std::mem::take(&mut self.pending_flags),
+            keypad: self.keys.pop_front().unwrap_or(0),
+        });
+    }
+}

@@ -1,0 +1,12 @@
+//! Twilio Media Streams: the webhooks on the signalling thread, and the stream on the event loop.
+
+mod http;
+mod message;
+pub(crate) mod signature;
+mod socket;
+mod stream;
+mod twiml;
+mod webhook;
+
+pub(crate) use http::start_server;
+pub(crate) use stream::TwilioStream;

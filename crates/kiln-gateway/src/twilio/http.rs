@@ -1,0 +1,286 @@
+//! The HTTP server: routing, signature checks and the WebSocket upgrade.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow, ensure};
+use http_body_util::{BodyExt, Limited};
+use hyper::body::Incoming;
+use hyper::header::{CONTENT_TYPE, HOST, HeaderValue};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::upgrade::OnUpgrade;
+use hyper::{HeaderMap, Method, Request, Response, StatusCode};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+use tokio_util::either::Either;
+use tungstenite::handshake::server::create_response_with_body;
+
+use super::signature::verify_signature;
+use super::socket::Socket;
+use super::webhook::{Form, Webhooks};
+use super::{TwilioStream, twiml};
+use crate::leg::MediaLink;
+use crate::signalling::{HANDSHAKE_TIMEOUT, start_tcp_listener};
+use crate::{TwilioSettings, tls};
+
+/// The limit on a request's header and on its body.
+const MAX_REQUEST_BYTES: usize = 32 * 1024;
+
+type Transport = TokioIo<Either<TcpStream, TlsStream<TcpStream>>>;
+
+struct Server {
+    webhooks: Arc<Webhooks>,
+    link: MediaLink,
+    auth_token: Option<String>,
+    public_url: Option<String>,
+    stream_url: Option<String>,
+    acceptor: Option<TlsAcceptor>,
+}
+
+pub(crate) fn start_server(
+    address: SocketAddr,
+    settings: &TwilioSettings,
+    gateway_name: &str,
+    link: MediaLink,
+) -> anyhow::Result<()> {
+    let server = Arc::new(Server {
+        webhooks: Arc::new(Webhooks::new(link.clone(), settings.transfer_to.clone())),
+        link,
+        auth_token: settings
+            .auth_token_file
+            .as_deref()
+            .map(read_auth_token)
+            .transpose()?,
+        public_url: settings
+            .public_url
+            .as_ref()
+            .map(|url| url.trim_end_matches('/').to_owned()),
+        stream_url: settings
+            .stream_url
+            .as_ref()
+            .map(|url| url.replace("{gateway}", gateway_name)),
+        acceptor: settings
+            .tls
+            .as_ref()
+            .map(tls::load_acceptor)
+            .transpose()
+            .context("gateway.twilio.tls")?,
+    });
+    start_tcp_listener(address, move |stream, _| {
+        server.clone().serve_connection(stream)
+    })
+}
+
+fn read_auth_token(path: &std::path::Path) -> anyhow::Result<String> {
+    let text = std::fs::read_to_string(path).with_context(|| {
+        format!(
+            "gateway.twilio.auth_token_file: cannot read {}",
+            path.display()
+        )
+    })?;
+    let token = text.trim_start_matches('\u{feff}').trim();
+    ensure!(
+        !token.is_empty(),
+        "gateway.twilio.auth_token_file: {} is empty",
+        path.display()
+    );
+    Ok(token.to_owned())
+}
+
+impl Server {
+    async fn serve_connection(self: Arc<Self>, stream: TcpStream) -> anyhow::Result<()> {
+        let transport: Transport = TokioIo::new(match &self.acceptor {
+            Some(acceptor) => {
+                Either::Right(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??)
+            }
+            None => Either::Left(stream),
+        });
+        let service = service_fn(|request| async {
+            Ok::<_, Infallible>(
+                self.route_request(request)
+                    .await
+                    .unwrap_or_else(build_status_response),
+            )
+        });
+        http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(HANDSHAKE_TIMEOUT)
+            .max_buf_size(MAX_REQUEST_BYTES)
+            .serve_connection(transport, service)
+            .with_upgrades()
+            .await?;
+        Ok(())
+    }
+
+    async fn route_request(
+        &self,
+        request: Request<Incoming>,
+    ) -> Result<Response<String>, StatusCode> {
+        match (request.method(), request.uri().path()) {
+            // A full gateway stays healthy, because it still serves redirects.
+            (&Method::GET, "/twilio/health") if self.link.is_draining() => {
+                Err(StatusCode::SERVICE_UNAVAILABLE)
+            }
+            (&Method::GET, "/twilio/health") => Ok(build_status_response(StatusCode::OK)),
+            // A load balancer may route on a prefix that names the gateway.
+            (&Method::GET, path) if path.ends_with("/twilio/stream") => {
+                self.upgrade_connection(request)
+            }
+            (&Method::POST, _) => self.serve_webhook(request).await,
+            _ => Err(StatusCode::NOT_FOUND),
+        }
+    }
+
+    async fn serve_webhook(
+        &self,
+        request: Request<Incoming>,
+    ) -> Result<Response<String>, StatusCode> {
+        let (head, body) = request.into_parts();
+        let body = timeout(
+            HANDSHAKE_TIMEOUT,
+            Limited::new(body, MAX_REQUEST_BYTES).collect(),
+        )
+        .await
+        .map_err(|_| StatusCode::REQUEST_TIMEOUT)?
+        .map_err(|_| StatusCode::PAYLOAD_TOO_LARGE)?;
+        let form = Form(
+            form_urlencoded::parse(&body.to_bytes())
+                .into_owned()
+                .collect(),
+        );
+        let path_and_query = head.uri.path_and_query().ok_or(StatusCode::BAD_REQUEST)?;
+        self.check_signature(
+            &head.headers,
+            &format!("{}{path_and_query}", self.get_base_url(&head.headers)?),
+            &form.0,
+        )?;
+        if self.link.is_draining() {
+            return Err(StatusCode::SERVICE_UNAVAILABLE);
+        }
+        let (webhooks, stream_url) = (self.webhooks.clone(), self.get_stream_url(&head.headers)?);
+        // The task runs to its end even if the client disconnects, so that no call is left behind.
+        let task = tokio::spawn(async move {
+            let parse = |call_id, token| {
+                twiml::parse_credentials(call_id, token).ok_or(StatusCode::NOT_FOUND)
+            };
+            match head.uri.path().split('/').collect::<Vec<_>>()[..] {
+                ["", "twilio", "voice"] => webhooks
+                    .answer_call(&form, &stream_url)
+                    .await
+                    .ok_or(StatusCode::BAD_REQUEST),
+                ["", "twilio", "reconnect", call_id, token] => Ok(webhooks
+                    .reconnect_call(parse(call_id, token)?, &form, &stream_url)
+                    .await),
+                ["", "twilio", "transferred", call_id, token] => Ok(webhooks
+                    .finish_transfer(parse(call_id, token)?, &form, &stream_url)
+                    .await),
+                _ => Err(StatusCode::NOT_FOUND),
+            }
+        });
+        let mut response = Response::new(task.await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)??);
+        response
+            .headers_mut()
+            .insert(CONTENT_TYPE, HeaderValue::from_static("text/xml"));
+        Ok(response)
+    }
+
+    fn upgrade_connection(
+        &self,
+        request: Request<Incoming>,
+    ) -> Result<Response<String>, StatusCode> {
+        self.check_signature(
+            request.headers(),
+            &self.get_stream_url(request.headers())?,
+            &[],
+        )?;
+        let response = create_response_with_body(&request, String::new)
+            .map_err(|_| StatusCode::BAD_REQUEST)?;
+        let (upgrade, webhooks) = (hyper::upgrade::on(request), self.webhooks.clone());
+        tokio::spawn(async move {
+            let accept = async { TwilioStream::accept(take_socket(upgrade).await?).await };
+            match timeout(HANDSHAKE_TIMEOUT, accept)
+                .await
+                .unwrap_or_else(|elapsed| Err(elapsed.into()))
+            {
+                Ok((stream, parameters)) => webhooks.serve_stream(stream, parameters).await,
+                Err(error) => tracing::debug!(%error, "media stream did not start"),
+            }
+        });
+        Ok(response)
+    }
+
+    fn check_signature(
+        &self,
+        headers: &HeaderMap,
+        url: &str,
+        fields: &[(String, String)],
+    ) -> Result<(), StatusCode> {
+        let Some(auth_token) = &self.auth_token else {
+            return Ok(());
+        };
+        match headers.get("x-twilio-signature") {
+            Some(signature) if verify_signature(auth_token, url, fields, signature.as_bytes()) => {
+                Ok(())
+            }
+            _ => Err(StatusCode::FORBIDDEN),
+        }
+    }
+
+    fn get_base_url(&self, headers: &HeaderMap) -> Result<String, StatusCode> {
+        if let Some(url) = &self.public_url {
+            return Ok(url.clone());
+        }
+        let host = headers
+            .get(HOST)
+            .and_then(|host| host.to_str().ok())
+            .ok_or(StatusCode::BAD_REQUEST)?;
+        Ok(format!(
+            "{}://{host}",
+            if self.acceptor.is_some() {
+                "https"
+            } else {
+                "http"
+            }
+        ))
+    }
+
+    fn get_stream_url(&self, headers: &HeaderMap) -> Result<String, StatusCode> {
+        match &self.stream_url {
+            Some(url) => Ok(url.clone()),
+            None => Ok(format!(
+                "{}/twilio/stream",
+                self.get_base_url(headers)?.replacen("http", "ws", 1)
+            )),
+        }
+    }
+}
+
+/// Takes an upgraded connection out of Tokio, for use on the event loop.
+async fn take_socket(upgrade: OnUpgrade) -> anyhow::Result<Socket> {
+    let parts = upgrade
+        .await?
+        .downcast::<Transport>()
+        .map_err(|_| anyhow!("unexpected transport type"))?;
+    ensure!(
+        parts.read_buf.is_empty(),
+        "the client sent data before the upgrade response"
+    );
+    Ok(match parts.io.into_inner() {
+        Either::Left(stream) => Socket::new(stream.into_std()?, None),
+        Either::Right(stream) => {
+            let (stream, session) = stream.into_inner();
+            Socket::new(stream.into_std()?, Some(session))
+        }
+    })
+}
+
+fn build_status_response(status: StatusCode) -> Response<String> {
+    let mut response = Response::new(format!("{status}\n"));
+    *response.status_mut() = status;
+    response
+}
