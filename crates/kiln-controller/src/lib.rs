@@ -1,1 +1,29 @@
-//! The `kiln-controller` crate.
+//! Hosts calls: admission, the ingest protocol, worker scheduling, log writes and takeover.
+//!
+//! [`Controller`] is the sans-IO core, and [`run`] drives it on a `kiln_net::Node`.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `controller` | Routes input to each call's state machine and carries out its outputs |
+//! | `admission` | Reserves capacity for new calls |
+//! | `scheduler` | Chooses workers; hedges, resends and cancels requests |
+//! | `clients` | Batches the traffic of ingest connections |
+//! | `prompts` | Synthesizes the fixed prompts at start-up |
+//! | `log_dialer` | Connects to the log replicas |
+
+mod admission;
+mod clients;
+mod controller;
+mod driver;
+mod error;
+mod log_dialer;
+mod output;
+mod prompts;
+mod scheduler;
+mod settings;
+
+pub use controller::Controller;
+pub use driver::run;
+pub use error::SettingsError;
+pub use output::Output;
+pub use settings::{AdmissionSettings, ProcessSettings, SchedulerSettings, Settings, WorkerChoice};

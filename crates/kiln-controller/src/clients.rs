@@ -1,0 +1,138 @@
+//! Ingest connections: their stream tables and outgoing batches.
+
+use std::time::Duration;
+
+use bytes::BytesMut;
+use kiln_protocol::frame::{AgentFrame, FrameAck};
+use kiln_protocol::ingest::{Adopt, ControllerControl, Downlink, controller_control};
+use kiln_protocol::{ConnectionId, Lane, Timestamp};
+use zerocopy::IntoBytes;
+
+use crate::error::ProtocolError;
+use crate::output::OutputQueue;
+
+/// The highest stream number on a connection.
+pub(crate) const MAX_STREAM: u32 = (1 << 18) - 1;
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
+/// The longest that an acknowledgement waits to share a message with agent audio.
+const ACK_LINGER: Duration = Duration::from_millis(4);
+/// A client that has sent nothing for this long is presumed to have failed.
+const CLIENT_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// A call's stream on an ingest connection.
+#[derive(Clone, Copy)]
+pub(crate) struct Route {
+    pub client_index: u32,
+    pub stream: u32,
+}
+
+pub(crate) struct ClientConnection {
+    pub connection: ConnectionId,
+    pub is_gateway: bool,
+    /// The clock of the latest uplink.
+    pub clock_us: u64,
+    pub last_heard_at: Timestamp,
+    /// The call index of each stream.
+    streams: Vec<Option<u32>>,
+    controls: Vec<ControllerControl>,
+    adoptions: Vec<Adopt>,
+    acks: BytesMut,
+    frames: BytesMut,
+    pub flush_at: Timestamp,
+}
+
+impl ClientConnection {
+    pub fn new(connection: ConnectionId, is_gateway: bool, now: Timestamp) -> Self {
+        Self {
+            connection,
+            is_gateway,
+            clock_us: 0,
+            last_heard_at: now,
+            streams: Vec::new(),
+            controls: Vec::new(),
+            adoptions: Vec::new(),
+            acks: BytesMut::new(),
+            frames: BytesMut::new(),
+            flush_at: Timestamp::ZERO,
+        }
+    }
+
+    pub fn is_live(&self, now: Timestamp) -> bool {
+        now - self.last_heard_at < CLIENT_TIMEOUT
+    }
+
+    #[inline]
+    pub fn get_call_index(&self, stream: u32) -> Option<usize> {
+        self.streams
+            .get(stream as usize)?
+            .map(|index| index as usize)
+    }
+
+    pub fn list_call_indexes(&self) -> Vec<usize> {
+        self.streams
+            .iter()
+            .flatten()
+            .map(|index| *index as usize)
+            .collect()
+    }
+
+    pub fn check_stream_is_free(&self, stream: u32) -> Result<(), ProtocolError> {
+        match self.get_call_index(stream) {
+            Some(_) => Err(ProtocolError::StreamInUse(stream)),
+            None if stream > MAX_STREAM => Err(ProtocolError::StreamOutOfRange(stream)),
+            None => Ok(()),
+        }
+    }
+
+    pub fn set_call_index(&mut self, stream: u32, call_index: Option<usize>) {
+        if self.streams.len() <= stream as usize {
+            self.streams.resize(stream as usize + 1, None);
+        }
+        self.streams[stream as usize] = call_index.map(|index| index as u32);
+    }
+
+    pub fn push_control(&mut self, stream: u32, kind: controller_control::Kind) {
+        self.controls.push(ControllerControl {
+            stream,
+            kind: Some(kind),
+        });
+        self.flush_at = Timestamp::ZERO;
+    }
+
+    pub fn push_adoption(&mut self, adoption: Adopt) {
+        self.adoptions.push(adoption);
+        self.flush_at = Timestamp::ZERO;
+    }
+
+    #[inline]
+    pub fn push_ack(&mut self, ack: FrameAck, now: Timestamp) {
+        self.acks.extend_from_slice(ack.as_bytes());
+        self.flush_at = self.flush_at.min(now + ACK_LINGER);
+    }
+
+    #[inline]
+    pub fn push_frames(&mut self, frames: &[AgentFrame]) {
+        self.frames.extend_from_slice(frames.as_bytes());
+        self.flush_at = Timestamp::ZERO;
+    }
+
+    pub fn flush_batch(
+        &mut self,
+        free_call_count: u32,
+        is_draining: bool,
+        now: Timestamp,
+        outputs: &mut OutputQueue,
+    ) {
+        let downlink = Downlink {
+            controls: std::mem::take(&mut self.controls),
+            acks: self.acks.split().freeze(),
+            frames: self.frames.split().freeze(),
+            adoptions: std::mem::take(&mut self.adoptions),
+            free_call_count: Some(free_call_count),
+            is_draining: is_draining.then_some(true),
+            ..Default::default()
+        };
+        outputs.push_message(self.connection, Lane::Bulk, &downlink);
+        self.flush_at = now + HEARTBEAT_INTERVAL;
+    }
+}

@@ -1,0 +1,131 @@
+//! Moves calls away: to another gateway when theirs fails, and to other controllers in a drain.
+
+use std::time::Duration;
+
+use kiln_protocol::ingest::Adopt;
+use kiln_protocol::record::record::Kind;
+use kiln_protocol::{Message, Timestamp};
+
+use super::Controller;
+use super::host::Removed;
+use super::table::{Continuation, HostedCall};
+
+/// Interval between scans for calls to move.
+pub(super) const SCAN_INTERVAL: Duration = Duration::from_millis(100);
+const ADOPTION_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A drain takes at least this many scans, so that its takeovers delay no other call.
+const MIN_DRAIN_SCAN_COUNT: usize = 20;
+
+pub(super) struct Drain {
+    /// From this time, calls are moved whatever they are doing.
+    forced_at: Timestamp,
+    calls_per_scan: usize,
+}
+
+fn build_adoption(hosted: &HostedCall) -> Adopt {
+    Adopt {
+        call_id: hosted.call_id,
+        resume_token: hosted.resume_token.clone(),
+        carrier_state: hosted.carrier_state.clone().unwrap_or_default(),
+        ..Default::default()
+    }
+}
+
+impl Controller {
+    /// Stops admission and starts to hand the calls to other controllers. Idempotent.
+    pub fn start_draining(&mut self, now: Timestamp) {
+        self.drain.get_or_insert(Drain {
+            forced_at: now + self.drain_timeout,
+            calls_per_scan: self.calls.len().div_ceil(MIN_DRAIN_SCAN_COUNT).max(16),
+        });
+    }
+
+    /// Returns whether a drain has finished, so that the process may exit.
+    pub fn is_drained(&self) -> bool {
+        self.drain.is_some() && self.calls.len() == 0
+    }
+
+    pub(super) fn advance_drain(&mut self) {
+        let Some(drain) = &self.drain else { return };
+        let is_forced = self.context.now >= drain.forced_at;
+        let mut indexes = self.calls.find_indexes(|hosted| {
+            is_forced
+                || hosted.continuations.is_empty()
+                    && hosted.call.as_ref().is_some_and(|call| call.can_move())
+        });
+        indexes.truncate(drain.calls_per_scan);
+        for index in indexes {
+            self.metrics.calls_drained += 1;
+            self.remove_call(index);
+        }
+    }
+
+    fn needs_adoption(&self, hosted: &HostedCall) -> bool {
+        hosted.carrier_state.is_some()
+            && hosted.route.is_none_or(|route| {
+                !self.clients[route.client_index as usize].is_live(self.context.now)
+            })
+            && hosted
+                .call
+                .as_ref()
+                .is_some_and(|call| !call.is_line_closed())
+    }
+
+    /// Starts an adoption request for each call that is due one.
+    ///
+    /// The first waits for one scan: a gateway that has only lost its connection resumes the call
+    /// in that time, which fences the append that precedes the request.
+    pub(super) fn advance_adoptions(&mut self) {
+        let now = self.context.now;
+        for index in self
+            .calls
+            .find_indexes(|hosted| hosted.adoption_due_at.is_some() || self.needs_adoption(hosted))
+        {
+            let needs_adoption = self.needs_adoption(&self.calls[index]);
+            let due_at = &mut self.calls[index].adoption_due_at;
+            match *due_at {
+                _ if !needs_adoption => *due_at = None,
+                None => *due_at = Some(now + SCAN_INTERVAL),
+                Some(time) if time <= now => {
+                    *due_at = Some(now + ADOPTION_RETRY_INTERVAL);
+                    let is_pending = |(_, continuation): &_| {
+                        matches!(continuation, &Continuation::RequestAdoption)
+                    };
+                    if !self.calls[index].continuations.iter().any(is_pending) {
+                        _ = self.append_carrier_state(index, Some(Continuation::RequestAdoption));
+                    }
+                }
+                Some(_) => {}
+            }
+        }
+    }
+
+    /// Logs the carrier state with the resume token, which the owner of an orphan has no other source for.
+    pub(super) fn append_carrier_state(
+        &mut self,
+        index: usize,
+        continuation: Option<Continuation>,
+    ) -> Result<(), Removed> {
+        let state = build_adoption(&self.calls[index]).encode_to_vec();
+        self.append_host_record(index, Kind::CarrierState(state.into()), continuation)
+    }
+
+    /// Sends the request to the live gateways in turn.
+    pub(super) fn request_adoption(&mut self, index: usize) {
+        if !self.needs_adoption(&self.calls[index]) {
+            return;
+        }
+        let now = self.context.now;
+        let mut gateways: Vec<_> = (self.clients.iter_mut().map(|(_, client)| client))
+            .filter(|client| client.is_gateway && client.is_live(now))
+            .collect();
+        if let Some(position) = self
+            .metrics
+            .adoption_requests
+            .checked_rem(gateways.len() as u64)
+        {
+            gateways[position as usize].push_adoption(build_adoption(&self.calls[index]));
+            self.metrics.adoption_requests += 1;
+        }
+    }
+}

@@ -1,0 +1,297 @@
+//! Handles a client's uplink: opens, closes and caller frames.
+
+use bytes::Bytes;
+use kiln_call::Call;
+use kiln_protocol::Message;
+use kiln_protocol::frame::{CallerFrame, UplinkFrame, parse_packed};
+use kiln_protocol::ingest::client_control::Kind;
+use kiln_protocol::ingest::{Open, RefusalReason, Refused, Uplink, controller_control};
+use kiln_protocol::record::{CallOpened, CloseReason, TermStarted, record};
+
+use super::Controller;
+use super::host::Removed;
+use super::table::{Continuation, HostedCall};
+use crate::admission::Refusal;
+use crate::clients::Route;
+use crate::error::ProtocolError;
+
+const MAX_CALLER_NUMBER_BYTES: usize = 256;
+const MAX_RESUME_TOKEN_BYTES: usize = 256;
+const MAX_CARRIER_STATE_BYTES: usize = 64 << 10;
+const NO_POSITION: u32 = u32::MAX;
+
+/// Groups an uplink's frames by call, so that a call sees all its input before it emits audio.
+#[derive(Default)]
+pub(super) struct FrameGroups {
+    /// `(call index, position of its first frame)`.
+    heads: Vec<(u32, u32)>,
+    /// For each frame, the position of its call's next frame.
+    next_positions: Vec<u32>,
+    /// For each call index, the position of its last frame so far; `NO_POSITION` between uplinks.
+    last_positions: Vec<u32>,
+    /// Holds the frames of a call that has more than one.
+    gathered: Vec<CallerFrame>,
+}
+
+impl FrameGroups {
+    fn group_frames(
+        &mut self,
+        frames: &[UplinkFrame],
+        get_call_index: impl Fn(u32) -> Option<usize>,
+    ) {
+        self.heads.clear();
+        self.next_positions.clear();
+        self.next_positions.resize(frames.len(), NO_POSITION);
+        for (position, frame) in (0..).zip(frames) {
+            let Some(call_index) = get_call_index(frame.stream) else {
+                continue;
+            };
+            if self.last_positions.len() <= call_index {
+                self.last_positions.resize(call_index + 1, NO_POSITION);
+            }
+            match std::mem::replace(&mut self.last_positions[call_index], position) {
+                NO_POSITION => self.heads.push((call_index as u32, position)),
+                previous => self.next_positions[previous as usize] = position,
+            }
+        }
+        for (call_index, _) in &self.heads {
+            self.last_positions[*call_index as usize] = NO_POSITION;
+        }
+    }
+
+    #[inline]
+    fn get_group<'a>(
+        &'a mut self,
+        frames: &'a [UplinkFrame],
+        mut position: u32,
+    ) -> &'a [CallerFrame] {
+        if self.next_positions[position as usize] == NO_POSITION {
+            return std::slice::from_ref(&frames[position as usize].frame);
+        }
+        self.gathered.clear();
+        while position != NO_POSITION {
+            self.gathered.push(frames[position as usize].frame);
+            position = self.next_positions[position as usize];
+        }
+        &self.gathered
+    }
+}
+
+fn check_length(field: &'static str, length: usize, limit: usize) -> Result<(), ProtocolError> {
+    if length > limit {
+        Err(ProtocolError::FieldTooLong {
+            field,
+            length,
+            limit,
+        })
+    } else {
+        Ok(())
+    }
+}
+
+pub(super) fn build_refusal(reason: RefusalReason) -> controller_control::Kind {
+    controller_control::Kind::Refused(Refused {
+        reason: reason.into(),
+        ..Default::default()
+    })
+}
+
+impl Controller {
+    pub(super) fn handle_uplink(
+        &mut self,
+        client_index: usize,
+        payload: Bytes,
+    ) -> Result<(), ProtocolError> {
+        let uplink = Uplink::decode(payload)?;
+        let frames = parse_packed::<UplinkFrame>(&uplink.frames)?;
+        self.clients[client_index].last_heard_at = self.context.now;
+        for control in uplink.controls {
+            if let Some(kind) = control.kind {
+                self.handle_control(
+                    Route {
+                        client_index: client_index as u32,
+                        stream: control.stream,
+                    },
+                    kind,
+                )?;
+            }
+        }
+        // The new clock covers this uplink's frames, so the controls above ran with the previous one.
+        let client = &mut self.clients[client_index];
+        client.clock_us = client.clock_us.max(uplink.clock_us);
+        let mut groups = std::mem::take(&mut self.frame_groups);
+        groups.group_frames(frames, |stream| client.get_call_index(stream));
+        for head_index in 0..groups.heads.len() {
+            let (call_index, position) = groups.heads[head_index];
+            self.handle_frames(call_index as usize, groups.get_group(frames, position))?;
+        }
+        self.frame_groups = groups;
+        Ok(())
+    }
+
+    fn handle_control(&mut self, route: Route, kind: Kind) -> Result<(), ProtocolError> {
+        let client = &self.clients[route.client_index as usize];
+        match (kind, client.get_call_index(route.stream)) {
+            (Kind::Open(open), _) => {
+                client.check_stream_is_free(route.stream)?;
+                check_length(
+                    "caller_number",
+                    open.caller_number.len(),
+                    MAX_CALLER_NUMBER_BYTES,
+                )?;
+                _ = self.open_call(route, open);
+            }
+            (Kind::Resume(resume), _) => {
+                client.check_stream_is_free(route.stream)?;
+                check_length(
+                    "resume_token",
+                    resume.resume_token.len(),
+                    MAX_RESUME_TOKEN_BYTES,
+                )?;
+                self.start_resume(route, resume);
+            }
+            // The stream's terminal message is still in flight.
+            (_, None) => {}
+            (Kind::Detach(_), Some(index)) => _ = self.detach_call(index),
+            // The client repeats these after `Resumed`.
+            (_, Some(index)) if self.calls[index].takeover.is_some() => {}
+            (Kind::Close(close), Some(index)) => {
+                self.calls[index].pending_close = Some(close);
+                _ = self.close_if_complete(index);
+            }
+            (Kind::Rewind(rewind), Some(index)) => {
+                _ = self.drive_call(index, |call, context| {
+                    call.handle_rewind(rewind.epoch, rewind.next_index, context)
+                });
+            }
+            (Kind::TransferFailed(_), Some(index)) => {
+                _ = self.drive_call(index, Call::handle_transfer_failure)
+            }
+            (Kind::CarrierState(state), Some(index)) => {
+                check_length("carrier_state", state.len(), MAX_CARRIER_STATE_BYTES)?;
+                // A slice would keep the receive buffer allocated for the whole call.
+                self.calls[index].carrier_state = Some(Bytes::copy_from_slice(&state));
+                _ = self.append_carrier_state(index, None);
+            }
+        }
+        Ok(())
+    }
+
+    fn open_call(&mut self, route: Route, open: Open) -> Result<(), Removed> {
+        let now = self.context.now;
+        let result = self.count_free_slots(now).and_then(|_| {
+            self.writer
+                .open_call(self.unix_ms, now)
+                .map_err(|_| Refusal::Log)
+        });
+        let opened = match result {
+            Ok(opened) => opened,
+            Err(refusal) => {
+                self.metrics.refusal_counts[refusal as usize] += 1;
+                let reason = if refusal == Refusal::Log {
+                    RefusalReason::Unavailable
+                } else {
+                    RefusalReason::Overloaded
+                };
+                self.clients[route.client_index as usize]
+                    .push_control(route.stream, build_refusal(reason));
+                return Ok(());
+            }
+        };
+        self.metrics.calls_admitted += 1;
+        let index = self.insert_call(HostedCall::new(
+            opened.handle,
+            opened.call_id,
+            opened.resume_token,
+            Some(route),
+        ));
+        let call_opened = CallOpened {
+            caller_number: open.caller_number.clone(),
+            ..Default::default()
+        };
+        self.append_host_record(
+            index,
+            record::Kind::CallOpened(call_opened),
+            Some(Continuation::ConfirmOpen),
+        )?;
+        self.append_term_start(index, opened.term)?;
+        self.calls[index].call = Some(Call::open(
+            opened.call_id,
+            opened.term,
+            open.caller_number,
+            &mut self.context,
+        ));
+        self.drive_call(index, |_, _| {})
+    }
+
+    pub(super) fn append_term_start(&mut self, index: usize, term: u32) -> Result<(), Removed> {
+        let started = TermStarted {
+            term,
+            controller: self.name.clone(),
+            ..Default::default()
+        };
+        self.append_host_record(index, record::Kind::TermStarted(started), None)
+    }
+
+    fn detach_call(&mut self, index: usize) -> Result<(), Removed> {
+        if let Some((_, Continuation::ConfirmOpen)) = self.calls[index].continuations.front() {
+            // Without the resume token, no client can continue the call.
+            self.drive_call(index, |call, context| {
+                call.handle_close(CloseReason::Lost, context)
+            })?;
+        }
+        self.metrics.calls_detached += 1;
+        Err(self.remove_call(index))
+    }
+
+    /// Appends a call's new frames to its log, then passes them to the call.
+    #[inline]
+    fn handle_frames(&mut self, index: usize, frames: &[CallerFrame]) -> Result<(), ProtocolError> {
+        let hosted = &mut self.calls[index];
+        let repeated_count = frames
+            .iter()
+            .take_while(|frame| frame.sequence < hosted.next_sequence)
+            .count();
+        let frames = &frames[repeated_count..];
+        if frames.is_empty() || hosted.call.as_ref().is_none_or(Call::is_line_closed) {
+            return Ok(());
+        }
+        for (expected, frame) in (hosted.next_sequence..).zip(frames) {
+            let (expected, actual) = (
+                (hosted.leg, expected),
+                (u32::from(frame.leg), frame.sequence),
+            );
+            if actual != expected {
+                return Err(ProtocolError::FrameGap { expected, actual });
+            }
+        }
+        if self.writer.append_frames(hosted.handle, frames).is_err() {
+            self.handle_append_failure(index);
+            return Ok(());
+        }
+        hosted.next_sequence += frames.len() as u32;
+        self.metrics.caller_frames += frames.len() as u64;
+        let is_closing = hosted.pending_close.is_some();
+        if self
+            .drive_call(index, |call, context| call.handle_frames(frames, context))
+            .is_ok()
+            && is_closing
+        {
+            _ = self.close_if_complete(index);
+        }
+        Ok(())
+    }
+
+    fn close_if_complete(&mut self, index: usize) -> Result<(), Removed> {
+        let hosted = &mut self.calls[index];
+        match hosted
+            .pending_close
+            .take_if(|close| close.frame_count <= hosted.next_sequence)
+        {
+            Some(close) => self.drive_call(index, |call, context| {
+                call.handle_close(close.reason(), context)
+            }),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,323 @@
+//! The sans-IO core: connection events in, messages out.
+
+mod handover;
+mod host;
+mod ingest;
+mod status;
+mod table;
+mod takeover;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kiln_call::{Call, Context, RequestId};
+use kiln_log::{Writer, WriterEvent};
+use kiln_protocol::node::{Hello, Member, Role, Service};
+use kiln_protocol::{ConnectionId, Lane, Timestamp};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use self::handover::{Drain, SCAN_INTERVAL};
+use self::ingest::FrameGroups;
+use self::status::Metrics;
+use self::table::CallTable;
+use self::takeover::AdoptedLog;
+use crate::Settings;
+use crate::admission::Admission;
+use crate::clients::ClientConnection;
+use crate::error::ProtocolError;
+use crate::log_dialer::LogDialer;
+use crate::output::{Output, OutputQueue};
+use crate::prompts::{PROMPT_CALL_INDEX, PromptSynthesis};
+use crate::scheduler::{Scheduler, StageResponse};
+
+/// Hosts many calls. It owns no socket, clock or thread.
+///
+/// The driver passes a batch of inputs to the `handle_*` methods, calls
+/// [`Self::dial_log_replicas`] and [`Self::handle_timeout`], drains [`Self::poll_output`], and
+/// waits for more input until [`Self::poll_timeout`].
+pub struct Controller {
+    name: String,
+    unix_ms: u64,
+    /// Shared by all calls. `context.now` is the time of the input being handled.
+    context: Context,
+    calls: CallTable,
+    clients: Slab<ClientConnection>,
+    client_indexes: FxHashMap<ConnectionId, usize>,
+    frame_groups: FrameGroups,
+    writer: Writer,
+    log_dialer: LogDialer,
+    scheduler: Scheduler,
+    prompts: PromptSynthesis,
+    admission: Admission,
+    drain: Option<Drain>,
+    drain_timeout: Duration,
+    next_scan_at: Timestamp,
+    outputs: OutputQueue,
+    metrics: Metrics,
+}
+
+impl Controller {
+    /// Creates a controller that will synthesize `prompts` once a `tts` worker connects.
+    ///
+    /// `seed` determines call ids and resume tokens, so outside a simulation it must be secret.
+    pub fn new(
+        settings: Settings,
+        name: String,
+        prompts: &kiln_agent::Prompts,
+        seed: [u8; 32],
+        now: Timestamp,
+    ) -> Self {
+        let mut rng = StdRng::from_seed(seed);
+        let mut scheduler = Scheduler::new(settings.scheduler, rng.random());
+        Self {
+            name,
+            unix_ms: 0,
+            context: Context {
+                now,
+                settings: settings.call,
+                ..Context::default()
+            },
+            calls: CallTable::default(),
+            clients: Slab::new(),
+            client_indexes: FxHashMap::default(),
+            frame_groups: FrameGroups::default(),
+            writer: Writer::new(settings.log_writer, rng.random()),
+            log_dialer: LogDialer::default(),
+            prompts: PromptSynthesis::start(prompts, &mut scheduler, now),
+            scheduler,
+            admission: Admission::new(settings.admission),
+            drain: None,
+            drain_timeout: Duration::from_millis(settings.process.drain_timeout_ms),
+            next_scan_at: now,
+            outputs: OutputQueue::default(),
+            metrics: Metrics::default(),
+        }
+    }
+
+    /// Sets the wall-clock time, which orders call ids. No safety property depends on it.
+    pub fn set_unix_ms(&mut self, unix_ms: u64) {
+        self.unix_ms = unix_ms;
+    }
+
+    /// Sets the cluster's members, of which the controller dials the log replicas.
+    pub fn set_members(&mut self, members: &[Member]) {
+        self.log_dialer.set_members(members);
+    }
+
+    /// Calls `connect` with the address of each log replica that is due a connection attempt.
+    pub fn dial_log_replicas(&mut self, now: Timestamp, connect: impl FnMut(&str) -> ConnectionId) {
+        self.log_dialer.dial_replicas(now, connect);
+    }
+
+    /// Handles a connection that a client or a worker has opened.
+    pub fn handle_accepted(&mut self, connection: ConnectionId, hello: &Hello, now: Timestamp) {
+        match Service::try_from(hello.service) {
+            Ok(Service::Ingest) => {
+                let client = ClientConnection::new(connection, hello.role() == Role::Gateway, now);
+                self.client_indexes
+                    .insert(connection, self.clients.insert(client));
+            }
+            Ok(Service::Worker) => self
+                .scheduler
+                .handle_accepted(connection, hello.name.clone()),
+            _ => self.outputs.push(Output::Close(connection)),
+        }
+    }
+
+    /// Handles the success of an attempt from [`Self::dial_log_replicas`].
+    pub fn handle_connected(&mut self, connection: ConnectionId, now: Timestamp) {
+        if let Some(replica) = self.log_dialer.find_replica(connection) {
+            self.writer.handle_connected(connection, replica, now);
+        }
+    }
+
+    /// Handles one message. A malformed message closes its connection.
+    pub fn handle_message(
+        &mut self,
+        connection: ConnectionId,
+        service: Service,
+        payload: Bytes,
+        now: Timestamp,
+    ) {
+        self.context.now = now;
+        let result = match service {
+            Service::Ingest => match self.client_indexes.get(&connection) {
+                Some(client_index) => self.handle_uplink(*client_index, payload),
+                None => Ok(()),
+            },
+            Service::Worker => self.scheduler.handle_message(connection, payload, now),
+            Service::Log => self
+                .writer
+                .handle_message(connection, payload, now)
+                .map_err(ProtocolError::from),
+            _ => Ok(()),
+        };
+        if let Err(error) = result {
+            tracing::warn!(?service, %error, "closing a connection after a malformed message");
+            self.metrics.protocol_errors += 1;
+            self.outputs.push(Output::Close(connection));
+            self.handle_disconnected(connection, service, now);
+        }
+    }
+
+    /// Handles the end of a connection or of a connection attempt.
+    ///
+    /// A client's calls stay hosted until it resumes them or their resume deadline passes.
+    pub fn handle_disconnected(
+        &mut self,
+        connection: ConnectionId,
+        service: Service,
+        now: Timestamp,
+    ) {
+        match service {
+            Service::Ingest => {
+                let Some(client_index) = self.client_indexes.remove(&connection) else {
+                    return;
+                };
+                let client = self.clients.remove(client_index);
+                for index in client.list_call_indexes() {
+                    let hosted = &mut self.calls[index];
+                    (hosted.route, hosted.detached_clock_us) = (None, client.clock_us);
+                }
+            }
+            Service::Worker => self.scheduler.handle_disconnected(connection, now),
+            Service::Log => {
+                self.log_dialer.handle_disconnected(connection, now);
+                self.writer.handle_disconnected(connection, now);
+            }
+            _ => {}
+        }
+    }
+
+    /// Runs the timers and sends the batches that are due. Call it after every batch of inputs.
+    ///
+    /// Calls get their log and worker results only here, after the batch's caller frames, so that
+    /// speech which has already arrived closes the playout gate before a result opens it.
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        self.context.now = now;
+        self.scheduler.handle_timeout(now);
+        self.context.load = self.scheduler.compute_load_hint();
+        self.deliver_log_events();
+        self.deliver_stage_responses();
+        for index in self.calls.take_due_indexes(now) {
+            _ = self.drive_call(index, Call::handle_timeout);
+        }
+        if now >= self.next_scan_at {
+            self.next_scan_at = now + SCAN_INTERVAL;
+            self.advance_adoptions();
+            self.advance_drain();
+        }
+        self.writer.handle_timeout(now);
+        self.deliver_log_events();
+        self.flush_batches(now);
+    }
+
+    /// Returns when [`Self::handle_timeout`] is next due.
+    pub fn poll_timeout(&self) -> Timestamp {
+        (self.clients.iter().map(|(_, client)| client.flush_at))
+            .chain(self.writer.poll_timeout())
+            .chain([
+                self.calls.get_earliest_deadline(),
+                self.scheduler.poll_timeout(),
+            ])
+            .fold(self.next_scan_at, Timestamp::min)
+    }
+
+    /// Returns the next effect for the driver.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop()
+    }
+
+    fn deliver_log_events(&mut self) {
+        while let Some(event) = self.writer.poll_event() {
+            match event {
+                WriterEvent::Durable { handle, length } => {
+                    _ = self.handle_durable(handle.index(), length)
+                }
+                WriterEvent::Fenced { handle } => {
+                    self.metrics.calls_fenced += 1;
+                    self.remove_call(handle.index());
+                }
+                WriterEvent::TakenOver {
+                    handle,
+                    term,
+                    leg,
+                    length,
+                    records,
+                    last_frame,
+                    ..
+                } => {
+                    _ = self.handle_taken_over(
+                        handle.index(),
+                        AdoptedLog {
+                            term,
+                            leg,
+                            length,
+                            records,
+                            last_frame,
+                        },
+                    );
+                }
+                WriterEvent::TakeoverFailed { handle, error } => {
+                    _ = self.handle_takeover_failure(handle.index(), error)
+                }
+                WriterEvent::FramesRead {
+                    handle,
+                    first_frame,
+                    frames,
+                } => _ = self.restore_call(handle.index(), first_frame, &frames),
+                WriterEvent::Orphan { call_id } => self.adopt_orphan(call_id),
+            }
+        }
+    }
+
+    fn deliver_stage_responses(&mut self) {
+        while let Some(StageResponse {
+            call_index,
+            response,
+        }) = self.scheduler.poll_response()
+        {
+            if call_index == PROMPT_CALL_INDEX {
+                self.prompts.handle_response(
+                    response,
+                    &mut self.context.prompts,
+                    &mut self.scheduler,
+                    self.context.now,
+                );
+            } else if let Some(kind) = response.kind {
+                let request_id = RequestId(response.request_id as u32);
+                _ = self.drive_call(call_index, |call, context| {
+                    call.handle_response(request_id, kind, context)
+                });
+            }
+        }
+    }
+
+    /// Agent audio goes first, because it has the tightest deadline.
+    fn flush_batches(&mut self, now: Timestamp) {
+        let free_call_count = self.count_free_slots(now).unwrap_or(0);
+        for (_, client) in self
+            .clients
+            .iter_mut()
+            .filter(|(_, client)| client.flush_at <= now)
+        {
+            client.flush_batch(
+                free_call_count,
+                self.drain.is_some(),
+                now,
+                &mut self.outputs,
+            );
+        }
+        while let Some((connection, payload)) = self.writer.poll_transmit() {
+            self.outputs.push(Output::Send {
+                connection,
+                lane: Lane::Bulk,
+                payload,
+            });
+        }
+        self.scheduler.flush_batches(now, &mut self.outputs);
+    }
+}

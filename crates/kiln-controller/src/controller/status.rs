@@ -1,0 +1,116 @@
+//! Readiness and metrics.
+
+use kiln_protocol::Timestamp;
+use kiln_protocol::node::{Histogram, NodeStatus};
+
+use super::Controller;
+use crate::admission::Refusal;
+
+macro_rules! define_metrics {
+    ($($name:ident,)*) => {
+        /// Totals since the controller started. `docs/scheduling.md` describes each.
+        #[derive(Default)]
+        pub(super) struct Metrics {
+            $(pub $name: u64,)*
+            pub refusal_counts: [u64; Refusal::NAMES.len()],
+            pub takeover_duration: Histogram,
+        }
+
+        impl Metrics {
+            fn list_counters(&self) -> impl Iterator<Item = (&'static str, u64)> {
+                [$((stringify!($name), self.$name),)*].into_iter()
+            }
+        }
+    };
+}
+
+define_metrics! {
+    calls_admitted,
+    calls_closed,
+    calls_detached,
+    calls_drained,
+    calls_fenced,
+    caller_frames,
+    agent_frames,
+    takeovers,
+    takeover_failures,
+    orphans_adopted,
+    adoption_requests,
+    append_failures,
+    protocol_errors,
+}
+
+impl Controller {
+    /// Returns whether a log group, a worker of every stage and the fixed prompts are available.
+    pub fn is_ready(&self, now: Timestamp) -> bool {
+        self.check_readiness(now).is_ok()
+    }
+
+    fn check_readiness(&self, now: Timestamp) -> Result<(), Refusal> {
+        if self.drain.is_some() {
+            Err(Refusal::Draining)
+        } else if !self.prompts.is_complete() || !self.scheduler.has_every_stage() {
+            Err(Refusal::NotReady)
+        } else if !self.writer.can_open(now) {
+            Err(Refusal::Log)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns how many new calls would be admitted now.
+    pub(super) fn count_free_slots(&self, now: Timestamp) -> Result<u32, Refusal> {
+        self.check_readiness(now)?;
+        self.admission
+            .count_free_slots(self.scheduler.get_peak_utilization())
+    }
+
+    /// Builds the status that the node publishes.
+    pub fn build_status(&self, now: Timestamp) -> NodeStatus {
+        let mut status = NodeStatus {
+            is_ready: self.is_ready(now),
+            ..Default::default()
+        };
+        let log = self.writer.statistics();
+        let other_counters = [
+            ("calls_refused", self.metrics.refusal_counts.iter().sum()),
+            ("log_retransmissions", log.retransmissions),
+            ("log_replica_overflows", log.replica_overflows),
+            ("takeover_retries", log.takeover_retries),
+        ];
+        let counters = self
+            .metrics
+            .list_counters()
+            .chain(self.context.metrics.list_counters())
+            .chain(other_counters);
+        status
+            .counters
+            .extend(counters.map(|(name, value)| (name.to_owned(), value)));
+        for (reason, count) in Refusal::NAMES.iter().zip(self.metrics.refusal_counts) {
+            status
+                .counters
+                .insert(format!("refusals{{reason=\"{reason}\"}}"), count);
+        }
+        let gauges = [
+            ("calls_active", f64::from(self.admission.reserved_count)),
+            ("calls_hosted", self.calls.len() as f64),
+            ("call_capacity", f64::from(self.admission.get_rated_count())),
+            (
+                "min_speculation_confidence",
+                f64::from(self.context.load.min_speculation_confidence),
+            ),
+        ];
+        status
+            .gauges
+            .extend(gauges.map(|(name, value)| (name.to_owned(), value)));
+        let histograms = [
+            ("reply_latency", &self.context.metrics.reply_latency),
+            ("takeover_duration", &self.metrics.takeover_duration),
+        ];
+        status
+            .histograms
+            .extend(histograms.map(|(name, histogram)| (name.to_owned(), histogram.clone())));
+        self.scheduler.add_to_status(&mut status);
+        status
+    }
+}

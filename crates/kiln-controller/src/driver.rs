@@ -1,0 +1,83 @@
+//! Runs a [`Controller`] on a node's event loop.
+
+use std::io;
+use std::time::Duration;
+
+use kiln_net::{Event, Node, read_clock, read_unix_ms};
+use kiln_protocol::Timestamp;
+use kiln_protocol::node::Service;
+
+use crate::{Controller, Output, Settings};
+
+const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Hosts calls until `node` is asked to drain and every call has been handed over.
+///
+/// Invalid `settings` are reported as [`io::ErrorKind::InvalidInput`].
+pub fn run(settings: Settings, mut node: Node, prompts: &kiln_agent::Prompts) -> io::Result<()> {
+    settings
+        .validate()
+        .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error))?;
+    let poll_interval = Duration::from_micros(settings.process.poll_interval_us);
+    let mut controller = Controller::new(
+        settings,
+        node.member().name.clone(),
+        prompts,
+        rand::random(),
+        read_clock(),
+    );
+    let (mut next_status_at, mut was_ready) = (Timestamp::ZERO, false);
+    while !controller.is_drained() {
+        node.poll(controller.poll_timeout())?;
+        let now = read_clock();
+        controller.set_unix_ms(read_unix_ms());
+        if node.is_draining() {
+            controller.start_draining(now);
+        }
+        while let Some(event) = node.next_event() {
+            match event {
+                Event::Accepted { connection, hello } => {
+                    controller.handle_accepted(connection, &hello, now)
+                }
+                Event::Connected { connection, .. } => controller.handle_connected(connection, now),
+                Event::Message {
+                    connection,
+                    service,
+                    payload,
+                } => controller.handle_message(connection, service, payload, now),
+                Event::Disconnected {
+                    connection,
+                    service,
+                    ..
+                } => controller.handle_disconnected(connection, service, now),
+                Event::MembersChanged => controller.set_members(node.members()),
+                Event::Socket { .. } => {}
+            }
+        }
+        controller.dial_log_replicas(now, |address| node.connect(address, Service::Log));
+        controller.handle_timeout(now);
+        while let Some(output) = controller.poll_output() {
+            match output {
+                Output::Send {
+                    connection,
+                    lane,
+                    payload,
+                } => node.send_parts(connection, lane, &[payload]),
+                Output::Close(connection) => node.close(connection),
+            }
+        }
+        node.flush();
+        let is_ready = controller.is_ready(now);
+        if is_ready != was_ready {
+            tracing::info!(is_ready, "readiness changed");
+            (was_ready, next_status_at) = (is_ready, now);
+        }
+        if now >= next_status_at {
+            next_status_at = now + STATUS_INTERVAL;
+            node.publish_status(controller.build_status(now));
+        }
+        // Input accumulates during the sleep, so one wake-up serves many connections.
+        std::thread::sleep(now + poll_interval - read_clock());
+    }
+    Ok(())
+}

@@ -1,0 +1,104 @@
+//! Synthesizes the fixed prompts when the controller starts.
+
+use kiln_call::{Prompt, PromptKind, Prompts};
+use kiln_protocol::frame::parse_packed;
+use kiln_protocol::worker::{Request, Response, TtsRequest, request, response};
+use kiln_protocol::{Audio, Timestamp};
+
+use crate::scheduler::Scheduler;
+
+/// The call index under which the scheduler runs prompt requests. A request's id is its index in `PromptKind::ALL`.
+pub(crate) const PROMPT_CALL_INDEX: usize = usize::MAX;
+
+#[derive(Default)]
+struct PartialPrompt {
+    word_frame_counts: Vec<u32>,
+    audio: Vec<Audio>,
+}
+
+pub(crate) struct PromptSynthesis {
+    texts: [String; PromptKind::ALL.len()],
+    partial_prompts: [PartialPrompt; PromptKind::ALL.len()],
+    completed_count: usize,
+}
+
+impl PromptSynthesis {
+    pub fn start(texts: &kiln_agent::Prompts, scheduler: &mut Scheduler, now: Timestamp) -> Self {
+        let texts = PromptKind::ALL.map(|kind| match kind {
+            PromptKind::Greeting => &texts.greeting,
+            PromptKind::Filler => &texts.filler,
+            PromptKind::StillThere => &texts.still_there,
+            PromptKind::SayAgain => &texts.say_again,
+            PromptKind::Transfer => &texts.transfer,
+            PromptKind::TransferFailed => &texts.transfer_failed,
+            PromptKind::Goodbye => &texts.goodbye,
+        });
+        let mut synthesis = Self {
+            texts: texts.map(String::clone),
+            partial_prompts: Default::default(),
+            completed_count: 0,
+        };
+        for (index, text) in texts.iter().enumerate() {
+            if text.trim().is_empty() {
+                synthesis.completed_count += 1;
+            } else {
+                synthesis.request_prompt(index, scheduler, now);
+            }
+        }
+        synthesis
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.completed_count == self.texts.len()
+    }
+
+    /// Adds a chunk to its prompt and stores a finished prompt in `prompts`. A failure starts the prompt again.
+    pub fn handle_response(
+        &mut self,
+        response: Response,
+        prompts: &mut Prompts,
+        scheduler: &mut Scheduler,
+        now: Timestamp,
+    ) {
+        let index = response.request_id as usize;
+        if let Some(response::Kind::Chunk(chunk)) = response.kind
+            && let Ok(audio) = parse_packed::<Audio>(&chunk.audio)
+        {
+            let partial = &mut self.partial_prompts[index];
+            partial.audio.extend_from_slice(audio);
+            partial.word_frame_counts.extend(chunk.word_frame_counts);
+            if chunk.is_last {
+                let PartialPrompt {
+                    word_frame_counts,
+                    audio,
+                } = std::mem::take(partial);
+                let prompt = Prompt {
+                    text: self.texts[index].clone(),
+                    word_frame_counts,
+                    audio: audio.into(),
+                };
+                prompts.set_prompt(PromptKind::ALL[index], prompt);
+                self.completed_count += 1;
+            }
+        } else {
+            scheduler.cancel_request(PROMPT_CALL_INDEX, index as u64, now);
+            self.request_prompt(index, scheduler, now);
+        }
+    }
+
+    fn request_prompt(&mut self, index: usize, scheduler: &mut Scheduler, now: Timestamp) {
+        self.partial_prompts[index] = PartialPrompt::default();
+        let tts = TtsRequest {
+            text: self.texts[index].clone(),
+            ends_reply: true,
+            ..Default::default()
+        };
+        let request = Request {
+            request_id: index as u64,
+            confidence: 1.0,
+            kind: Some(request::Kind::Tts(tts)),
+            ..Default::default()
+        };
+        scheduler.start_request(PROMPT_CALL_INDEX, request, now);
+    }
+}

@@ -1,0 +1,374 @@
+//! A call's stage request and its dispatches to workers: choice, hedging, resending and timeouts.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use kiln_protocol::Timestamp;
+use kiln_protocol::node::Stage;
+use kiln_protocol::worker::{
+    Failure, FailureReason, Priority, Request, Response, request, response,
+};
+use smallvec::SmallVec;
+
+use super::{Scheduler, StageResponse};
+
+/// The low bits of a wire request id are the job's index.
+const JOB_INDEX_BITS: u32 = 24;
+const MAX_CONCURRENT_DISPATCHES: usize = 3;
+/// An unanswered request is resent at its own priority after this multiple of the hedge delay.
+const RESEND_DELAY_FACTOR: f64 = 2.5;
+const MIN_RESEND_DELAY: Duration = Duration::from_millis(100);
+/// The resend delay until the pool has latency samples.
+const INITIAL_RESEND_DELAY: Duration = Duration::from_millis(700);
+/// Delay after a refusal, so that a full pool causes no busy loop.
+const REFUSAL_BACKOFF: Duration = Duration::from_millis(25);
+
+/// One copy of a request on one worker.
+#[derive(Clone, Copy)]
+pub(super) struct Dispatch {
+    pub worker_index: usize,
+    pub wire_id: u64,
+    pub is_hedge: bool,
+    is_duplicate: bool,
+    sent_at: Timestamp,
+}
+
+pub(super) struct Job {
+    pub call_index: usize,
+    pub stage: Stage,
+    /// Has the call's request id, not a wire id.
+    pub request: Request,
+    pub dispatches: SmallVec<[Dispatch; 2]>,
+    pub deadline: Timestamp,
+    /// The time of this job's live entry in the timer heap.
+    pub timer_at: Timestamp,
+    started_at: Timestamp,
+    resend_at: Timestamp,
+    /// The call has received a response, so the only dispatch cannot be replaced.
+    has_response: bool,
+    is_waiting: bool,
+}
+
+impl Job {
+    pub fn new(call_index: usize, request: Request, now: Timestamp) -> Self {
+        let stage = match request.kind.as_ref().expect("a call sets the request kind") {
+            request::Kind::Asr(_) => Stage::Asr,
+            request::Kind::TurnDetector(_) => Stage::TurnDetector,
+            request::Kind::Reasoning(_) => Stage::Reasoning,
+            request::Kind::Tts(_) => Stage::Tts,
+            request::Kind::Tool(_) => Stage::Tool,
+        };
+        Self {
+            call_index,
+            stage,
+            request,
+            dispatches: SmallVec::new(),
+            deadline: Timestamp::MAX,
+            timer_at: Timestamp::MAX,
+            started_at: now,
+            resend_at: Timestamp::MAX,
+            has_response: false,
+            is_waiting: false,
+        }
+    }
+
+    /// Whether the request is self-contained and has no side effect.
+    ///
+    /// Only such a request is duplicated. The call times and retries the others.
+    pub fn is_pure(&self) -> bool {
+        !matches!(self.stage, Stage::Asr | Stage::Tool)
+    }
+
+    fn is_finished_by(&self, kind: &response::Kind) -> bool {
+        match kind {
+            response::Kind::Transcript(transcript) => {
+                transcript.is_final
+                    && matches!(self.request.kind, Some(request::Kind::Asr(asr)) if asr.is_single_utterance)
+            }
+            response::Kind::Words(words) => words.plan.is_some(),
+            response::Kind::Chunk(chunk) => chunk.is_last,
+            _ => true,
+        }
+    }
+}
+
+impl Scheduler {
+    /// Dispatches a job that is on no worker, or makes it wait for one.
+    pub(super) fn start_job(&mut self, job_index: usize, now: Timestamp) {
+        if self.dispatch_job(job_index, false, now) {
+            return;
+        }
+        let job = &mut self.jobs[job_index];
+        let deadline = if job.is_pure() {
+            job.is_waiting = true;
+            self.pools[job.stage as usize].waiting_jobs.push(job_index);
+            Timestamp::MAX
+        } else {
+            now + REFUSAL_BACKOFF
+        };
+        self.set_job_deadline(job_index, deadline);
+    }
+
+    /// Dispatches waiting jobs, most important first, while the stage has a worker for them.
+    pub(super) fn dispatch_waiting_jobs(&mut self, stage: Stage, now: Timestamp) {
+        while self.pools[stage as usize].get_available_count() > 0
+            && let Some((position, &job_index)) = self.pools[stage as usize]
+                .waiting_jobs
+                .iter()
+                .enumerate()
+                .min_by_key(|(_, index)| self.jobs[**index].request.priority)
+            && self.dispatch_job(job_index, false, now)
+        {
+            self.pools[stage as usize].waiting_jobs.remove(position);
+            self.jobs[job_index].is_waiting = false;
+        }
+    }
+
+    /// Sends a copy of the job to a worker that has none. Returns false if there is no such worker.
+    fn dispatch_job(&mut self, job_index: usize, is_hedge: bool, now: Timestamp) -> bool {
+        let job = &mut self.jobs[job_index];
+        let pool = &mut self.pools[job.stage as usize];
+        let has_dispatch = |index| {
+            job.dispatches
+                .iter()
+                .any(|dispatch| dispatch.worker_index == index)
+        };
+        let Some(worker_index) =
+            pool.choose_worker(self.settings.worker_choice, &mut self.rng, has_dispatch)
+        else {
+            return false;
+        };
+        assert!(
+            job_index < 1 << JOB_INDEX_BITS,
+            "the call limit bounds the job count"
+        );
+        self.dispatch_count += 1;
+        let wire_id = self.dispatch_count << JOB_INDEX_BITS | job_index as u64;
+        let is_duplicate = !job.dispatches.is_empty();
+        job.dispatches.push(Dispatch {
+            worker_index,
+            wire_id,
+            is_hedge,
+            is_duplicate,
+            sent_at: now,
+        });
+        let mut request = Request {
+            request_id: wire_id,
+            ..job.request.clone()
+        };
+        if !self.settings.priorities {
+            request.set_priority(Priority::Committed);
+        } else if is_hedge {
+            request.set_priority(Priority::Hedge);
+        }
+        // An `asr` stream has nothing to do until its first audio, which flushes the batch.
+        let flush_at = if job.stage == Stage::Asr {
+            now + super::ASR_OPEN_DELAY
+        } else {
+            now
+        };
+        pool.get_batch(worker_index, flush_at)
+            .requests
+            .push(request);
+        pool.workers[worker_index]
+            .expected_since
+            .get_or_insert(flush_at);
+        pool.add_in_flight(worker_index, 1);
+
+        if job.is_pure() && !is_hedge {
+            let hedge_delay = pool
+                .latency
+                .quantiles
+                .map(|quantiles| quantiles.hedge_delay);
+            job.resend_at = now
+                + hedge_delay.map_or(INITIAL_RESEND_DELAY, |delay| {
+                    delay.mul_f64(RESEND_DELAY_FACTOR).max(MIN_RESEND_DELAY)
+                });
+            let deadline = hedge_delay
+                .filter(|_| !is_duplicate)
+                .map_or(job.resend_at, |delay| now + delay);
+            self.set_job_deadline(job_index, deadline);
+        }
+        true
+    }
+
+    fn get_expiry(&self, job: &Job) -> Timestamp {
+        job.started_at + Duration::from_millis(self.settings.response_timeout_ms)
+    }
+
+    fn set_job_deadline(&mut self, job_index: usize, mut deadline: Timestamp) {
+        let job = &self.jobs[job_index];
+        if !job.has_response {
+            deadline = deadline.min(self.get_expiry(job));
+        }
+        self.jobs[job_index].deadline = deadline;
+        self.arm_job_timer(job_index);
+    }
+
+    pub(super) fn arm_job_timer(&mut self, job_index: usize) {
+        let job = &mut self.jobs[job_index];
+        if job.deadline < job.timer_at {
+            job.timer_at = job.deadline;
+            self.timers.push(Reverse((job.deadline, job_index)));
+        }
+    }
+
+    pub(super) fn handle_job_deadline(&mut self, job_index: usize, now: Timestamp) {
+        let job = &self.jobs[job_index];
+        let (pool_index, resend_at) = (job.stage as usize, job.resend_at);
+        if job.has_response || !job.is_pure() || now >= self.get_expiry(job) {
+            self.fail_job(job_index, now);
+        } else if job.dispatches.is_empty() {
+            self.pools[pool_index].metrics.resend_count += 1;
+            self.start_job(job_index, now);
+        } else if now < resend_at {
+            if self.pools[pool_index].can_hedge(&self.settings)
+                && self.dispatch_job(job_index, true, now)
+            {
+                self.pools[pool_index].add_hedge_tokens(-1.0);
+                self.pools[pool_index].metrics.hedge_count += 1;
+            }
+            self.set_job_deadline(job_index, resend_at);
+        } else if job.dispatches.len() < MAX_CONCURRENT_DISPATCHES
+            // In a saturated pool the request is probably queued, and a duplicate would add to the queues.
+            && (self.pools[pool_index].recent_utilization < 1.0 || now >= resend_at + INITIAL_RESEND_DELAY)
+            && self.dispatch_job(job_index, false, now)
+        {
+            self.pools[pool_index].metrics.resend_count += 1;
+        } else {
+            self.set_job_deadline(job_index, now + MIN_RESEND_DELAY);
+        }
+    }
+
+    pub(super) fn handle_response(
+        &mut self,
+        stage: Stage,
+        worker_index: usize,
+        response: Response,
+        now: Timestamp,
+    ) {
+        let job_index = (response.request_id & ((1 << JOB_INDEX_BITS) - 1)) as usize;
+        // Responses to fenced and cancelled requests may still be in flight.
+        let Some(job) = self.jobs.get(job_index).filter(|job| job.stage == stage) else {
+            return;
+        };
+        let is_source = |dispatch: &&Dispatch| {
+            dispatch.wire_id == response.request_id && dispatch.worker_index == worker_index
+        };
+        let (Some(&dispatch), Some(kind)) = (job.dispatches.iter().find(is_source), response.kind)
+        else {
+            return;
+        };
+        if let response::Kind::Failure(failure) = kind {
+            if failure.reason() != FailureReason::Preempted {
+                self.pools[stage as usize]
+                    .update_worker(worker_index, |worker| worker.apply_penalty(now));
+            }
+            return self.remove_dispatch(job_index, worker_index, now + REFUSAL_BACKOFF);
+        }
+        let (is_finished, is_pure) = (job.is_finished_by(&kind), job.is_pure());
+        if !job.has_response {
+            self.select_winner(job_index, dispatch, now);
+        }
+        self.push_response(job_index, kind);
+        if is_finished {
+            self.remove_job(job_index);
+        } else if is_pure {
+            self.set_job_deadline(
+                job_index,
+                now + Duration::from_millis(self.settings.progress_timeout_ms),
+            );
+        }
+    }
+
+    /// Keeps the dispatch that responded first and cancels the others.
+    fn select_winner(&mut self, job_index: usize, winner: Dispatch, now: Timestamp) {
+        let job = &mut self.jobs[job_index];
+        let pool = &mut self.pools[job.stage as usize];
+        job.has_response = true;
+        pool.metrics.first_response.record(now - job.started_at);
+        pool.metrics.duplicate_win_count += u64::from(winner.is_duplicate);
+        if !job.is_pure() {
+            return;
+        }
+        pool.latency.record_sample(
+            now - job.dispatches[0].sent_at,
+            self.settings.hedge_quantile,
+        );
+        for dispatch in job.dispatches.drain(..) {
+            // The age of a loser that was sent earlier is a lower bound of its latency.
+            if self.settings.steering && dispatch.sent_at <= winner.sent_at {
+                pool.record_worker_latency(dispatch.worker_index, now - dispatch.sent_at, now);
+            }
+            if dispatch.wire_id != winner.wire_id {
+                pool.get_batch(dispatch.worker_index, now)
+                    .cancelled_request_ids
+                    .push(dispatch.wire_id);
+                pool.add_in_flight(dispatch.worker_index, -1);
+            }
+        }
+        job.dispatches.push(winner);
+    }
+
+    /// Discards a dispatch that will not finish. If it was the last, the job is resent or fails at `retry_at`.
+    pub(super) fn remove_dispatch(
+        &mut self,
+        job_index: usize,
+        worker_index: usize,
+        retry_at: Timestamp,
+    ) {
+        let job = &mut self.jobs[job_index];
+        job.dispatches
+            .retain(|dispatch| dispatch.worker_index != worker_index);
+        self.pools[job.stage as usize].add_in_flight(worker_index, -1);
+        if job.dispatches.is_empty() {
+            self.set_job_deadline(job_index, retry_at);
+        }
+    }
+
+    fn push_response(&mut self, job_index: usize, kind: response::Kind) {
+        let job = &self.jobs[job_index];
+        let response = Response {
+            request_id: job.request.request_id,
+            epoch: job.request.epoch,
+            kind: Some(kind),
+            ..Default::default()
+        };
+        self.responses.push_back(StageResponse {
+            call_index: job.call_index,
+            response,
+        });
+    }
+
+    fn fail_job(&mut self, job_index: usize, now: Timestamp) {
+        self.pools[self.jobs[job_index].stage as usize]
+            .metrics
+            .failure_count += 1;
+        self.push_response(job_index, response::Kind::Failure(Failure::default()));
+        self.cancel_job(job_index, now);
+    }
+
+    pub(super) fn cancel_job(&mut self, job_index: usize, now: Timestamp) {
+        let job = self.remove_job(job_index);
+        for dispatch in job.dispatches {
+            let batch = self.pools[job.stage as usize].get_batch(dispatch.worker_index, now);
+            batch.cancelled_request_ids.push(dispatch.wire_id);
+        }
+    }
+
+    /// Removes a job without notifying its workers.
+    pub(super) fn remove_job(&mut self, job_index: usize) -> Job {
+        let job = self.jobs.remove(job_index);
+        let pool = &mut self.pools[job.stage as usize];
+        for dispatch in &job.dispatches {
+            pool.add_in_flight(dispatch.worker_index, -1);
+        }
+        if job.is_waiting {
+            pool.waiting_jobs.retain(|index| *index != job_index);
+        }
+        if let Some(entries) = self.jobs_by_call.get_mut(&job.call_index) {
+            entries.retain(|(_, index)| *index != job_index);
+        }
+        job
+    }
+}

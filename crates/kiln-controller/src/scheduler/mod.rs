@@ -1,0 +1,329 @@
+//! Runs the calls' stage requests on workers. `docs/scheduling.md` describes the policies.
+
+mod job;
+mod latency;
+mod load;
+mod pool;
+#[cfg(test)]
+mod tests;
+mod worker;
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use kiln_protocol::node::Stage;
+use kiln_protocol::worker::{Fence, FromWorker, Priority, Request, Response, StreamAudio};
+use kiln_protocol::{ConnectionId, Epoch, Message, Timestamp};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use smallvec::SmallVec;
+
+use self::job::Job;
+use self::pool::{CHECK_INTERVAL, Pool};
+use self::worker::Worker;
+use crate::error::ProtocolError;
+use crate::output::OutputQueue;
+use crate::settings::SchedulerSettings;
+
+/// The longest that the request which opens an `asr` stream waits for its first audio.
+const ASR_OPEN_DELAY: Duration = Duration::from_millis(800);
+
+/// A response for a call, under the call's own request id.
+///
+/// All responses to one request come from one worker. A failure means that the scheduler cannot
+/// complete the request by itself.
+pub(crate) struct StageResponse {
+    pub call_index: usize,
+    pub response: Response,
+}
+
+enum WorkerConnection {
+    /// The worker has not reported its stage yet.
+    Accepted {
+        name: String,
+    },
+    Registered {
+        stage: Stage,
+        index: usize,
+    },
+}
+
+/// `(request id, job index)` of each unfinished request of a call.
+type CallJobs = SmallVec<[(u64, usize); 4]>;
+
+pub(crate) struct Scheduler {
+    settings: SchedulerSettings,
+    rng: SmallRng,
+    pools: [Pool; Stage::ALL.len()],
+    connections: FxHashMap<ConnectionId, WorkerConnection>,
+    jobs: Slab<Job>,
+    jobs_by_call: FxHashMap<usize, CallJobs>,
+    /// `(time, job index)`. An entry is obsolete unless the time equals the job's `timer_at`.
+    timers: BinaryHeap<Reverse<(Timestamp, usize)>>,
+    dispatch_count: u64,
+    responses: VecDeque<StageResponse>,
+    next_check_at: Timestamp,
+    next_flush_at: Timestamp,
+}
+
+impl Scheduler {
+    pub fn new(settings: SchedulerSettings, seed: u64) -> Self {
+        Self {
+            settings,
+            rng: SmallRng::seed_from_u64(seed),
+            pools: Default::default(),
+            connections: FxHashMap::default(),
+            jobs: Slab::new(),
+            jobs_by_call: FxHashMap::default(),
+            timers: BinaryHeap::new(),
+            dispatch_count: 0,
+            responses: VecDeque::new(),
+            next_check_at: Timestamp::ZERO,
+            next_flush_at: Timestamp::MAX,
+        }
+    }
+
+    pub fn start_request(&mut self, call_index: usize, request: Request, now: Timestamp) {
+        let request_id = request.request_id;
+        let job = Job::new(call_index, request, now);
+        let pool = &mut self.pools[job.stage as usize];
+        pool.metrics.request_count += 1;
+        pool.add_hedge_tokens(self.settings.hedge_budget);
+        let job_index = self.jobs.insert(job);
+        self.jobs_by_call
+            .entry(call_index)
+            .or_default()
+            .push((request_id, job_index));
+        self.start_job(job_index, now);
+    }
+
+    /// Forwards audio to an `asr` stream.
+    pub fn send_audio(&mut self, call_index: usize, audio: StreamAudio, now: Timestamp) {
+        let Some(job_index) = self.find_job(call_index, audio.request_id) else {
+            return;
+        };
+        // Without a dispatch, the stream is about to fail and the call will replay it.
+        let Some(dispatch) = self.jobs[job_index].dispatches.first() else {
+            return;
+        };
+        let batch = self.pools[Stage::Asr as usize].get_batch(dispatch.worker_index, now);
+        batch.audio.push(StreamAudio {
+            request_id: dispatch.wire_id,
+            ..audio
+        });
+    }
+
+    /// Gives a speculative request the priority of committed work.
+    pub fn promote_request(&mut self, call_index: usize, request_id: u64, now: Timestamp) {
+        let Some(job_index) = self.find_job(call_index, request_id) else {
+            return;
+        };
+        let job = &mut self.jobs[job_index];
+        job.request.set_priority(Priority::Committed);
+        for dispatch in job
+            .dispatches
+            .iter()
+            .filter(|dispatch| !dispatch.is_hedge || job.dispatches.len() == 1)
+        {
+            let batch = self.pools[job.stage as usize].get_batch(dispatch.worker_index, now);
+            batch.promoted_request_ids.push(dispatch.wire_id);
+        }
+    }
+
+    pub fn cancel_request(&mut self, call_index: usize, request_id: u64, now: Timestamp) {
+        if let Some(job_index) = self.find_job(call_index, request_id) {
+            self.cancel_job(job_index, now);
+        }
+    }
+
+    /// Aborts the call's attempts below `epoch` on exactly the workers that hold their requests.
+    pub fn fence_call(
+        &mut self,
+        call_index: usize,
+        epoch: Epoch,
+        invalidated_at: Timestamp,
+        now: Timestamp,
+    ) {
+        for (_, job_index) in self
+            .jobs_by_call
+            .get(&call_index)
+            .cloned()
+            .unwrap_or_default()
+        {
+            let job = &self.jobs[job_index];
+            if !matches!(job.stage, Stage::Reasoning | Stage::Tts) || job.request.epoch >= epoch {
+                continue;
+            }
+            let job = self.remove_job(job_index);
+            let pool = &mut self.pools[job.stage as usize];
+            pool.metrics.fenced_count += 1;
+            for dispatch in job.dispatches {
+                pool.get_batch(dispatch.worker_index, now)
+                    .fences
+                    .push(Fence {
+                        call_id: job.request.call_id,
+                        epoch,
+                        invalidated_at_us: invalidated_at.as_micros(),
+                        skips_abort: !self.settings.aborts,
+                        ..Default::default()
+                    });
+            }
+        }
+    }
+
+    /// Cancels every request of the call, after which `call_index` may be reused.
+    pub fn remove_call(&mut self, call_index: usize, now: Timestamp) {
+        for (_, job_index) in self.jobs_by_call.remove(&call_index).unwrap_or_default() {
+            self.cancel_job(job_index, now);
+        }
+        self.responses
+            .retain(|response| response.call_index != call_index);
+    }
+
+    fn find_job(&self, call_index: usize, request_id: u64) -> Option<usize> {
+        let entries = self.jobs_by_call.get(&call_index)?;
+        entries
+            .iter()
+            .find(|(id, _)| *id == request_id)
+            .map(|(_, index)| *index)
+    }
+
+    pub fn handle_accepted(&mut self, connection: ConnectionId, name: String) {
+        self.connections
+            .insert(connection, WorkerConnection::Accepted { name });
+    }
+
+    pub fn handle_disconnected(&mut self, connection: ConnectionId, now: Timestamp) {
+        if let Some(WorkerConnection::Registered { stage, index }) =
+            self.connections.remove(&connection)
+        {
+            self.handle_worker_loss(stage, index, now);
+            self.pools[stage as usize].remove_worker(index);
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        connection: ConnectionId,
+        payload: Bytes,
+        now: Timestamp,
+    ) -> Result<(), ProtocolError> {
+        let message = FromWorker::decode(payload)?;
+        let Some(state) = self.connections.get_mut(&connection) else {
+            return Ok(());
+        };
+        let (stage, index) = match state {
+            WorkerConnection::Registered { stage, index } => (*stage, *index),
+            WorkerConnection::Accepted { name } => {
+                let load = message.load.ok_or(ProtocolError::MissingLoad)?;
+                let stage = Stage::try_from(load.stage)
+                    .map_err(|_| ProtocolError::UnknownStage(load.stage))?;
+                let pool = &mut self.pools[stage as usize];
+                let index =
+                    pool.workers
+                        .insert(Worker::new(connection, std::mem::take(name), load, now));
+                *state = WorkerConnection::Registered { stage, index };
+                (stage, index)
+            }
+        };
+        for response in message.responses {
+            self.handle_response(stage, index, response, now);
+        }
+        self.pools[stage as usize].update_worker(index, |worker| {
+            if let Some(load) = message.load {
+                worker.load = load;
+                worker.foreign_count = load
+                    .busy_count
+                    .saturating_add(load.queued_count)
+                    .saturating_sub(worker.in_flight_count);
+            }
+            worker.last_heard_at = now;
+            worker.expected_since = (worker.in_flight_count > 0).then_some(now);
+            worker.probed_at = None;
+            worker.is_unresponsive = false;
+        });
+        Ok(())
+    }
+
+    /// Stops using a worker, and resends or fails its requests.
+    fn handle_worker_loss(&mut self, stage: Stage, worker_index: usize, now: Timestamp) {
+        self.pools[stage as usize]
+            .update_worker(worker_index, |worker| worker.is_unresponsive = true);
+        if self.pools[stage as usize].workers[worker_index].in_flight_count == 0 {
+            return;
+        }
+        let lost: Vec<_> = (self.jobs.iter().filter(|(_, job)| job.stage == stage))
+            .filter_map(|(job_index, job)| {
+                let dispatch = job
+                    .dispatches
+                    .iter()
+                    .find(|dispatch| dispatch.worker_index == worker_index)?;
+                Some((job_index, dispatch.wire_id))
+            })
+            .collect();
+        for (job_index, wire_id) in lost {
+            // A paused worker reads this when it resumes.
+            self.pools[stage as usize]
+                .get_batch(worker_index, now)
+                .cancelled_request_ids
+                .push(wire_id);
+            self.remove_dispatch(job_index, worker_index, now);
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        if now >= self.next_check_at {
+            self.next_check_at = now + CHECK_INTERVAL;
+            for stage in Stage::ALL {
+                for index in self.pools[stage as usize].check_workers(&self.settings, now) {
+                    self.handle_worker_loss(stage, index, now);
+                }
+            }
+        }
+        while let Some(&Reverse((time, job_index))) = self.timers.peek()
+            && time <= now
+        {
+            self.timers.pop();
+            let Some(job) = self
+                .jobs
+                .get_mut(job_index)
+                .filter(|job| job.timer_at == time)
+            else {
+                continue;
+            };
+            job.timer_at = Timestamp::MAX;
+            if job.deadline <= now {
+                self.handle_job_deadline(job_index, now);
+            } else {
+                self.arm_job_timer(job_index);
+            }
+        }
+        for stage in Stage::ALL {
+            self.dispatch_waiting_jobs(stage, now);
+        }
+    }
+
+    pub fn poll_response(&mut self) -> Option<StageResponse> {
+        self.responses.pop_front()
+    }
+
+    /// Sends at most one message per lane to each worker whose batch is due.
+    pub fn flush_batches(&mut self, now: Timestamp, outputs: &mut OutputQueue) {
+        self.next_flush_at = Timestamp::MAX;
+        for pool in &mut self.pools {
+            self.next_flush_at = self.next_flush_at.min(pool.flush_batches(now, outputs));
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Timestamp {
+        let timer_at = self
+            .timers
+            .peek()
+            .map_or(Timestamp::MAX, |Reverse((time, _))| *time);
+        timer_at.min(self.next_check_at).min(self.next_flush_at)
+    }
+}

@@ -1,0 +1,114 @@
+//! The controller's view of one connected worker.
+
+use std::time::Duration;
+
+use kiln_protocol::node::WorkerLoad;
+use kiln_protocol::worker::ToWorker;
+use kiln_protocol::{ConnectionId, Lane, Timestamp};
+
+use crate::output::OutputQueue;
+
+/// A worker is slow once the moving geometric mean of its latencies is this multiple of the median.
+const SLOW_RATIO: f64 = 2.0;
+/// The most that one sample counts for, so that one stalled request does not mark a worker as slow for long.
+const MAX_SAMPLE_RATIO: f64 = 4.0;
+const PENALTY_DURATION: Duration = Duration::from_secs(2);
+
+pub(super) struct Worker {
+    pub connection: ConnectionId,
+    pub name: String,
+    /// The latest report.
+    pub load: WorkerLoad,
+    /// Unfinished requests from this controller.
+    pub in_flight_count: u32,
+    /// Running and queued requests from other controllers, as of the latest report.
+    pub foreign_count: u32,
+    /// Orders equally loaded workers, least recently used first.
+    pub use_serial: u64,
+    /// The key under which the pool ranks this worker, if it accepts requests.
+    pub rank: Option<(u32, u64)>,
+    pub last_heard_at: Timestamp,
+    /// The start of the silence during which a response has been expected.
+    pub expected_since: Option<Timestamp>,
+    pub probed_at: Option<Timestamp>,
+    /// A probe timed out. Any message clears this.
+    pub is_unresponsive: bool,
+    pub penalized_until: Option<Timestamp>,
+    /// Moving average of ln(latency / pool median).
+    slowness: f64,
+    pub batch: ToWorker,
+    /// When `batch` must be sent; `Timestamp::MAX` if it is empty.
+    pub flush_at: Timestamp,
+}
+
+impl Worker {
+    pub fn new(connection: ConnectionId, name: String, load: WorkerLoad, now: Timestamp) -> Self {
+        Self {
+            connection,
+            name,
+            load,
+            in_flight_count: 0,
+            foreign_count: 0,
+            use_serial: 0,
+            rank: None,
+            last_heard_at: now,
+            expected_since: None,
+            probed_at: None,
+            is_unresponsive: false,
+            penalized_until: None,
+            slowness: 0.0,
+            batch: ToWorker::default(),
+            flush_at: Timestamp::MAX,
+        }
+    }
+
+    pub fn is_available(&self) -> bool {
+        !self.is_unresponsive && !self.load.is_draining && self.load.slot_count > 0
+    }
+
+    /// The used fraction of this controller's share of the slots. A penalty counts as a whole share.
+    pub fn get_share_usage(&self) -> f64 {
+        let share = f64::from(self.load.slot_count) / f64::from(self.load.controller_count.max(1));
+        f64::from(self.in_flight_count) / share + f64::from(self.penalized_until.is_some())
+    }
+
+    /// Records a latency as a multiple of the pool's median, and returns whether the worker is slow.
+    pub fn record_latency_ratio(&mut self, ratio: f64) -> bool {
+        self.slowness =
+            (self.slowness + ratio.clamp(1.0 / MAX_SAMPLE_RATIO, MAX_SAMPLE_RATIO).ln()) / 2.0;
+        self.slowness > SLOW_RATIO.ln()
+    }
+
+    pub fn apply_penalty(&mut self, now: Timestamp) {
+        self.penalized_until = Some(now + PENALTY_DURATION);
+    }
+
+    /// Sends the batch: cancellations and probes on the urgent lane, the rest on the bulk lane.
+    pub fn flush_batch(&mut self, now: Timestamp, outputs: &mut OutputQueue) {
+        let batch = &mut self.batch;
+        batch.clock_us = now.as_micros();
+        if !batch.fences.is_empty()
+            || !batch.cancelled_request_ids.is_empty()
+            || batch.requests_load
+        {
+            let urgent = ToWorker {
+                clock_us: batch.clock_us,
+                fences: std::mem::take(&mut batch.fences),
+                cancelled_request_ids: std::mem::take(&mut batch.cancelled_request_ids),
+                requests_load: std::mem::take(&mut batch.requests_load),
+                ..Default::default()
+            };
+            outputs.push_message(self.connection, Lane::Urgent, &urgent);
+        }
+        if !batch.requests.is_empty()
+            || !batch.audio.is_empty()
+            || !batch.promoted_request_ids.is_empty()
+        {
+            outputs.push_message(self.connection, Lane::Bulk, batch);
+            batch.requests.clear();
+            batch.audio.clear();
+            batch.promoted_request_ids.clear();
+        }
+        self.flush_at = Timestamp::MAX;
+    }
+}

@@ -1,0 +1,151 @@
+//! The controller's settings.
+
+use serde::{Deserialize, Serialize};
+
+use crate::SettingsError;
+
+/// Settings of one controller.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// When new calls are refused.
+    pub admission: AdmissionSettings,
+    /// How requests are assigned to workers.
+    pub scheduler: SchedulerSettings,
+    /// The behaviour of each call.
+    pub call: kiln_call::Settings,
+    /// The log writer.
+    pub log_writer: kiln_log::WriterSettings,
+    /// The event loop.
+    pub process: ProcessSettings,
+}
+
+/// Limits on new calls. Takeovers are exempt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AdmissionSettings {
+    /// This controller's share of the cluster's rated capacity, in concurrent calls.
+    pub rated_call_count: u32,
+    /// New calls are refused while a model pool's utilization, averaged over 3 s, is at least this.
+    pub max_utilization: f64,
+}
+
+impl Default for AdmissionSettings {
+    fn default() -> Self {
+        Self {
+            rated_call_count: 100,
+            max_utilization: 0.92,
+        }
+    }
+}
+
+/// Timing of the event loop.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ProcessSettings {
+    /// The shortest interval between polls of the sockets. A longer one saves wake-ups, and adds
+    /// half its length to each hop through the controller.
+    pub poll_interval_us: u64,
+    /// How long a drain waits for calls to reach a point between replies before it moves them anyway.
+    pub drain_timeout_ms: u64,
+}
+
+impl Default for ProcessSettings {
+    fn default() -> Self {
+        Self {
+            poll_interval_us: 1500,
+            drain_timeout_ms: 8000,
+        }
+    }
+}
+
+/// How requests are assigned to workers. Utilization is a pool's running and queued requests per slot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SchedulerSettings {
+    /// Which worker gets a request.
+    pub worker_choice: WorkerChoice,
+    /// Hedges allowed per request. 0 turns hedging off.
+    pub hedge_budget: f64,
+    /// A request is hedged once it has waited for this quantile of its pool's recent latencies.
+    pub hedge_quantile: f64,
+    /// Hedging stops at this utilization.
+    pub hedge_max_utilization: f64,
+    /// Above this utilization, speculation needs more and more confidence.
+    pub speculation_max_utilization: f64,
+    /// Prefer other workers over one whose recent latencies are twice its pool's median.
+    pub steering: bool,
+    /// Let workers serve committed requests first. Turn it off only to measure its gain.
+    pub priorities: bool,
+    /// Let workers abort the requests of a cancelled epoch. Turn it off only to measure its gain.
+    pub aborts: bool,
+    /// A worker with requests is probed after this much silence, and abandoned after as much again.
+    pub probe_timeout_ms: u64,
+    /// A `turn_detector`, `reasoning` or `tts` request fails if no worker responds within this time.
+    pub response_timeout_ms: u64,
+    /// A `reasoning` or `tts` request fails after this much time between two of its responses.
+    pub progress_timeout_ms: u64,
+}
+
+impl Default for SchedulerSettings {
+    fn default() -> Self {
+        Self {
+            worker_choice: WorkerChoice::LeastLoaded,
+            hedge_budget: 0.2,
+            hedge_quantile: 0.85,
+            hedge_max_utilization: 0.8,
+            speculation_max_utilization: 0.85,
+            steering: true,
+            priorities: true,
+            aborts: true,
+            probe_timeout_ms: 250,
+            response_timeout_ms: 10_000,
+            progress_timeout_ms: 2000,
+        }
+    }
+}
+
+/// The rule that picks a worker. `journal/worker-choice.md` compares them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WorkerChoice {
+    /// The worker on which this controller uses the least of its share of the slots.
+    LeastLoaded,
+    /// The less loaded of two random workers, by their latest reports.
+    TwoChoices,
+    /// A request waits in the controller until a worker frees a slot of this controller's share.
+    Pull,
+}
+
+impl Settings {
+    /// Checks that every value is in its valid range.
+    pub fn validate(&self) -> Result<(), SettingsError> {
+        macro_rules! check_ranges {
+            ($($section:ident.$key:ident: $minimum:literal..=$maximum:literal,)*) => {$(
+                let (value, minimum, maximum) = (self.$section.$key as f64, $minimum as f64, $maximum as f64);
+                if !(minimum..=maximum).contains(&value) {
+                    let key = concat!(stringify!($section), ".", stringify!($key));
+                    return Err(SettingsError::OutOfRange { key, value, minimum, maximum });
+                }
+            )*};
+        }
+        check_ranges! {
+            admission.rated_call_count: 1..=100_000,
+            admission.max_utilization: 0.1..=100,
+            process.poll_interval_us: 0..=10_000,
+            process.drain_timeout_ms: 0..=600_000,
+            scheduler.hedge_budget: 0..=1,
+            scheduler.hedge_quantile: 0.5..=1,
+            scheduler.hedge_max_utilization: 0..=100,
+            scheduler.speculation_max_utilization: 0..=100,
+            scheduler.probe_timeout_ms: 50..=60_000,
+            scheduler.response_timeout_ms: 100..=600_000,
+            scheduler.progress_timeout_ms: 100..=600_000,
+            log_writer.linger_ms: 0..=200,
+            log_writer.max_pending_bytes: 262_144..=1_000_000_000,
+            log_writer.max_in_flight_bytes: 65_536..=1_000_000_000,
+            log_writer.takeover_timeout_ms: 100..=600_000,
+        }
+        Ok(self.call.validate()?)
+    }
+}
