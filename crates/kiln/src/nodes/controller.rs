@@ -1,13 +1,41 @@
 //! `kiln controller`.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use kiln_controller::Settings;
 
 use super::NodeContext;
 
-pub(super) fn check_settings(_: &NodeContext) -> Result<()> {
-    Ok(())
+/// Reads the `controller` table. The rating defaults to an equal share of the cluster's `calls`.
+fn load_settings(NodeContext { config, .. }: &NodeContext) -> Result<Settings> {
+    let section = &config.file.controller;
+    let mut settings: Settings = config.parse_section("controller", section)?;
+    if section
+        .get("admission")
+        .and_then(|table| table.get("rated_call_count"))
+        .is_none()
+    {
+        let controller_count: u32 = config
+            .file
+            .hosts
+            .iter()
+            .map(|host| u32::from(host.controllers))
+            .sum();
+        settings.admission.rated_call_count = config.file.calls.div_ceil(controller_count.max(1));
+    }
+    settings
+        .validate()
+        .with_context(|| format!("{}: invalid [controller] table", config.path.display()))?;
+    Ok(settings)
 }
 
-pub(crate) fn run(_: &NodeContext, _: kiln_agent::Prompts) -> Result<()> {
-    anyhow::bail!("not implemented yet")
+pub(super) fn check_settings(context: &NodeContext) -> Result<()> {
+    load_settings(context).map(drop)
+}
+
+pub(crate) fn run(context: &NodeContext, prompts: kiln_agent::Prompts) -> Result<()> {
+    Ok(kiln_controller::run(
+        load_settings(context)?,
+        context.start_node()?,
+        &prompts,
+    )?)
 }
