@@ -5,13 +5,17 @@
 //! 2. [`Findings::check_call`] compares it with the call's [`LoggedCall`]; both can then be freed.
 //! 3. [`Findings::merge`] joins the findings of several threads or machines.
 //! 4. [`Findings::check_ledger`] adds the checks that need the ledger and returns the [`Report`].
+//!
+//! These steps have no I/O. [`ClusterChecker`] runs the second against a live cluster.
 
 mod call;
+mod cluster;
 mod findings;
 mod ledger;
 mod logged;
 mod observation;
 
+pub use cluster::ClusterChecker;
 pub use findings::{
     CheckedCounts, Findings, PayoutCounts, Report, Violation, ViolationKey, Violations,
 };

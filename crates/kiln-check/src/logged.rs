@@ -1,5 +1,7 @@
 //! A call's log as read back, with each frame reduced to a digest.
 
+use std::ops::Range;
+
 use kiln_protocol::CallId;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::Record;
@@ -34,6 +36,8 @@ pub(crate) struct FrameSample {
     pub(crate) sequence: u32,
     pub(crate) leg: u16,
     pub(crate) client_clock_us: u64,
+    /// False if `client_clock_us` is that of an earlier frame.
+    pub(crate) is_clock_exact: bool,
 }
 
 impl FrameSample {
@@ -65,6 +69,7 @@ impl LoggedFrames {
                     sequence,
                     leg,
                     client_clock_us,
+                    is_clock_exact: true,
                 });
             }
             let has_no_audio =
@@ -77,11 +82,75 @@ impl LoggedFrames {
         }
     }
 
+    /// Appends the frames of `other` at the indexes in `range`.
+    pub(crate) fn append_range(&mut self, other: &Self, range: Range<u32>) {
+        let first_index = self.len();
+        let first_sample = other
+            .samples
+            .partition_point(|sample| sample.index <= range.start)
+            .saturating_sub(1);
+        for sample in other.samples[first_sample..]
+            .iter()
+            .take_while(|sample| sample.index < range.end)
+        {
+            let skipped_count = range.start.saturating_sub(sample.index);
+            self.samples.push(FrameSample {
+                index: first_index + sample.index + skipped_count - range.start,
+                sequence: sample.sequence.wrapping_add(skipped_count),
+                is_clock_exact: sample.is_clock_exact && skipped_count == 0,
+                ..*sample
+            });
+        }
+        self.digests
+            .extend(&other.digests[range.start as usize..range.end as usize]);
+    }
+
+    pub(crate) fn len(&self) -> u32 {
+        self.digests.len() as u32
+    }
+
     /// Returns the leg of the frame at `index`, or of the last frame if `index` is past the end.
     pub(crate) fn get_leg(&self, index: u32) -> u16 {
         let sample_count = self.samples.partition_point(|sample| sample.index <= index);
         self.samples[..sample_count]
             .last()
             .map_or(0, |sample| sample.leg)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiln_protocol::Epoch;
+
+    use super::*;
+
+    #[test]
+    fn overlapping_parts_join_into_consecutive_frames() {
+        let digest_range = |sequences: Range<u32>| {
+            let mut frames = LoggedFrames::default();
+            for sequence in sequences {
+                frames.append_frames(&[CallerFrame {
+                    sequence,
+                    leg: 0,
+                    flags: 0,
+                    keypad: 0,
+                    client_clock_us: sequence.into(),
+                    played_epoch: Epoch::default(),
+                    played_frame_count: 0,
+                    audio: [sequence as u8; 160],
+                }]);
+            }
+            frames
+        };
+        let mut joined = digest_range(0..50);
+        joined.append_range(&digest_range(30..120), 20..70);
+        assert_eq!(joined.digests, digest_range(0..100).digests);
+        for sample in joined.samples {
+            assert_eq!(sample.sequence, sample.index);
+            assert_eq!(
+                sample.is_clock_exact,
+                sample.client_clock_us == u64::from(sample.index)
+            );
+        }
     }
 }

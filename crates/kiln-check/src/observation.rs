@@ -87,7 +87,7 @@ pub(crate) struct HeardRun {
 }
 
 impl CallObservation {
-    /// Starts the record of a call. `call_id` is `None` on a carrier transport, which hides it.
+    /// Starts the record of a call. A call without a `call_id` is checked against an empty log.
     pub fn new(
         transport: Transport,
         caller_number: &str,

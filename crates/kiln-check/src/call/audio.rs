@@ -111,7 +111,9 @@ impl CallCheck<'_> {
                 continue;
             };
             while samples.next_if(|sample| sample.index < index).is_some() {}
-            if let Some(sample) = samples.next_if(|sample| sample.index == index) {
+            if let Some(sample) =
+                samples.next_if(|sample| sample.index == index && sample.is_clock_exact)
+            {
                 let offset = self
                     .observation
                     .get_delivery_time(frame)
