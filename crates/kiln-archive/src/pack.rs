@@ -104,7 +104,7 @@ impl Archive {
         let blocks = [encode_envelope(&index)]
             .into_iter()
             .chain(parts.into_iter().flat_map(|part| part.frames));
-        self.put_object(&pack_id.to_path(PACKS), blocks.collect())?;
+        self.put_large_object(&pack_id.to_path(PACKS), blocks.collect())?;
         Ok(index.entries.iter().map(|entry| entry.part).collect())
     }
 

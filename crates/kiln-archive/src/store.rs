@@ -1,6 +1,6 @@
 //! Blocking, durable access to the object store.
 
-use std::fs::{DirBuilder, File};
+use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -22,6 +22,9 @@ use crate::{Error, S3Settings, Settings};
 
 /// An object whose presence shows that the bucket exists or that the directory is mounted.
 const MARKER_PATH: &str = "kiln-archive";
+
+/// Holds the packs that are being written to a directory archive.
+const STAGING_PATH: &str = "staging";
 
 /// Runs the HTTP client. Started only in processes that use S3.
 static S3_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -93,6 +96,7 @@ impl Archive {
         for path in directory.ancestors().take(missing_count + 1) {
             File::open(path)?.sync_all()?;
         }
+        fs::create_dir_all(directory.join(STAGING_PATH))?;
         let store = LocalFileSystem::new_with_prefix(&directory)?.with_fsync(true);
         let archive = Self::new(store, Backend::Directory(directory));
         archive.put_marker()?;
@@ -168,6 +172,26 @@ impl Archive {
         self.run_operation(self.store.put(path, payload)).map(drop)
     }
 
+    /// Like [`Self::put_object`], but does not delay the syncs of journals on the same disk.
+    pub(crate) fn put_large_object(&self, path: &Path, payload: PutPayload) -> Result<(), Error> {
+        let Backend::Directory(directory) = &*self.backend else {
+            return self.put_object(path, payload);
+        };
+        let staged = tempfile::NamedTempFile::new_in(directory.join(STAGING_PATH))?;
+        kiln_store::write_bulk_file(staged.as_file(), &payload)?;
+        let target = directory.join(path.as_ref());
+        let parent = target.parent().unwrap_or(directory);
+        fs::create_dir_all(parent)?;
+        staged.persist(&target).map_err(|error| error.error)?;
+        for ancestor in parent
+            .ancestors()
+            .take_while(|path| path.starts_with(directory))
+        {
+            File::open(ancestor)?.sync_all()?;
+        }
+        Ok(())
+    }
+
     /// Returns `false`, and changes nothing, if the object exists.
     pub(crate) fn put_if_absent(&self, path: &Path, payload: PutPayload) -> Result<bool, Error> {
         self.run_operation(self.put_conditionally(path, payload, PutMode::Create))
@@ -217,7 +241,7 @@ impl Archive {
                 .write(true)
                 .open(directory.join(MARKER_PATH))?;
             lock.lock()?;
-            return self.put_object(path, update(self.get_object(path)?)?.into());
+            return self.put_large_object(path, update(self.get_object(path)?)?.into());
         }
         // Each failed attempt means that another update succeeded.
         loop {
@@ -253,6 +277,14 @@ impl Archive {
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// Removes the partial packs that killed processes left in a directory archive.
+    pub fn remove_abandoned_packs(&self) -> Result<(), Error> {
+        if let Backend::Directory(directory) = &*self.backend {
+            remove_old_files(&directory.join(STAGING_PATH))?;
+        }
+        Ok(())
     }
 
     /// Makes an object durable that another process has published but may not have synced yet.
@@ -304,4 +336,20 @@ impl Archive {
             _ => futures::executor::block_on(future),
         }
     }
+}
+
+fn remove_old_files(path: &std::path::Path) -> std::io::Result<()> {
+    let cutoff = SystemTime::now() - Duration::from_millis(crate::MAX_CLOCK_SKEW_MS);
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        // Another process may rename or remove the file at any time.
+        if entry
+            .metadata()
+            .and_then(|metadata| metadata.modified())
+            .is_ok_and(|time| time < cutoff)
+        {
+            let _ = fs::remove_file(entry.path());
+        }
+    }
+    Ok(())
 }

@@ -10,7 +10,9 @@ use crate::{Archive, Error, Manifest, Request, Response, Settings};
 
 // Each kind of request has its own threads, so a lookup never queues behind writes.
 const PACK_THREAD_COUNT: usize = 4;
-const MANIFEST_THREAD_COUNT: usize = 16;
+const S3_MANIFEST_THREAD_COUNT: usize = 32;
+/// More threads would only spin on the directory's lock.
+const DIRECTORY_MANIFEST_THREAD_COUNT: usize = 2;
 const READ_THREAD_COUNT: usize = 8;
 
 /// Manifests share a change list, which is written at this interval or at the batch size.
@@ -40,9 +42,13 @@ impl ArchiveWorker {
         };
         let packs = context.spawn_pool("archive-pack", PACK_THREAD_COUNT, Archive::execute)?;
         let reads = context.spawn_pool("archive-read", READ_THREAD_COUNT, Archive::execute)?;
+        let manifest_thread_count = match settings.s3 {
+            Some(_) => S3_MANIFEST_THREAD_COUNT,
+            None => DIRECTORY_MANIFEST_THREAD_COUNT,
+        };
         let announced = context.spawn_pool(
             "archive-call",
-            MANIFEST_THREAD_COUNT,
+            manifest_thread_count,
             |archive, manifest| {
                 archive
                     .put_announced_manifest(&manifest)

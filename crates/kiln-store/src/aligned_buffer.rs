@@ -2,53 +2,57 @@
 
 use std::ops::{Deref, DerefMut};
 
-use bytes::Bytes;
+use memmap2::MmapMut;
 
 /// The alignment that direct I/O needs for addresses, offsets and lengths.
 pub(crate) const PAGE_BYTES: usize = 4096;
+pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// A byte buffer of fixed capacity whose first byte is page-aligned.
 pub(crate) struct AlignedBuffer {
-    storage: Vec<u8>,
-    start: usize,
+    storage: MmapMut,
+    length: usize,
+    /// Created by [`Self::with_huge_pages`].
+    pub is_reusable: bool,
 }
 
 impl AlignedBuffer {
     pub fn with_capacity(capacity: usize) -> Self {
-        Self::align(Vec::with_capacity(capacity + PAGE_BYTES), 0)
+        let storage = MmapMut::map_anon(capacity).expect("cannot allocate an I/O buffer");
+        Self {
+            storage,
+            length: 0,
+            is_reusable: false,
+        }
     }
 
-    pub fn zeroed(length: usize) -> Self {
-        Self::align(vec![0; length + PAGE_BYTES], length)
-    }
-
-    fn align(storage: Vec<u8>, length: usize) -> Self {
-        let start = storage.as_ptr().align_offset(PAGE_BYTES);
-        let mut buffer = Self { storage, start };
-        buffer.resize(length);
+    /// Creates a buffer for reuse. A write from a huge page is one scatter-gather element instead
+    /// of one per 4 KiB. The first access to one can take milliseconds, so it is made here.
+    pub fn with_huge_pages(capacity: usize) -> Self {
+        let mut buffer = Self {
+            is_reusable: true,
+            ..Self::with_capacity(capacity)
+        };
+        // Only a hint: the kernel may have transparent huge pages disabled.
+        #[cfg(target_os = "linux")]
+        let _ = buffer.storage.advise(memmap2::Advice::HugePage);
+        buffer
+            .storage
+            .iter_mut()
+            .step_by(HUGE_PAGE_BYTES)
+            .for_each(|byte| *byte = 0);
         buffer
     }
 
     pub fn extend_from_slice(&mut self, bytes: &[u8]) {
-        self.assert_capacity(self.len() + bytes.len());
-        self.storage.extend_from_slice(bytes);
+        self.storage[self.length..][..bytes.len()].copy_from_slice(bytes);
+        self.length += bytes.len();
     }
 
     /// Truncates to `length`, or pads with zeros.
     pub fn resize(&mut self, length: usize) {
-        self.assert_capacity(length);
-        self.storage.resize(self.start + length, 0);
-    }
-
-    pub fn into_bytes(self) -> Bytes {
-        Bytes::from(self.storage).slice(self.start..)
-    }
-
-    fn assert_capacity(&self, length: usize) {
-        assert!(
-            self.start + length <= self.storage.capacity(),
-            "reallocation would lose the alignment"
-        );
+        self.storage[self.length.min(length)..length].fill(0);
+        self.length = length;
     }
 }
 
@@ -56,12 +60,18 @@ impl Deref for AlignedBuffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.storage[self.start..]
+        &self.storage[..self.length]
+    }
+}
+
+impl AsRef<[u8]> for AlignedBuffer {
+    fn as_ref(&self) -> &[u8] {
+        self
     }
 }
 
 impl DerefMut for AlignedBuffer {
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.storage[self.start..]
+        &mut self.storage[..self.length]
     }
 }

@@ -15,13 +15,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::aligned_buffer::{AlignedBuffer, PAGE_BYTES};
+use crate::direct_io::{CHUNK_BYTES, enable_direct_io};
 use crate::segments::Device;
 use crate::{IoMode, Settings};
 
 /// An unused spare is unlinked after this long, which frees its space and removes old content.
 pub(crate) const SPARE_LIFETIME: Duration = Duration::from_secs(30);
-/// Reads are split into requests of this size, to limit the delay of other journals' syncs.
-const READ_CHUNK_BYTES: usize = 1 << 20;
 const LIVE_EXTENSION: &str = "segment";
 const SPARE_EXTENSION: &str = "spare";
 
@@ -103,13 +102,7 @@ impl FileDevice {
             .truncate(false)
             .open(path)?;
         if self.settings.io_mode == IoMode::Direct {
-            #[cfg(target_os = "linux")]
-            match rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT) {
-                Err(rustix::io::Errno::INVAL) => {
-                    tracing::debug!("file system does not support O_DIRECT")
-                }
-                result => result?,
-            }
+            enable_direct_io(&file)?;
         }
         Ok(file)
     }
@@ -117,6 +110,9 @@ impl FileDevice {
     /// Reserves the whole segment, so that a full disk fails here and not in a later write.
     fn preallocate_file(&self, file: &File) -> io::Result<()> {
         let length = u64::from(self.settings.segment_bytes);
+        if file.metadata()?.len() >= length {
+            return Ok(());
+        }
         match rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, length) {
             Err(rustix::io::Errno::OPNOTSUPP) => file.set_len(length),
             result => Ok(result?),
@@ -175,16 +171,17 @@ impl Device for FileDevice {
     fn read_segment(&self, segment: u32) -> io::Result<Bytes> {
         let file = &self.get_file(segment)?.file;
         let length = file.metadata()?.len() as usize;
-        let mut buffer = AlignedBuffer::zeroed(length.next_multiple_of(PAGE_BYTES));
+        let mut buffer = AlignedBuffer::with_capacity(length.next_multiple_of(PAGE_BYTES));
+        buffer.resize(length.next_multiple_of(PAGE_BYTES));
         let mut filled = 0;
         while filled < length {
-            let chunk_end = buffer.len().min(filled + READ_CHUNK_BYTES);
+            let chunk_end = buffer.len().min(filled + CHUNK_BYTES);
             match file.read_at(&mut buffer[filled..chunk_end], filled as u64)? {
                 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
                 count => filled += count,
             }
         }
-        Ok(buffer.into_bytes().slice(..length))
+        Ok(Bytes::from_owner(buffer).slice(..length))
     }
 
     fn delete_segment(&self, segment: u32) -> io::Result<()> {

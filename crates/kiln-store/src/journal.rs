@@ -14,8 +14,9 @@ use crate::{Location, Position};
 /// The length of the largest blob.
 pub const MAX_BLOB_BYTES: usize = 1 << 30;
 /// Only a batch that holds a single blob can be larger.
-const MAX_BATCH_BYTES: u32 = 8 << 20;
-const MAX_POOLED_BUFFERS: usize = 2;
+const MAX_BATCH_BYTES: u32 = 4 << 20;
+/// A backlog beyond these buffers uses ordinary pages, which are cheaper to allocate.
+const POOLED_BUFFER_COUNT: usize = 3;
 
 /// A completed disk operation.
 #[derive(Debug)]
@@ -105,7 +106,13 @@ impl Journal {
             pending_batches: Vec::new(),
             unsynced_segments: VecDeque::new(),
             is_commit_deferred: false,
-            buffer_pool: Vec::new(),
+            buffer_pool: (0..POOLED_BUFFER_COUNT)
+                .map(|_| {
+                    AlignedBuffer::with_huge_pages(
+                        MAX_BATCH_BYTES.min(limits.segment_bytes) as usize
+                    )
+                })
+                .collect(),
             active_segment: live_segments.last().map_or(0, |last| last + 1),
             live_segments,
             appended: end,
@@ -278,9 +285,7 @@ impl Journal {
         self.unsynced_segments.pop_front();
         self.backlog_bytes -= batch.blob_bytes() as u64;
         self.is_disk_full = false;
-        if self.buffer_pool.len() < MAX_POOLED_BUFFERS
-            && batch.buffer.len() <= MAX_BATCH_BYTES as usize
-        {
+        if batch.buffer.is_reusable {
             self.buffer_pool.push(batch.buffer);
         }
         if self.is_commit_deferred {

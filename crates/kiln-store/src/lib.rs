@@ -20,6 +20,7 @@
 //! ```
 
 mod aligned_buffer;
+mod direct_io;
 mod error;
 mod file_device;
 mod format;
@@ -31,6 +32,7 @@ mod scan;
 mod segments;
 mod settings;
 
+pub use direct_io::write_bulk_file;
 pub use error::OpenError;
 pub use journal::{Event, Journal, MAX_BLOB_BYTES, Usage};
 pub use location::{Location, Position};
