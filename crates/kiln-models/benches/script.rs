@@ -7,7 +7,8 @@ use kiln_models::script::{
     AgentWordFrame, CallerWordFrame, ScriptEncoder, ScriptFrame, decode_frame,
 };
 
-const ITERATION_COUNT: u32 = 2_000_000;
+const ITERATION_COUNT: u32 = 2000;
+const ROUND_COUNT: u32 = 300;
 
 fn main() {
     let (text, frame_count) = ("kitchen".into(), 18);
@@ -38,10 +39,16 @@ fn main() {
     }
 }
 
+/// Returns the fastest round's time per call, which other processes disturb least.
 fn measure_ns<T>(mut operation: impl FnMut() -> T) -> f64 {
-    let start = Instant::now();
-    for _ in 0..ITERATION_COUNT {
-        black_box(&operation());
-    }
-    start.elapsed().as_secs_f64() * 1e9 / f64::from(ITERATION_COUNT)
+    let mut measure_round = |_| {
+        let start = Instant::now();
+        for _ in 0..ITERATION_COUNT {
+            black_box(&operation());
+        }
+        start.elapsed().as_secs_f64() * 1e9 / f64::from(ITERATION_COUNT)
+    };
+    (0..ROUND_COUNT)
+        .map(&mut measure_round)
+        .fold(f64::INFINITY, f64::min)
 }

@@ -2,7 +2,10 @@
 //!
 //! A sample's bits are `s01dddrr`: `s` and `ddd` hold the nibble, `01` keeps it loud, and `rr` is
 //! randomly 1 or 2, so that a transcoder may move the code by one step without changing the nibble.
-//! The loops work on sample pairs without branches, and the compiler vectorizes them.
+//! The loops work on sample pairs without branches, and the compiler vectorizes them. They use
+//! indexes because `Zip::new` is not inlined across codegen units.
+
+#![expect(clippy::needless_range_loop)]
 
 use kiln_audio::Frame;
 
@@ -40,13 +43,14 @@ pub(super) fn generate_silence(noise: &mut NoiseSource) -> Frame {
     frame
 }
 
-#[inline]
+#[inline(never)]
 pub(super) fn modulate_payload(payload: &Payload, noise: &mut NoiseSource) -> Frame {
     let mut frame: Frame = noise.generate_bytes();
-    for (pair, &byte) in frame.as_chunks_mut().0.iter_mut().zip(payload) {
-        let nibbles = (u16::from(byte) | u16::from(byte) << 4) & 0x0F0F;
-        let carrier = (u16::from_le_bytes(*pair) & 0x0101).wrapping_add(0x2121);
-        *pair = (carrier | (nibbles & 0x0808) << 4 | (nibbles & 0x0707) << 2).to_le_bytes();
+    for index in 0..payload.len() {
+        let nibbles = u16::from(payload[index]) | u16::from(payload[index]) << 4;
+        let carrier = (read_sample_pair(&frame, index) & 0x0101).wrapping_add(0x2121);
+        let pair = carrier | (nibbles & 0x0808) << 4 | (nibbles & 0x0707) << 2;
+        frame.as_chunks_mut().0[index] = pair.to_le_bytes();
     }
     frame
 }
@@ -55,10 +59,15 @@ pub(super) fn modulate_payload(payload: &Payload, noise: &mut NoiseSource) -> Fr
 #[inline]
 pub(super) fn demodulate_bytes<const N: usize>(frame: &Frame) -> [u8; N] {
     let mut bytes = [0; N];
-    for (byte, &pair) in bytes.iter_mut().zip(frame.as_chunks().0) {
-        let samples = u16::from_le_bytes(pair);
-        let nibbles = (samples >> 4 & 0x0808) | (samples >> 2 & 0x0707);
-        *byte = (nibbles | nibbles >> 4) as u8;
+    for index in 0..N {
+        let pair = read_sample_pair(frame, index);
+        let nibbles = (pair >> 4 & 0x0808) | (pair >> 2 & 0x0707);
+        bytes[index] = (nibbles | nibbles >> 4) as u8;
     }
     bytes
+}
+
+#[inline]
+fn read_sample_pair(frame: &Frame, index: usize) -> u16 {
+    u16::from_le_bytes(frame.as_chunks().0[index])
 }
