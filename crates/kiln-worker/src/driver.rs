@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use kiln_net::{Event, Node, read_clock};
+use kiln_net::{Event, Node, read_clock, read_cpu_us};
 use kiln_protocol::node::NodeStatus;
 use kiln_protocol::worker::ToWorker;
 use kiln_protocol::{Lane, Message, Timestamp};
@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::dialer::Dialer;
 use crate::subset::SubsetIndex;
 use crate::{Model, Worker};
+
+const CPU_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The settings of one worker process.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -47,6 +49,7 @@ pub fn run(settings: Settings, mut node: Node, model: impl Model) -> io::Result<
     let mut dialer = Dialer::new(subset_index, drain_timeout);
     let mut worker = Worker::new(model, rand::random());
     let mut drain_deadline = None;
+    let (mut cpu_us, mut next_cpu_sample_at) = (0, Timestamp::ZERO);
     node.publish_status(NodeStatus {
         is_ready: true,
         ..Default::default()
@@ -62,7 +65,11 @@ pub fn run(settings: Settings, mut node: Node, model: impl Model) -> io::Result<
         }
         dialer.handle_timeout(now, &mut node, &mut worker);
         worker.handle_timeout(now);
-        while let Some((connection, message)) = worker.poll_transmit() {
+        while let Some((connection, mut message)) = worker.poll_transmit() {
+            if now >= next_cpu_sample_at {
+                (cpu_us, next_cpu_sample_at) = (read_cpu_us(), now + CPU_SAMPLE_INTERVAL);
+            }
+            message.load.get_or_insert_default().total_cpu_us = Some(cpu_us);
             node.send(connection, Lane::Bulk, &message);
         }
         if drain_deadline.is_some_and(|deadline| worker.is_idle() || deadline <= now) {

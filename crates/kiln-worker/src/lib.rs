@@ -16,5 +16,5 @@ mod worker;
 
 pub use driver::{Settings, run};
 pub use model::{JobEvent, JobId, Model};
-pub use tool::ToolModel;
+pub use tool::{ToolModel, build_tool_call};
 pub use worker::{Worker, build_failure};

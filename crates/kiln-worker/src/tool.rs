@@ -57,15 +57,7 @@ impl Model for ToolModel {
     }
 
     fn start_job(&mut self, _now: Timestamp, job_id: JobId, request: Request) {
-        let Some(request::Kind::Tool(input)) = request.kind else {
-            unreachable!("the worker checks the request's stage")
-        };
-        let call = ToolCall {
-            call_id: request.call_id.to_string(),
-            tool: input.tool,
-            arguments: input.arguments,
-            idempotency_key: input.idempotency_key,
-        };
+        let call = build_tool_call(request);
         let (toolbox, sender, node) =
             (self.toolbox.clone(), self.sender.clone(), self.node.clone());
         self.runtime.spawn(async move {
@@ -90,5 +82,21 @@ impl Model for ToolModel {
 
     fn poll_timeout(&self) -> Option<Timestamp> {
         None
+    }
+}
+
+/// Converts a request that a `tool` model was given to the agent's call.
+///
+/// # Panics
+/// If `request` is for another stage.
+pub fn build_tool_call(request: Request) -> ToolCall {
+    let Some(request::Kind::Tool(input)) = request.kind else {
+        unreachable!("the worker checks the request's stage")
+    };
+    ToolCall {
+        call_id: request.call_id.to_string(),
+        tool: input.tool,
+        arguments: input.arguments,
+        idempotency_key: input.idempotency_key,
     }
 }
