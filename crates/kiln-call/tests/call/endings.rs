@@ -1,0 +1,108 @@
+//! Goodbye, silence and transfer.
+
+use kiln_call::PromptKind;
+use kiln_models::script::ScriptFrame;
+use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::record::CloseReason;
+
+use crate::host::stages::get_prompt_text;
+use crate::session::{Session, assert_contains};
+
+/// Returns the reason of the next request to end the call, and the words that preceded it.
+fn wait_for_end_request(session: &mut Session) -> (CloseReason, String) {
+    let start = session.get_time();
+    session.wait_until(|session| !session.host.end_requests.is_empty());
+    let (requested_at, reason) = session.host.end_requests.remove(0);
+    assert!(session.host.played_frames.last().unwrap().time <= requested_at);
+    (reason, session.get_heard_text(start))
+}
+
+#[test]
+fn goodbye_plays_in_full_before_the_hang_up() {
+    let disturbances: [fn(&mut Session); 3] = [
+        Session::send_noise,
+        |session| session.host.take_over(false, false),
+        |session| {
+            session.host.is_uplink_stalled = true;
+            session.send_silence(400);
+            session.host.is_uplink_stalled = false;
+        },
+    ];
+    for disturb_call in disturbances {
+        for offset_ms in (0..5_600).step_by(180) {
+            let mut session = Session::start_with_open_claim();
+            session.say_sentence("goodbye");
+            let start = session.get_time();
+            session.send_silence(offset_ms);
+            disturb_call(&mut session);
+            assert_eq!(
+                wait_for_end_request(&mut session).0,
+                CloseReason::AgentHungUp
+            );
+            assert_eq!(session.get_heard_text(start), session.get_last_turn().reply);
+            session.finish_call();
+        }
+    }
+}
+
+#[test]
+fn words_over_the_goodbye_keep_the_call_open() {
+    let mut session = Session::start_with_open_claim();
+    session.say_sentence("goodbye");
+    session.send_silence(3_000);
+    assert_contains(&session.take_turn("the floor is ruined"), "anything else?");
+    assert_eq!(session.host.end_requests, []);
+    session.finish_call();
+}
+
+#[test]
+fn silent_caller_is_prompted_and_then_disconnected() {
+    let mut session = Session::start_after_greeting();
+    let prompts = [
+        PromptKind::StillThere,
+        PromptKind::StillThere,
+        PromptKind::StillThere,
+        PromptKind::Goodbye,
+    ];
+    let expected = (
+        CloseReason::AgentHungUp,
+        prompts.map(get_prompt_text).join(" "),
+    );
+    assert_eq!(wait_for_end_request(&mut session), expected);
+    session.finish_call();
+}
+
+#[test]
+fn endless_noise_leads_to_a_transfer() {
+    let mut session = Session::start_after_greeting();
+    session.send_frames(ScriptFrame::Noise, 0, 110_000);
+    assert_eq!(session.host.end_requests[0].1, CloseReason::PlatformFailure);
+    session.finish_call();
+}
+
+#[test]
+fn failed_transfer_is_announced_and_the_call_continues() {
+    for has_takeover in [false, true] {
+        let mut session = Session::start_with_open_claim();
+        session.say_sentence("i want to speak to a person");
+        assert_eq!(
+            wait_for_end_request(&mut session).0,
+            CloseReason::Transferred
+        );
+        session.send_frames(ScriptFrame::Silence, CallerFrame::ON_HOLD, 30_000);
+        if has_takeover {
+            session.host.take_over(true, false);
+        }
+        session
+            .host
+            .call
+            .handle_transfer_failure(&mut session.host.context);
+        assert_eq!(
+            session.listen_to_reply(),
+            get_prompt_text(PromptKind::TransferFailed)
+        );
+        assert_contains(&session.take_turn("the floor is ruined"), "anything else?");
+        assert_eq!(session.host.end_requests, []);
+        session.finish_call();
+    }
+}

@@ -1,0 +1,432 @@
+//! Hosts one call in virtual time, with a client, a log and the simulated stages.
+
+pub mod stages;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kiln_call::{
+    Call, Context, Output, Receipt, RequestBody, RequestId, RestoredLog, Settings, StageRequest,
+};
+use kiln_claims::api::Request;
+use kiln_claims::system::Behavior;
+use kiln_models::Profile;
+use kiln_models::script::{AgentWordFrame, ScriptFrame, decode_frame};
+use kiln_protocol::frame::{AgentFrame, CallerFrame};
+use kiln_protocol::node::Stage;
+use kiln_protocol::record::{CallOpened, CloseReason, PlayoutPosition, Record, record::Kind};
+use kiln_protocol::worker::{Fence, StreamAudio, ToWorker, response};
+use kiln_protocol::{Audio, CallId, Epoch, Timestamp};
+
+use self::stages::{MODEL_STAGES, Stages, ToolProgress};
+
+pub const CALLER_NUMBER: &str = "+15550100";
+pub const START_TIME: Timestamp = Timestamp::from_millis(100_000);
+const MAX_STAMP_AGE_US: u64 = 80_000;
+/// Set in the wire id of a request's second copy.
+const HEDGE_BIT: u64 = 1 << 63;
+
+/// What happens to a worker's response on its way to the call.
+#[derive(Clone, Copy, Debug)]
+pub enum Delivery {
+    Delay(u64),
+    Drop,
+    Duplicate,
+    /// The worker dies before it responds.
+    Fail,
+}
+
+pub type ResponseFilter = Box<dyn FnMut(&response::Kind) -> Delivery>;
+
+enum Event {
+    CallerFrame(Box<Audio>, u8, u8),
+    AgentFrame(Box<AgentFrame>),
+    Durable(u32, Receipt),
+    Response(u64, response::Kind),
+    Hedge(u64, Box<StageRequest>),
+    ToolFinished(u64, Request),
+}
+
+pub struct PlayedFrame {
+    pub time: Timestamp,
+    pub position: PlayoutPosition,
+    pub word: AgentWordFrame,
+}
+
+pub struct Host {
+    pub call_id: CallId,
+    pub call: Call,
+    pub context: Context,
+    pub stages: Stages,
+    pub sync_delay: Duration,
+    pub downlink_delay: Duration,
+    /// By stage: the time without a response after which a second copy is sent.
+    pub hedge_delays: [Option<Duration>; 5],
+    pub filter_response: ResponseFilter,
+    /// While set, caller frames wait in the client.
+    pub is_uplink_stalled: bool,
+    pub frames: Vec<CallerFrame>,
+    /// Each record and when it is durable.
+    pub records: Vec<(Timestamp, Record)>,
+    pub played_frames: Vec<PlayedFrame>,
+    pub end_requests: Vec<(Timestamp, CloseReason)>,
+    pub close_reason: Option<CloseReason>,
+    played: PlayoutPosition,
+    /// The stage of each request of this term, and the copy that responded first.
+    requests: BTreeMap<u64, (Stage, Option<u64>)>,
+    events: BTreeMap<(Timestamp, u64), Event>,
+    event_count: u64,
+}
+
+impl Host {
+    pub fn new(settings: Settings, profile: Profile, claims: Behavior, seed: u64) -> Self {
+        let call_id = CallId::new(1, 0, seed.wrapping_mul(0x9E37_79B9_7F4A_7C15));
+        let mut context = Context {
+            now: START_TIME,
+            settings,
+            prompts: stages::synthesize_prompts(),
+            ..Default::default()
+        };
+        let opened = Kind::CallOpened(CallOpened {
+            caller_number: CALLER_NUMBER.into(),
+            ..Default::default()
+        });
+        Self {
+            call_id,
+            call: Call::open(call_id, 1, CALLER_NUMBER.into(), &mut context),
+            context,
+            stages: Stages::new(profile, claims, seed),
+            sync_delay: Duration::from_millis(10),
+            downlink_delay: Duration::from_millis(2),
+            hedge_delays: [None; 5],
+            filter_response: Box::new(|_| Delivery::Delay(0)),
+            is_uplink_stalled: false,
+            frames: Vec::new(),
+            records: vec![(
+                START_TIME,
+                Record {
+                    kind: Some(opened),
+                    ..Default::default()
+                },
+            )],
+            played_frames: Vec::new(),
+            end_requests: Vec::new(),
+            close_reason: None,
+            played: PlayoutPosition::default(),
+            requests: BTreeMap::new(),
+            events: BTreeMap::new(),
+            event_count: 0,
+        }
+    }
+
+    /// Makes a caller frame reach the client at `time`.
+    pub fn submit_frame(&mut self, time: Timestamp, audio: Audio, flags: u8, keypad: u8) {
+        self.schedule_event(
+            time - self.context.now,
+            Event::CallerFrame(Box::new(audio), flags, keypad),
+        );
+    }
+
+    pub fn run_until(&mut self, end: Timestamp) {
+        for _ in 0..100_000 {
+            self.drain_outputs();
+            let next_event = self
+                .events
+                .keys()
+                .next()
+                .map_or(Timestamp::MAX, |key| key.0);
+            let next = next_event
+                .min(self.call.get_deadline())
+                .min(self.stages.get_deadline());
+            self.context.now = self.context.now.max(next.min(end));
+            if self.call.get_frame_count() as usize == self.frames.len() && !self.is_uplink_stalled
+            {
+                self.context.client_clock_us = self.context.now.as_micros();
+            }
+            if next > end {
+                return;
+            } else if next == next_event {
+                let (_, event) = self.events.pop_first().unwrap();
+                self.handle_event(event);
+            } else {
+                self.call.handle_timeout(&mut self.context);
+            }
+        }
+        panic!("the call makes no progress at {:?}", self.context.now);
+    }
+
+    /// Replaces the call's owner, as after a crash. Unsynced records survive only if
+    /// `keeps_unsynced` is set. The client resumes unless `is_orphan` is set.
+    pub fn take_over(&mut self, keeps_unsynced: bool, is_orphan: bool) {
+        let now = self.context.now;
+        let synced_count = self
+            .records
+            .partition_point(|(durable_at, _)| keeps_unsynced || *durable_at <= now);
+        let lost_records = self.records.split_off(synced_count);
+        self.records
+            .iter_mut()
+            .for_each(|(durable_at, _)| *durable_at = now.min(*durable_at));
+        let records: Vec<Record> = self
+            .records
+            .iter()
+            .map(|(_, record)| record.clone())
+            .collect();
+        let (first_frame, end_frame) = match lost_records.first() {
+            Some((_, lost)) => (Call::find_replay_start(&records), lost.frame_count),
+            None => (self.call.get_replay_start(), self.call.get_frame_count()),
+        };
+        let term = self.call.get_epoch().term + 1;
+        self.requests.clear();
+        self.send_fence(Epoch::new(term, 0), now);
+        let frames = &self.frames[first_frame as usize..end_frame as usize];
+        let log = RestoredLog {
+            call_id: self.call_id,
+            term,
+            age: now - START_TIME,
+            records: &records,
+            first_frame,
+            frames,
+        };
+        self.call = Call::restore(log, (!is_orphan).then_some(self.played), &mut self.context);
+    }
+
+    fn schedule_event(&mut self, delay: Duration, event: Event) {
+        self.event_count += 1;
+        self.events
+            .insert((self.context.now + delay, self.event_count), event);
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::CallerFrame(audio, flags, keypad) => {
+                self.frames.push(CallerFrame {
+                    sequence: self.frames.len() as u32,
+                    leg: 0,
+                    flags,
+                    keypad,
+                    client_clock_us: self.context.now.as_micros(),
+                    played_epoch: self.played.epoch,
+                    played_frame_count: self.played.frame_count,
+                    audio: *audio,
+                });
+                if !self.is_uplink_stalled {
+                    self.context.client_clock_us = self.context.now.as_micros();
+                    self.call.handle_frames(
+                        &self.frames[self.call.get_frame_count() as usize..],
+                        &mut self.context,
+                    );
+                }
+            }
+            Event::AgentFrame(frame) => self.play_frame(*frame),
+            Event::Durable(term, receipt) if term == self.call.get_epoch().term => {
+                self.call.handle_durable(receipt, &mut self.context);
+            }
+            Event::Response(wire_id, kind) if self.requests.contains_key(&wire_id) => {
+                self.call
+                    .handle_response(RequestId(wire_id as u32), kind, &mut self.context);
+            }
+            Event::Hedge(wire_id, request) => {
+                if let Some((_, None)) = self.requests.get(&wire_id) {
+                    self.send_request(wire_id | HEDGE_BIT, *request);
+                }
+            }
+            Event::ToolFinished(wire_id, request) => {
+                if let Some(kind) = self.stages.finish_tool(request) {
+                    self.deliver_response(wire_id, kind);
+                }
+            }
+            Event::Durable(..) | Event::Response(..) => {}
+        }
+    }
+
+    /// Applies the client's fence.
+    fn play_frame(&mut self, frame: AgentFrame) {
+        let AgentFrame {
+            epoch,
+            index,
+            stamp_us,
+            audio,
+            ..
+        } = frame;
+        let next_index = if epoch == self.played.epoch {
+            self.played.frame_count
+        } else {
+            0
+        };
+        if epoch.term < self.call.get_epoch().term
+            || epoch < self.played.epoch
+            || index != next_index
+        {
+            return;
+        }
+        if self.context.now.as_micros() > stamp_us + MAX_STAMP_AGE_US {
+            if !self.is_uplink_stalled {
+                self.call.handle_rewind(epoch, index, &mut self.context);
+            }
+            return;
+        }
+        let ScriptFrame::Agent(word) = decode_frame(&audio) else {
+            panic!("frame {index} of epoch {epoch} is not agent audio");
+        };
+        self.played = PlayoutPosition {
+            epoch,
+            frame_count: index + 1,
+        };
+        self.played_frames.push(PlayedFrame {
+            time: self.context.now,
+            position: self.played,
+            word,
+        });
+    }
+
+    fn drain_outputs(&mut self) {
+        for frame in std::mem::take(&mut self.context.frames) {
+            self.schedule_event(self.downlink_delay, Event::AgentFrame(Box::new(frame)));
+        }
+        for output in std::mem::take(&mut self.context.outputs) {
+            self.handle_output(output);
+        }
+        for response in self.stages.poll_responses(self.context.now) {
+            self.deliver_response(response.request_id, response.kind.unwrap());
+        }
+    }
+
+    fn handle_output(&mut self, output: Output) {
+        let (now, term) = (self.context.now, self.call.get_epoch().term);
+        let to_wire_id = |id: RequestId| u64::from(term) << 32 | u64::from(id.0);
+        match output {
+            Output::Append { record, receipt } => {
+                let durable_at = (now + self.sync_delay).max(self.records.last().unwrap().0);
+                self.records.push((durable_at, *record));
+                if let Some(receipt) = receipt {
+                    self.schedule_event(durable_at - now, Event::Durable(term, receipt));
+                }
+            }
+            Output::Fence {
+                epoch,
+                invalidated_at,
+            } => self.send_fence(epoch, invalidated_at),
+            Output::Start(request) => {
+                let (wire_id, stage) = (to_wire_id(request.id), request.get_stage());
+                self.requests.insert(wire_id, (stage, None));
+                if let Some(delay) = self.hedge_delays[stage as usize] {
+                    self.schedule_event(delay, Event::Hedge(wire_id, request.clone()));
+                }
+                self.send_request(wire_id, *request);
+            }
+            Output::AsrAudio {
+                id,
+                first_frame,
+                audio,
+                lost_frames,
+                finalize,
+            } => {
+                let audio = StreamAudio {
+                    request_id: to_wire_id(id),
+                    first_frame,
+                    audio,
+                    lost_frames,
+                    finalize,
+                    ..Default::default()
+                };
+                self.stages.send_message(
+                    Stage::Asr,
+                    now,
+                    ToWorker {
+                        audio: vec![audio],
+                        ..Default::default()
+                    },
+                );
+            }
+            Output::Abort(id) => {
+                // Responses that are already on their way still reach the call.
+                self.cancel_copy(self.requests[&to_wire_id(id)].0, to_wire_id(id));
+            }
+            Output::EndCall(reason) => self.end_requests.push((now, reason)),
+            Output::Closed(reason) => self.close_reason = Some(reason),
+            Output::Promote(_) | Output::LineClosed(_) => {}
+        }
+    }
+
+    fn send_fence(&mut self, epoch: Epoch, invalidated_at: Timestamp) {
+        let fence = Fence {
+            call_id: self.call_id,
+            epoch,
+            invalidated_at_us: invalidated_at.as_micros(),
+            ..Default::default()
+        };
+        for stage in MODEL_STAGES {
+            if epoch.attempt == 0 || matches!(stage, Stage::Reasoning | Stage::Tts) {
+                self.stages.send_message(
+                    stage,
+                    self.context.now,
+                    ToWorker {
+                        fences: vec![fence],
+                        ..Default::default()
+                    },
+                );
+            }
+        }
+    }
+
+    fn send_request(&mut self, wire_id: u64, request: StageRequest) {
+        let RequestBody::Tool(action) = request.body else {
+            let (stage, requests) = (
+                request.get_stage(),
+                vec![request.into_message(self.call_id, wire_id)],
+            );
+            return self.stages.send_message(
+                stage,
+                self.context.now,
+                ToWorker {
+                    requests,
+                    ..Default::default()
+                },
+            );
+        };
+        match self.stages.start_tool(self.call_id, action.into_request()) {
+            ToolProgress::Answered(kind) => self.deliver_response(wire_id, kind),
+            ToolProgress::Running(latency, request) => {
+                self.schedule_event(latency, Event::ToolFinished(wire_id, request))
+            }
+        }
+    }
+
+    fn cancel_copy(&mut self, stage: Stage, copy_id: u64) {
+        let message = ToWorker {
+            cancelled_request_ids: vec![copy_id],
+            ..Default::default()
+        };
+        self.stages.send_message(stage, self.context.now, message);
+    }
+
+    fn deliver_response(&mut self, copy_id: u64, mut kind: response::Kind) {
+        let wire_id = copy_id & !HEDGE_BIT;
+        let Some((stage, winner)) = self.requests.get(&wire_id).copied() else {
+            return;
+        };
+        if winner.is_none() {
+            self.requests.insert(wire_id, (stage, Some(copy_id)));
+            self.cancel_copy(stage, copy_id ^ HEDGE_BIT);
+        } else if winner != Some(copy_id) {
+            return;
+        }
+        let mut delay_ms = 1;
+        match (self.filter_response)(&kind) {
+            Delivery::Delay(extra_ms) => delay_ms += extra_ms,
+            Delivery::Drop => return,
+            Delivery::Duplicate => self.schedule_event(
+                Duration::from_millis(30),
+                Event::Response(wire_id, kind.clone()),
+            ),
+            Delivery::Fail => {
+                self.cancel_copy(stage, copy_id);
+                kind = response::Kind::Failure(Default::default());
+            }
+        }
+        self.schedule_event(
+            Duration::from_millis(delay_ms),
+            Event::Response(wire_id, kind),
+        );
+    }
+}

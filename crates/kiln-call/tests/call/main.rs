@@ -1,0 +1,12 @@
+//! Conversations with one call in virtual time. Each ends with a run of the history checker.
+
+mod barge_in;
+mod endings;
+mod host;
+mod line;
+mod payout;
+mod random_faults;
+mod session;
+mod stage_faults;
+mod takeover;
+mod turn_taking;

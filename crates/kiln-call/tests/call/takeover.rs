@@ -1,0 +1,134 @@
+//! A new owner continues from the log.
+
+use std::time::Duration;
+
+use kiln_protocol::dialogue::ActionStatus::{Parked, Succeeded};
+use kiln_protocol::record::CloseReason;
+
+use crate::session::{Session, assert_contains};
+
+/// Crashes the owner `delay` from now, which may fall between two frames.
+fn schedule_crash(session: &mut Session, delay: Duration, keeps_unsynced: bool) {
+    let mut crash_at = Some(session.get_time() + delay);
+    session.before_frame = Box::new(move |host| {
+        if let Some(time) =
+            crash_at.take_if(|time| *time < host.context.now + kiln_protocol::FRAME_DURATION)
+        {
+            host.run_until(time);
+            host.take_over(keeps_unsynced, false);
+        }
+        0
+    });
+}
+
+/// Runs `play_script` with a crash just before, during and after the sync of each record that it
+/// causes, and every 200 ms in between.
+fn sweep_crashes(start_session: fn() -> Session, play_script: impl Fn(&mut Session)) {
+    let mut control = start_session();
+    let (start, record_count) = (control.get_time(), control.host.records.len());
+    play_script(&mut control);
+    let length_ms =
+        control.host.frames.last().unwrap().client_clock_us / 1000 - start.as_micros() / 1000;
+    let sync_times_ms = control.host.records[record_count..]
+        .iter()
+        .map(|(time, _)| (*time - start).as_millis() as u64);
+    let crash_times_ms = sync_times_ms.flat_map(|time_ms| [time_ms - 11, time_ms - 5, time_ms + 1]);
+    for delay_ms in crash_times_ms
+        .chain((0..length_ms).step_by(200))
+        .filter(|delay_ms| *delay_ms < length_ms)
+    {
+        for keeps_unsynced in [false, true] {
+            println!("crash at {delay_ms} ms, keeps_unsynced = {keeps_unsynced}");
+            let mut session = start_session();
+            schedule_crash(
+                &mut session,
+                Duration::from_millis(delay_ms),
+                keeps_unsynced,
+            );
+            play_script(&mut session);
+            assert_eq!(session.host.call.get_epoch().term, 2);
+        }
+    }
+}
+
+#[test]
+fn crash_at_every_step_of_a_payout_pays_exactly_once() {
+    sweep_crashes(Session::start_after_offer, |session| {
+        session.approve_payout();
+        session.wait_for_words("reference");
+        assert_eq!(session.finish_call(), 1);
+        assert_eq!(session.list_payout_statuses(), [Succeeded]);
+    });
+}
+
+#[test]
+fn crash_at_every_step_of_a_withdrawal_pays_nothing() {
+    sweep_crashes(Session::start_at_approval, |session| {
+        session.send_silence(2_900);
+        session.withdraw_approval();
+        session.wait_for_words("Understood");
+        assert_eq!(session.finish_call(), 0);
+    });
+}
+
+#[test]
+fn crash_inside_a_word_or_a_reply_loses_and_repeats_no_word() {
+    let expected = Session::start_with_open_claim().take_turn("the floor is ruined");
+    sweep_crashes(Session::start_with_open_claim, |session| {
+        assert_eq!(session.take_turn("the floor is ruined"), expected);
+        assert_eq!(session.list_turns().len(), 3);
+        assert_eq!(
+            session.get_last_turn().input.transcript,
+            "the floor is ruined"
+        );
+        session.finish_call();
+    });
+}
+
+#[test]
+fn greeting_is_repeated_only_if_it_was_cut_short() {
+    let mut session = Session::open();
+    schedule_crash(&mut session, Duration::from_secs(1), true);
+    assert_contains(&session.listen_to_reply(), "policy number?");
+    schedule_crash(&mut session, Duration::ZERO, true);
+    assert_contains(&session.listen_to_reply(), "still there?");
+    session.finish_call();
+}
+
+#[test]
+fn orphan_parks_a_held_payout_and_completes_a_released_one() {
+    for (delay_ms, expected) in [(2_000, Parked), (3_200, Succeeded)] {
+        let mut session = Session::start_at_approval();
+        session.send_silence(delay_ms);
+        session.host.take_over(true, true);
+        session
+            .host
+            .run_until(session.get_time() + Duration::from_secs(10));
+        assert_eq!(
+            (session.list_payout_statuses(), session.host.close_reason),
+            (vec![expected], None)
+        );
+        session
+            .host
+            .run_until(session.get_time() + Duration::from_secs(50));
+        assert_eq!(session.host.close_reason, Some(CloseReason::Lost));
+        session.finish_call();
+    }
+}
+
+#[test]
+fn action_is_not_sent_again_after_its_key_may_have_expired() {
+    let mut session = Session::start_at_approval();
+    session.send_silence(3_200);
+    session.host.context.settings.idempotency_window_ms = 1_000;
+    let request_count = session.host.stages.ledger.len();
+    session.host.take_over(true, true);
+    session.host.run_until(session.get_time());
+    assert_eq!(
+        (
+            session.list_payout_statuses(),
+            session.host.stages.ledger.len()
+        ),
+        (vec![Parked], request_count)
+    );
+}

@@ -1,0 +1,178 @@
+//! When the agent answers, and what speculation may change.
+
+use std::time::Duration;
+
+use kiln_call::policy::Preset;
+use kiln_call::{Settings, SpeculationMode, SynthesisMode};
+use kiln_check::WordKind;
+
+use crate::session::{POLICY_NUMBER, Session, assert_contains};
+
+#[test]
+fn claim_runs_from_greeting_to_payout() {
+    let mut session = Session::start_at_approval();
+    session.wait_for_words("reference");
+    assert_eq!(session.finish_call(), 1);
+}
+
+#[test]
+fn reply_starts_when_the_base_wait_ends() {
+    let mut session = Session::start_with_open_claim();
+    session.say_sentence("the floor is ruined");
+    let latency_ms = session.wait_for_agent();
+    assert!((650..700).contains(&latency_ms), "{latency_ms}");
+    session.finish_call();
+}
+
+#[test]
+fn wait_grows_as_the_score_falls() {
+    let latencies_ms = [0.98, 0.2, 0.05, 0.005].map(|score| {
+        let mut session = Session::start_with_open_claim();
+        session.say_words("the floor is ruined", score, WordKind::Speech);
+        session.wait_for_agent()
+    });
+    assert!(
+        latencies_ms.is_sorted_by(|shorter, longer| shorter + 200 < *longer),
+        "{latencies_ms:?}"
+    );
+}
+
+#[test]
+fn agent_waits_four_seconds_after_a_function_word_or_inside_a_number() {
+    let cases = [
+        ("it came through the", WordKind::Speech),
+        ("the floor is ruined and/end", WordKind::Speech),
+        ("um", WordKind::Speech),
+        ("my number is four one", WordKind::InsideNumber),
+        (
+            "four one five two six three seven eight/late",
+            WordKind::InsideNumber,
+        ),
+    ];
+    for preset in [Preset::Fast, Preset::Balanced] {
+        for (text, kind) in cases {
+            let mut session = Session::start_with_open_claim();
+            session.host.context.settings.turn.preset = preset;
+            session.say_words(text, 0.999, kind);
+            let latency_ms = session.wait_for_agent();
+            assert!((4_000..4_500).contains(&latency_ms), "{text}: {latency_ms}");
+            session.finish_call();
+        }
+    }
+}
+
+#[test]
+fn complete_number_is_answered_despite_a_low_score() {
+    let mut session = Session::start_after_greeting();
+    session.say_words(POLICY_NUMBER, 0.1, WordKind::Speech);
+    assert!(session.wait_for_agent() < 700);
+}
+
+#[test]
+fn caller_with_long_pauses_gets_a_longer_wait() {
+    let mut session = Session::start_with_open_claim();
+    for _ in 0..8 {
+        session.say_words("and the", 0.002, WordKind::Speech);
+        session.send_silence(1_400);
+    }
+    session.say_sentence("floor");
+    assert!(session.wait_for_agent() > 1_000);
+}
+
+#[test]
+fn every_mode_gives_the_reply_of_the_final_transcript() {
+    let expected = Session::start_with_open_claim().take_turn("the floor is ruined");
+    for speculation in [
+        SpeculationMode::Off,
+        SpeculationMode::AtPauses,
+        SpeculationMode::EveryPartial,
+    ] {
+        for synthesis in [
+            SynthesisMode::AfterCommit,
+            SynthesisMode::FirstClause,
+            SynthesisMode::WholeReply,
+        ] {
+            let mut session = Session::start_with_open_claim();
+            session.host.context.settings = Settings {
+                speculation,
+                synthesis,
+                ..Default::default()
+            };
+            assert_eq!(session.take_turn("the floor is ruined/goodbye"), expected);
+            assert_eq!(
+                session.host.context.metrics.speculation_misses > 0,
+                speculation != SpeculationMode::Off
+            );
+            session.finish_call();
+        }
+    }
+}
+
+#[test]
+fn load_hint_stops_speculation() {
+    let mut session = Session::start_with_open_claim();
+    session.host.context.load.min_speculation_confidence = 1.1;
+    session.host.context.load.is_tts_saturated = true;
+    assert_contains(
+        &session.take_turn("the floor is ruined/goodbye"),
+        "anything else?",
+    );
+    assert_eq!(session.host.context.metrics.speculation_misses, 0);
+}
+
+#[test]
+fn audio_and_tool_request_wait_for_the_commit_record() {
+    let mut session = Session::start_after_greeting();
+    session.host.sync_delay = Duration::from_millis(1_000);
+    session.say_sentence(POLICY_NUMBER);
+    let frame_count = session.host.played_frames.len();
+    session.wait_until(|session| !session.list_turns().is_empty());
+    session.send_silence(960);
+    assert_eq!(
+        (
+            session.host.played_frames.len(),
+            session.host.stages.ledger.len()
+        ),
+        (frame_count, 0)
+    );
+    assert!(session.wait_for_agent() < 60);
+    assert_eq!(session.host.stages.ledger.len(), 1);
+    session.finish_call();
+}
+
+#[test]
+fn words_around_the_start_of_the_reply_form_one_transcript() {
+    for pause_ms in (20..1_600).step_by(20) {
+        let mut session = Session::start_with_open_claim();
+        session.say_sentence("the floor is ruined");
+        session.send_silence(pause_ms);
+        let resumed_at = session.get_time();
+        session.say_sentence("so is the fridge");
+        let last_frame_at = session.host.played_frames.last().unwrap().time;
+        assert!(
+            last_frame_at - resumed_at < Duration::from_millis(40),
+            "pause {pause_ms}"
+        );
+        assert!(session.wait_for_agent() < 700, "pause {pause_ms}");
+        assert_eq!(
+            session.get_last_turn().input.transcript,
+            "the floor is ruined so is the fridge"
+        );
+        session.finish_call();
+    }
+}
+
+#[test]
+fn setting_out_of_range_is_named() {
+    Settings::default().validate().unwrap();
+    let error = Settings {
+        action_hold_ms: 0,
+        ..Default::default()
+    }
+    .validate()
+    .unwrap_err();
+    assert_eq!(
+        error.to_string(),
+        "action_hold_ms is 0, expected 1000 to 60000"
+    );
+}
