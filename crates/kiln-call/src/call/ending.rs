@@ -16,6 +16,8 @@ use crate::{Context, Output, PromptKind};
 const APOLOGY_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long the client may take to report a hang-up or the result of a transfer.
 const END_CALL_TIMEOUT: Duration = Duration::from_secs(90);
+/// How long the caller may keep the call on hold.
+const CARRIER_HOLD_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Phase {
@@ -120,6 +122,15 @@ impl Call {
 
     /// Asks the client to end the call once the caller has heard the last words.
     pub(super) fn advance_ending(&mut self, has_open_turn: bool, context: &mut Context) {
+        if self.phase == Phase::Talking
+            && self.line.is_on_hold
+            && self.wakeup.has_passed(
+                self.silence.counted_from + CARRIER_HOLD_TIMEOUT,
+                context.now,
+            )
+        {
+            return self.request_end(CloseReason::AgentHungUp, context);
+        }
         let reason = match (self.phase, self.history.ending) {
             (Phase::Apologizing { .. }, _) => CloseReason::PlatformFailure,
             (Phase::Talking, Ending::Transfer) => CloseReason::Transferred,
@@ -146,11 +157,15 @@ impl Call {
             }
         };
         if is_ready {
-            let timeout_at = context.now + END_CALL_TIMEOUT;
-            self.phase = Phase::Ending { reason, timeout_at };
-            self.wakeup.wake_at(timeout_at);
-            context.outputs.push(Output::EndCall(reason));
+            self.request_end(reason, context);
         }
+    }
+
+    fn request_end(&mut self, reason: CloseReason, context: &mut Context) {
+        let timeout_at = context.now + END_CALL_TIMEOUT;
+        self.phase = Phase::Ending { reason, timeout_at };
+        self.wakeup.wake_at(timeout_at);
+        context.outputs.push(Output::EndCall(reason));
     }
 
     pub(super) fn close_if_finished(&mut self, context: &mut Context) {

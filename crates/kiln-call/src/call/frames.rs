@@ -66,7 +66,7 @@ impl Call {
             || frame.keypad != 0
             || was_on_hold != self.line.is_on_hold;
         if has_event {
-            if was_on_hold {
+            if was_on_hold != self.line.is_on_hold {
                 self.silence.counted_from = context.now;
             }
             self.handle_line_event(starts_sound, frame.keypad, gap, context);

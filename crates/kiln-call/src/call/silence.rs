@@ -89,6 +89,7 @@ impl Call {
         let prompt = if is_agent_late {
             self.choose_filler(turn, silent_since, context)
         } else {
+            self.silence.late_since = None;
             self.choose_reprompt(silent_since, context)
         };
         if let Some(kind) = prompt {

@@ -8,7 +8,7 @@ use kiln_protocol::record::{EpochCause, PlayoutPosition, Record, record::Kind};
 
 use super::{Call, Client, Phase};
 use crate::line::Line;
-use crate::{Context, PromptKind, Receipt};
+use crate::{Context, Output, PromptKind, Receipt};
 
 /// The previous owner may have been silent for this long already.
 const ASSUMED_DEAD_AIR: Duration = Duration::from_secs(2);
@@ -137,6 +137,9 @@ impl Call {
             self.raise_epoch(EpochCause::Takeover, context.now, context);
         }
         self.playout.rewind(0, context);
+        if let Phase::Ending { reason, .. } = self.phase {
+            context.outputs.push(Output::EndCall(reason));
+        }
         if self.playout.clips.is_empty() && self.history.needs_greeting(self.playout.played) {
             self.owed_prompt = Some(PromptKind::Greeting);
         }

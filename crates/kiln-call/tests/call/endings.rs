@@ -73,6 +73,16 @@ fn silent_caller_is_prompted_and_then_disconnected() {
 }
 
 #[test]
+fn carrier_hold_ends_after_fifteen_minutes() {
+    let mut session = Session::start_after_greeting();
+    session.send_frames(ScriptFrame::Silence, CallerFrame::ON_HOLD, 899_000);
+    assert_eq!(session.host.end_requests, []);
+    session.send_frames(ScriptFrame::Silence, CallerFrame::ON_HOLD, 2_000);
+    assert_eq!(session.host.end_requests[0].1, CloseReason::AgentHungUp);
+    session.finish_call();
+}
+
+#[test]
 fn endless_noise_leads_to_a_transfer() {
     let mut session = Session::start_after_greeting();
     session.send_frames(ScriptFrame::Noise, 0, 110_000);
