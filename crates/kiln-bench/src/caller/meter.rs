@@ -1,0 +1,254 @@
+//! Measures turns from the times of caller and agent frames.
+//!
+//! A caller frame's time is its scheduled send time, which is the end of the 20 ms that it holds.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use kiln_models::script::AgentWordFrame;
+
+use super::{HeardFrame, MAX_FRAME_SPACING};
+use crate::FRAME_DURATION;
+use crate::schedule::Schedule;
+use crate::speech::{Boundary, TurnKind, Utterance};
+use crate::timeline::{CallEvent, EndReason, Timeline};
+
+/// A turn without a reply for this long is unanswered.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A caller sound or line loss this long before a gap in a reply still counts as its cause.
+const DISTURBANCE_WINDOW: Duration = Duration::from_millis(100);
+
+/// The measurements of one finished turn.
+#[derive(Clone, Debug)]
+pub(crate) struct TurnMeasurement {
+    pub kind: TurnKind,
+    pub end_time: Duration,
+    /// `None` if the turn is unanswered.
+    pub reply_delay: Option<Duration>,
+    pub answer_delay: Option<Duration>,
+    /// The turn was unanswered, or the platform failed before it told a result.
+    pub is_answer_missing: bool,
+    pub barge_in_silence: Option<Duration>,
+    pub dead_air: Duration,
+    pub is_cut_off: bool,
+    pub is_early_start: bool,
+    pub has_stutter: bool,
+    pub has_filler: bool,
+    pub is_reply_complete: bool,
+    pub reply_word_count: u64,
+    pub sentence_pause_count: u64,
+    pub mid_sentence_pause_count: u64,
+}
+
+impl TurnMeasurement {
+    fn new(utterance: &Utterance) -> Self {
+        let count_pauses = |boundary| {
+            let words = utterance.words.iter().filter(|_| utterance.kind.is_free_speech());
+            words.filter(|word| word.pause_frames > 0 && word.boundary == boundary).count() as u64
+        };
+        Self {
+            kind: utterance.kind,
+            end_time: Duration::ZERO,
+            reply_delay: None,
+            answer_delay: None,
+            is_answer_missing: false,
+            barge_in_silence: None,
+            dead_air: Duration::ZERO,
+            is_cut_off: false,
+            is_early_start: false,
+            has_stutter: false,
+            has_filler: false,
+            is_reply_complete: false,
+            reply_word_count: 0,
+            sentence_pause_count: count_pauses(Boundary::Sentence),
+            mid_sentence_pause_count: count_pauses(Boundary::MidSentence),
+        }
+    }
+
+    /// Returns the voice-to-voice time, where `None` is infinite.
+    pub fn get_voice_to_voice(&self) -> Option<Duration> {
+        self.reply_delay.filter(|_| !self.is_cut_off)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct TurnMeter {
+    schedule: Rc<Schedule>,
+    /// Fixed line delay in both directions, which is subtracted from every latency.
+    round_trip_delay: Duration,
+    /// The turn being spoken.
+    current_turn: Option<TurnMeasurement>,
+    /// Spoken turns whose reply is outstanding or playing, oldest first.
+    open_turns: Vec<TurnMeasurement>,
+    /// The boundary that the caller is pausing at inside `current_turn`.
+    pause: Option<Boundary>,
+    barge_in_time: Option<Duration>,
+    /// Time of the caller's last sound or lost frame.
+    disturbance_time: Option<Duration>,
+    last_frame: Option<HeardFrame>,
+    /// First frame of the newest reply.
+    last_reply: Option<AgentWordFrame>,
+    pub finished_turns: Vec<TurnMeasurement>,
+}
+
+impl TurnMeter {
+    pub fn new(schedule: Rc<Schedule>, round_trip_delay: Duration) -> Self {
+        Self {
+            schedule,
+            round_trip_delay,
+            current_turn: None,
+            open_turns: Vec::new(),
+            pause: None,
+            barge_in_time: None,
+            disturbance_time: None,
+            last_frame: None,
+            last_reply: None,
+            finished_turns: Vec::new(),
+        }
+    }
+
+    pub fn start_turn(&mut self, time: Duration, utterance: &Utterance, is_barge_in: bool, timeline: &mut Timeline) {
+        // A turn that only a fixed prompt followed stays open: the next reply answers it too.
+        let is_finished = |turn: &mut TurnMeasurement| {
+            turn.reply_delay.is_some() || self.schedule.get_time_with_quorum(turn.end_time..time) > REPLY_TIMEOUT
+        };
+        for mut turn in self.open_turns.extract_if(.., is_finished) {
+            turn.is_reply_complete = !is_barge_in && turn.reply_word_count > 0;
+            finish_turn(turn, &mut self.finished_turns, timeline);
+        }
+        self.current_turn = Some(TurnMeasurement::new(utterance));
+        self.barge_in_time = is_barge_in.then_some(time);
+    }
+
+    /// Notes the last speech frame of the current turn.
+    pub fn end_turn(&mut self, time: Duration) {
+        self.open_turns.extend(self.current_turn.take().map(|turn| TurnMeasurement { end_time: time, ..turn }));
+    }
+
+    /// Notes a caller frame. `pause` is set if the frame lies in a pause inside a turn.
+    pub fn handle_caller_frame(&mut self, time: Duration, has_sound: bool, pause: Option<Boundary>, timeline: &mut Timeline) {
+        self.pause = pause;
+        if has_sound {
+            self.note_disturbance(time);
+        } else if let (Some(barge_in_time), Some(frame)) = (self.barge_in_time, &self.last_frame)
+            && time > frame.time + MAX_FRAME_SPACING
+        {
+            let duration = frame.time.saturating_sub(barge_in_time + self.round_trip_delay);
+            timeline.push((frame.time, CallEvent::AgentYielded(duration)));
+            if let Some(turn) = self.current_turn.as_mut().or(self.open_turns.last_mut()) {
+                turn.barge_in_silence = Some(duration);
+            }
+            self.barge_in_time = None;
+        }
+    }
+
+    pub fn note_disturbance(&mut self, time: Duration) {
+        self.disturbance_time = Some(time);
+    }
+
+    pub fn handle_agent_frame(&mut self, frame: &HeardFrame, timeline: &mut Timeline) {
+        let previous = self.last_frame.replace(*frame);
+        if let Some(previous) = &previous {
+            self.detect_stutter(previous, frame, timeline);
+        }
+        let previous_time = previous.map(|previous| previous.time);
+        if previous_time.is_none_or(|time| frame.time > time + MAX_FRAME_SPACING) {
+            self.handle_audio_start(frame.time, previous_time, timeline);
+        }
+        if frame.word.is_fixed_prompt {
+            if let Some(turn) = self.open_turns.last_mut() {
+                turn.has_filler |= turn.reply_delay.is_none();
+            }
+            return;
+        }
+        if self.is_new_reply(&frame.word) {
+            self.last_reply = Some(frame.word);
+            self.handle_reply_start(frame.time, timeline);
+        }
+        if let Some(turn) = self.open_turns.last_mut().filter(|turn| turn.reply_delay.is_some()) {
+            turn.reply_word_count += u64::from(frame.word.position == 0);
+            if frame.word.step > 0 && turn.answer_delay.is_none() {
+                turn.answer_delay = Some(frame.time.saturating_sub(turn.end_time + self.round_trip_delay));
+            }
+        }
+    }
+
+    /// Returns false for the resumption, replay or later step of a reply that has started.
+    fn is_new_reply(&self, word: &AgentWordFrame) -> bool {
+        self.last_reply.as_ref().is_none_or(|last| {
+            word.turn > last.turn || (word.turn == last.turn && word.step == 0 && word.transcript_hash != last.transcript_hash)
+        })
+    }
+
+    fn handle_reply_start(&mut self, time: Duration, timeline: &mut Timeline) {
+        for turn in self.open_turns.iter_mut().filter(|turn| turn.reply_delay.is_none()) {
+            if self.schedule.get_time_with_quorum(turn.end_time + self.round_trip_delay..time) <= REPLY_TIMEOUT {
+                let delay = time.saturating_sub(turn.end_time + self.round_trip_delay);
+                turn.reply_delay = Some(delay);
+                timeline.push((time, CallEvent::ReplyStarted(delay)));
+            }
+        }
+    }
+
+    fn handle_audio_start(&mut self, time: Duration, previous_time: Option<Duration>, timeline: &mut Timeline) {
+        match (&mut self.current_turn, self.pause) {
+            (Some(turn), Some(Boundary::MidSentence)) => {
+                turn.is_cut_off = true;
+                timeline.push((time, CallEvent::CutOff));
+            }
+            (Some(turn), Some(_)) => {
+                turn.is_early_start = true;
+                timeline.push((time, CallEvent::EarlyStart));
+            }
+            (Some(_), None) => {}
+            (None, _) => self.note_dead_air(previous_time, time),
+        }
+    }
+
+    fn note_dead_air(&mut self, last_audio_time: Option<Duration>, time: Duration) {
+        if let Some(turn) = self.open_turns.last_mut() {
+            let start = turn.end_time.max(last_audio_time.unwrap_or_default());
+            turn.dead_air = turn.dead_air.max(time.saturating_sub(start));
+        }
+    }
+
+    /// Compares arrival times at the platform's edge, so that the downlink line causes no stutter.
+    fn detect_stutter(&mut self, previous: &HeardFrame, frame: &HeardFrame, timeline: &mut Timeline) {
+        if frame.edge_time <= previous.edge_time + MAX_FRAME_SPACING || frame.word.is_fixed_prompt || !frame.shares_segment(previous) {
+            return;
+        }
+        let lost_frame_count = frame.word.frame_index.saturating_sub(previous.word.frame_index).saturating_sub(1);
+        let spacing = (frame.edge_time - previous.edge_time).saturating_sub(FRAME_DURATION * lost_frame_count);
+        let is_excused = self.disturbance_time.is_some_and(|time| time + self.round_trip_delay + DISTURBANCE_WINDOW >= previous.time);
+        if spacing > MAX_FRAME_SPACING
+            && !is_excused
+            && let Some(turn) = self.open_turns.last_mut()
+        {
+            turn.has_stutter = true;
+            timeline.push((frame.time, CallEvent::Stutter(spacing - FRAME_DURATION)));
+        }
+    }
+
+    /// Finishes the open turns. One that the caller hung up on is left out, unless the platform
+    /// caused the end of the call.
+    pub fn end_call(&mut self, time: Duration, reason: EndReason, timeline: &mut Timeline) {
+        if reason.is_platform_failure() && self.current_turn.is_none() {
+            self.note_dead_air(self.last_frame.map(|frame| frame.time), time);
+        }
+        for mut turn in self.open_turns.drain(..) {
+            let is_overdue = self.schedule.get_time_with_quorum(turn.end_time..time) > REPLY_TIMEOUT;
+            if turn.reply_delay.is_some() || is_overdue || reason.is_platform_failure() {
+                turn.is_answer_missing = reason.is_platform_failure();
+                finish_turn(turn, &mut self.finished_turns, timeline);
+            }
+        }
+    }
+}
+
+fn finish_turn(mut turn: TurnMeasurement, finished_turns: &mut Vec<TurnMeasurement>, timeline: &mut Timeline) {
+    if turn.reply_delay.is_none() {
+        turn.is_answer_missing = true;
+        timeline.push((turn.end_time, CallEvent::Unanswered));
+    }
+    finished_turns.push(turn);
+}

@@ -1,0 +1,254 @@
+//! A simulated caller without I/O: agent frames go in, and one frame comes out every 20 ms.
+
+mod listener;
+mod meter;
+mod persona;
+mod speaker;
+
+use std::time::Duration;
+
+use kiln_claims::HeardReply;
+use kiln_models::script::{AgentWordFrame, ScriptFrame};
+
+use self::listener::Listener;
+pub(crate) use self::meter::{TurnMeasurement, TurnMeter};
+pub(crate) use self::persona::{Persona, PersonaSettings, ReplyLengths};
+pub(crate) use self::speaker::{Speaker, SpeakerFrame};
+use crate::FRAME_DURATION;
+use crate::speech::{TurnKind, Utterance, Word};
+use crate::timeline::{CallEvent, EndReason, Timeline};
+
+/// Agent frames further apart than this have over 60 ms of silence between them.
+const MAX_FRAME_SPACING: Duration = Duration::from_millis(80);
+const NOISE_BURST_DURATION: Duration = Duration::from_millis(200);
+/// Silence after a reply with an unintelligible word, before the caller takes the turn anyway.
+const MISSED_WORD_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// An agent frame after the line.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct HeardFrame {
+    /// When the frame reached the caller.
+    pub time: Duration,
+    /// When the frame left the platform's edge.
+    pub edge_time: Duration,
+    pub is_lost: bool,
+    pub word: AgentWordFrame,
+}
+
+impl HeardFrame {
+    /// The epoch is not compared, because a new controller continues a segment under a new term.
+    fn shares_segment(&self, other: &Self) -> bool {
+        let get_segment = |word: &AgentWordFrame| (word.is_fixed_prompt, word.turn, word.step);
+        get_segment(&self.word) == get_segment(&other.word)
+    }
+
+    fn count_remaining_word_frames(&self) -> u8 {
+        self.word.frame_count.saturating_sub(self.word.position).saturating_sub(1)
+    }
+}
+
+/// A turn, and what the caller does during the reply to it.
+#[derive(Debug)]
+pub(crate) struct TurnPlan {
+    pub utterance: Utterance,
+    pub reaction: Reaction,
+}
+
+/// What the caller does during a reply. Offsets count the reply's audio, not its pauses.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Reaction {
+    /// Delay from the end of the reply to the next turn.
+    pub response_delay: Duration,
+    /// Offset at which the next turn starts. A shorter reply is interrupted in its last word.
+    pub barge_in_offset: Option<Duration>,
+    pub backchannel: Option<(Duration, Word)>,
+    /// Time at which the caller hangs up, at the latest instead of her next turn.
+    pub hang_up_time: Option<Duration>,
+}
+
+/// What the caller knows when her turn comes.
+#[derive(Debug)]
+pub(crate) struct TurnContext {
+    pub time: Duration,
+    pub reply: HeardReply,
+    /// Audio heard since her last turn, excluding fixed prompts.
+    pub reply_duration: Duration,
+    pub is_barge_in: bool,
+}
+
+/// Decides what a caller says.
+pub(crate) trait Behavior {
+    /// Returns the reaction to the greeting.
+    fn start_call(&mut self, time: Duration) -> Reaction;
+
+    /// Takes note of agent words, including those that no turn responds to.
+    fn handle_reply(&mut self, _reply: &HeardReply) {}
+
+    /// Returns the next turn, or `None` to hang up.
+    fn plan_turn(&mut self, context: &TurnContext) -> Option<TurnPlan>;
+
+    /// Returns the time to the next noise burst, if there is one.
+    fn draw_noise_gap(&mut self) -> Option<Duration> {
+        None
+    }
+
+    fn get_silence_timeout(&self) -> Duration;
+}
+
+/// What the caller sends in one frame period.
+pub(crate) struct CallerOutput {
+    pub content: ScriptFrame,
+    /// The turn that starts with this frame.
+    pub started_turn: Option<Utterance>,
+}
+
+pub(crate) struct Caller<B> {
+    pub behavior: B,
+    pub meter: TurnMeter,
+    pub timeline: Timeline,
+    listener: Listener,
+    speaker: Speaker,
+    /// Whether `speaker` plays a turn and not a backchannel.
+    is_in_turn: bool,
+    last_turn_kind: Option<TurnKind>,
+    /// End of the last turn, or the start of the call.
+    last_turn_end: Duration,
+    reaction: Reaction,
+    noise_start: Option<Duration>,
+    silence_timeout: Duration,
+}
+
+impl<B: Behavior> Caller<B> {
+    pub fn new(mut behavior: B, meter: TurnMeter, time: Duration) -> Self {
+        Self {
+            reaction: behavior.start_call(time),
+            noise_start: behavior.draw_noise_gap().map(|gap| time + gap),
+            silence_timeout: behavior.get_silence_timeout(),
+            behavior,
+            meter,
+            timeline: Timeline::new(),
+            listener: Listener::default(),
+            speaker: Speaker::default(),
+            is_in_turn: false,
+            last_turn_kind: None,
+            last_turn_end: time,
+        }
+    }
+
+    /// Handles an agent frame. Frame times must not decrease.
+    pub fn handle_agent_frame(&mut self, frame: &HeardFrame) {
+        self.listener.handle_frame(frame, &mut self.timeline);
+        if !frame.is_lost {
+            self.meter.handle_agent_frame(frame, &mut self.timeline);
+        }
+    }
+
+    /// Returns the frame that is scheduled at `time`, or the reason why the caller hangs up.
+    pub fn poll_frame(&mut self, time: Duration) -> Result<CallerOutput, EndReason> {
+        self.listener.detect_silence(time, &mut self.timeline);
+        if self.reaction.hang_up_time.is_some_and(|hang_up_time| time >= hang_up_time) {
+            return Err(EndReason::HungUp);
+        }
+        let started_turn = if self.speaker.is_finished() { self.react_to_agent(time)? } else { None };
+
+        let background = self.poll_background(time);
+        let (content, pause) = match self.speaker.next() {
+            Some(SpeakerFrame::Word(word)) => (ScriptFrame::Caller(word), None),
+            Some(SpeakerFrame::Pause(boundary)) => (background, Some(boundary)),
+            None => (background, None),
+        };
+        self.meter.handle_caller_frame(time, !matches!(content, ScriptFrame::Silence), pause, &mut self.timeline);
+        if self.is_in_turn && self.speaker.is_finished() {
+            self.end_turn(time);
+        }
+        Ok(CallerOutput { content, started_turn })
+    }
+
+    /// Starts a turn or a backchannel if one is due.
+    fn react_to_agent(&mut self, time: Duration) -> Result<Option<Utterance>, EndReason> {
+        if self.listener.is_agent_speaking() {
+            let offset = FRAME_DURATION * self.listener.reply_frame_count;
+            let is_due = |due_offset| !offset.is_zero() && (offset >= due_offset || self.listener.is_question_ending());
+            if self.reaction.barge_in_offset.is_some_and(is_due) {
+                return self.start_turn(time, true).map(Some);
+            }
+            if let Some((_, word)) = self.reaction.backchannel.take_if(|(due_offset, _)| is_due(*due_offset)) {
+                self.timeline.push((time, CallEvent::Backchannel));
+                self.speaker = Speaker::new(vec![word]);
+            }
+            return Ok(None);
+        }
+        // The last agent frame plays for one frame period, and her first takes one to capture.
+        let silence = time.saturating_sub(self.last_turn_end.max(self.listener.get_last_audio_time() + FRAME_DURATION * 2));
+        if self.listener.is_reply_complete() {
+            (silence >= self.reaction.response_delay).then(|| self.start_turn(time, false)).transpose()
+        } else if self.listener.has_missed_word && silence >= MISSED_WORD_TIMEOUT {
+            self.start_turn(time, false).map(Some)
+        } else if silence >= self.silence_timeout {
+            Err(EndReason::SilenceTimeout)
+        } else {
+            Ok(None)
+        }
+    }
+
+    fn start_turn(&mut self, time: Duration, is_barge_in: bool) -> Result<Utterance, EndReason> {
+        let reply_duration = FRAME_DURATION * self.listener.reply_frame_count;
+        let reply = self.take_reply();
+        if reply.is_call_ending {
+            return Err(self.classify_disconnection());
+        }
+        if self.reaction.hang_up_time.is_some() {
+            return Err(EndReason::HungUp);
+        }
+        let context = TurnContext { time, reply, reply_duration, is_barge_in };
+        let TurnPlan { utterance, reaction } = self.behavior.plan_turn(&context).ok_or(EndReason::Completed)?;
+        self.meter.start_turn(time, &utterance, is_barge_in, &mut self.timeline);
+        self.timeline.push((time, CallEvent::TurnStarted(utterance.to_string())));
+        if is_barge_in {
+            self.timeline.push((time, CallEvent::BargeIn));
+        }
+        self.reaction = reaction;
+        self.speaker = Speaker::new(utterance.words.clone());
+        self.is_in_turn = true;
+        self.last_turn_kind = Some(utterance.kind);
+        Ok(utterance)
+    }
+
+    fn end_turn(&mut self, time: Duration) {
+        self.is_in_turn = false;
+        self.last_turn_end = time;
+        // What the agent said during her turn is not the reply to it.
+        self.take_reply();
+        self.meter.end_turn(time);
+        self.timeline.push((time, CallEvent::TurnEnded));
+    }
+
+    fn take_reply(&mut self) -> HeardReply {
+        let reply = self.listener.take_reply(&mut self.timeline);
+        self.behavior.handle_reply(&reply);
+        reply
+    }
+
+    /// Returns what the line carries at `time` when no word masks it.
+    fn poll_background(&mut self, time: Duration) -> ScriptFrame {
+        let Some(start) = self.noise_start.filter(|start| time >= *start) else { return ScriptFrame::Silence };
+        if time < start + FRAME_DURATION {
+            self.timeline.push((time, CallEvent::Noise));
+        }
+        if time + FRAME_DURATION >= start + NOISE_BURST_DURATION {
+            self.noise_start = self.behavior.draw_noise_gap().map(|gap| start + gap);
+        }
+        ScriptFrame::Noise
+    }
+
+    /// Returns what it means if the agent ends the call now.
+    pub fn classify_disconnection(&self) -> EndReason {
+        if self.last_turn_kind == Some(TurnKind::Goodbye) { EndReason::Completed } else { EndReason::Dropped }
+    }
+
+    pub fn end_call(&mut self, time: Duration, reason: EndReason) {
+        self.take_reply();
+        self.meter.end_call(time, reason, &mut self.timeline);
+        self.timeline.push((time, CallEvent::Ended(reason)));
+    }
+}

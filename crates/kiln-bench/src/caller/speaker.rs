@@ -1,0 +1,53 @@
+//! Plays words frame by frame.
+
+use kiln_models::script::CallerWordFrame;
+
+use crate::speech::{Boundary, Word};
+
+/// The content of one frame of a turn.
+pub(crate) enum SpeakerFrame {
+    Word(CallerWordFrame),
+    Pause(Boundary),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Speaker {
+    words: Vec<Word>,
+    word_index: usize,
+    /// Frames played of the current word and its pause.
+    frame_offset: u32,
+}
+
+impl Speaker {
+    pub fn new(words: Vec<Word>) -> Self {
+        Self { words, word_index: 0, frame_offset: 0 }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.word_index == self.words.len()
+    }
+}
+
+impl Iterator for Speaker {
+    type Item = SpeakerFrame;
+
+    fn next(&mut self) -> Option<SpeakerFrame> {
+        let word = self.words.get(self.word_index)?;
+        let frame = if self.frame_offset < u32::from(word.frame_count) {
+            SpeakerFrame::Word(CallerWordFrame {
+                text: word.text,
+                mishearing: word.mishearing,
+                position: self.frame_offset as u8,
+                frame_count: word.frame_count,
+                score: word.score,
+            })
+        } else {
+            SpeakerFrame::Pause(word.boundary)
+        };
+        self.frame_offset += 1;
+        if self.frame_offset == u32::from(word.frame_count) + word.pause_frames {
+            (self.word_index, self.frame_offset) = (self.word_index + 1, 0);
+        }
+        Some(frame)
+    }
+}

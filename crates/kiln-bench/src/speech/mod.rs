@@ -1,0 +1,124 @@
+//! What a caller says in one turn: words, their lengths and the pauses between them.
+
+mod composer;
+pub(crate) mod phrases;
+
+use std::time::Duration;
+
+use kiln_models::script::WordText;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::composer::Composer;
+use crate::FRAME_DURATION;
+
+/// The purpose of a turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TurnKind {
+    /// Dictates the policy number.
+    PolicyNumber,
+    /// Describes the loss.
+    Loss,
+    /// Adds detail that needs no claims request.
+    Detail,
+    /// Dictates a contact number.
+    PhoneNumber,
+    /// Asks about cover or status.
+    Lookup,
+    /// Asks for the offer.
+    PayoutRequest,
+    /// Approves the offer.
+    Approval,
+    /// Approves the offer, then withdraws the approval.
+    WithdrawnApproval,
+    /// Declines the offer.
+    Refusal,
+    /// Asks the agent to repeat its reply.
+    RepeatRequest,
+    /// Ends the conversation.
+    Goodbye,
+}
+
+impl TurnKind {
+    /// Returns whether the agent needs a claims request to answer.
+    pub fn uses_tool(self) -> bool {
+        matches!(self, Self::PolicyNumber | Self::Loss | Self::Lookup | Self::PayoutRequest | Self::Approval)
+    }
+
+    /// Returns whether the turn consists of sentences from the phrase bank.
+    pub(crate) fn is_free_speech(self) -> bool {
+        matches!(self, Self::Loss | Self::Detail | Self::Lookup | Self::PayoutRequest)
+    }
+}
+
+/// What follows a word in its turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Boundary {
+    /// More words of the same sentence.
+    MidSentence,
+    /// Another sentence.
+    Sentence,
+    /// A self-correction.
+    Correction,
+    /// Nothing.
+    TurnEnd,
+}
+
+/// One word of an utterance, and the pause after it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Word {
+    /// The word as spoken.
+    pub text: WordText,
+    /// What recognition reports at first.
+    pub mishearing: Option<WordText>,
+    /// End-of-turn score.
+    pub score: f32,
+    /// Length of the word; at least 1.
+    pub frame_count: u8,
+    /// Length of the silence after the word.
+    pub pause_frames: u32,
+    /// What follows the word.
+    pub boundary: Boundary,
+}
+
+/// One turn of speech.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Utterance {
+    /// The purpose of the turn.
+    pub kind: TurnKind,
+    /// The words in order; at least one.
+    pub words: Vec<Word>,
+}
+
+impl Utterance {
+    /// Returns the length of the utterance, pauses included.
+    pub fn get_duration(&self) -> Duration {
+        FRAME_DURATION * self.words.iter().map(|word| u32::from(word.frame_count) + word.pause_frames).sum::<u32>()
+    }
+}
+
+impl std::fmt::Display for Utterance {
+    /// Writes the utterance in the notation of call scripts.
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        for (index, word) in self.words.iter().enumerate() {
+            write!(formatter, "{}{}", if index == 0 { "" } else { " " }, word.text)?;
+            if word.boundary != Boundary::MidSentence {
+                formatter.write_str(".")?;
+            }
+            if word.pause_frames > 0 {
+                write!(formatter, " [pause {}ms]", (FRAME_DURATION * word.pause_frames).as_millis())?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the number of frames nearest to `duration`, and at least 1.
+pub(crate) fn count_frames(duration: Duration) -> u32 {
+    (duration.div_duration_f64(FRAME_DURATION).round() as u32).max(1)
+}
+
+/// Returns the mean length of a word in frames.
+pub(crate) fn get_frames_per_word(speech_rate_wpm: f64) -> f64 {
+    60.0 / speech_rate_wpm / FRAME_DURATION.as_secs_f64()
+}

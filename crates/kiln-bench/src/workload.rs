@@ -1,0 +1,272 @@
+//! The workload file: load phases, caller types, line conditions and faults.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use indexmap::IndexMap;
+use kiln_claims::server::Behavior as ClaimsBehavior;
+use kiln_cluster::Fault;
+use kiln_models::LogNormal;
+use kiln_models::toml_file::parse_toml;
+use serde::Deserialize;
+
+/// Pairs each workload name with the text of its file.
+macro_rules! include_workloads {
+    ($($name:literal),*) => {
+        &[$(($name, include_str!(concat!("../../../workloads/", $name, ".toml")))),*]
+    };
+}
+
+const STOCK_WORKLOADS: &[(&str, &str)] =
+    include_workloads!("peak", "cancellation-storm", "overload", "node-faults", "zone-loss");
+
+/// Longest phase, in seconds: one week.
+const MAX_PHASE_S: f64 = 604_800.0;
+/// Highest load, as a multiple of the rated capacity.
+const MAX_LOAD_FRACTION: f64 = 100.0;
+
+/// A parsed and validated workload. `docs/benchmarking.md` describes every key.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    /// Name shown in reports.
+    pub name: String,
+    /// Seed of every draw.
+    pub seed: u64,
+    /// Load phases in order. The first is warm-up.
+    #[serde(rename = "phase")]
+    pub phases: Vec<Phase>,
+    /// Policy popularity and redials.
+    pub traffic: Traffic,
+    /// Line conditions by trunk name, in file order.
+    #[serde(rename = "trunk")]
+    pub trunks: IndexMap<String, Trunk>,
+    /// Caller types by name, in file order.
+    #[serde(rename = "caller")]
+    pub caller_types: IndexMap<String, CallerType>,
+    /// Behaviour of the claims server.
+    pub claims: ClaimsBehavior,
+    /// Faults to apply during the run.
+    #[serde(default, rename = "fault")]
+    pub faults: Vec<Fault>,
+}
+
+/// One `[[phase]]` table. Exactly one of the two load keys is set.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Phase {
+    /// Length of the phase.
+    pub duration_s: f64,
+    /// Closed loop: concurrency at the end of the phase, as a multiple of the rated capacity.
+    pub concurrency_fraction: Option<f64>,
+    /// Open loop: first attempts per second, as a multiple of the rated capacity.
+    pub arrival_fraction_per_s: Option<f64>,
+    /// Share of new callers by caller type.
+    pub caller_mix: IndexMap<String, f64>,
+}
+
+/// The `[traffic]` table.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Traffic {
+    /// Number of policies that many callers share.
+    pub hot_policy_count: u32,
+    /// Probability that a new caller uses a hot policy.
+    pub hot_policy_probability: f64,
+    /// Probability of a redial after a refusal, a dropped call or a silence timeout.
+    pub redial_probability: f64,
+    /// Delay before a redial.
+    pub redial_delay_s: LogNormal,
+}
+
+/// One `[trunk.<name>]` table. The conditions apply in each direction.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Trunk {
+    /// Share of callers.
+    pub weight: f64,
+    /// Fixed one-way delay.
+    pub delay_ms: f64,
+    /// Extra delay per frame.
+    pub jitter_ms: LogNormal,
+    /// Long-run share of lost frames.
+    pub loss_probability: f64,
+    /// Mean length of a run of lost frames.
+    pub loss_burst_frames: f64,
+    /// Rate of 200 ms noise bursts on the caller's side.
+    pub noise_bursts_per_min: f64,
+}
+
+/// One `[caller.<name>]` table.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CallerType {
+    /// Planned length of a call.
+    pub call_duration_s: LogNormal,
+    /// Words per minute, excluding pauses.
+    pub speech_rate_wpm: f64,
+    /// Words in a free-speech turn.
+    pub turn_length_words: LogNormal,
+    /// Delay from the end of a reply to the next turn.
+    pub response_delay_ms: LogNormal,
+    /// Probability of a pause per gap between words.
+    pub pause_probability: f64,
+    /// Length of a pause.
+    pub pause_ms: LogNormal,
+    /// Probability that a further turn dictates 10 digits.
+    pub digit_turn_probability: f64,
+    /// Length of a pause between digit groups.
+    pub digit_pause_ms: LogNormal,
+    /// Probability that a turn ends in a self-correction.
+    pub self_correction_probability: f64,
+    /// Probability that a word is misheard at first.
+    pub transcript_revision_probability: f64,
+    /// Probability that the next turn starts during a reply.
+    pub barge_in_probability: f64,
+    /// Probability of a backchannel during a reply.
+    pub backchannel_probability: f64,
+    /// Probability of a hang-up during an exchange.
+    pub hang_up_probability: f64,
+    /// Dead air after which the caller hangs up.
+    pub silence_timeout_ms: f64,
+    /// Probability that a caller requests and approves a payout.
+    pub payout_probability: f64,
+}
+
+impl Workload {
+    /// Loads the file at `path`, or the stock workload of that name if there is no such file.
+    pub fn load(path: &Path) -> Result<Self> {
+        if !path.is_file()
+            && let Some(workload) = path.to_str().and_then(Self::get_stock)
+        {
+            return Ok(workload);
+        }
+        let text = std::fs::read_to_string(path).with_context(|| {
+            let names: Vec<_> = STOCK_WORKLOADS.iter().map(|(name, _)| *name).collect();
+            format!("cannot read workload {} (built-in names: {})", path.display(), names.join(", "))
+        })?;
+        Self::parse(&path.display().to_string(), &text)
+    }
+
+    /// Returns the built-in workload called `name`.
+    pub fn get_stock(name: &str) -> Option<Self> {
+        let (_, text) = STOCK_WORKLOADS.iter().find(|(stock_name, _)| *stock_name == name)?;
+        Some(Self::parse(name, text).expect("a test parses every stock workload"))
+    }
+
+    /// Parses and validates `text`, the content of `file_name`.
+    pub fn parse(file_name: &str, text: &str) -> Result<Self> {
+        let workload: Self = parse_toml(file_name, text)?;
+        workload.validate().with_context(|| file_name.to_owned())?;
+        Ok(workload)
+    }
+
+    fn validate(&self) -> Result<()> {
+        ensure!(!self.phases.is_empty(), "phase: at least one [[phase]] is required");
+        for (index, phase) in self.phases.iter().enumerate() {
+            self.validate_phase(phase).with_context(|| format!("phase {}", index + 1))?;
+        }
+        self.traffic.validate().context("traffic")?;
+        for (name, trunk) in &self.trunks {
+            trunk.validate().with_context(|| format!("trunk.{name}"))?;
+        }
+        check_sum("trunk.*.weight", self.trunks.values().map(|trunk| trunk.weight).sum())?;
+        for (name, caller_type) in &self.caller_types {
+            caller_type.validate().with_context(|| format!("caller.{name}"))?;
+            ensure!(
+                caller_type.digit_turn_probability + self.claims.lookup_probability <= 1.0,
+                "caller.{name}.digit_turn_probability and claims.lookup_probability sum to more than 1"
+            );
+        }
+        self.claims.validate().context("claims")?;
+        for (index, fault) in self.faults.iter().enumerate() {
+            self.validate_fault(fault).with_context(|| format!("fault {}", index + 1))?;
+        }
+        Ok(())
+    }
+
+    fn validate_phase(&self, phase: &Phase) -> Result<()> {
+        check_range("duration_s", phase.duration_s, 0.001, MAX_PHASE_S)?;
+        match (phase.concurrency_fraction, phase.arrival_fraction_per_s) {
+            (Some(value), None) => check_range("concurrency_fraction", value, 0.0, MAX_LOAD_FRACTION)?,
+            (None, Some(value)) => check_range("arrival_fraction_per_s", value, 0.0, MAX_LOAD_FRACTION)?,
+            _ => bail!("exactly one of concurrency_fraction and arrival_fraction_per_s is required"),
+        }
+        for (name, &share) in &phase.caller_mix {
+            ensure!(self.caller_types.contains_key(name), "caller_mix.{name}: there is no [caller.{name}] table");
+            check_probability(&format!("caller_mix.{name}"), share)?;
+        }
+        check_sum("caller_mix", phase.caller_mix.values().sum())
+    }
+
+    fn validate_fault(&self, fault: &Fault) -> Result<()> {
+        fault.validate()?;
+        let run_s = self.phases.iter().map(|phase| phase.duration_s).sum();
+        check_range("at_s", fault.at_s, 0.0, run_s)?;
+        check_range("duration_s", fault.duration_s, 0.0, MAX_PHASE_S)?;
+        if let Some(name) = &fault.trunk {
+            ensure!(self.trunks.contains_key(name), "trunk: there is no [trunk.{name}] table");
+        }
+        Ok(())
+    }
+}
+
+impl Traffic {
+    fn validate(&self) -> Result<()> {
+        ensure!(
+            self.hot_policy_count > 0 || self.hot_policy_probability == 0.0,
+            "hot_policy_count must be at least 1 when hot_policy_probability is above 0"
+        );
+        check_probability("hot_policy_probability", self.hot_policy_probability)?;
+        check_probability("redial_probability", self.redial_probability)
+    }
+}
+
+impl Trunk {
+    fn validate(&self) -> Result<()> {
+        check_probability("weight", self.weight)?;
+        check_range("delay_ms", self.delay_ms, 0.0, 2000.0)?;
+        check_range("loss_burst_frames", self.loss_burst_frames, 1.0, 1000.0)?;
+        // At least one delivered frame separates two runs of losses.
+        let max_loss = self.loss_burst_frames / (self.loss_burst_frames + 1.0);
+        check_range("loss_probability", self.loss_probability, 0.0, max_loss)?;
+        check_range("noise_bursts_per_min", self.noise_bursts_per_min, 0.0, 300.0)
+    }
+}
+
+impl CallerType {
+    fn validate(&self) -> Result<()> {
+        check_speech_rate(self.speech_rate_wpm)?;
+        check_range("silence_timeout_ms", self.silence_timeout_ms, 100.0, 3_600_000.0)?;
+        [
+            ("pause_probability", self.pause_probability),
+            ("digit_turn_probability", self.digit_turn_probability),
+            ("self_correction_probability", self.self_correction_probability),
+            ("transcript_revision_probability", self.transcript_revision_probability),
+            ("barge_in_probability", self.barge_in_probability),
+            ("backchannel_probability", self.backchannel_probability),
+            ("hang_up_probability", self.hang_up_probability),
+            ("payout_probability", self.payout_probability),
+        ]
+        .into_iter()
+        .try_for_each(|(key, value)| check_probability(key, value))
+    }
+}
+
+pub(crate) fn check_speech_rate(speech_rate_wpm: f64) -> Result<()> {
+    check_range("speech_rate_wpm", speech_rate_wpm, 20.0, 600.0)
+}
+
+pub(crate) fn check_range(key: &str, value: f64, min: f64, max: f64) -> Result<()> {
+    ensure!((min..=max).contains(&value), "{key} must be from {min} to {max}, not {value}");
+    Ok(())
+}
+
+fn check_probability(key: &str, value: f64) -> Result<()> {
+    check_range(key, value, 0.0, 1.0)
+}
+
+fn check_sum(key: &str, sum: f64) -> Result<()> {
+    ensure!((sum - 1.0).abs() < 0.002, "{key} must sum to 1, not {sum:.3}");
+    Ok(())
+}
