@@ -112,11 +112,11 @@ impl Schedule {
         self.phases.first().map_or(Duration::ZERO, |phase| phase.interval.end)
     }
 
-    /// Returns the period that contains `time`.
-    pub fn get_period(&self, time: Duration) -> Period {
-        if self.fault_intervals.iter().any(|fault| (fault.start..fault.end + FAULT_WINDOW_TAIL).contains(&time)) {
+    /// Returns the period of a wait from `start` to `end`. Any overlap with a fault window counts.
+    pub fn get_interval_period(&self, start: Duration, end: Duration) -> Period {
+        if self.fault_intervals.iter().any(|fault| fault.start <= end && start < fault.end + FAULT_WINDOW_TAIL) {
             Period::Fault
-        } else if time < self.get_warm_up_end() {
+        } else if start < self.get_warm_up_end() {
             Period::WarmUp
         } else {
             Period::Steady

@@ -65,6 +65,11 @@ impl TurnMeasurement {
         }
     }
 
+    /// Returns when the reply started or became overdue.
+    pub fn get_wait_end(&self) -> Duration {
+        self.end_time + self.reply_delay.unwrap_or(REPLY_TIMEOUT)
+    }
+
     /// Returns the voice-to-voice time, where `None` is infinite.
     pub fn get_voice_to_voice(&self) -> Option<Duration> {
         self.reply_delay.filter(|_| !self.is_cut_off)

@@ -1,0 +1,288 @@
+//! Plays one shard of a workload over a [`Transport`]. It has no clock, thread or socket of its own.
+
+mod population;
+mod wheel;
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::str::FromStr;
+use std::time::Duration;
+
+use kiln_models::profile::ScoreTables;
+use kiln_protocol::{CallId, Timestamp, ZONE_COUNT};
+use serde::{Deserialize, Serialize};
+use slab::Slab;
+
+use self::population::{Identity, Population};
+use self::wheel::TimerWheel;
+use crate::caller::Persona;
+use crate::metrics::{Metrics, TurnLabels};
+use crate::schedule::{Schedule, get_length, intersect};
+use crate::session::{ClosingSession, FinishedCall, Session, SessionSettings};
+use crate::timeline::EndReason;
+use crate::transport::{CallKey, Transport, TransportEvent, TransportEventKind};
+use crate::workload::Workload;
+
+/// One of `count` equal shares of a workload's callers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Shard {
+    /// From 0 to `count - 1`.
+    pub index: u32,
+    /// At least 1.
+    pub count: u32,
+}
+
+impl Shard {
+    /// The whole workload.
+    pub const ALL: Self = Self { index: 0, count: 1 };
+
+    /// Returns part `index` of `count` equal parts of this shard.
+    pub fn split(self, index: u32, count: u32) -> Self {
+        Self { index: self.index + self.count * index, count: self.count * count }
+    }
+
+    fn contains(self, item_index: u64) -> bool {
+        item_index % u64::from(self.count) == u64::from(self.index)
+    }
+}
+
+impl FromStr for Shard {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse = || {
+            let (index, count) = text.split_once('/')?;
+            Some(Self { index: index.parse().ok()?, count: count.parse::<u16>().ok()?.into() })
+        };
+        parse().filter(|shard| shard.index < shard.count).ok_or_else(|| "expected INDEX/COUNT with INDEX from 0 to COUNT - 1".to_owned())
+    }
+}
+
+/// The inputs of a [`Generator`].
+#[derive(Clone, Debug)]
+pub struct GeneratorSettings {
+    /// The workload, whose `seed` determines every draw.
+    pub workload: Workload,
+    /// The workload's scaled timeline.
+    pub schedule: Schedule,
+    /// The profile's end-of-turn scores.
+    pub scores: ScoreTables,
+    /// The start of the run on the transport's clock.
+    pub start: Timestamp,
+    /// The callers that this generator plays.
+    pub shard: Shard,
+    /// Leading digits of all caller numbers. Runs on one cluster need different prefixes, because
+    /// a caller's number identifies her claim.
+    pub number_prefix: u16,
+}
+
+enum CallState {
+    Dialing { identity: Identity, persona: Box<Persona>, dial_time: Duration },
+    Active { identity: Identity, session: Box<Session<Persona>> },
+    Closing(Box<ClosingSession>),
+    /// Only seen during a transition.
+    Moving,
+}
+
+/// Dials, plays and measures calls.
+pub struct Generator {
+    workload: Rc<Workload>,
+    schedule: Rc<Schedule>,
+    start: Timestamp,
+    population: Population,
+    calls: Slab<CallState>,
+    active_count: usize,
+    /// Each active call's next frame. The id tells a stale timer from one for a reused key.
+    frame_timers: TimerWheel<(CallKey, CallId)>,
+    expired_timers: Vec<(CallKey, CallId)>,
+    finished_calls: VecDeque<FinishedCall>,
+    metrics: Metrics,
+}
+
+impl Generator {
+    /// Creates a generator with no calls.
+    pub fn new(settings: &GeneratorSettings) -> Self {
+        let workload = Rc::new(settings.workload.clone());
+        let schedule = Rc::new(settings.schedule.clone());
+        Self {
+            population: Population::new(settings, Rc::clone(&workload), Rc::clone(&schedule)),
+            workload,
+            schedule,
+            start: settings.start,
+            calls: Slab::new(),
+            active_count: 0,
+            frame_timers: TimerWheel::new(),
+            expired_timers: Vec::new(),
+            finished_calls: VecDeque::new(),
+            metrics: Metrics::default(),
+        }
+    }
+
+    /// Handles the transport's events, then dials and sends whatever is due.
+    pub fn advance(&mut self, transport: &mut (impl Transport + ?Sized)) {
+        while let Some(event) = transport.poll_event() {
+            self.handle_event(&event, transport);
+        }
+        let clock = transport.read_clock();
+        if clock < self.start {
+            return;
+        }
+        let now = clock - self.start;
+        while let Some((identity, persona)) = self.population.poll_dial(now) {
+            self.dial(now, identity, persona, transport);
+        }
+        let mut expired_timers = std::mem::take(&mut self.expired_timers);
+        self.frame_timers.collect_expired(now, &mut expired_timers);
+        for (key, call_id) in expired_timers.drain(..) {
+            self.send_frames(key, call_id, transport);
+        }
+        self.expired_timers = expired_timers;
+    }
+
+    /// Returns when [`Self::advance`] must next be called if the transport has no event before.
+    pub fn get_deadline(&self) -> Timestamp {
+        let deadlines = [self.frame_timers.get_deadline(), self.population.get_deadline()];
+        deadlines.into_iter().flatten().min().map_or(Timestamp::MAX, |offset| self.start + offset + Duration::from_micros(1))
+    }
+
+    /// Returns the next admitted call that the transport has released.
+    pub fn poll_finished_call(&mut self) -> Option<FinishedCall> {
+        self.finished_calls.pop_front()
+    }
+
+    /// Returns whether every call is released and no caller will dial again.
+    pub fn is_finished(&self) -> bool {
+        self.calls.is_empty() && self.population.get_deadline().is_none()
+    }
+
+    /// Returns the number of answered calls that have not ended.
+    pub fn get_active_count(&self) -> usize {
+        self.active_count
+    }
+
+    /// Returns the measurements so far.
+    pub fn get_metrics(&self) -> &Metrics {
+        &self.metrics
+    }
+
+    fn dial(&mut self, now: Duration, identity: Identity, persona: Persona, transport: &mut (impl Transport + ?Sized)) {
+        if self.schedule.is_trunk_down(identity.trunk_index, now) {
+            self.metrics.calls.trunk_failures += 1;
+            return self.population.handle_call_end(now, identity, persona, true);
+        }
+        self.metrics.calls.offered += 1;
+        self.metrics.calls.redials += u64::from(identity.is_redial);
+        transport.dial(CallKey(self.calls.vacant_key()), &identity.caller_number, identity.trunk_index as u32 % ZONE_COUNT);
+        self.calls.insert(CallState::Dialing { identity, persona: Box::new(persona), dial_time: now });
+    }
+
+    fn handle_event(&mut self, event: &TransportEvent, transport: &mut (impl Transport + ?Sized)) {
+        let time = event.time - self.start;
+        match self.calls.get_mut(event.call.0) {
+            Some(CallState::Dialing { .. }) => return self.finish_dial(event),
+            Some(CallState::Active { session, .. }) => {
+                if let Err(reason) = session.handle_event(event, &mut self.metrics) {
+                    self.end_call(event.call, time, reason, transport);
+                }
+            }
+            Some(CallState::Closing(session)) => session.handle_event(event, &mut self.metrics),
+            Some(CallState::Moving) | None => return,
+        }
+        if matches!(event.kind, TransportEventKind::Released(_))
+            && let CallState::Closing(session) = self.calls.remove(event.call.0)
+        {
+            self.finished_calls.push_back(session.finish(time, &mut self.metrics));
+        }
+    }
+
+    fn finish_dial(&mut self, event: &TransportEvent) {
+        let call_id = match event.kind {
+            TransportEventKind::Answered(call_id) => Some(call_id),
+            TransportEventKind::Released(_) => None,
+            _ => return,
+        };
+        let CallState::Dialing { mut identity, persona, dial_time } = self.take_state(event.call) else { return };
+        let time = event.time - self.start;
+        let Some(call_id) = call_id else {
+            self.calls.remove(event.call.0);
+            self.metrics.calls.refused += 1;
+            self.metrics.refusal.record(time.saturating_sub(dial_time));
+            return self.population.handle_call_end(time, identity, *persona, true);
+        };
+        self.metrics.calls.admitted += 1;
+        self.metrics.admission.record(time.saturating_sub(dial_time));
+        let settings = SessionSettings {
+            key: event.call,
+            call_id,
+            seed: identity.draw_call_seed(),
+            caller_number: &identity.caller_number,
+            trunk: Some(&self.workload.trunks[identity.trunk_index]),
+            schedule: Rc::clone(&self.schedule),
+            run_start: self.start,
+            answer_time: time,
+        };
+        let session = Box::new(Session::new(*persona, settings));
+        self.frame_timers.insert(session.get_deadline(), (event.call, call_id));
+        self.calls[event.call.0] = CallState::Active { identity, session };
+        self.active_count += 1;
+    }
+
+    fn send_frames(&mut self, key: CallKey, call_id: CallId, transport: &mut (impl Transport + ?Sized)) {
+        let Some(CallState::Active { identity, session }) = self.calls.get_mut(key.0) else { return };
+        if session.call_id != call_id {
+            return;
+        }
+        let clock = transport.read_clock();
+        let now = clock - self.start;
+        let result = if now >= self.schedule.get_end() {
+            Err(EndReason::HungUp)
+        } else if self.schedule.is_trunk_down(identity.trunk_index, now) {
+            Err(EndReason::TrunkFailure)
+        } else {
+            session.send_due_frames(clock, transport, &mut self.metrics)
+        };
+        match result {
+            Ok(()) => {
+                self.frame_timers.insert(session.get_deadline(), (key, call_id));
+                record_turns(session, identity, &self.workload, &self.schedule, &mut self.metrics);
+            }
+            Err(reason) => self.end_call(key, now, reason, transport),
+        }
+    }
+
+    fn end_call(&mut self, key: CallKey, time: Duration, reason: EndReason, transport: &mut (impl Transport + ?Sized)) {
+        let CallState::Active { identity, mut session } = self.take_state(key) else { return };
+        session.end_call(time, reason, transport);
+        record_turns(&mut session, &identity, &self.workload, &self.schedule, &mut self.metrics);
+        self.active_count -= 1;
+
+        let counts = &mut self.metrics.calls;
+        let measured = self.schedule.get_warm_up_end()..self.schedule.get_end();
+        counts.connected_s += get_length(&intersect(&(session.answer_time..time), &measured)).as_secs_f64();
+        counts.dropped += u64::from(reason.is_platform_failure());
+        counts.silence_timeouts += u64::from(reason == EndReason::SilenceTimeout);
+        counts.trunk_failures += u64::from(reason == EndReason::TrunkFailure);
+
+        let (persona, closing_session) = session.close(reason);
+        self.calls[key.0] = CallState::Closing(Box::new(closing_session));
+        let has_failed = !matches!(reason, EndReason::Completed | EndReason::HungUp);
+        self.population.handle_call_end(time, identity, persona, has_failed);
+    }
+
+    fn take_state(&mut self, key: CallKey) -> CallState {
+        std::mem::replace(&mut self.calls[key.0], CallState::Moving)
+    }
+}
+
+fn record_turns(session: &mut Session<Persona>, identity: &Identity, workload: &Workload, schedule: &Schedule, metrics: &mut Metrics) {
+    while let Some(turn) = session.caller.meter.finished_turns.pop() {
+        let labels = TurnLabels {
+            // A turn that a fault caught while it waited for its reply belongs to the fault.
+            period: schedule.get_interval_period(turn.end_time, turn.get_wait_end()),
+            warm_up_end: schedule.get_warm_up_end(),
+            caller_type: workload.caller_types.get_index(identity.type_index).map_or("", |(name, _)| name),
+            trunk: workload.trunks.get_index(identity.trunk_index).map_or("", |(name, _)| name),
+        };
+        metrics.record_turn(&turn, &labels);
+    }
+}

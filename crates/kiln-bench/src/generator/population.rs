@@ -1,0 +1,180 @@
+//! Decides who dials and when: closed-loop slots, open-loop arrivals and redials.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::distr::weighted::WeightedIndex;
+use rand::rngs::SmallRng;
+
+use super::{GeneratorSettings, Shard};
+use crate::caller::{Persona, PersonaSettings, ReplyLengths};
+use crate::random::{convert_ms, derive_rng, derive_seed, draw_poisson_gap};
+use crate::schedule::{Load, Schedule};
+use crate::speech::Composer;
+use crate::workload::Workload;
+
+/// Delay before a caller who gave up is replaced.
+const REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
+/// The claims server treats the prefixes 00 and 99 as unknown and foreign policies.
+const POLICY_NUMBERS: std::ops::Range<u64> = 1_000_000_000..9_000_000_000;
+
+/// Who a caller is. It persists across her redials.
+#[derive(Debug)]
+pub(super) struct Identity {
+    pub caller_number: String,
+    pub trunk_index: usize,
+    pub type_index: usize,
+    pub is_redial: bool,
+    /// Her closed-loop slot and her index among the slot's callers; `None` in an open loop.
+    slot: Option<(u64, u64)>,
+    redial_rng: SmallRng,
+}
+
+enum PendingDial {
+    Slot { slot: u64, generation: u64 },
+    Arrival { index: u64 },
+    Redial(Box<(Identity, Persona)>),
+}
+
+pub(super) struct Population {
+    workload: Rc<Workload>,
+    schedule: Rc<Schedule>,
+    shard: Shard,
+    number_prefix: u16,
+    composers: Vec<Rc<Composer>>,
+    reply_lengths: ReplyLengths,
+    /// Keyed by time, then insertion order.
+    pending_dials: BTreeMap<(Duration, u64), PendingDial>,
+    insertion_count: u64,
+    /// Every shard draws the same arrivals and keeps its share, so shard counts do not alter a run.
+    arrival_rng: SmallRng,
+}
+
+impl Population {
+    pub fn new(settings: &GeneratorSettings, workload: Rc<Workload>, schedule: Rc<Schedule>) -> Self {
+        let mut population = Self {
+            composers: workload.caller_types.values().map(|caller_type| Rc::new(Composer::new(caller_type, &settings.scores))).collect(),
+            arrival_rng: derive_rng(workload.seed, "arrivals", 0),
+            workload,
+            schedule,
+            shard: settings.shard,
+            number_prefix: settings.number_prefix,
+            reply_lengths: ReplyLengths::default(),
+            pending_dials: BTreeMap::new(),
+            insertion_count: 0,
+        };
+        for slot in (0..population.schedule.get_slot_count()).filter(|&slot| settings.shard.contains(slot)) {
+            population.schedule_slot(slot, 0, Duration::ZERO);
+        }
+        population.schedule_arrival(0, Duration::ZERO);
+        population
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.pending_dials.keys().next().map(|(time, _)| *time)
+    }
+
+    /// Returns the next caller who dials at or before `now`.
+    pub fn poll_dial(&mut self, now: Duration) -> Option<(Identity, Persona)> {
+        loop {
+            let ((time, _), dial) = self.pending_dials.first_entry().filter(|entry| entry.key().0 <= now)?.remove_entry();
+            match dial {
+                PendingDial::Redial(caller) => return Some(*caller),
+                PendingDial::Slot { slot, generation } => {
+                    let caller_index = (generation * self.schedule.get_slot_count() + slot) * 2;
+                    return Some(self.create_caller(caller_index, Some((slot, generation)), time));
+                }
+                PendingDial::Arrival { index } => {
+                    self.schedule_arrival(index + 1, time);
+                    if self.shard.contains(index) {
+                        return Some(self.create_caller(index * 2 + 1, None, time));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Handles the end of a call attempt. `has_failed` is set after a refusal, a dropped call or a
+    /// silence timeout.
+    pub fn handle_call_end(&mut self, time: Duration, mut identity: Identity, persona: Persona, has_failed: bool) {
+        let traffic = &self.workload.traffic;
+        if has_failed && identity.redial_rng.random_bool(traffic.redial_probability) {
+            let delay = convert_ms(traffic.redial_delay_s.sample(&mut identity.redial_rng) * 1000.0);
+            identity.is_redial = true;
+            self.schedule_dial(time + delay.max(crate::FRAME_DURATION), PendingDial::Redial(Box::new((identity, persona))));
+        } else if let Some((slot, generation)) = identity.slot {
+            self.schedule_slot(slot, generation + 1, if has_failed { time + REPLACEMENT_DELAY } else { time });
+        }
+    }
+
+    fn schedule_slot(&mut self, slot: u64, generation: u64, earliest: Duration) {
+        if let Some(time) = self.schedule.find_slot_activation(slot, earliest) {
+            self.schedule_dial(time, PendingDial::Slot { slot, generation });
+        }
+    }
+
+    fn schedule_arrival(&mut self, index: u64, previous_time: Duration) {
+        let mut phases = self.schedule.phases.iter().filter(|phase| phase.interval.end > previous_time);
+        let time = phases.find_map(|phase| {
+            let Load::Open { arrivals_per_s } = phase.load else { return None };
+            let time = previous_time.max(phase.interval.start) + draw_poisson_gap(arrivals_per_s, &mut self.arrival_rng);
+            (time < phase.interval.end).then_some(time)
+        });
+        if let Some(time) = time {
+            self.schedule_dial(time, PendingDial::Arrival { index });
+        }
+    }
+
+    fn schedule_dial(&mut self, time: Duration, dial: PendingDial) {
+        if time < self.schedule.get_end() {
+            self.insertion_count += 1;
+            self.pending_dials.insert((time, self.insertion_count), dial);
+        }
+    }
+
+    fn create_caller(&self, caller_index: u64, slot: Option<(u64, u64)>, time: Duration) -> (Identity, Persona) {
+        let workload = &self.workload;
+        let seed = derive_seed(workload.seed, "caller", caller_index);
+        let mut rng = derive_rng(seed, "identity", 0);
+        let caller_mix = &workload.phases[self.schedule.get_phase_index(time)].caller_mix;
+        let type_index = draw_index(workload.caller_types.keys().map(|name| caller_mix.get(name).copied().unwrap_or(0.0)), &mut rng);
+        let trunk_index = draw_index(workload.trunks.values().map(|trunk| trunk.weight), &mut rng);
+        let policy_number = if rng.random_bool(workload.traffic.hot_policy_probability) {
+            let hot_index = rng.random_range(0..workload.traffic.hot_policy_count);
+            derive_rng(workload.seed, "hot policy", hot_index.into()).random_range(POLICY_NUMBERS)
+        } else {
+            rng.random_range(POLICY_NUMBERS)
+        };
+        let identity = Identity {
+            caller_number: format!("+1{:05}{caller_index:09}", self.number_prefix),
+            trunk_index,
+            type_index,
+            is_redial: false,
+            slot,
+            redial_rng: derive_rng(seed, "redial", 0),
+        };
+        let persona = Persona::new(PersonaSettings {
+            seed,
+            composer: Rc::clone(&self.composers[type_index]),
+            reply_lengths: self.reply_lengths.clone(),
+            policy_number,
+            lookup_probability: workload.claims.lookup_probability,
+            noise_bursts_per_min: workload.trunks[trunk_index].noise_bursts_per_min,
+            run_end: self.schedule.get_end(),
+        });
+        (identity, persona)
+    }
+}
+
+impl Identity {
+    /// Draws the seed of a call's line and audio.
+    pub fn draw_call_seed(&mut self) -> u64 {
+        self.redial_rng.random()
+    }
+}
+
+fn draw_index(weights: impl Iterator<Item = f64>, rng: &mut SmallRng) -> usize {
+    rng.sample(WeightedIndex::new(weights).expect("validated weights sum to 1"))
+}

@@ -1,0 +1,161 @@
+//! Hand-written call scripts. `docs/scripts.md` describes the format.
+
+mod notation;
+mod player;
+mod recording;
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use kiln_claims::Question;
+use kiln_models::toml_file::parse_toml;
+use serde::Deserialize;
+
+pub use self::player::{PlayedCall, ScriptListener, play_script};
+pub use self::recording::{TranscriptLine, transcribe_recording};
+use crate::caller::{Behavior, Reaction, TurnContext, TurnPlan};
+use crate::speech::{Utterance, get_frames_per_word};
+use crate::workload::{check_range, check_speech_rate};
+
+/// The name of the built-in script.
+pub const STOCK_SCRIPT_NAME: &str = "kiara";
+const STOCK_SCRIPT: &str = include_str!("../../../../scripts/kiara.toml");
+
+const DEFAULT_DELAY_MS: u32 = 400;
+const DEFAULT_GREETING_WAIT_MS: u32 = 8_000;
+const DEFAULT_REPLY_WAIT_MS: u32 = 18_000;
+const MAX_DELAY_MS: f64 = 600_000.0;
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Times that a turn is repeated on request before the script moves on.
+const MAX_REPEATS: u32 = 2;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ScriptFile {
+    caller_name: Option<String>,
+    caller_number: Option<String>,
+    speech_rate_wpm: Option<f64>,
+    turn: Vec<TurnTable>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TurnTable {
+    say: String,
+    delay_ms: Option<u32>,
+    barge_in_ms: Option<u32>,
+    wav_silence_ms: Option<u32>,
+}
+
+/// A parsed script.
+#[derive(Clone, Debug)]
+pub struct Script {
+    /// The name shown in transcripts.
+    pub caller_name: String,
+    /// The number that the call comes from.
+    pub caller_number: String,
+    turns: Vec<ScriptTurn>,
+}
+
+#[derive(Clone, Debug)]
+struct ScriptTurn {
+    utterance: Utterance,
+    /// When the turn starts, relative to the preceding reply.
+    trigger: Reaction,
+    /// Silence before the turn in a rendered WAV file, which cannot wait for the agent.
+    wav_silence: Duration,
+}
+
+impl Script {
+    /// Loads the file at `path`, or the built-in script if `path` is its name and not a file.
+    pub fn load(path: &Path) -> Result<Self> {
+        if path == Path::new(STOCK_SCRIPT_NAME) && !path.is_file() {
+            return Self::parse(STOCK_SCRIPT_NAME, STOCK_SCRIPT);
+        }
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read script {} (built-in name: {STOCK_SCRIPT_NAME})", path.display()))?;
+        Self::parse(&path.display().to_string(), &text)
+    }
+
+    /// Parses `text`, the content of `file_name`.
+    pub fn parse(file_name: &str, text: &str) -> Result<Self> {
+        Self::convert_file(parse_toml(file_name, text)?).with_context(|| file_name.to_owned())
+    }
+
+    fn convert_file(file: ScriptFile) -> Result<Self> {
+        let speech_rate_wpm = file.speech_rate_wpm.unwrap_or(170.0);
+        check_speech_rate(speech_rate_wpm)?;
+        let frame_count = get_frames_per_word(speech_rate_wpm).round() as u8;
+        let first_turn = file.turn.first().context("turn: at least one [[turn]] is required")?;
+        ensure!(first_turn.barge_in_ms.is_none(), "turn 1: barge_in_ms needs a reply to interrupt, and the greeting is not one");
+        let turns = file.turn.iter().enumerate().map(|(index, table)| {
+            ScriptTurn::convert_table(table, index, frame_count).with_context(|| format!("turn {}", index + 1))
+        });
+        Ok(Self {
+            turns: turns.collect::<Result<_>>()?,
+            caller_name: file.caller_name.unwrap_or_else(|| "Caller".to_owned()),
+            caller_number: parse_caller_number(file.caller_number.as_deref().unwrap_or("+15550100100"))?,
+        })
+    }
+}
+
+/// Removes the separators that people write in telephone numbers.
+fn parse_caller_number(text: &str) -> Result<String> {
+    let number = text.replace([' ', '-', '.', '(', ')'], "");
+    let digits = number.strip_prefix('+').unwrap_or(&number);
+    ensure!(
+        (1..=15).contains(&digits.len()) && digits.bytes().all(|byte| byte.is_ascii_digit()),
+        "caller_number must have 1 to 15 digits after an optional +, not {text:?}"
+    );
+    Ok(number)
+}
+
+impl ScriptTurn {
+    fn convert_table(table: &TurnTable, index: usize, frame_count: u8) -> Result<Self> {
+        ensure!(table.delay_ms.is_none() || table.barge_in_ms.is_none(), "delay_ms and barge_in_ms exclude each other");
+        let convert = |key, value_ms: u32| check_range(key, value_ms.into(), 0.0, MAX_DELAY_MS).map(|()| Duration::from_millis(value_ms.into()));
+        let default_wait_ms = if index == 0 { DEFAULT_GREETING_WAIT_MS } else { DEFAULT_REPLY_WAIT_MS };
+        Ok(Self {
+            utterance: notation::parse_utterance(&table.say, frame_count).context("say")?,
+            trigger: Reaction {
+                response_delay: convert("delay_ms", table.delay_ms.unwrap_or(DEFAULT_DELAY_MS))?,
+                barge_in_offset: table.barge_in_ms.map(|value_ms| convert("barge_in_ms", value_ms)).transpose()?,
+                ..Reaction::default()
+            },
+            wav_silence: convert("wav_silence_ms", table.wav_silence_ms.or(table.barge_in_ms).unwrap_or(default_wait_ms))?,
+        })
+    }
+}
+
+/// Speaks a script's turns in order, and repeats one if the agent asks.
+struct ScriptBehavior {
+    turns: Vec<ScriptTurn>,
+    next_index: usize,
+    repeat_count: u32,
+}
+
+impl ScriptBehavior {
+    fn get_next_trigger(&self) -> Reaction {
+        self.turns.get(self.next_index).map(|turn| turn.trigger.clone()).unwrap_or_default()
+    }
+}
+
+impl Behavior for ScriptBehavior {
+    fn start_call(&mut self, _time: Duration) -> Reaction {
+        self.get_next_trigger()
+    }
+
+    fn plan_turn(&mut self, context: &TurnContext) -> Option<TurnPlan> {
+        if context.reply.question == Some(Question::Repeat) && self.next_index > 0 && self.repeat_count < MAX_REPEATS {
+            self.repeat_count += 1;
+        } else {
+            (self.next_index, self.repeat_count) = (self.next_index + 1, 0);
+        }
+        Some(TurnPlan { utterance: self.turns.get(self.next_index - 1)?.utterance.clone(), reaction: self.get_next_trigger() })
+    }
+
+    fn get_silence_timeout(&self) -> Duration {
+        SILENCE_TIMEOUT
+    }
+}
