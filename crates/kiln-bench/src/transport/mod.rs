@@ -1,8 +1,42 @@
 //! How callers reach the platform.
 
+mod balancer;
 pub mod ingest;
+mod sip;
+mod timestamping;
+mod twilio;
 
+use kiln_net::ClusterAccess;
 use kiln_protocol::{Audio, CallId, Epoch, Timestamp};
+
+pub use self::balancer::GatewayAddress;
+
+/// The addresses and credentials of one transport.
+#[derive(Clone)]
+pub enum Endpoints {
+    /// The ingest protocol, to the controllers.
+    Ingest(ClusterAccess),
+    /// Twilio's webhook and media streams.
+    Twilio {
+        /// The gateways' HTTP listeners.
+        gateways: Vec<GatewayAddress>,
+        /// The key that signs requests, if the gateways require one.
+        auth_token: Option<String>,
+    },
+    /// SIP and RTP over UDP, to the gateways' signalling listeners.
+    Sip(Vec<GatewayAddress>),
+}
+
+impl Endpoints {
+    /// Opens a transport for one thread.
+    pub fn connect(&self) -> anyhow::Result<Box<dyn NetworkTransport>> {
+        Ok(match self {
+            Self::Ingest(cluster) => Box::new(ingest::IngestTransport::connect(cluster.clone())?),
+            Self::Twilio { gateways, auth_token } => Box::new(twilio::TwilioTransport::new(gateways, auth_token.as_deref())?),
+            Self::Sip(gateways) => Box::new(sip::SipTransport::new(gateways)?),
+        })
+    }
+}
 
 /// A dense index that names a call in one transport. It is reused only after
 /// [`TransportEventKind::Released`].
@@ -29,6 +63,13 @@ pub struct TransportEvent {
     pub kind: TransportEventKind,
 }
 
+impl TransportEvent {
+    /// Creates an event at the current time of the real clock.
+    fn new(call: CallKey, kind: TransportEventKind) -> Self {
+        Self { call, time: kiln_net::read_clock(), kind }
+    }
+}
+
 /// The kinds of [`TransportEvent`].
 #[derive(Clone, Debug)]
 pub enum TransportEventKind {
@@ -45,6 +86,8 @@ pub enum TransportEventKind {
     },
     /// The call moved to another controller.
     Resumed,
+    /// The connection to the gateway ended.
+    LegLost,
     /// The carrier leg moved to another gateway.
     LegReplaced,
     /// The agent hung up or transferred the call.
@@ -58,11 +101,15 @@ pub trait Transport {
     /// Returns the current time.
     fn read_clock(&self) -> Timestamp;
 
+    /// Returns whether the protocol acknowledges frames. Carrier protocols do not.
+    fn has_acknowledgements(&self) -> bool;
+
     /// Starts a call, trying an entry point in `zone` first.
     fn dial(&mut self, call: CallKey, caller_number: &str, zone: u32);
 
     /// Sends an answered call's next frame; `None` is a frame that the line lost.
-    fn send_frame(&mut self, now: Timestamp, call: CallKey, audio: Option<&Audio>);
+    /// Returns false if the call has no connection to send it on.
+    fn send_frame(&mut self, now: Timestamp, call: CallKey, audio: Option<&Audio>) -> bool;
 
     /// Ends an answered call. `Released` follows within a bounded time.
     fn disconnect(&mut self, call: CallKey, disconnection: Disconnection);
@@ -75,6 +122,15 @@ pub trait Transport {
 pub trait NetworkTransport: Transport {
     /// Writes queued output, then waits for input until `deadline` at the latest.
     fn exchange_io(&mut self, deadline: Timestamp) -> anyhow::Result<()>;
+}
+
+/// Waits until a socket is ready or `deadline` passes. `buffer` is the previous result, for reuse.
+fn poll_sockets(poll: &mut mio::Poll, buffer: Option<mio::Events>, deadline: Timestamp) -> std::io::Result<mio::Events> {
+    let mut events = buffer.unwrap_or_else(|| mio::Events::with_capacity(8192));
+    match poll.poll(&mut events, Some(deadline - kiln_net::read_clock())) {
+        Err(error) if error.kind() != std::io::ErrorKind::Interrupted => Err(error),
+        _ => Ok(events),
+    }
 }
 
 /// A map with small, dense integer keys.
@@ -95,6 +151,10 @@ impl<T> DenseMap<T> {
 
     pub fn get_mut(&mut self, index: usize) -> Option<&mut T> {
         self.0.get_mut(index)?.as_mut()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (usize, &mut T)> {
+        self.0.iter_mut().enumerate().filter_map(|(index, value)| Some((index, value.as_mut()?)))
     }
 
     pub fn remove(&mut self, index: usize) -> Option<T> {

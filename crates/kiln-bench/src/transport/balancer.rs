@@ -1,0 +1,58 @@
+//! Chooses a gateway for each attempt, as a carrier's load balancer would.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use kiln_protocol::{Timestamp, ZONE_COUNT};
+
+/// A gateway that failed is avoided for this long.
+const FAILURE_BACKOFF: Duration = Duration::from_secs(2);
+
+/// One carrier-facing listener of a gateway.
+#[derive(Clone, Copy, Debug)]
+pub struct GatewayAddress {
+    /// The gateway's zone.
+    pub zone: u32,
+    /// The listener's address.
+    pub address: SocketAddr,
+}
+
+struct Gateway {
+    listener: GatewayAddress,
+    avoid_until: Timestamp,
+    /// The value of `choice_count` when the gateway was last chosen.
+    last_choice: u64,
+}
+
+pub(super) struct Balancer {
+    gateways: Vec<Gateway>,
+    choice_count: u64,
+}
+
+impl Balancer {
+    pub fn new(listeners: &[GatewayAddress]) -> anyhow::Result<Self> {
+        anyhow::ensure!(!listeners.is_empty(), "the cluster has no gateway that listens for this transport");
+        let gateways = listeners.iter().map(|&listener| Gateway { listener, avoid_until: Timestamp::ZERO, last_choice: 0 });
+        Ok(Self { gateways: gateways.collect(), choice_count: 0 })
+    }
+
+    /// Returns the index of the least recently chosen healthy gateway, in `zone` if there is one.
+    pub fn choose_gateway(&mut self, now: Timestamp, zone: Option<u32>) -> usize {
+        let get_rank = |gateway: &Gateway| {
+            let is_other_zone = zone.is_some_and(|zone| zone % ZONE_COUNT != gateway.listener.zone);
+            (gateway.avoid_until > now, is_other_zone, gateway.last_choice)
+        };
+        let index = (0..self.gateways.len()).min_by_key(|&index| get_rank(&self.gateways[index])).unwrap_or(0);
+        self.choice_count += 1;
+        self.gateways[index].last_choice = self.choice_count;
+        index
+    }
+
+    pub fn get_address(&self, index: usize) -> SocketAddr {
+        self.gateways[index].listener.address
+    }
+
+    pub fn report_failure(&mut self, now: Timestamp, index: usize) {
+        self.gateways[index].avoid_until = now + FAILURE_BACKOFF;
+    }
+}

@@ -1,0 +1,126 @@
+//! RTP for all calls of one transport, on shared sockets.
+
+use std::net::{IpAddr, SocketAddr};
+
+use anyhow::Result;
+use kiln_protocol::{Audio, FRAME_BYTES, Timestamp};
+use mio::net::UdpSocket;
+use mio::{Interest, Registry, Token};
+use nix::sys::socket::{setsockopt, sockopt};
+use rtp_types::{RtpPacket, RtpPacketBuilder};
+use rustc_hash::FxHashMap;
+
+use crate::transport::timestamping::{enable_timestamps, receive_with_timestamp};
+use crate::transport::{CallKey, DenseMap};
+
+/// Calls on one socket are told apart by the gateway's port.
+const CALLS_PER_SOCKET: usize = 16;
+const PCMU_PAYLOAD_TYPE: u8 = 0;
+const MAX_PACKET_BYTES: usize = 512;
+/// The kernel caps this at `net.core.rmem_max`.
+const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+
+struct Stream {
+    peer: SocketAddr,
+    ssrc: u32,
+    sequence_number: u16,
+    timestamp: u32,
+}
+
+pub(super) struct AgentPacket {
+    pub source: SocketAddr,
+    pub time: Timestamp,
+    pub audio: Audio,
+}
+
+pub(super) struct MediaSockets {
+    local_ip: IpAddr,
+    /// Each is registered with its index as the token.
+    sockets: Vec<UdpSocket>,
+    streams: DenseMap<Stream>,
+    /// By socket index and peer address.
+    keys: FxHashMap<(usize, SocketAddr), CallKey>,
+}
+
+/// Binds a socket on a free port of `ip` and registers it for reading.
+pub(super) fn bind_socket(ip: IpAddr, registry: &Registry, token: Token) -> Result<UdpSocket> {
+    let mut socket = UdpSocket::bind(SocketAddr::new(ip, 0))?;
+    enable_timestamps(&socket)?;
+    setsockopt(&socket, sockopt::RcvBuf, &RECEIVE_BUFFER_BYTES)?;
+    registry.register(&mut socket, token, Interest::READABLE)?;
+    Ok(socket)
+}
+
+impl MediaSockets {
+    pub fn new(local_ip: IpAddr) -> Self {
+        Self { local_ip, sockets: Vec::new(), streams: DenseMap::new(), keys: FxHashMap::default() }
+    }
+
+    /// Returns the local RTP address of the call, and binds its socket at first use.
+    pub fn bind_call(&mut self, key: CallKey, registry: &Registry) -> Result<SocketAddr> {
+        while self.sockets.len() <= key.0 / CALLS_PER_SOCKET {
+            self.sockets.push(bind_socket(self.local_ip, registry, Token(self.sockets.len()))?);
+        }
+        Ok(self.sockets[key.0 / CALLS_PER_SOCKET].local_addr()?)
+    }
+
+    /// Starts the call's stream or moves it to `peer`. Returns whether the peer changed.
+    pub fn set_peer(&mut self, key: CallKey, peer: SocketAddr) -> bool {
+        let previous = self.take_stream(key);
+        let is_changed = previous.as_ref().is_none_or(|stream| stream.peer != peer);
+        let stream = previous.unwrap_or_else(|| Stream { peer, ssrc: rand::random(), sequence_number: rand::random(), timestamp: rand::random() });
+        self.streams.insert(key.0, Stream { peer, ..stream });
+        self.keys.insert((key.0 / CALLS_PER_SOCKET, peer), key);
+        is_changed
+    }
+
+    pub fn stop_stream(&mut self, key: CallKey) {
+        self.take_stream(key);
+    }
+
+    fn take_stream(&mut self, key: CallKey) -> Option<Stream> {
+        let stream = self.streams.remove(key.0)?;
+        let route = (key.0 / CALLS_PER_SOCKET, stream.peer);
+        // A restarted gateway may have given the port to a newer call.
+        if self.keys.get(&route) == Some(&key) {
+            self.keys.remove(&route);
+        }
+        Some(stream)
+    }
+
+    /// Sends the next packet. A lost frame only advances the sequence number and the timestamp.
+    pub fn send_frame(&mut self, key: CallKey, audio: Option<&Audio>) -> bool {
+        let Some(stream) = self.streams.get_mut(key.0) else { return false };
+        stream.sequence_number = stream.sequence_number.wrapping_add(1);
+        stream.timestamp = stream.timestamp.wrapping_add(FRAME_BYTES as u32);
+        let Some(audio) = audio else { return true };
+        let mut packet = [0; MAX_PACKET_BYTES];
+        let length = RtpPacketBuilder::<&[u8], &[u8]>::new()
+            .payload_type(PCMU_PAYLOAD_TYPE)
+            .ssrc(stream.ssrc)
+            .sequence_number(stream.sequence_number)
+            .timestamp(stream.timestamp)
+            .payload(audio)
+            .write_into(&mut packet)
+            .expect("one frame fits in MAX_PACKET_BYTES");
+        self.sockets[key.0 / CALLS_PER_SOCKET].send_to(&packet[..length], stream.peer).is_ok()
+    }
+
+    /// Returns the next frame of audio on a socket, and skips keep-alive packets.
+    pub fn receive_packet(&self, socket_index: usize) -> Option<AgentPacket> {
+        let mut buffer = [0; MAX_PACKET_BYTES];
+        loop {
+            let received = receive_with_timestamp(&self.sockets[socket_index], &mut buffer).ok()?;
+            if let (Ok(packet), Some(source)) = (RtpPacket::parse(&buffer[..received.byte_count]), received.source)
+                && packet.payload_type() == PCMU_PAYLOAD_TYPE
+                && let Ok(audio) = packet.payload().try_into()
+            {
+                return Some(AgentPacket { source, time: received.time, audio });
+            }
+        }
+    }
+
+    pub fn find_call(&self, socket_index: usize, source: SocketAddr) -> Option<CallKey> {
+        self.keys.get(&(socket_index, source)).copied()
+    }
+}

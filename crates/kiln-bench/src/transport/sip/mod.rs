@@ -1,0 +1,325 @@
+//! Acts as a SIP trunk over UDP: INVITE, RTP and BYE, following a re-INVITE to another gateway.
+
+mod media;
+mod message;
+
+use std::collections::VecDeque;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use kiln_net::read_clock;
+use kiln_protocol::{Audio, Timestamp, ZONE_COUNT};
+use mio::net::UdpSocket;
+use mio::{Events, Poll, Token};
+use rustc_hash::FxHashMap;
+
+use self::media::{MediaSockets, bind_socket};
+use self::message::{Dialog, Message, build_sdp, build_tail, build_target_uri};
+use super::balancer::Balancer;
+use super::{CallKey, DenseMap, Disconnection, GatewayAddress, NetworkTransport, Transport, TransportEvent, TransportEventKind, poll_sockets};
+
+const SIGNALLING_TOKEN: Token = Token(usize::MAX);
+const SCAN_INTERVAL: Duration = Duration::from_millis(50);
+/// Timer T1 of RFC 3261.
+const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(500);
+/// A request without a final response for this long has failed.
+const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_DATAGRAM_BYTES: usize = 8192;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Inviting { gateway_index: usize, attempt_count: u32 },
+    Established,
+    Closing(Disconnection),
+}
+
+struct Call {
+    state: State,
+    dialog: Dialog,
+    caller_number: String,
+    contact: String,
+    sdp: String,
+    /// The highest `CSeq` of the gateways' requests.
+    remote_sequence: u32,
+    /// When the outstanding INVITE or BYE was first and last sent.
+    first_send_time: Timestamp,
+    last_send_time: Timestamp,
+}
+
+pub(super) struct SipTransport {
+    poll: Poll,
+    socket_events: Option<Events>,
+    signalling: UdpSocket,
+    local_address: SocketAddr,
+    media: MediaSockets,
+    balancer: Balancer,
+    calls: DenseMap<Call>,
+    /// By `Call-ID`.
+    keys: FxHashMap<String, CallKey>,
+    events: VecDeque<TransportEvent>,
+    next_scan: Timestamp,
+    /// A local failure that the next `exchange_io` returns.
+    error: Option<anyhow::Error>,
+}
+
+impl SipTransport {
+    pub fn new(gateways: &[GatewayAddress]) -> Result<Self> {
+        let balancer = Balancer::new(gateways)?;
+        // Connecting a UDP socket sends nothing, and selects the interface that reaches the gateway.
+        let gateway = balancer.get_address(0);
+        let any_ip = if gateway.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let route = std::net::UdpSocket::bind(SocketAddr::new(any_ip, 0))?;
+        route.connect(gateway)?;
+        let local_ip = route.local_addr()?.ip();
+
+        let poll = Poll::new()?;
+        let signalling = bind_socket(local_ip, poll.registry(), SIGNALLING_TOKEN)?;
+        Ok(Self {
+            poll,
+            socket_events: None,
+            local_address: signalling.local_addr()?,
+            signalling,
+            media: MediaSockets::new(local_ip),
+            balancer,
+            calls: DenseMap::new(),
+            keys: FxHashMap::default(),
+            events: VecDeque::new(),
+            next_scan: Timestamp::ZERO,
+            error: None,
+        })
+    }
+
+    fn start_invite(&mut self, key: CallKey, caller_number: String, zone: Option<u32>, attempt_count: u32) -> Result<()> {
+        let now = read_clock();
+        let gateway_index = self.balancer.choose_gateway(now, zone);
+        let peer = self.balancer.get_address(gateway_index);
+        let contact = format!("<sip:{caller_number}@{}>", self.local_address);
+        let target_uri = build_target_uri(peer);
+        let dialog = Dialog {
+            sip_call_id: format!("{:032x}", rand::random::<u128>()),
+            from: format!("{contact};tag={:08x}", rand::random::<u32>()),
+            to: format!("<{target_uri}>"),
+            target_uri,
+            peer,
+        };
+        self.keys.insert(dialog.sip_call_id.clone(), key);
+        let call = Call {
+            state: State::Inviting { gateway_index, attempt_count },
+            dialog,
+            caller_number,
+            contact,
+            sdp: build_sdp(self.media.bind_call(key, self.poll.registry()).context("cannot bind an RTP socket")?),
+            remote_sequence: 0,
+            first_send_time: now,
+            last_send_time: now,
+        };
+        self.calls.insert(key.0, call);
+        self.send_request(key);
+        Ok(())
+    }
+
+    /// Sends or retransmits the call's outstanding request.
+    fn send_request(&mut self, key: CallKey) {
+        let Some(call) = self.calls.get_mut(key.0) else { return };
+        call.last_send_time = read_clock();
+        let build_head = |method| call.dialog.build_request_head(method, method, self.local_address);
+        let text = match call.state {
+            State::Inviting { .. } => build_head("INVITE") + &build_tail(Some((&call.contact, &call.sdp))),
+            State::Closing(Disconnection::HangUp) => build_head("BYE") + &build_tail(None),
+            State::Closing(Disconnection::LineFailure) => build_head("BYE") + "Reason: Q.850;cause=38\r\n" + &build_tail(None),
+            State::Established => return,
+        };
+        send_datagram(&self.signalling, &text, call.dialog.peer);
+    }
+
+    fn read_signalling(&mut self) -> Result<()> {
+        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        while let Ok((length, source)) = self.signalling.recv_from(&mut buffer) {
+            let result = Message::parse(&buffer[..length]).and_then(|message| match message.get_status() {
+                Some(..200) => Ok(()),
+                Some(status) => self.handle_response(&message, status, source),
+                None => self.handle_request(&message, source),
+            });
+            result.with_context(|| format!("invalid SIP message from {source}"))?;
+        }
+        Ok(())
+    }
+
+    fn handle_response(&mut self, response: &Message, status: u16, source: SocketAddr) -> Result<()> {
+        let key = self.keys.get(response.get_header("Call-ID")?).copied();
+        if response.get_sequence()?.1 == "BYE" {
+            if let Some(key) = key {
+                self.release_call(key, format!("SIP {status}"));
+            }
+            return Ok(());
+        }
+        let dialog = Dialog::from_response(response, source)?;
+        let is_accepted = status < 300;
+        let send_request = |method, transaction| {
+            let text = dialog.build_request_head(method, transaction, self.local_address) + &build_tail(None);
+            send_datagram(&self.signalling, &text, source);
+        };
+        send_request("ACK", if is_accepted { "ACK" } else { "INVITE" });
+        let Some((key, call)) = key.and_then(|key| Some((key, self.calls.get_mut(key.0)?))) else {
+            if is_accepted {
+                // The INVITE had timed out.
+                send_request("BYE", "BYE");
+            }
+            return Ok(());
+        };
+        match call.state {
+            State::Inviting { .. } if is_accepted => {
+                (call.state, call.dialog) = (State::Established, dialog);
+                self.media.set_peer(key, response.get_media_address()?);
+                let call_id = response.get_header("X-Kiln-Call-Id")?.parse()?;
+                self.events.push_back(TransportEvent::new(key, TransportEventKind::Answered(call_id)));
+                Ok(())
+            }
+            State::Inviting { .. } => self.handle_request_failure(key, format!("SIP {status}")),
+            State::Established | State::Closing(_) => Ok(()),
+        }
+    }
+
+    fn handle_request(&mut self, request: &Message, source: SocketAddr) -> Result<()> {
+        let (sequence, method) = request.get_sequence()?;
+        let key = self.keys.get(request.get_header("Call-ID")?).copied();
+        let respond = |status_line: &str, answer: Option<(&str, &str)>| send_datagram(&self.signalling, &request.build_response(status_line, answer), source);
+        match (method, key.and_then(|key| Some((key, self.calls.get_mut(key.0)?)))) {
+            ("ACK", _) => {}
+            (_, None) => respond("481 Call/Transaction Does Not Exist", None),
+            (_, Some((_, call))) if sequence < call.remote_sequence => respond("500 Server Internal Error", None),
+            ("INVITE", Some((key, call))) => {
+                respond("200 OK", Some((&call.contact, &call.sdp)));
+                let is_retransmission = std::mem::replace(&mut call.remote_sequence, sequence) == sequence;
+                call.dialog.target_uri = request.get_contact()?.to_owned();
+                call.dialog.peer = source;
+                if self.media.set_peer(key, request.get_media_address()?) || !is_retransmission {
+                    self.events.push_back(TransportEvent::new(key, TransportEventKind::LegReplaced));
+                }
+            }
+            ("BYE", Some((key, _))) => {
+                respond("200 OK", None);
+                let cause = format!("BYE {}", request.get_header("Reason").unwrap_or_default());
+                self.events.push_back(TransportEvent::new(key, TransportEventKind::AgentDisconnected(cause.clone())));
+                self.release_call(key, cause);
+            }
+            ("OPTIONS" | "UPDATE", _) => respond("200 OK", None),
+            _ => respond("501 Not Implemented", None),
+        }
+        Ok(())
+    }
+
+    /// Tries a failed INVITE on another gateway, or releases the call.
+    fn handle_request_failure(&mut self, key: CallKey, cause: String) -> Result<()> {
+        if let Some(call) = self.calls.get_mut(key.0)
+            && let State::Inviting { attempt_count, .. } = call.state
+            && attempt_count < ZONE_COUNT
+        {
+            self.keys.remove(&call.dialog.sip_call_id);
+            let caller_number = std::mem::take(&mut call.caller_number);
+            return self.start_invite(key, caller_number, None, attempt_count + 1);
+        }
+        self.release_call(key, cause);
+        Ok(())
+    }
+
+    fn read_media(&mut self, socket_index: usize) -> Result<()> {
+        while let Some(packet) = self.media.receive_packet(socket_index) {
+            if self.media.find_call(socket_index, packet.source).is_none() {
+                // The message that announces this source may still be unread.
+                self.read_signalling()?;
+            }
+            if let Some(call) = self.media.find_call(socket_index, packet.source) {
+                let kind = TransportEventKind::AgentFrame { audio: packet.audio, position: None };
+                self.events.push_back(TransportEvent { call, time: packet.time, kind });
+            }
+        }
+        Ok(())
+    }
+
+    fn check_timeouts(&mut self, now: Timestamp) -> Result<()> {
+        let due: Vec<_> = self
+            .calls
+            .iter_mut()
+            .filter(|(_, call)| call.state != State::Established && now - call.last_send_time >= RETRANSMISSION_INTERVAL)
+            .map(|(index, call)| (CallKey(index), call.state, now - call.first_send_time))
+            .collect();
+        for (key, state, age) in due {
+            if age < TRANSACTION_TIMEOUT {
+                self.send_request(key);
+                continue;
+            }
+            if let State::Inviting { gateway_index, .. } = state {
+                self.balancer.report_failure(now, gateway_index);
+            }
+            self.handle_request_failure(key, "the gateway timed out".to_owned())?;
+        }
+        Ok(())
+    }
+
+    fn release_call(&mut self, key: CallKey, cause: String) {
+        if let Some(call) = self.calls.remove(key.0) {
+            self.keys.remove(&call.dialog.sip_call_id);
+            self.media.stop_stream(key);
+            self.events.push_back(TransportEvent::new(key, TransportEventKind::Released(cause)));
+        }
+    }
+}
+
+/// A failed send is a lost datagram, which one side retransmits.
+fn send_datagram(socket: &UdpSocket, text: &str, destination: SocketAddr) {
+    let _ = socket.send_to(text.as_bytes(), destination);
+}
+
+impl Transport for SipTransport {
+    fn read_clock(&self) -> Timestamp {
+        read_clock()
+    }
+
+    fn has_acknowledgements(&self) -> bool {
+        false
+    }
+
+    fn dial(&mut self, key: CallKey, caller_number: &str, zone: u32) {
+        if let Err(error) = self.start_invite(key, caller_number.to_owned(), Some(zone), 1) {
+            self.error = Some(error);
+        }
+    }
+
+    fn send_frame(&mut self, _now: Timestamp, key: CallKey, audio: Option<&Audio>) -> bool {
+        self.media.send_frame(key, audio)
+    }
+
+    fn disconnect(&mut self, key: CallKey, disconnection: Disconnection) {
+        if let Some(call) = self.calls.get_mut(key.0) {
+            (call.state, call.first_send_time) = (State::Closing(disconnection), read_clock());
+            self.send_request(key);
+        }
+    }
+
+    fn poll_event(&mut self) -> Option<TransportEvent> {
+        self.events.pop_front()
+    }
+}
+
+impl NetworkTransport for SipTransport {
+    fn exchange_io(&mut self, deadline: Timestamp) -> Result<()> {
+        self.error.take().map_or(Ok(()), Err)?;
+        let socket_events = poll_sockets(&mut self.poll, self.socket_events.take(), deadline.min(self.next_scan))?;
+        let now = read_clock();
+        // Media first, so that a goodbye's last frames are heard before its BYE.
+        for event in socket_events.iter().filter(|event| event.token() != SIGNALLING_TOKEN) {
+            self.read_media(event.token().0)?;
+        }
+        if socket_events.iter().any(|event| event.token() == SIGNALLING_TOKEN) {
+            self.read_signalling()?;
+        }
+        self.socket_events = Some(socket_events);
+        if now >= self.next_scan {
+            self.next_scan = now + SCAN_INTERVAL;
+            self.check_timeouts(now)?;
+        }
+        Ok(())
+    }
+}
