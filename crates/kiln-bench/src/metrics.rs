@@ -83,13 +83,15 @@ define_mergeable! {
         pub frame_ack_fault: LatencyHistogram,
         /// Longest acknowledgement time of each call that failed over in a fault window.
         pub failover: LatencyHistogram,
-        /// Time that each replaced carrier leg was without a gateway.
+        /// Time from the start of a fault to each carrier leg that replaced a failed one.
         pub leg_outage: LatencyHistogram,
+        /// Longest dead air of the exchange in which a call changed its controller or gateway.
+        pub failover_dead_air: LatencyHistogram,
         /// Time from dialling to admission.
         pub admission: LatencyHistogram,
         /// Time from dialling to refusal.
         pub refusal: LatencyHistogram,
-        /// Time from a frame's due time to the end of the tick that sent it.
+        /// Time from a frame's due time to its handover to the transport.
         pub generator_lateness: LatencyHistogram,
     }
 
@@ -158,6 +160,9 @@ pub(crate) struct TurnLabels<'a> {
 
 impl Metrics {
     pub(crate) fn record_turn(&mut self, turn: &TurnMeasurement, labels: &TurnLabels) {
+        if turn.has_failover {
+ self.failover_dead_air.record(turn.dead_air);
+ }
         let latency = turn.get_voice_to_voice();
         self.series.entry(get_window_index(turn.end_time)).or_default().record_or_infinite(latency);
         match labels.period {

@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::workload::Workload;
+use crate::workload::{Workload, scale_fraction};
 
 /// A fault's window extends this long past its end.
 const FAULT_WINDOW_TAIL: Duration = Duration::from_secs(10);
@@ -53,8 +53,7 @@ impl Schedule {
         for phase in &workload.phases {
             let load = match phase.concurrency_fraction {
                 Some(fraction) => {
-                    // The epsilon keeps 1.1 * 100 from rounding up to 111.
-                    let end_target = (fraction * calls - 1e-6).ceil().max(0.0);
+                    let end_target = scale_fraction(fraction, rated_calls);
                     Load::Closed { start_target: std::mem::replace(&mut target, end_target), end_target }
                 }
                 None => Load::Open { arrivals_per_s: phase.arrival_fraction_per_s.unwrap_or(0.0) * calls },
@@ -121,6 +120,12 @@ impl Schedule {
         } else {
             Period::Steady
         }
+    }
+
+    /// Returns the time since the start of the latest fault whose window contains `time`.
+    pub(crate) fn get_fault_age(&self, time: Duration) -> Option<Duration> {
+        let faults = self.fault_intervals.iter().filter(|fault| time < fault.end + FAULT_WINDOW_TAIL);
+        faults.filter_map(|fault| time.checked_sub(fault.start)).min()
     }
 
     /// Returns whether any fault is scheduled or declared.

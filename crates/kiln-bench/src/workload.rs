@@ -4,7 +4,6 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use indexmap::IndexMap;
-use kiln_claims::server::Behavior as ClaimsBehavior;
 use kiln_cluster::Fault;
 use kiln_models::LogNormal;
 use kiln_models::toml_file::parse_toml;
@@ -44,8 +43,8 @@ pub struct Workload {
     /// Caller types by name, in file order.
     #[serde(rename = "caller")]
     pub caller_types: IndexMap<String, CallerType>,
-    /// Behaviour of the claims server.
-    pub claims: ClaimsBehavior,
+    /// Use and behaviour of the claims server.
+    pub claims: Claims,
     /// Faults to apply during the run.
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
@@ -133,7 +132,39 @@ pub struct CallerType {
     pub payout_probability: f64,
 }
 
+/// The `[claims]` table.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Claims {
+    /// Probability that a further turn needs a read.
+    pub lookup_probability: f64,
+    /// Latency of a read.
+    pub lookup_latency_ms: LogNormal,
+    /// Latency of a payout.
+    pub payout_latency_ms: LogNormal,
+    /// Probability that a request fails and is not applied.
+    pub error_probability: f64,
+    /// Probability that a request is applied and never answered.
+    pub lost_response_probability: f64,
+    /// Concurrent requests allowed, as a multiple of the rated capacity.
+    pub max_in_flight_fraction: f64,
+}
+
 impl Workload {
+    /// Returns the claims server's behaviour at a rated capacity of `rated_calls`.
+    pub fn build_claims_behavior(&self, rated_calls: u32) -> kiln_claims::system::Behavior {
+        let claims = &self.claims;
+        kiln_claims::system::Behavior {
+            lookup_latency_ms: [claims.lookup_latency_ms.p50(), claims.lookup_latency_ms.p99()],
+            payout_latency_ms: [claims.payout_latency_ms.p50(), claims.payout_latency_ms.p99()],
+            error_probability: claims.error_probability,
+            lost_response_probability: claims.lost_response_probability,
+            max_in_flight: (scale_fraction(claims.max_in_flight_fraction, rated_calls) as usize).max(4),
+            // TOML integers have 63 bits.
+            seed: crate::random::derive_seed(self.seed, "claims", 0) >> 1,
+        }
+    }
+
     /// Loads the file at `path`, or the stock workload of that name if there is no such file.
     pub fn load(path: &Path) -> Result<Self> {
         if !path.is_file()
@@ -200,7 +231,7 @@ impl Workload {
     }
 
     fn validate_fault(&self, fault: &Fault) -> Result<()> {
-        fault.validate()?;
+        fault.validate().map_err(|(key, cause)| anyhow::anyhow!("{key}: {cause}"))?;
         let run_s = self.phases.iter().map(|phase| phase.duration_s).sum();
         check_range("at_s", fault.at_s, 0.0, run_s)?;
         check_range("duration_s", fault.duration_s, 0.0, MAX_PHASE_S)?;
@@ -219,6 +250,15 @@ impl Traffic {
         );
         check_probability("hot_policy_probability", self.hot_policy_probability)?;
         check_probability("redial_probability", self.redial_probability)
+    }
+}
+
+impl Claims {
+    fn validate(&self) -> Result<()> {
+        check_probability("lookup_probability", self.lookup_probability)?;
+        check_probability("error_probability", self.error_probability)?;
+        check_probability("lost_response_probability", self.lost_response_probability)?;
+        check_range("max_in_flight_fraction", self.max_in_flight_fraction, 0.0, MAX_LOAD_FRACTION)
     }
 }
 
@@ -251,6 +291,12 @@ impl CallerType {
         .into_iter()
         .try_for_each(|(key, value)| check_probability(key, value))
     }
+}
+
+/// Returns `fraction` of `rated_calls`, rounded up.
+pub(crate) fn scale_fraction(fraction: f64, rated_calls: u32) -> f64 {
+    // The epsilon keeps 1.1 * 100 from rounding up to 111.
+    (fraction * f64::from(rated_calls) - 1e-6).ceil().max(0.0)
 }
 
 pub(crate) fn check_speech_rate(speech_rate_wpm: f64) -> Result<()> {

@@ -34,6 +34,7 @@ pub(crate) struct TurnMeasurement {
     pub is_early_start: bool,
     pub has_stutter: bool,
     pub has_filler: bool,
+    pub has_failover: bool,
     pub is_reply_complete: bool,
     pub reply_word_count: u64,
     pub sentence_pause_count: u64,
@@ -58,6 +59,7 @@ impl TurnMeasurement {
             is_early_start: false,
             has_stutter: false,
             has_filler: false,
+ has_failover: false,
             is_reply_complete: false,
             reply_word_count: 0,
             sentence_pause_count: count_pauses(Boundary::Sentence),
@@ -144,6 +146,12 @@ impl TurnMeter {
                 turn.barge_in_silence = Some(duration);
             }
             self.barge_in_time = None;
+        }
+    }
+
+    pub fn note_failover(&mut self) {
+        if let Some(turn) = self.current_turn.as_mut().or(self.open_turns.last_mut()) {
+            turn.has_failover = true;
         }
     }
 

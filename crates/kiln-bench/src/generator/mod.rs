@@ -76,6 +76,15 @@ pub struct GeneratorSettings {
     pub number_prefix: u16,
 }
 
+/// What a [`Generator`] reports for the history check.
+#[derive(Debug)]
+pub enum GeneratorOutput {
+    /// The platform admitted a call.
+    Admitted(CallId),
+    /// The transport released an admitted call.
+    Finished(Box<FinishedCall>),
+}
+
 enum CallState {
     Dialing { identity: Identity, persona: Box<Persona>, dial_time: Duration },
     Active { identity: Identity, session: Box<Session<Persona>> },
@@ -95,7 +104,7 @@ pub struct Generator {
     /// Each active call's next frame. The id tells a stale timer from one for a reused key.
     frame_timers: TimerWheel<(CallKey, CallId)>,
     expired_timers: Vec<(CallKey, CallId)>,
-    finished_calls: VecDeque<FinishedCall>,
+    outputs: VecDeque<GeneratorOutput>,
     metrics: Metrics,
 }
 
@@ -113,7 +122,7 @@ impl Generator {
             active_count: 0,
             frame_timers: TimerWheel::new(),
             expired_timers: Vec::new(),
-            finished_calls: VecDeque::new(),
+            outputs: VecDeque::new(),
             metrics: Metrics::default(),
         }
     }
@@ -145,9 +154,9 @@ impl Generator {
         deadlines.into_iter().flatten().min().map_or(Timestamp::MAX, |offset| self.start + offset + Duration::from_micros(1))
     }
 
-    /// Returns the next admitted call that the transport has released.
-    pub fn poll_finished_call(&mut self) -> Option<FinishedCall> {
-        self.finished_calls.pop_front()
+    /// Returns the next output. Drain the outputs after each [`Self::advance`].
+    pub fn poll_output(&mut self) -> Option<GeneratorOutput> {
+        self.outputs.pop_front()
     }
 
     /// Returns whether every call is released and no caller will dial again.
@@ -179,7 +188,7 @@ impl Generator {
     fn handle_event(&mut self, event: &TransportEvent, transport: &mut (impl Transport + ?Sized)) {
         let time = event.time - self.start;
         match self.calls.get_mut(event.call.0) {
-            Some(CallState::Dialing { .. }) => return self.finish_dial(event),
+            Some(CallState::Dialing { .. }) => return self.finish_dial(event, transport.has_acknowledgements()),
             Some(CallState::Active { session, .. }) => {
                 if let Err(reason) = session.handle_event(event, &mut self.metrics) {
                     self.end_call(event.call, time, reason, transport);
@@ -191,11 +200,11 @@ impl Generator {
         if matches!(event.kind, TransportEventKind::Released(_))
             && let CallState::Closing(session) = self.calls.remove(event.call.0)
         {
-            self.finished_calls.push_back(session.finish(time, &mut self.metrics));
+            self.outputs.push_back(GeneratorOutput::Finished(Box::new(session.finish(time, &mut self.metrics))));
         }
     }
 
-    fn finish_dial(&mut self, event: &TransportEvent) {
+    fn finish_dial(&mut self, event: &TransportEvent, has_acknowledgements: bool) {
         let call_id = match event.kind {
             TransportEventKind::Answered(call_id) => Some(call_id),
             TransportEventKind::Released(_) => None,
@@ -209,6 +218,7 @@ impl Generator {
             self.metrics.refusal.record(time.saturating_sub(dial_time));
             return self.population.handle_call_end(time, identity, *persona, true);
         };
+        self.outputs.push_back(GeneratorOutput::Admitted(call_id));
         self.metrics.calls.admitted += 1;
         self.metrics.admission.record(time.saturating_sub(dial_time));
         let settings = SessionSettings {
@@ -220,6 +230,7 @@ impl Generator {
             schedule: Rc::clone(&self.schedule),
             run_start: self.start,
             answer_time: time,
+ has_acknowledgements,
         };
         let session = Box::new(Session::new(*persona, settings));
         self.frame_timers.insert(session.get_deadline(), (event.call, call_id));

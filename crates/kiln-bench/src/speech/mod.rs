@@ -91,6 +91,14 @@ pub struct Utterance {
 }
 
 impl Utterance {
+    /// Returns whether the word at `index` is one of the first nine digits of a 10-digit number.
+    pub(crate) fn is_inside_number(&self, index: usize) -> bool {
+        let is_digit = |word: &&Word| phrases::DIGITS.contains(&word.text.as_str());
+        let preceding_count = self.words[..index].iter().rev().take_while(is_digit).count();
+        let remaining_count = self.words[index..].iter().take_while(is_digit).count();
+        remaining_count > 1 && preceding_count + remaining_count == 10
+    }
+
     /// Returns the length of the utterance, pauses included.
     pub fn get_duration(&self) -> Duration {
         FRAME_DURATION * self.words.iter().map(|word| u32::from(word.frame_count) + word.pause_frames).sum::<u32>()

@@ -1,6 +1,8 @@
 //! Chooses a gateway for each attempt, as a carrier's load balancer would.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use kiln_protocol::{Timestamp, ZONE_COUNT};
@@ -9,12 +11,37 @@ use kiln_protocol::{Timestamp, ZONE_COUNT};
 const FAILURE_BACKOFF: Duration = Duration::from_secs(2);
 
 /// One carrier-facing listener of a gateway.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct GatewayAddress {
     /// The gateway's zone.
     pub zone: u32,
     /// The listener's address.
     pub address: SocketAddr,
+    /// The state of the network path to the gateway.
+    pub link: Arc<CarrierLink>,
+}
+
+/// Applies a local cluster's partitions to carrier traffic, which bypasses the fault proxy.
+#[derive(Debug, Default)]
+pub struct CarrierLink {
+    is_sending_blocked: AtomicBool,
+    is_receiving_blocked: AtomicBool,
+}
+
+impl CarrierLink {
+    /// Blocks or unblocks what the carrier sends to the gateway, and what it receives from it.
+    pub fn set_blocked(&self, is_sending_blocked: bool, is_receiving_blocked: bool) {
+        self.is_sending_blocked.store(is_sending_blocked, Ordering::Relaxed);
+        self.is_receiving_blocked.store(is_receiving_blocked, Ordering::Relaxed);
+    }
+
+    pub(super) fn can_send(&self) -> bool {
+        !self.is_sending_blocked.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn can_receive(&self) -> bool {
+        !self.is_receiving_blocked.load(Ordering::Relaxed)
+    }
 }
 
 struct Gateway {
@@ -32,7 +59,7 @@ pub(super) struct Balancer {
 impl Balancer {
     pub fn new(listeners: &[GatewayAddress]) -> anyhow::Result<Self> {
         anyhow::ensure!(!listeners.is_empty(), "the cluster has no gateway that listens for this transport");
-        let gateways = listeners.iter().map(|&listener| Gateway { listener, avoid_until: Timestamp::ZERO, last_choice: 0 });
+        let gateways = listeners.iter().map(|listener| Gateway { listener: listener.clone(), avoid_until: Timestamp::ZERO, last_choice: 0 });
         Ok(Self { gateways: gateways.collect(), choice_count: 0 })
     }
 
@@ -50,6 +77,16 @@ impl Balancer {
 
     pub fn get_address(&self, index: usize) -> SocketAddr {
         self.gateways[index].listener.address
+    }
+
+    pub fn get_link(&self, index: usize) -> &CarrierLink {
+        &self.gateways[index].listener.link
+    }
+
+    /// Returns the link to the gateway that listens on `address`, or an open one if none does.
+    pub fn find_link(&self, address: SocketAddr) -> Arc<CarrierLink> {
+        let gateway = self.gateways.iter().find(|gateway| gateway.listener.address == address);
+        gateway.map(|gateway| Arc::clone(&gateway.listener.link)).unwrap_or_default()
     }
 
     pub fn report_failure(&mut self, now: Timestamp, index: usize) {

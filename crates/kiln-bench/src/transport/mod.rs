@@ -9,7 +9,7 @@ mod twilio;
 use kiln_net::ClusterAccess;
 use kiln_protocol::{Audio, CallId, Epoch, Timestamp};
 
-pub use self::balancer::GatewayAddress;
+pub use self::balancer::{CarrierLink, GatewayAddress};
 
 /// The addresses and credentials of one transport.
 #[derive(Clone)]
@@ -84,10 +84,10 @@ pub enum TransportEventKind {
         /// The frame's epoch and its index in the epoch, if the protocol carries them.
         position: Option<(Epoch, u32)>,
     },
+    /// The network lost this many RTP packets before the next agent frame.
+    AgentPacketsLost(u32),
     /// The call moved to another controller.
     Resumed,
-    /// The connection to the gateway ended.
-    LegLost,
     /// The carrier leg moved to another gateway.
     LegReplaced,
     /// The agent hung up or transferred the call.

@@ -1,6 +1,7 @@
 //! RTP for all calls of one transport, on shared sockets.
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
 use anyhow::Result;
 use kiln_protocol::{Audio, FRAME_BYTES, Timestamp};
@@ -11,7 +12,7 @@ use rtp_types::{RtpPacket, RtpPacketBuilder};
 use rustc_hash::FxHashMap;
 
 use crate::transport::timestamping::{enable_timestamps, receive_with_timestamp};
-use crate::transport::{CallKey, DenseMap};
+use crate::transport::{CallKey, CarrierLink, DenseMap};
 
 /// Calls on one socket are told apart by the gateway's port.
 const CALLS_PER_SOCKET: usize = 16;
@@ -25,12 +26,17 @@ struct Stream {
     ssrc: u32,
     sequence_number: u16,
     timestamp: u32,
+    link: Arc<CarrierLink>,
+    /// The highest sequence number received from `peer`.
+    received_sequence_number: Option<u16>,
 }
 
 pub(super) struct AgentPacket {
     pub source: SocketAddr,
     pub time: Timestamp,
-    pub audio: Audio,
+    /// `None` for a keep-alive packet.
+    pub audio: Option<Audio>,
+    sequence_number: u16,
 }
 
 pub(super) struct MediaSockets {
@@ -64,14 +70,11 @@ impl MediaSockets {
         Ok(self.sockets[key.0 / CALLS_PER_SOCKET].local_addr()?)
     }
 
-    /// Starts the call's stream or moves it to `peer`. Returns whether the peer changed.
-    pub fn set_peer(&mut self, key: CallKey, peer: SocketAddr) -> bool {
-        let previous = self.take_stream(key);
-        let is_changed = previous.as_ref().is_none_or(|stream| stream.peer != peer);
-        let stream = previous.unwrap_or_else(|| Stream { peer, ssrc: rand::random(), sequence_number: rand::random(), timestamp: rand::random() });
-        self.streams.insert(key.0, Stream { peer, ..stream });
+    /// Starts the call's stream or moves it to `peer`.
+    pub fn set_peer(&mut self, key: CallKey, peer: SocketAddr, link: Arc<CarrierLink>) {
+        let (ssrc, sequence_number, timestamp) = self.take_stream(key).map_or_else(rand::random, |stream| (stream.ssrc, stream.sequence_number, stream.timestamp));
+        self.streams.insert(key.0, Stream { peer, ssrc, sequence_number, timestamp, link, received_sequence_number: None });
         self.keys.insert((key.0 / CALLS_PER_SOCKET, peer), key);
-        is_changed
     }
 
     pub fn stop_stream(&mut self, key: CallKey) {
@@ -103,21 +106,29 @@ impl MediaSockets {
             .payload(audio)
             .write_into(&mut packet)
             .expect("one frame fits in MAX_PACKET_BYTES");
-        self.sockets[key.0 / CALLS_PER_SOCKET].send_to(&packet[..length], stream.peer).is_ok()
+        stream.link.can_send() && self.sockets[key.0 / CALLS_PER_SOCKET].send_to(&packet[..length], stream.peer).is_ok()
     }
 
-    /// Returns the next frame of audio on a socket, and skips keep-alive packets.
+    /// Returns the next RTP packet on a socket.
     pub fn receive_packet(&self, socket_index: usize) -> Option<AgentPacket> {
         let mut buffer = [0; MAX_PACKET_BYTES];
         loop {
             let received = receive_with_timestamp(&self.sockets[socket_index], &mut buffer).ok()?;
-            if let (Ok(packet), Some(source)) = (RtpPacket::parse(&buffer[..received.byte_count]), received.source)
-                && packet.payload_type() == PCMU_PAYLOAD_TYPE
-                && let Ok(audio) = packet.payload().try_into()
-            {
-                return Some(AgentPacket { source, time: received.time, audio });
+            if let (Ok(packet), Some(source)) = (RtpPacket::parse(&buffer[..received.byte_count]), received.source){
+                let audio = packet.payload().try_into().ok().filter(|_| packet.payload_type() == PCMU_PAYLOAD_TYPE);
+                return Some(AgentPacket { source, time: received.time, audio, sequence_number: packet.sequence_number() });
             }
         }
+    }
+
+    /// Returns the number of packets lost before `packet`, or `None` if a partition discards it.
+    pub fn accept_packet(&mut self, key: CallKey, packet: &AgentPacket) -> Option<u32> {
+        let stream = self.streams.get_mut(key.0).filter(|stream| stream.link.can_receive())?;
+        let step = stream.received_sequence_number.map_or(1, |previous| packet.sequence_number.wrapping_sub(previous) as i16);
+        if step > 0 {
+            stream.received_sequence_number = Some(packet.sequence_number);
+        }
+        Some(step.max(1) as u32 - 1)
     }
 
     pub fn find_call(&self, socket_index: usize, source: SocketAddr) -> Option<CallKey> {

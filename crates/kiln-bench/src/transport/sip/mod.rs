@@ -130,12 +130,15 @@ impl SipTransport {
             State::Closing(Disconnection::LineFailure) => build_head("BYE") + "Reason: Q.850;cause=38\r\n" + &build_tail(None),
             State::Established => return,
         };
-        send_datagram(&self.signalling, &text, call.dialog.peer);
+        send_datagram(&self.signalling, &self.balancer, &text, call.dialog.peer);
     }
 
     fn read_signalling(&mut self) -> Result<()> {
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
         while let Ok((length, source)) = self.signalling.recv_from(&mut buffer) {
+            if !self.balancer.find_link(source).can_receive() {
+ continue;
+ }
             let result = Message::parse(&buffer[..length]).and_then(|message| match message.get_status() {
                 Some(..200) => Ok(()),
                 Some(status) => self.handle_response(&message, status, source),
@@ -158,7 +161,7 @@ impl SipTransport {
         let is_accepted = status < 300;
         let send_request = |method, transaction| {
             let text = dialog.build_request_head(method, transaction, self.local_address) + &build_tail(None);
-            send_datagram(&self.signalling, &text, source);
+            send_datagram(&self.signalling, &self.balancer, &text, source);
         };
         send_request("ACK", if is_accepted { "ACK" } else { "INVITE" });
         let Some((key, call)) = key.and_then(|key| Some((key, self.calls.get_mut(key.0)?))) else {
@@ -171,7 +174,7 @@ impl SipTransport {
         match call.state {
             State::Inviting { .. } if is_accepted => {
                 (call.state, call.dialog) = (State::Established, dialog);
-                self.media.set_peer(key, response.get_media_address()?);
+                self.media.set_peer(key, response.get_media_address()?, self.balancer.find_link(source));
                 let call_id = response.get_header("X-Kiln-Call-Id")?.parse()?;
                 self.events.push_back(TransportEvent::new(key, TransportEventKind::Answered(call_id)));
                 Ok(())
@@ -184,7 +187,7 @@ impl SipTransport {
     fn handle_request(&mut self, request: &Message, source: SocketAddr) -> Result<()> {
         let (sequence, method) = request.get_sequence()?;
         let key = self.keys.get(request.get_header("Call-ID")?).copied();
-        let respond = |status_line: &str, answer: Option<(&str, &str)>| send_datagram(&self.signalling, &request.build_response(status_line, answer), source);
+        let respond = |status_line: &str, answer: Option<(&str, &str)>| send_datagram(&self.signalling, &self.balancer, &request.build_response(status_line, answer), source);
         match (method, key.and_then(|key| Some((key, self.calls.get_mut(key.0)?)))) {
             ("ACK", _) => {}
             (_, None) => respond("481 Call/Transaction Does Not Exist", None),
@@ -194,7 +197,8 @@ impl SipTransport {
                 let is_retransmission = std::mem::replace(&mut call.remote_sequence, sequence) == sequence;
                 call.dialog.target_uri = request.get_contact()?.to_owned();
                 call.dialog.peer = source;
-                if self.media.set_peer(key, request.get_media_address()?) || !is_retransmission {
+                if !is_retransmission {
+ self.media.set_peer(key, request.get_media_address()?, self.balancer.find_link(source));
                     self.events.push_back(TransportEvent::new(key, TransportEventKind::LegReplaced));
                 }
             }
@@ -230,9 +234,12 @@ impl SipTransport {
                 // The message that announces this source may still be unread.
                 self.read_signalling()?;
             }
-            if let Some(call) = self.media.find_call(socket_index, packet.source) {
-                let kind = TransportEventKind::AgentFrame { audio: packet.audio, position: None };
-                self.events.push_back(TransportEvent { call, time: packet.time, kind });
+            if let Some(call) = self.media.find_call(socket_index, packet.source)
+                && let Some(lost_count) = self.media.accept_packet(call, &packet)
+            {
+                let loss = (lost_count > 0).then_some(TransportEventKind::AgentPacketsLost(lost_count));
+                let frame = packet.audio.map(|audio| TransportEventKind::AgentFrame { audio, position: None });
+                self.events.extend(loss.into_iter().chain(frame).map(|kind| TransportEvent { call, time: packet.time, kind }));
             }
         }
         Ok(())
@@ -268,8 +275,10 @@ impl SipTransport {
 }
 
 /// A failed send is a lost datagram, which one side retransmits.
-fn send_datagram(socket: &UdpSocket, text: &str, destination: SocketAddr) {
-    let _ = socket.send_to(text.as_bytes(), destination);
+fn send_datagram(socket: &UdpSocket, balancer: &Balancer, text: &str, destination: SocketAddr) {
+    if balancer.find_link(destination).can_send() {
+ let _ = socket.send_to(text.as_bytes(), destination);
+}
 }
 
 impl Transport for SipTransport {

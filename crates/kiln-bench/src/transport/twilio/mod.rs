@@ -12,7 +12,7 @@ use kiln_protocol::{Audio, Timestamp, ZONE_COUNT};
 use mio::{Events, Poll, Token, Waker};
 
 use self::stream::{MediaStream, StreamEvent};
-use self::webhook::{Instruction, StreamTarget, WebhookClient};
+use self::webhook::{Instruction, REQUEST_TIMEOUT, StreamTarget, WebhookClient};
 use super::balancer::Balancer;
 use super::{CallKey, DenseMap, Disconnection, GatewayAddress, NetworkTransport, Transport, TransportEvent, TransportEventKind, poll_sockets};
 
@@ -57,6 +57,8 @@ pub(super) struct TwilioTransport {
     /// By gateway index.
     liveness: Vec<Liveness>,
     calls: DenseMap<Call>,
+    /// Abandoned streams and their gateways' indexes, kept open so that no close crosses a partition.
+    partitioned_streams: Vec<(usize, MediaStream)>,
     events: VecDeque<TransportEvent>,
     next_scan: Timestamp,
 }
@@ -71,6 +73,7 @@ impl TwilioTransport {
             balancer: Balancer::new(gateways)?,
             liveness: vec![Liveness::default(); gateways.len()],
             calls: DenseMap::new(),
+            partitioned_streams: Vec::new(),
             events: VecDeque::new(),
             next_scan: Timestamp::ZERO,
         })
@@ -83,6 +86,11 @@ impl TwilioTransport {
         call.attempts.get_or_insert((0, now)).0 += 1;
         call.deadline = None;
         call.gateway_index = self.balancer.choose_gateway(now, zone);
+        if !self.balancer.get_link(call.gateway_index).can_receive() {
+            self.balancer.report_failure(now, call.gateway_index);
+            call.deadline = Some(now + REQUEST_TIMEOUT);
+            return;
+        }
         let path = call.target.as_ref().filter(|_| call.is_answered).map_or("/twilio/voice", |target| &target.redirect_path);
         let url = format!("http://{}{path}", self.balancer.get_address(call.gateway_index));
         self.webhook.post_webhook(key, &url, &call.call_sid, &call.caller_number);
@@ -118,6 +126,9 @@ impl TwilioTransport {
     fn read_stream(&mut self, key: CallKey, is_closed: bool) -> Result<()> {
         let Some(call) = self.calls.get_mut(key.0) else { return Ok(()) };
         let (Some(stream), Some(target)) = (&mut call.stream, &call.target) else { return Ok(()) };
+        if !self.balancer.get_link(call.gateway_index).can_receive() {
+            return Ok(());
+        }
         let was_started = stream.is_started();
         stream.handle_readiness(|event| {
             self.events.push_back(match event {
@@ -144,8 +155,8 @@ impl TwilioTransport {
     fn handle_failure(&mut self, key: CallKey, cause: &anyhow::Error) {
         let Some(call) = self.calls.get_mut(key.0) else { return };
         let now = read_clock();
-        if call.stream.take().is_some_and(|stream| stream.is_started()) && !call.is_closing {
-            self.events.push_back(TransportEvent::new(key, TransportEventKind::LegLost));
+        if let Some(stream) = call.stream.take().filter(|_| !self.balancer.get_link(call.gateway_index).can_send()) {
+            self.partitioned_streams.push((call.gateway_index, stream));
         }
         let (attempt_count, first_attempt) = call.attempts.unwrap_or((0, now));
         let is_exhausted = if call.is_answered { now - first_attempt > RECONNECT_TIMEOUT } else { attempt_count >= ZONE_COUNT };
@@ -159,6 +170,7 @@ impl TwilioTransport {
     }
 
     fn check_timeouts(&mut self, now: Timestamp) {
+        self.partitioned_streams.retain(|(index, _)| !self.balancer.get_link(*index).can_send());
         let mut is_silent = vec![false; self.liveness.len()];
         for (index, liveness) in self.liveness.iter_mut().enumerate() {
             // An old ping proves nothing if its stream closed and no later one was sent.
@@ -216,14 +228,17 @@ impl Transport for TwilioTransport {
     fn send_frame(&mut self, now: Timestamp, key: CallKey, audio: Option<&Audio>) -> bool {
         let Some(call) = self.calls.get_mut(key.0) else { return false };
         let Some(stream) = call.stream.as_mut().filter(|stream| stream.is_started()) else { return false };
-        let mut result = stream.send_frame(audio);
+        let can_send = self.balancer.get_link(call.gateway_index).can_send();
+        let mut result = stream.send_frame(audio.filter(|_| can_send));
         let liveness = &mut self.liveness[call.gateway_index];
         if now - liveness.last_ping >= SCAN_INTERVAL {
             liveness.last_ping = now;
             liveness.unanswered_since.get_or_insert(now);
-            result = result.and_then(|()| stream.send_ping());
+            if can_send {
+ result = result.and_then(|()| stream.send_ping());
+}
         }
-        result.inspect_err(|error| self.handle_failure(key, error)).is_ok()
+        result.inspect_err(|error| self.handle_failure(key, error)).is_ok() && can_send
     }
 
     fn disconnect(&mut self, key: CallKey, disconnection: Disconnection) {

@@ -12,7 +12,7 @@ use kiln_protocol::CallId;
 use crate::transport::CallKey;
 
 pub(super) const SIGNATURE_HEADER: &str = "x-twilio-signature";
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The first verb of a TwiML document that decides the call's fate.
 #[derive(Debug)]
