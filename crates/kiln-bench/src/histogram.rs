@@ -40,12 +40,19 @@ impl LatencyHistogram {
     }
 
     fn record_micros(&mut self, microseconds: u64, count: u64) {
-        self.finite_us.record_n(microseconds.min(MAX_SAMPLE_US), count).expect("the histogram resizes itself");
+        self.finite_us
+            .record_n(microseconds.min(MAX_SAMPLE_US), count)
+            .expect("the histogram resizes itself");
     }
 
     /// Adds the samples of a node's status histogram, each at its bucket's upper bound.
     pub(crate) fn add_node_histogram(&mut self, histogram: &kiln_protocol::node::Histogram) {
-        for (index, &count) in histogram.counts.iter().enumerate().filter(|(_, count)| **count > 0) {
+        for (index, &count) in histogram
+            .counts
+            .iter()
+            .enumerate()
+            .filter(|(_, count)| **count > 0)
+        {
             match kiln_protocol::node::Histogram::BOUNDS_MS.get(index) {
                 Some(bound_ms) => self.record_micros((bound_ms * 1000.0) as u64, count),
                 None => self.infinite_count += count,
@@ -64,27 +71,36 @@ impl LatencyHistogram {
         let mut cumulative_count = 0;
         self.finite_us.iter_recorded().find_map(|bucket| {
             cumulative_count += bucket.count_at_value();
-            (cumulative_count >= rank).then(|| (bucket.value_iterated_to() as f64 / 100.0).round() / 10.0)
+            (cumulative_count >= rank)
+                .then(|| (bucket.value_iterated_to() as f64 / 100.0).round() / 10.0)
         })
     }
 }
 
 impl Default for LatencyHistogram {
     fn default() -> Self {
-        Self { finite_us: Histogram::new(3).expect("3 is a valid precision"), infinite_count: 0 }
+        Self {
+            finite_us: Histogram::new(3).expect("3 is a valid precision"),
+            infinite_count: 0,
+        }
     }
 }
 
 impl Merge for LatencyHistogram {
     fn merge(&mut self, other: &Self) {
-        self.finite_us.add(&other.finite_us).expect("the histogram resizes itself");
+        self.finite_us
+            .add(&other.finite_us)
+            .expect("the histogram resizes itself");
         self.infinite_count += other.infinite_count;
     }
 }
 
 impl From<SparseHistogram> for LatencyHistogram {
     fn from(sparse: SparseHistogram) -> Self {
-        let mut histogram = Self { infinite_count: sparse.infinite_count, ..Self::default() };
+        let mut histogram = Self {
+            infinite_count: sparse.infinite_count,
+            ..Self::default()
+        };
         for (microseconds, count) in sparse.buckets {
             histogram.record_micros(microseconds, count);
         }
@@ -94,8 +110,14 @@ impl From<SparseHistogram> for LatencyHistogram {
 
 impl From<LatencyHistogram> for SparseHistogram {
     fn from(histogram: LatencyHistogram) -> Self {
-        let buckets = histogram.finite_us.iter_recorded().map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value()));
-        Self { buckets: buckets.collect(), infinite_count: histogram.infinite_count }
+        let buckets = histogram
+            .finite_us
+            .iter_recorded()
+            .map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value()));
+        Self {
+            buckets: buckets.collect(),
+            infinite_count: histogram.infinite_count,
+        }
     }
 }
 
@@ -113,6 +135,9 @@ mod tests {
         let copy = serde_json::from_str(&serde_json::to_string(&histogram).unwrap()).unwrap();
         histogram.merge(&copy);
         assert_eq!(histogram.get_count(), 20);
-        assert_eq!([0.5, 0.9, 0.91].map(|quantile| histogram.get_quantile_ms(quantile)), [Some(5.0), Some(9.0), None]);
+        assert_eq!(
+            [0.5, 0.9, 0.91].map(|quantile| histogram.get_quantile_ms(quantile)),
+            [Some(5.0), Some(9.0), None]
+        );
     }
 }

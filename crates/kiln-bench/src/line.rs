@@ -36,7 +36,8 @@ impl Line {
             rng,
             delay: convert_ms(trunk.delay_ms),
             jitter_ms: Some(trunk.jitter_ms),
-            burst_start_probability: burst_end_probability * trunk.loss_probability / (1.0 - trunk.loss_probability),
+            burst_start_probability: burst_end_probability * trunk.loss_probability
+                / (1.0 - trunk.loss_probability),
             burst_continue_probability: 1.0 - burst_end_probability,
             previous: Transit::default(),
         }
@@ -56,9 +57,15 @@ impl Line {
 
     /// Draws the transit of the frame that enters the line at `send_time`.
     pub fn transmit_frame(&mut self, send_time: Duration) -> Transit {
-        let jitter = self.jitter_ms.as_ref().map_or(Duration::ZERO, |jitter| draw_ms(jitter, &mut self.rng));
-        let loss_probability =
-            if self.previous.is_lost { self.burst_continue_probability } else { self.burst_start_probability };
+        let jitter = self
+            .jitter_ms
+            .as_ref()
+            .map_or(Duration::ZERO, |jitter| draw_ms(jitter, &mut self.rng));
+        let loss_probability = if self.previous.is_lost {
+            self.burst_continue_probability
+        } else {
+            self.burst_start_probability
+        };
         self.previous = Transit {
             arrival_time: (send_time + self.delay + jitter).max(self.previous.arrival_time),
             is_lost: self.rng.random::<f64>() < loss_probability,
@@ -75,17 +82,29 @@ mod tests {
     #[test]
     fn loss_share_burst_length_and_order_match_the_trunk() {
         let mut trunk = Workload::get_stock("peak").unwrap().trunks["carrier_b"].clone();
-        (trunk.loss_probability, trunk.loss_burst_frames, trunk.delay_ms) = (0.05, 3.0, 30.0);
+        (
+            trunk.loss_probability,
+            trunk.loss_burst_frames,
+            trunk.delay_ms,
+        ) = (0.05, 3.0, 30.0);
         let mut line = Line::new(&trunk, derive_rng(1, "line", 0));
-        let transits: Vec<_> = (0..200_000).map(|index| line.transmit_frame(FRAME_DURATION * index)).collect();
+        let transits: Vec<_> = (0..200_000)
+            .map(|index| line.transmit_frame(FRAME_DURATION * index))
+            .collect();
 
         let lost_count = transits.iter().filter(|transit| transit.is_lost).count() as f64;
-        let burst_count = transits.windows(2).filter(|pair| !pair[0].is_lost && pair[1].is_lost).count() as f64;
+        let burst_count = transits
+            .windows(2)
+            .filter(|pair| !pair[0].is_lost && pair[1].is_lost)
+            .count() as f64;
         assert!((lost_count / 200_000.0 - 0.05).abs() < 0.004);
         assert!((lost_count / burst_count - 3.0).abs() < 0.2);
         assert!(transits.is_sorted_by_key(|transit| transit.arrival_time));
 
-        let mut delays: Vec<_> = (0..).zip(&transits).map(|(index, transit)| transit.arrival_time - FRAME_DURATION * index).collect();
+        let mut delays: Vec<_> = (0..)
+            .zip(&transits)
+            .map(|(index, transit)| transit.arrival_time - FRAME_DURATION * index)
+            .collect();
         delays.sort();
         assert!(delays[100_000].abs_diff(Duration::from_millis(32)) < Duration::from_micros(100));
     }

@@ -161,16 +161,23 @@ pub(crate) struct TurnLabels<'a> {
 impl Metrics {
     pub(crate) fn record_turn(&mut self, turn: &TurnMeasurement, labels: &TurnLabels) {
         if turn.has_failover {
- self.failover_dead_air.record(turn.dead_air);
- }
+            self.failover_dead_air.record(turn.dead_air);
+        }
         let latency = turn.get_voice_to_voice();
-        self.series.entry(get_window_index(turn.end_time)).or_default().record_or_infinite(latency);
+        self.series
+            .entry(get_window_index(turn.end_time))
+            .or_default()
+            .record_or_infinite(latency);
         match labels.period {
             Period::WarmUp => self.warm_up_turns.record_turn(turn),
             Period::Fault => self.fault_turns.record_turn(turn),
             Period::Steady => {
                 self.steady_turns.record_turn(turn);
-                let tool_use = if turn.kind.uses_tool() { "tool" } else { "no_tool" };
+                let tool_use = if turn.kind.uses_tool() {
+                    "tool"
+                } else {
+                    "no_tool"
+                };
                 for (split, key) in [
                     (&mut self.by_caller_type, labels.caller_type),
                     (&mut self.by_trunk, labels.trunk),
@@ -179,7 +186,10 @@ impl Metrics {
                     split.entry(key.to_owned()).or_default().record_turn(turn);
                 }
                 let window_index = get_window_index(turn.end_time - labels.warm_up_end);
-                self.windows.entry(window_index).or_default().record_or_infinite(latency);
+                self.windows
+                    .entry(window_index)
+                    .or_default()
+                    .record_or_infinite(latency);
             }
         }
     }
@@ -207,9 +217,11 @@ impl TurnMetrics {
             self.complete_replies += 1;
             self.reply_words += turn.reply_word_count;
         }
-        self.voice_to_voice.record_or_infinite(turn.get_voice_to_voice());
+        self.voice_to_voice
+            .record_or_infinite(turn.get_voice_to_voice());
         if turn.kind.uses_tool() && (turn.answer_delay.is_some() || turn.is_answer_missing) {
-            self.answer.record_or_infinite(turn.answer_delay.filter(|_| !turn.is_cut_off));
+            self.answer
+                .record_or_infinite(turn.answer_delay.filter(|_| !turn.is_cut_off));
         }
         if let Some(duration) = turn.barge_in_silence {
             self.barge_in_silence.record(duration);

@@ -9,7 +9,10 @@ use rand::{Rng, SeedableRng};
 /// Derives the seed of the stream named by `label` and `index` from `seed`.
 pub(crate) fn derive_seed(seed: u64, label: &str, index: u64) -> u64 {
     use xxhash_rust::xxh3::xxh3_64_with_seed;
-    xxh3_64_with_seed(&index.to_le_bytes(), xxh3_64_with_seed(label.as_bytes(), seed))
+    xxh3_64_with_seed(
+        &index.to_le_bytes(),
+        xxh3_64_with_seed(label.as_bytes(), seed),
+    )
 }
 
 /// Creates the generator of the stream named by `label` and `index`.

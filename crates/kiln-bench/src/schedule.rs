@@ -54,18 +54,30 @@ impl Schedule {
             let load = match phase.concurrency_fraction {
                 Some(fraction) => {
                     let end_target = scale_fraction(fraction, rated_calls);
-                    Load::Closed { start_target: std::mem::replace(&mut target, end_target), end_target }
+                    Load::Closed {
+                        start_target: std::mem::replace(&mut target, end_target),
+                        end_target,
+                    }
                 }
-                None => Load::Open { arrivals_per_s: phase.arrival_fraction_per_s.unwrap_or(0.0) * calls },
+                None => Load::Open {
+                    arrivals_per_s: phase.arrival_fraction_per_s.unwrap_or(0.0) * calls,
+                },
             };
             let start = schedule.get_end();
-            schedule.phases.push(ScheduledPhase { interval: start..start + scale(phase.duration_s), load });
+            schedule.phases.push(ScheduledPhase {
+                interval: start..start + scale(phase.duration_s),
+                load,
+            });
         }
 
         let mut log_outages: Vec<(Option<u32>, Range<Duration>)> = Vec::new();
         for fault in &workload.faults {
             let interval = scale(fault.at_s)..scale(fault.at_s + fault.duration_s);
-            if let Some(index) = fault.trunk.as_ref().and_then(|name| workload.trunks.get_index_of(name)) {
+            if let Some(index) = fault
+                .trunk
+                .as_ref()
+                .and_then(|name| workload.trunks.get_index_of(name))
+            {
                 schedule.trunk_outages.push((index, interval.clone()));
             }
             if removes_zone_replicas(fault) {
@@ -103,17 +115,25 @@ impl Schedule {
 
     /// Returns the end of the last phase.
     pub fn get_end(&self) -> Duration {
-        self.phases.last().map_or(Duration::ZERO, |phase| phase.interval.end)
+        self.phases
+            .last()
+            .map_or(Duration::ZERO, |phase| phase.interval.end)
     }
 
     /// Returns the end of the first phase.
     pub fn get_warm_up_end(&self) -> Duration {
-        self.phases.first().map_or(Duration::ZERO, |phase| phase.interval.end)
+        self.phases
+            .first()
+            .map_or(Duration::ZERO, |phase| phase.interval.end)
     }
 
     /// Returns the period of a wait from `start` to `end`. Any overlap with a fault window counts.
     pub fn get_interval_period(&self, start: Duration, end: Duration) -> Period {
-        if self.fault_intervals.iter().any(|fault| fault.start <= end && start < fault.end + FAULT_WINDOW_TAIL) {
+        if self
+            .fault_intervals
+            .iter()
+            .any(|fault| fault.start <= end && start < fault.end + FAULT_WINDOW_TAIL)
+        {
             Period::Fault
         } else if start < self.get_warm_up_end() {
             Period::WarmUp
@@ -124,8 +144,13 @@ impl Schedule {
 
     /// Returns the time since the start of the latest fault whose window contains `time`.
     pub(crate) fn get_fault_age(&self, time: Duration) -> Option<Duration> {
-        let faults = self.fault_intervals.iter().filter(|fault| time < fault.end + FAULT_WINDOW_TAIL);
-        faults.filter_map(|fault| time.checked_sub(fault.start)).min()
+        let faults = self
+            .fault_intervals
+            .iter()
+            .filter(|fault| time < fault.end + FAULT_WINDOW_TAIL);
+        faults
+            .filter_map(|fault| time.checked_sub(fault.start))
+            .min()
     }
 
     /// Returns whether any fault is scheduled or declared.
@@ -137,8 +162,15 @@ impl Schedule {
     pub fn get_mean_target(&self) -> Option<f64> {
         let mut call_seconds = 0.0;
         for phase in self.phases.get(1..).filter(|phases| !phases.is_empty())? {
-            let Load::Closed { start_target, end_target } = phase.load else { return None };
-            call_seconds += start_target.midpoint(end_target) * get_length(&phase.interval).as_secs_f64();
+            let Load::Closed {
+                start_target,
+                end_target,
+            } = phase.load
+            else {
+                return None;
+            };
+            call_seconds +=
+                start_target.midpoint(end_target) * get_length(&phase.interval).as_secs_f64();
         }
         Some(call_seconds / (self.get_end() - self.get_warm_up_end()).as_secs_f64())
     }
@@ -155,30 +187,49 @@ impl Schedule {
     /// Returns the first time from `earliest` on at which the closed-loop target exceeds `slot`.
     pub(crate) fn find_slot_activation(&self, slot: u64, earliest: Duration) -> Option<Duration> {
         let slot = slot as f64;
-        self.phases.iter().filter(|phase| phase.interval.end > earliest).find_map(|phase| {
-            let Load::Closed { start_target, end_target } = phase.load else { return None };
-            let length = get_length(&phase.interval);
-            let time = earliest.max(phase.interval.start);
-            let progress = (time - phase.interval.start).div_duration_f64(length);
-            if start_target + (end_target - start_target) * progress > slot {
-                return Some(time);
-            }
-            let crossing = (slot - start_target) / (end_target - start_target);
-            (end_target > slot).then(|| time.max(phase.interval.start + length.mul_f64(crossing)))
-        })
+        self.phases
+            .iter()
+            .filter(|phase| phase.interval.end > earliest)
+            .find_map(|phase| {
+                let Load::Closed {
+                    start_target,
+                    end_target,
+                } = phase.load
+                else {
+                    return None;
+                };
+                let length = get_length(&phase.interval);
+                let time = earliest.max(phase.interval.start);
+                let progress = (time - phase.interval.start).div_duration_f64(length);
+                if start_target + (end_target - start_target) * progress > slot {
+                    return Some(time);
+                }
+                let crossing = (slot - start_target) / (end_target - start_target);
+                (end_target > slot)
+                    .then(|| time.max(phase.interval.start + length.mul_f64(crossing)))
+            })
     }
 
     pub(crate) fn get_phase_index(&self, time: Duration) -> usize {
-        self.phases.iter().rposition(|phase| phase.interval.start <= time).unwrap_or(0)
+        self.phases
+            .iter()
+            .rposition(|phase| phase.interval.start <= time)
+            .unwrap_or(0)
     }
 
     pub(crate) fn is_trunk_down(&self, trunk_index: usize, time: Duration) -> bool {
-        self.trunk_outages.iter().any(|(index, interval)| *index == trunk_index && interval.contains(&time))
+        self.trunk_outages
+            .iter()
+            .any(|(index, interval)| *index == trunk_index && interval.contains(&time))
     }
 
     /// Returns the length of `interval`, less its time without a quorum.
     pub(crate) fn get_time_with_quorum(&self, interval: Range<Duration>) -> Duration {
-        let outage = self.quorum_outages.iter().map(|outage| get_length(&intersect(outage, &interval))).sum();
+        let outage = self
+            .quorum_outages
+            .iter()
+            .map(|outage| get_length(&intersect(outage, &interval)))
+            .sum();
         get_length(&interval).saturating_sub(outage)
     }
 }

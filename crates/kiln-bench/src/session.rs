@@ -72,16 +72,36 @@ pub(crate) struct Session<B> {
 
 impl<B: Behavior> Session<B> {
     pub fn new(behavior: B, settings: SessionSettings) -> Self {
-        let SessionSettings { key, call_id, seed, trunk, run_start, answer_time, .. } = settings;
-        let create_line = |label| trunk.map_or_else(Line::new_ideal, |trunk| Line::new(trunk, derive_rng(seed, label, 0)));
+        let SessionSettings {
+            key,
+            call_id,
+            seed,
+            trunk,
+            run_start,
+            answer_time,
+            ..
+        } = settings;
+        let create_line = |label| {
+            trunk.map_or_else(Line::new_ideal, |trunk| {
+                Line::new(trunk, derive_rng(seed, label, 0))
+            })
+        };
         let round_trip_delay = convert_ms(trunk.map_or(0.0, |trunk| trunk.delay_ms * 2.0));
-        let transport = if settings.has_acknowledgements { kiln_check::Transport::Ingest } else { kiln_check::Transport::Carrier };
+        let transport = if settings.has_acknowledgements {
+            kiln_check::Transport::Ingest
+        } else {
+            kiln_check::Transport::Carrier
+        };
         let mut uplink = create_line("uplink");
         let frame_time = answer_time + FRAME_DURATION;
         Self {
             call_id,
             answer_time,
-            caller: Caller::new(behavior, TurnMeter::new(Rc::clone(&settings.schedule), round_trip_delay), answer_time),
+            caller: Caller::new(
+                behavior,
+                TurnMeter::new(Rc::clone(&settings.schedule), round_trip_delay),
+                answer_time,
+            ),
             key,
             run_start,
             transit: uplink.transmit_frame(frame_time),
@@ -92,7 +112,12 @@ impl<B: Behavior> Session<B> {
             frame_time,
             downlink_frames: VecDeque::new(),
             turn: None,
-            observation: CallObservation::new(transport, settings.caller_number, Some(call_id), run_start + answer_time),
+            observation: CallObservation::new(
+                transport,
+                settings.caller_number,
+                Some(call_id),
+                run_start + answer_time,
+            ),
             acknowledgements: Acknowledgements {
                 is_enabled: settings.has_acknowledgements,
                 schedule: settings.schedule,
@@ -110,13 +135,24 @@ impl<B: Behavior> Session<B> {
     }
 
     /// Sends the frames that are due at `clock`. An error is the reason why the caller hangs up.
-    pub fn send_due_frames(&mut self, clock: Timestamp, transport: &mut (impl Transport + ?Sized), metrics: &mut Metrics) -> Result<(), EndReason> {
+    pub fn send_due_frames(
+        &mut self,
+        clock: Timestamp,
+        transport: &mut (impl Transport + ?Sized),
+        metrics: &mut Metrics,
+    ) -> Result<(), EndReason> {
         let now = clock - self.run_start;
         while self.transit.arrival_time <= now {
-            while let Some(frame) = self.downlink_frames.pop_front_if(|frame| frame.time <= self.frame_time) {
+            while let Some(frame) = self
+                .downlink_frames
+                .pop_front_if(|frame| frame.time <= self.frame_time)
+            {
                 self.caller.handle_agent_frame(&frame);
             }
-            let CallerOutput { content, started_turn } = self.caller.poll_frame(self.frame_time)?;
+            let CallerOutput {
+                content,
+                started_turn,
+            } = self.caller.poll_frame(self.frame_time)?;
             if let Some(utterance) = started_turn {
                 self.turn = Some((utterance, 0));
             }
@@ -125,15 +161,22 @@ impl<B: Behavior> Session<B> {
             let audio = self.encoder.encode_frame(&content);
             let audio = (!self.transit.is_lost).then_some(&audio);
             let is_sent = transport.send_frame(clock, self.key, audio);
-            self.observation.record_caller_frame(clock, audio.filter(|_| is_sent));
+            self.observation
+                .record_caller_frame(clock, audio.filter(|_| is_sent));
             if self.transit.is_lost {
                 self.caller.meter.note_disturbance(self.frame_time);
-                self.caller.timeline.push((self.frame_time, CallEvent::FrameLost(self.sequence)));
+                self.caller
+                    .timeline
+                    .push((self.frame_time, CallEvent::FrameLost(self.sequence)));
             }
             if self.acknowledgements.is_enabled {
-                self.acknowledgements.due_times.push_back(self.transit.arrival_time);
+                self.acknowledgements
+                    .due_times
+                    .push_back(self.transit.arrival_time);
             }
-            metrics.generator_lateness.record(now - self.transit.arrival_time);
+            metrics
+                .generator_lateness
+                .record(now - self.transit.arrival_time);
 
             self.sequence += 1;
             self.frame_time += FRAME_DURATION;
@@ -144,41 +187,75 @@ impl<B: Behavior> Session<B> {
 
     /// Records the word that starts with the next frame, if there is one.
     fn observe_word(&mut self, content: &ScriptFrame) {
-        let ScriptFrame::Caller(word) = content else { return };
+        let ScriptFrame::Caller(word) = content else {
+            return;
+        };
         if word.position > 0 {
             return;
         }
-        let mut kind = if phrases::BACKCHANNELS.contains(&word.text.as_str()) { WordKind::Backchannel } else { WordKind::Speech };
-        if let Some((utterance, index)) = self.turn.as_mut().filter(|(utterance, index)| *index < utterance.words.len()) {
+        let mut kind = if phrases::BACKCHANNELS.contains(&word.text.as_str()) {
+            WordKind::Backchannel
+        } else {
+            WordKind::Speech
+        };
+        if let Some((utterance, index)) = self
+            .turn
+            .as_mut()
+            .filter(|(utterance, index)| *index < utterance.words.len())
+        {
             match (utterance.kind, utterance.words[..*index].last()) {
-                (TurnKind::Approval | TurnKind::WithdrawnApproval, None) => self.observation.record_approval(self.sequence),
-                (TurnKind::WithdrawnApproval, Some(previous)) if previous.boundary == Boundary::Correction => self.observation.record_withdrawal(self.sequence),
+                (TurnKind::Approval | TurnKind::WithdrawnApproval, None) => {
+                    self.observation.record_approval(self.sequence)
+                }
+                (TurnKind::WithdrawnApproval, Some(previous))
+                    if previous.boundary == Boundary::Correction =>
+                {
+                    self.observation.record_withdrawal(self.sequence)
+                }
                 _ if utterance.is_inside_number(*index) => kind = WordKind::InsideNumber,
                 _ => {}
             }
             *index += 1;
         }
-        self.observation.record_word(word.text, self.sequence, word.frame_count.into(), kind);
+        self.observation
+            .record_word(word.text, self.sequence, word.frame_count.into(), kind);
     }
 
     /// Handles an event of this call. An error is the reason why the call ends.
-    pub fn handle_event(&mut self, event: &TransportEvent, metrics: &mut Metrics) -> Result<(), EndReason> {
+    pub fn handle_event(
+        &mut self,
+        event: &TransportEvent,
+        metrics: &mut Metrics,
+    ) -> Result<(), EndReason> {
         let time = event.time - self.run_start;
         match &event.kind {
             TransportEventKind::AgentFrame { audio, position } => {
                 if let Some(ScriptFrame::Agent(word)) = decode_word(audio) {
-                    self.observation.record_agent_frame(event.time, &word, *position);
-                    let Transit { arrival_time, is_lost } = self.downlink.transmit_frame(time);
-                    self.downlink_frames.push_back(HeardFrame { time: arrival_time, edge_time: time, is_lost, word });
+                    self.observation
+                        .record_agent_frame(event.time, &word, *position);
+                    let Transit {
+                        arrival_time,
+                        is_lost,
+                    } = self.downlink.transmit_frame(time);
+                    self.downlink_frames.push_back(HeardFrame {
+                        time: arrival_time,
+                        edge_time: time,
+                        is_lost,
+                        word,
+                    });
                 }
             }
-            TransportEventKind::AgentPacketsLost(packet_count) => self.observation.record_agent_packet_loss(*packet_count),
+            TransportEventKind::AgentPacketsLost(packet_count) => {
+                self.observation.record_agent_packet_loss(*packet_count)
+            }
             TransportEventKind::Acknowledged(frame_count) => {
                 self.observation.record_acknowledged(*frame_count);
-                self.acknowledgements.handle_acknowledgement(time, *frame_count, metrics);
+                self.acknowledgements
+                    .handle_acknowledgement(time, *frame_count, metrics);
             }
             TransportEventKind::Resumed => {
-                self.acknowledgements.is_hit_by_fault |= self.acknowledgements.schedule.get_fault_age(time).is_some();
+                self.acknowledgements.is_hit_by_fault |=
+                    self.acknowledgements.schedule.get_fault_age(time).is_some();
                 self.note_failover(time, metrics);
             }
             TransportEventKind::LegReplaced => {
@@ -188,11 +265,15 @@ impl<B: Behavior> Session<B> {
                 self.note_failover(time, metrics);
             }
             TransportEventKind::AgentDisconnected(cause) => {
-                self.caller.timeline.push((time, CallEvent::Disconnected(cause.clone())));
+                self.caller
+                    .timeline
+                    .push((time, CallEvent::Disconnected(cause.clone())));
                 return Err(self.caller.classify_disconnection());
             }
             TransportEventKind::Released(cause) => {
-                self.caller.timeline.push((time, CallEvent::Disconnected(cause.clone())));
+                self.caller
+                    .timeline
+                    .push((time, CallEvent::Disconnected(cause.clone())));
                 return Err(EndReason::Dropped);
             }
             TransportEventKind::Answered(_) => {}
@@ -207,18 +288,43 @@ impl<B: Behavior> Session<B> {
     }
 
     /// Hangs up and finishes the open turns.
-    pub fn end_call(&mut self, time: Duration, reason: EndReason, transport: &mut (impl Transport + ?Sized)) {
+    pub fn end_call(
+        &mut self,
+        time: Duration,
+        reason: EndReason,
+        transport: &mut (impl Transport + ?Sized),
+    ) {
         for frame in self.downlink_frames.drain(..) {
             self.caller.handle_agent_frame(&frame);
         }
         self.caller.end_call(time, reason);
-        transport.disconnect(self.key, if reason == EndReason::TrunkFailure { Disconnection::LineFailure } else { Disconnection::HangUp });
+        transport.disconnect(
+            self.key,
+            if reason == EndReason::TrunkFailure {
+                Disconnection::LineFailure
+            } else {
+                Disconnection::HangUp
+            },
+        );
     }
 
     /// Separates an ended call's caller, who may redial, from the wait for its release.
     pub fn close(self, end_reason: EndReason) -> (B, ClosingSession) {
-        let call = FinishedCall { call_id: self.call_id, answer_time: self.answer_time, end_reason, observation: self.observation, timeline: self.caller.timeline };
-        (self.caller.behavior, ClosingSession { call, run_start: self.run_start, acknowledgements: self.acknowledgements })
+        let call = FinishedCall {
+            call_id: self.call_id,
+            answer_time: self.answer_time,
+            end_reason,
+            observation: self.observation,
+            timeline: self.caller.timeline,
+        };
+        (
+            self.caller.behavior,
+            ClosingSession {
+                call,
+                run_start: self.run_start,
+                acknowledgements: self.acknowledgements,
+            },
+        )
     }
 }
 
@@ -233,14 +339,27 @@ impl ClosingSession {
     pub fn handle_event(&mut self, event: &TransportEvent, metrics: &mut Metrics) {
         if let TransportEventKind::Acknowledged(frame_count) = event.kind {
             self.call.observation.record_acknowledged(frame_count);
-            self.acknowledgements.handle_acknowledgement(event.time - self.run_start, frame_count, metrics);
+            self.acknowledgements.handle_acknowledgement(
+                event.time - self.run_start,
+                frame_count,
+                metrics,
+            );
         }
     }
 
     /// Records the failover time, which is infinite if a fault left frames unacknowledged.
     pub fn finish(self, time: Duration, metrics: &mut Metrics) -> FinishedCall {
-        let Acknowledgements { schedule, due_times, longest_wait, is_hit_by_fault, .. } = self.acknowledgements;
-        if due_times.front().is_some_and(|&due_time| schedule.get_interval_period(due_time, time) == Period::Fault) {
+        let Acknowledgements {
+            schedule,
+            due_times,
+            longest_wait,
+            is_hit_by_fault,
+            ..
+        } = self.acknowledgements;
+        if due_times
+            .front()
+            .is_some_and(|&due_time| schedule.get_interval_period(due_time, time) == Period::Fault)
+        {
             metrics.failover.record_or_infinite(None);
         } else if is_hit_by_fault {
             metrics.failover.record(longest_wait);

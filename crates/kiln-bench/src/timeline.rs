@@ -95,11 +95,27 @@ impl fmt::Display for CallEvent {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::TurnStarted(text) => write!(formatter, "says: {text}"),
-            Self::AgentSpoke { text, duration, reply: None } => {
-                write!(formatter, "hears a fixed prompt for {} ms: {text}", duration.as_millis())
+            Self::AgentSpoke {
+                text,
+                duration,
+                reply: None,
+            } => {
+                write!(
+                    formatter,
+                    "hears a fixed prompt for {} ms: {text}",
+                    duration.as_millis()
+                )
             }
-            Self::AgentSpoke { text, duration, reply: Some((epoch, turn, step)) } => {
-                write!(formatter, "hears epoch {epoch} turn {turn} step {step} for {} ms: {text}", duration.as_millis())
+            Self::AgentSpoke {
+                text,
+                duration,
+                reply: Some((epoch, turn, step)),
+            } => {
+                write!(
+                    formatter,
+                    "hears epoch {epoch} turn {turn} step {step} for {} ms: {text}",
+                    duration.as_millis()
+                )
             }
             other => write!(formatter, "{other:?}"),
         }

@@ -16,8 +16,13 @@ macro_rules! include_workloads {
     };
 }
 
-const STOCK_WORKLOADS: &[(&str, &str)] =
-    include_workloads!("peak", "cancellation-storm", "overload", "node-faults", "zone-loss");
+const STOCK_WORKLOADS: &[(&str, &str)] = include_workloads!(
+    "peak",
+    "cancellation-storm",
+    "overload",
+    "node-faults",
+    "zone-loss"
+);
 
 /// Longest phase, in seconds: one week.
 const MAX_PHASE_S: f64 = 604_800.0;
@@ -155,11 +160,18 @@ impl Workload {
     pub fn build_claims_behavior(&self, rated_calls: u32) -> kiln_claims::system::Behavior {
         let claims = &self.claims;
         kiln_claims::system::Behavior {
-            lookup_latency_ms: [claims.lookup_latency_ms.p50(), claims.lookup_latency_ms.p99()],
-            payout_latency_ms: [claims.payout_latency_ms.p50(), claims.payout_latency_ms.p99()],
+            lookup_latency_ms: [
+                claims.lookup_latency_ms.p50(),
+                claims.lookup_latency_ms.p99(),
+            ],
+            payout_latency_ms: [
+                claims.payout_latency_ms.p50(),
+                claims.payout_latency_ms.p99(),
+            ],
             error_probability: claims.error_probability,
             lost_response_probability: claims.lost_response_probability,
-            max_in_flight: (scale_fraction(claims.max_in_flight_fraction, rated_calls) as usize).max(4),
+            max_in_flight: (scale_fraction(claims.max_in_flight_fraction, rated_calls) as usize)
+                .max(4),
             // TOML integers have 63 bits.
             seed: crate::random::derive_seed(self.seed, "claims", 0) >> 1,
         }
@@ -174,14 +186,20 @@ impl Workload {
         }
         let text = std::fs::read_to_string(path).with_context(|| {
             let names: Vec<_> = STOCK_WORKLOADS.iter().map(|(name, _)| *name).collect();
-            format!("cannot read workload {} (built-in names: {})", path.display(), names.join(", "))
+            format!(
+                "cannot read workload {} (built-in names: {})",
+                path.display(),
+                names.join(", ")
+            )
         })?;
         Self::parse(&path.display().to_string(), &text)
     }
 
     /// Returns the built-in workload called `name`.
     pub fn get_stock(name: &str) -> Option<Self> {
-        let (_, text) = STOCK_WORKLOADS.iter().find(|(stock_name, _)| *stock_name == name)?;
+        let (_, text) = STOCK_WORKLOADS
+            .iter()
+            .find(|(stock_name, _)| *stock_name == name)?;
         Some(Self::parse(name, text).expect("a test parses every stock workload"))
     }
 
@@ -193,17 +211,26 @@ impl Workload {
     }
 
     fn validate(&self) -> Result<()> {
-        ensure!(!self.phases.is_empty(), "phase: at least one [[phase]] is required");
+        ensure!(
+            !self.phases.is_empty(),
+            "phase: at least one [[phase]] is required"
+        );
         for (index, phase) in self.phases.iter().enumerate() {
-            self.validate_phase(phase).with_context(|| format!("phase {}", index + 1))?;
+            self.validate_phase(phase)
+                .with_context(|| format!("phase {}", index + 1))?;
         }
         self.traffic.validate().context("traffic")?;
         for (name, trunk) in &self.trunks {
             trunk.validate().with_context(|| format!("trunk.{name}"))?;
         }
-        check_sum("trunk.*.weight", self.trunks.values().map(|trunk| trunk.weight).sum())?;
+        check_sum(
+            "trunk.*.weight",
+            self.trunks.values().map(|trunk| trunk.weight).sum(),
+        )?;
         for (name, caller_type) in &self.caller_types {
-            caller_type.validate().with_context(|| format!("caller.{name}"))?;
+            caller_type
+                .validate()
+                .with_context(|| format!("caller.{name}"))?;
             ensure!(
                 caller_type.digit_turn_probability + self.claims.lookup_probability <= 1.0,
                 "caller.{name}.digit_turn_probability and claims.lookup_probability sum to more than 1"
@@ -211,7 +238,8 @@ impl Workload {
         }
         self.claims.validate().context("claims")?;
         for (index, fault) in self.faults.iter().enumerate() {
-            self.validate_fault(fault).with_context(|| format!("fault {}", index + 1))?;
+            self.validate_fault(fault)
+                .with_context(|| format!("fault {}", index + 1))?;
         }
         Ok(())
     }
@@ -219,24 +247,38 @@ impl Workload {
     fn validate_phase(&self, phase: &Phase) -> Result<()> {
         check_range("duration_s", phase.duration_s, 0.001, MAX_PHASE_S)?;
         match (phase.concurrency_fraction, phase.arrival_fraction_per_s) {
-            (Some(value), None) => check_range("concurrency_fraction", value, 0.0, MAX_LOAD_FRACTION)?,
-            (None, Some(value)) => check_range("arrival_fraction_per_s", value, 0.0, MAX_LOAD_FRACTION)?,
-            _ => bail!("exactly one of concurrency_fraction and arrival_fraction_per_s is required"),
+            (Some(value), None) => {
+                check_range("concurrency_fraction", value, 0.0, MAX_LOAD_FRACTION)?
+            }
+            (None, Some(value)) => {
+                check_range("arrival_fraction_per_s", value, 0.0, MAX_LOAD_FRACTION)?
+            }
+            _ => {
+                bail!("exactly one of concurrency_fraction and arrival_fraction_per_s is required")
+            }
         }
         for (name, &share) in &phase.caller_mix {
-            ensure!(self.caller_types.contains_key(name), "caller_mix.{name}: there is no [caller.{name}] table");
+            ensure!(
+                self.caller_types.contains_key(name),
+                "caller_mix.{name}: there is no [caller.{name}] table"
+            );
             check_probability(&format!("caller_mix.{name}"), share)?;
         }
         check_sum("caller_mix", phase.caller_mix.values().sum())
     }
 
     fn validate_fault(&self, fault: &Fault) -> Result<()> {
-        fault.validate().map_err(|(key, cause)| anyhow::anyhow!("{key}: {cause}"))?;
+        fault
+            .validate()
+            .map_err(|(key, cause)| anyhow::anyhow!("{key}: {cause}"))?;
         let run_s = self.phases.iter().map(|phase| phase.duration_s).sum();
         check_range("at_s", fault.at_s, 0.0, run_s)?;
         check_range("duration_s", fault.duration_s, 0.0, MAX_PHASE_S)?;
         if let Some(name) = &fault.trunk {
-            ensure!(self.trunks.contains_key(name), "trunk: there is no [trunk.{name}] table");
+            ensure!(
+                self.trunks.contains_key(name),
+                "trunk: there is no [trunk.{name}] table"
+            );
         }
         Ok(())
     }
@@ -258,7 +300,12 @@ impl Claims {
         check_probability("lookup_probability", self.lookup_probability)?;
         check_probability("error_probability", self.error_probability)?;
         check_probability("lost_response_probability", self.lost_response_probability)?;
-        check_range("max_in_flight_fraction", self.max_in_flight_fraction, 0.0, MAX_LOAD_FRACTION)
+        check_range(
+            "max_in_flight_fraction",
+            self.max_in_flight_fraction,
+            0.0,
+            MAX_LOAD_FRACTION,
+        )
     }
 }
 
@@ -270,19 +317,35 @@ impl Trunk {
         // At least one delivered frame separates two runs of losses.
         let max_loss = self.loss_burst_frames / (self.loss_burst_frames + 1.0);
         check_range("loss_probability", self.loss_probability, 0.0, max_loss)?;
-        check_range("noise_bursts_per_min", self.noise_bursts_per_min, 0.0, 300.0)
+        check_range(
+            "noise_bursts_per_min",
+            self.noise_bursts_per_min,
+            0.0,
+            300.0,
+        )
     }
 }
 
 impl CallerType {
     fn validate(&self) -> Result<()> {
         check_speech_rate(self.speech_rate_wpm)?;
-        check_range("silence_timeout_ms", self.silence_timeout_ms, 100.0, 3_600_000.0)?;
+        check_range(
+            "silence_timeout_ms",
+            self.silence_timeout_ms,
+            100.0,
+            3_600_000.0,
+        )?;
         [
             ("pause_probability", self.pause_probability),
             ("digit_turn_probability", self.digit_turn_probability),
-            ("self_correction_probability", self.self_correction_probability),
-            ("transcript_revision_probability", self.transcript_revision_probability),
+            (
+                "self_correction_probability",
+                self.self_correction_probability,
+            ),
+            (
+                "transcript_revision_probability",
+                self.transcript_revision_probability,
+            ),
             ("barge_in_probability", self.barge_in_probability),
             ("backchannel_probability", self.backchannel_probability),
             ("hang_up_probability", self.hang_up_probability),
@@ -304,7 +367,10 @@ pub(crate) fn check_speech_rate(speech_rate_wpm: f64) -> Result<()> {
 }
 
 pub(crate) fn check_range(key: &str, value: f64, min: f64, max: f64) -> Result<()> {
-    ensure!((min..=max).contains(&value), "{key} must be from {min} to {max}, not {value}");
+    ensure!(
+        (min..=max).contains(&value),
+        "{key} must be from {min} to {max}, not {value}"
+    );
     Ok(())
 }
 
@@ -313,6 +379,9 @@ fn check_probability(key: &str, value: f64) -> Result<()> {
 }
 
 fn check_sum(key: &str, sum: f64) -> Result<()> {
-    ensure!((sum - 1.0).abs() < 0.002, "{key} must sum to 1, not {sum:.3}");
+    ensure!(
+        (sum - 1.0).abs() < 0.002,
+        "{key} must sum to 1, not {sum:.3}"
+    );
     Ok(())
 }

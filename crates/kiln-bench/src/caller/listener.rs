@@ -35,7 +35,10 @@ impl Listener {
     pub fn handle_frame(&mut self, frame: &HeardFrame, timeline: &mut Timeline) {
         let word = &frame.word;
         match &self.last_frame {
-            Some(previous) if frame.shares_segment(previous) && word.frame_index > previous.word.frame_index => {
+            Some(previous)
+                if frame.shares_segment(previous)
+                    && word.frame_index > previous.word.frame_index =>
+            {
                 // The network may have lost the last frame of the previous word.
                 if word.word_index != previous.word.word_index {
                     self.close_word();
@@ -50,7 +53,9 @@ impl Listener {
         self.last_frame = Some(*frame);
         self.is_word_open = true;
         self.reply_frame_count += u32::from(!word.is_fixed_prompt && !frame.is_lost);
-        self.lost_frame_count = self.lost_frame_count.saturating_add(u8::from(frame.is_lost));
+        self.lost_frame_count = self
+            .lost_frame_count
+            .saturating_add(u8::from(frame.is_lost));
         if frame.count_remaining_word_frames() == 0 {
             self.close_word();
         }
@@ -61,7 +66,11 @@ impl Listener {
         if let (true, Some(frame)) = (std::mem::take(&mut self.is_word_open), &self.last_frame) {
             let is_missed = std::mem::take(&mut self.lost_frame_count) > frame.word.frame_count / 2;
             self.has_missed_word |= is_missed;
-            self.text.push_str(if is_missed { UNKNOWN_WORD } else { frame.word.text.as_str() });
+            self.text.push_str(if is_missed {
+                UNKNOWN_WORD
+            } else {
+                frame.word.text.as_str()
+            });
             self.text.push(' ');
         }
     }
@@ -71,7 +80,10 @@ impl Listener {
         if self.is_agent_speaking() && time > self.get_last_audio_time() + MAX_FRAME_SPACING {
             self.end_run(timeline);
             // A word that lacks only its last frame is understood, but stays open: it may resume.
-            self.reply = match self.last_frame.filter(|frame| frame.count_remaining_word_frames() == 1) {
+            self.reply = match self
+                .last_frame
+                .filter(|frame| frame.count_remaining_word_frames() == 1)
+            {
                 Some(frame) => classify_reply(&format!("{}{}", self.text, frame.word.text)),
                 None => classify_reply(&self.text),
             };
@@ -79,11 +91,14 @@ impl Listener {
     }
 
     fn end_run(&mut self, timeline: &mut Timeline) {
-        if let (Some((start_time, offset)), Some(HeardFrame { time, word, .. })) = (self.run_start.take(), self.last_frame) {
+        if let (Some((start_time, offset)), Some(HeardFrame { time, word, .. })) =
+            (self.run_start.take(), self.last_frame)
+        {
             let event = CallEvent::AgentSpoke {
                 text: self.text[offset..].trim_end().to_owned(),
                 duration: time + FRAME_DURATION - start_time,
-                reply: (!word.is_fixed_prompt).then(|| (Epoch::new(word.term, word.attempt), word.turn, word.step)),
+                reply: (!word.is_fixed_prompt)
+                    .then(|| (Epoch::new(word.term, word.attempt), word.turn, word.step)),
             };
             timeline.push((start_time, event));
         }
@@ -95,11 +110,15 @@ impl Listener {
 
     /// Returns whether the agent is in the last word of a question.
     pub fn is_question_ending(&self) -> bool {
-        self.last_frame.as_ref().is_some_and(|frame| frame.word.text.as_bytes().ends_with(b"?"))
+        self.last_frame
+            .as_ref()
+            .is_some_and(|frame| frame.word.text.as_bytes().ends_with(b"?"))
     }
 
     pub fn get_last_audio_time(&self) -> Duration {
-        self.last_frame.as_ref().map_or(Duration::ZERO, |frame| frame.time)
+        self.last_frame
+            .as_ref()
+            .map_or(Duration::ZERO, |frame| frame.time)
     }
 
     /// Returns whether the agent has asked a question or ended the conversation, and is silent.

@@ -44,8 +44,13 @@ pub(crate) struct TurnMeasurement {
 impl TurnMeasurement {
     fn new(utterance: &Utterance) -> Self {
         let count_pauses = |boundary| {
-            let words = utterance.words.iter().filter(|_| utterance.kind.is_free_speech());
-            words.filter(|word| word.pause_frames > 0 && word.boundary == boundary).count() as u64
+            let words = utterance
+                .words
+                .iter()
+                .filter(|_| utterance.kind.is_free_speech());
+            words
+                .filter(|word| word.pause_frames > 0 && word.boundary == boundary)
+                .count() as u64
         };
         Self {
             kind: utterance.kind,
@@ -59,7 +64,7 @@ impl TurnMeasurement {
             is_early_start: false,
             has_stutter: false,
             has_filler: false,
- has_failover: false,
+            has_failover: false,
             is_reply_complete: false,
             reply_word_count: 0,
             sentence_pause_count: count_pauses(Boundary::Sentence),
@@ -114,10 +119,17 @@ impl TurnMeter {
         }
     }
 
-    pub fn start_turn(&mut self, time: Duration, utterance: &Utterance, is_barge_in: bool, timeline: &mut Timeline) {
+    pub fn start_turn(
+        &mut self,
+        time: Duration,
+        utterance: &Utterance,
+        is_barge_in: bool,
+        timeline: &mut Timeline,
+    ) {
         // A turn that only a fixed prompt followed stays open: the next reply answers it too.
         let is_finished = |turn: &mut TurnMeasurement| {
-            turn.reply_delay.is_some() || self.schedule.get_time_with_quorum(turn.end_time..time) > REPLY_TIMEOUT
+            turn.reply_delay.is_some()
+                || self.schedule.get_time_with_quorum(turn.end_time..time) > REPLY_TIMEOUT
         };
         for mut turn in self.open_turns.extract_if(.., is_finished) {
             turn.is_reply_complete = !is_barge_in && turn.reply_word_count > 0;
@@ -129,18 +141,30 @@ impl TurnMeter {
 
     /// Notes the last speech frame of the current turn.
     pub fn end_turn(&mut self, time: Duration) {
-        self.open_turns.extend(self.current_turn.take().map(|turn| TurnMeasurement { end_time: time, ..turn }));
+        self.open_turns
+            .extend(self.current_turn.take().map(|turn| TurnMeasurement {
+                end_time: time,
+                ..turn
+            }));
     }
 
     /// Notes a caller frame. `pause` is set if the frame lies in a pause inside a turn.
-    pub fn handle_caller_frame(&mut self, time: Duration, has_sound: bool, pause: Option<Boundary>, timeline: &mut Timeline) {
+    pub fn handle_caller_frame(
+        &mut self,
+        time: Duration,
+        has_sound: bool,
+        pause: Option<Boundary>,
+        timeline: &mut Timeline,
+    ) {
         self.pause = pause;
         if has_sound {
             self.note_disturbance(time);
         } else if let (Some(barge_in_time), Some(frame)) = (self.barge_in_time, &self.last_frame)
             && time > frame.time + MAX_FRAME_SPACING
         {
-            let duration = frame.time.saturating_sub(barge_in_time + self.round_trip_delay);
+            let duration = frame
+                .time
+                .saturating_sub(barge_in_time + self.round_trip_delay);
             timeline.push((frame.time, CallEvent::AgentYielded(duration)));
             if let Some(turn) = self.current_turn.as_mut().or(self.open_turns.last_mut()) {
                 turn.barge_in_silence = Some(duration);
@@ -178,10 +202,18 @@ impl TurnMeter {
             self.last_reply = Some(frame.word);
             self.handle_reply_start(frame.time, timeline);
         }
-        if let Some(turn) = self.open_turns.last_mut().filter(|turn| turn.reply_delay.is_some()) {
+        if let Some(turn) = self
+            .open_turns
+            .last_mut()
+            .filter(|turn| turn.reply_delay.is_some())
+        {
             turn.reply_word_count += u64::from(frame.word.position == 0);
             if frame.word.step > 0 && turn.answer_delay.is_none() {
-                turn.answer_delay = Some(frame.time.saturating_sub(turn.end_time + self.round_trip_delay));
+                turn.answer_delay = Some(
+                    frame
+                        .time
+                        .saturating_sub(turn.end_time + self.round_trip_delay),
+                );
             }
         }
     }
@@ -189,13 +221,24 @@ impl TurnMeter {
     /// Returns false for the resumption, replay or later step of a reply that has started.
     fn is_new_reply(&self, word: &AgentWordFrame) -> bool {
         self.last_reply.as_ref().is_none_or(|last| {
-            word.turn > last.turn || (word.turn == last.turn && word.step == 0 && word.transcript_hash != last.transcript_hash)
+            word.turn > last.turn
+                || (word.turn == last.turn
+                    && word.step == 0
+                    && word.transcript_hash != last.transcript_hash)
         })
     }
 
     fn handle_reply_start(&mut self, time: Duration, timeline: &mut Timeline) {
-        for turn in self.open_turns.iter_mut().filter(|turn| turn.reply_delay.is_none()) {
-            if self.schedule.get_time_with_quorum(turn.end_time + self.round_trip_delay..time) <= REPLY_TIMEOUT {
+        for turn in self
+            .open_turns
+            .iter_mut()
+            .filter(|turn| turn.reply_delay.is_none())
+        {
+            if self
+                .schedule
+                .get_time_with_quorum(turn.end_time + self.round_trip_delay..time)
+                <= REPLY_TIMEOUT
+            {
                 let delay = time.saturating_sub(turn.end_time + self.round_trip_delay);
                 turn.reply_delay = Some(delay);
                 timeline.push((time, CallEvent::ReplyStarted(delay)));
@@ -203,7 +246,12 @@ impl TurnMeter {
         }
     }
 
-    fn handle_audio_start(&mut self, time: Duration, previous_time: Option<Duration>, timeline: &mut Timeline) {
+    fn handle_audio_start(
+        &mut self,
+        time: Duration,
+        previous_time: Option<Duration>,
+        timeline: &mut Timeline,
+    ) {
         match (&mut self.current_turn, self.pause) {
             (Some(turn), Some(Boundary::MidSentence)) => {
                 turn.is_cut_off = true;
@@ -226,13 +274,28 @@ impl TurnMeter {
     }
 
     /// Compares arrival times at the platform's edge, so that the downlink line causes no stutter.
-    fn detect_stutter(&mut self, previous: &HeardFrame, frame: &HeardFrame, timeline: &mut Timeline) {
-        if frame.edge_time <= previous.edge_time + MAX_FRAME_SPACING || frame.word.is_fixed_prompt || !frame.shares_segment(previous) {
+    fn detect_stutter(
+        &mut self,
+        previous: &HeardFrame,
+        frame: &HeardFrame,
+        timeline: &mut Timeline,
+    ) {
+        if frame.edge_time <= previous.edge_time + MAX_FRAME_SPACING
+            || frame.word.is_fixed_prompt
+            || !frame.shares_segment(previous)
+        {
             return;
         }
-        let lost_frame_count = frame.word.frame_index.saturating_sub(previous.word.frame_index).saturating_sub(1);
-        let spacing = (frame.edge_time - previous.edge_time).saturating_sub(FRAME_DURATION * lost_frame_count);
-        let is_excused = self.disturbance_time.is_some_and(|time| time + self.round_trip_delay + DISTURBANCE_WINDOW >= previous.time);
+        let lost_frame_count = frame
+            .word
+            .frame_index
+            .saturating_sub(previous.word.frame_index)
+            .saturating_sub(1);
+        let spacing = (frame.edge_time - previous.edge_time)
+            .saturating_sub(FRAME_DURATION * lost_frame_count);
+        let is_excused = self
+            .disturbance_time
+            .is_some_and(|time| time + self.round_trip_delay + DISTURBANCE_WINDOW >= previous.time);
         if spacing > MAX_FRAME_SPACING
             && !is_excused
             && let Some(turn) = self.open_turns.last_mut()
@@ -249,7 +312,8 @@ impl TurnMeter {
             self.note_dead_air(self.last_frame.map(|frame| frame.time), time);
         }
         for mut turn in self.open_turns.drain(..) {
-            let is_overdue = self.schedule.get_time_with_quorum(turn.end_time..time) > REPLY_TIMEOUT;
+            let is_overdue =
+                self.schedule.get_time_with_quorum(turn.end_time..time) > REPLY_TIMEOUT;
             if turn.reply_delay.is_some() || is_overdue || reason.is_platform_failure() {
                 turn.is_answer_missing = reason.is_platform_failure();
                 finish_turn(turn, &mut self.finished_turns, timeline);
@@ -258,7 +322,11 @@ impl TurnMeter {
     }
 }
 
-fn finish_turn(mut turn: TurnMeasurement, finished_turns: &mut Vec<TurnMeasurement>, timeline: &mut Timeline) {
+fn finish_turn(
+    mut turn: TurnMeasurement,
+    finished_turns: &mut Vec<TurnMeasurement>,
+    timeline: &mut Timeline,
+) {
     if turn.reply_delay.is_none() {
         turn.is_answer_missing = true;
         timeline.push((turn.end_time, CallEvent::Unanswered));

@@ -43,7 +43,10 @@ impl HeardFrame {
     }
 
     fn count_remaining_word_frames(&self) -> u8 {
-        self.word.frame_count.saturating_sub(self.word.position).saturating_sub(1)
+        self.word
+            .frame_count
+            .saturating_sub(self.word.position)
+            .saturating_sub(1)
     }
 }
 
@@ -146,10 +149,18 @@ impl<B: Behavior> Caller<B> {
     /// Returns the frame that is scheduled at `time`, or the reason why the caller hangs up.
     pub fn poll_frame(&mut self, time: Duration) -> Result<CallerOutput, EndReason> {
         self.listener.detect_silence(time, &mut self.timeline);
-        if self.reaction.hang_up_time.is_some_and(|hang_up_time| time >= hang_up_time) {
+        if self
+            .reaction
+            .hang_up_time
+            .is_some_and(|hang_up_time| time >= hang_up_time)
+        {
             return Err(EndReason::HungUp);
         }
-        let started_turn = if self.speaker.is_finished() { self.react_to_agent(time)? } else { None };
+        let started_turn = if self.speaker.is_finished() {
+            self.react_to_agent(time)?
+        } else {
+            None
+        };
 
         let background = self.poll_background(time);
         let (content, pause) = match self.speaker.next() {
@@ -157,31 +168,50 @@ impl<B: Behavior> Caller<B> {
             Some(SpeakerFrame::Pause(boundary)) => (background, Some(boundary)),
             None => (background, None),
         };
-        self.meter.handle_caller_frame(time, !matches!(content, ScriptFrame::Silence), pause, &mut self.timeline);
+        self.meter.handle_caller_frame(
+            time,
+            !matches!(content, ScriptFrame::Silence),
+            pause,
+            &mut self.timeline,
+        );
         if self.is_in_turn && self.speaker.is_finished() {
             self.end_turn(time);
         }
-        Ok(CallerOutput { content, started_turn })
+        Ok(CallerOutput {
+            content,
+            started_turn,
+        })
     }
 
     /// Starts a turn or a backchannel if one is due.
     fn react_to_agent(&mut self, time: Duration) -> Result<Option<Utterance>, EndReason> {
         if self.listener.is_agent_speaking() {
             let offset = FRAME_DURATION * self.listener.reply_frame_count;
-            let is_due = |due_offset| !offset.is_zero() && (offset >= due_offset || self.listener.is_question_ending());
+            let is_due = |due_offset| {
+                !offset.is_zero() && (offset >= due_offset || self.listener.is_question_ending())
+            };
             if self.reaction.barge_in_offset.is_some_and(is_due) {
                 return self.start_turn(time, true).map(Some);
             }
-            if let Some((_, word)) = self.reaction.backchannel.take_if(|(due_offset, _)| is_due(*due_offset)) {
+            if let Some((_, word)) = self
+                .reaction
+                .backchannel
+                .take_if(|(due_offset, _)| is_due(*due_offset))
+            {
                 self.timeline.push((time, CallEvent::Backchannel));
                 self.speaker = Speaker::new(vec![word]);
             }
             return Ok(None);
         }
         // The last agent frame plays for one frame period, and her first takes one to capture.
-        let silence = time.saturating_sub(self.last_turn_end.max(self.listener.get_last_audio_time() + FRAME_DURATION * 2));
+        let silence = time.saturating_sub(
+            self.last_turn_end
+                .max(self.listener.get_last_audio_time() + FRAME_DURATION * 2),
+        );
         if self.listener.is_reply_complete() {
-            (silence >= self.reaction.response_delay).then(|| self.start_turn(time, false)).transpose()
+            (silence >= self.reaction.response_delay)
+                .then(|| self.start_turn(time, false))
+                .transpose()
         } else if self.listener.has_missed_word && silence >= MISSED_WORD_TIMEOUT {
             self.start_turn(time, false).map(Some)
         } else if silence >= self.silence_timeout {
@@ -200,10 +230,23 @@ impl<B: Behavior> Caller<B> {
         if self.reaction.hang_up_time.is_some() {
             return Err(EndReason::HungUp);
         }
-        let context = TurnContext { time, reply, reply_duration, is_barge_in };
-        let TurnPlan { utterance, reaction } = self.behavior.plan_turn(&context).ok_or(EndReason::Completed)?;
-        self.meter.start_turn(time, &utterance, is_barge_in, &mut self.timeline);
-        self.timeline.push((time, CallEvent::TurnStarted(utterance.to_string())));
+        let context = TurnContext {
+            time,
+            reply,
+            reply_duration,
+            is_barge_in,
+        };
+        let TurnPlan {
+            utterance,
+            reaction,
+        } = self
+            .behavior
+            .plan_turn(&context)
+            .ok_or(EndReason::Completed)?;
+        self.meter
+            .start_turn(time, &utterance, is_barge_in, &mut self.timeline);
+        self.timeline
+            .push((time, CallEvent::TurnStarted(utterance.to_string())));
         if is_barge_in {
             self.timeline.push((time, CallEvent::BargeIn));
         }
@@ -231,7 +274,9 @@ impl<B: Behavior> Caller<B> {
 
     /// Returns what the line carries at `time` when no word masks it.
     fn poll_background(&mut self, time: Duration) -> ScriptFrame {
-        let Some(start) = self.noise_start.filter(|start| time >= *start) else { return ScriptFrame::Silence };
+        let Some(start) = self.noise_start.filter(|start| time >= *start) else {
+            return ScriptFrame::Silence;
+        };
         if time < start + FRAME_DURATION {
             self.timeline.push((time, CallEvent::Noise));
         }
@@ -243,7 +288,11 @@ impl<B: Behavior> Caller<B> {
 
     /// Returns what it means if the agent ends the call now.
     pub fn classify_disconnection(&self) -> EndReason {
-        if self.last_turn_kind == Some(TurnKind::Goodbye) { EndReason::Completed } else { EndReason::Dropped }
+        if self.last_turn_kind == Some(TurnKind::Goodbye) {
+            EndReason::Completed
+        } else {
+            EndReason::Dropped
+        }
     }
 
     pub fn end_call(&mut self, time: Duration, reason: EndReason) {

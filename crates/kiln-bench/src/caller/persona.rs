@@ -32,11 +32,19 @@ pub(crate) struct ReplyLengths(Rc<RefCell<BTreeMap<TurnKind, Duration>>>);
 
 impl ReplyLengths {
     fn get_estimate(&self, kind: TurnKind) -> Duration {
-        self.0.borrow().get(&kind).copied().unwrap_or(INITIAL_REPLY_LENGTH)
+        self.0
+            .borrow()
+            .get(&kind)
+            .copied()
+            .unwrap_or(INITIAL_REPLY_LENGTH)
     }
 
     fn record_length(&self, kind: TurnKind, length: Duration) {
-        self.0.borrow_mut().entry(kind).and_modify(|mean| *mean = (*mean * 7 + length) / 8).or_insert(length);
+        self.0
+            .borrow_mut()
+            .entry(kind)
+            .and_modify(|mean| *mean = (*mean * 7 + length) / 8)
+            .or_insert(length);
     }
 }
 
@@ -93,7 +101,11 @@ impl Persona {
             noise_rng: derive_rng(settings.seed, "noise", 0),
             turn_index: 0,
             planned_duration: convert_ms(caller_type.call_duration_s.sample(&mut rng) * 1000.0),
-            payout_state: if rng.random_bool(caller_type.payout_probability) { PayoutState::Outstanding } else { PayoutState::NotRequired },
+            payout_state: if rng.random_bool(caller_type.payout_probability) {
+                PayoutState::Outstanding
+            } else {
+                PayoutState::NotRequired
+            },
             payout_fraction: rng.random(),
             call: CallProgress::default(),
             settings,
@@ -111,9 +123,13 @@ impl Persona {
             Some(Question::PolicyNumber) => Some(TurnKind::PolicyNumber),
             Some(Question::Loss) => Some(TurnKind::Loss),
             Some(Question::Repeat) => self.call.last_turn_kind,
-            Some(Question::StillThere) if context.reply_duration.is_zero() => self.call.last_turn_kind,
+            Some(Question::StillThere) if context.reply_duration.is_zero() => {
+                self.call.last_turn_kind
+            }
             Some(Question::AnythingElse) => None,
-            Some(Question::Approval) if context.reply.offer_amount.is_none() => Some(TurnKind::RepeatRequest),
+            Some(Question::Approval) if context.reply.offer_amount.is_none() => {
+                Some(TurnKind::RepeatRequest)
+            }
             _ if context.reply.offer_amount.is_some() => Some(match self.payout_state {
                 PayoutState::Outstanding | PayoutState::Unconfirmed => TurnKind::Approval,
                 PayoutState::NotRequired | PayoutState::Paid => TurnKind::Refusal,
@@ -131,9 +147,19 @@ impl Persona {
         if !self.call.has_described_loss {
             return TurnKind::Loss;
         }
-        let remaining = self.call.planned_end.min(self.settings.run_end.saturating_sub(PAYOUT_LEAD_TIME)).saturating_sub(time);
-        let payout_time = *self.call.payout_time.get_or_insert(time + remaining.mul_f64(self.payout_fraction));
-        if self.payout_state == PayoutState::Outstanding && time >= payout_time && self.call.payout_request_count < MAX_PAYOUT_REQUESTS {
+        let remaining = self
+            .call
+            .planned_end
+            .min(self.settings.run_end.saturating_sub(PAYOUT_LEAD_TIME))
+            .saturating_sub(time);
+        let payout_time = *self
+            .call
+            .payout_time
+            .get_or_insert(time + remaining.mul_f64(self.payout_fraction));
+        if self.payout_state == PayoutState::Outstanding
+            && time >= payout_time
+            && self.call.payout_request_count < MAX_PAYOUT_REQUESTS
+        {
             self.call.payout_request_count += 1;
             return TurnKind::PayoutRequest;
         }
@@ -157,32 +183,48 @@ impl Persona {
             rng.random_bool(probability).then_some(offset)
         };
         // No turn follows a goodbye, so its reply has no barge-in.
-        let barge_in_offset = draw_offset(caller_type.barge_in_probability, reply_length).filter(|_| utterance.kind != TurnKind::Goodbye);
-        let exchange_length = utterance.get_duration() + NOMINAL_REPLY_DELAY + barge_in_offset.unwrap_or(reply_length + response_delay);
+        let barge_in_offset = draw_offset(caller_type.barge_in_probability, reply_length)
+            .filter(|_| utterance.kind != TurnKind::Goodbye);
+        let exchange_length = utterance.get_duration()
+            + NOMINAL_REPLY_DELAY
+            + barge_in_offset.unwrap_or(reply_length + response_delay);
         Reaction {
             response_delay,
             barge_in_offset,
-            backchannel: draw_offset(caller_type.backchannel_probability, reply_length).map(|offset| (offset, backchannel_word)),
-            hang_up_time: draw_offset(caller_type.hang_up_probability, exchange_length).map(|offset| time + offset),
+            backchannel: draw_offset(caller_type.backchannel_probability, reply_length)
+                .map(|offset| (offset, backchannel_word)),
+            hang_up_time: draw_offset(caller_type.hang_up_probability, exchange_length)
+                .map(|offset| time + offset),
         }
     }
 }
 
 impl Behavior for Persona {
     fn start_call(&mut self, time: Duration) -> Reaction {
-        self.call = CallProgress { planned_end: time + self.planned_duration, ..CallProgress::default() };
+        self.call = CallProgress {
+            planned_end: time + self.planned_duration,
+            ..CallProgress::default()
+        };
         if self.payout_state == PayoutState::Unconfirmed {
             self.payout_state = PayoutState::Outstanding;
         }
         let mut rng = self.create_turn_rng();
-        let response_delay = draw_ms(&self.settings.composer.caller_type.response_delay_ms, &mut rng);
-        Reaction { response_delay, ..Reaction::default() }
+        let response_delay = draw_ms(
+            &self.settings.composer.caller_type.response_delay_ms,
+            &mut rng,
+        );
+        Reaction {
+            response_delay,
+            ..Reaction::default()
+        }
     }
 
     fn handle_reply(&mut self, reply: &HeardReply) {
         match (reply.payout, self.payout_state) {
             (Some(PayoutStatement::Paid), _) => self.payout_state = PayoutState::Paid,
-            (Some(PayoutStatement::Unknown), PayoutState::Outstanding) => self.payout_state = PayoutState::Unconfirmed,
+            (Some(PayoutStatement::Unknown), PayoutState::Outstanding) => {
+                self.payout_state = PayoutState::Unconfirmed
+            }
             _ => {}
         }
     }
@@ -192,11 +234,18 @@ impl Behavior for Persona {
             && !context.is_barge_in
             && !context.reply_duration.is_zero()
         {
-            self.settings.reply_lengths.record_length(kind, context.reply_duration);
+            self.settings
+                .reply_lengths
+                .record_length(kind, context.reply_duration);
         }
         let mut rng = self.create_turn_rng();
-        let kind = self.choose_answer(context).unwrap_or_else(|| self.choose_next_topic(context.time, &mut rng));
-        let utterance = self.settings.composer.compose_turn(kind, self.settings.policy_number, &mut rng);
+        let kind = self
+            .choose_answer(context)
+            .unwrap_or_else(|| self.choose_next_topic(context.time, &mut rng));
+        let utterance =
+            self.settings
+                .composer
+                .compose_turn(kind, self.settings.policy_number, &mut rng);
         match utterance.kind {
             TurnKind::PolicyNumber => self.call.has_given_policy = true,
             TurnKind::Loss => self.call.has_described_loss = true,
@@ -205,11 +254,17 @@ impl Behavior for Persona {
         }
         let reaction = self.draw_reaction(context.time, &utterance, &mut rng);
         self.call.last_turn_kind = Some(utterance.kind);
-        Some(TurnPlan { utterance, reaction })
+        Some(TurnPlan {
+            utterance,
+            reaction,
+        })
     }
 
     fn draw_noise_gap(&mut self) -> Option<Duration> {
-        Some(draw_poisson_gap(self.settings.noise_bursts_per_min / 60.0, &mut self.noise_rng))
+        Some(draw_poisson_gap(
+            self.settings.noise_bursts_per_min / 60.0,
+            &mut self.noise_rng,
+        ))
     }
 
     fn get_silence_timeout(&self) -> Duration {

@@ -20,7 +20,11 @@ pub(crate) struct Speaker {
 
 impl Speaker {
     pub fn new(words: Vec<Word>) -> Self {
-        Self { words, word_index: 0, frame_offset: 0 }
+        Self {
+            words,
+            word_index: 0,
+            frame_offset: 0,
+        }
     }
 
     pub fn is_finished(&self) -> bool {

@@ -38,7 +38,10 @@ impl Shard {
 
     /// Returns part `index` of `count` equal parts of this shard.
     pub fn split(self, index: u32, count: u32) -> Self {
-        Self { index: self.index + self.count * index, count: self.count * count }
+        Self {
+            index: self.index + self.count * index,
+            count: self.count * count,
+        }
     }
 
     fn contains(self, item_index: u64) -> bool {
@@ -52,9 +55,14 @@ impl FromStr for Shard {
     fn from_str(text: &str) -> Result<Self, String> {
         let parse = || {
             let (index, count) = text.split_once('/')?;
-            Some(Self { index: index.parse().ok()?, count: count.parse::<u16>().ok()?.into() })
+            Some(Self {
+                index: index.parse().ok()?,
+                count: count.parse::<u16>().ok()?.into(),
+            })
         };
-        parse().filter(|shard| shard.index < shard.count).ok_or_else(|| "expected INDEX/COUNT with INDEX from 0 to COUNT - 1".to_owned())
+        parse()
+            .filter(|shard| shard.index < shard.count)
+            .ok_or_else(|| "expected INDEX/COUNT with INDEX from 0 to COUNT - 1".to_owned())
     }
 }
 
@@ -86,8 +94,15 @@ pub enum GeneratorOutput {
 }
 
 enum CallState {
-    Dialing { identity: Identity, persona: Box<Persona>, dial_time: Duration },
-    Active { identity: Identity, session: Box<Session<Persona>> },
+    Dialing {
+        identity: Identity,
+        persona: Box<Persona>,
+        dial_time: Duration,
+    },
+    Active {
+        identity: Identity,
+        session: Box<Session<Persona>>,
+    },
     Closing(Box<ClosingSession>),
     /// Only seen during a transition.
     Moving,
@@ -150,8 +165,17 @@ impl Generator {
 
     /// Returns when [`Self::advance`] must next be called if the transport has no event before.
     pub fn get_deadline(&self) -> Timestamp {
-        let deadlines = [self.frame_timers.get_deadline(), self.population.get_deadline()];
-        deadlines.into_iter().flatten().min().map_or(Timestamp::MAX, |offset| self.start + offset + Duration::from_micros(1))
+        let deadlines = [
+            self.frame_timers.get_deadline(),
+            self.population.get_deadline(),
+        ];
+        deadlines
+            .into_iter()
+            .flatten()
+            .min()
+            .map_or(Timestamp::MAX, |offset| {
+                self.start + offset + Duration::from_micros(1)
+            })
     }
 
     /// Returns the next output. Drain the outputs after each [`Self::advance`].
@@ -174,21 +198,39 @@ impl Generator {
         &self.metrics
     }
 
-    fn dial(&mut self, now: Duration, identity: Identity, persona: Persona, transport: &mut (impl Transport + ?Sized)) {
+    fn dial(
+        &mut self,
+        now: Duration,
+        identity: Identity,
+        persona: Persona,
+        transport: &mut (impl Transport + ?Sized),
+    ) {
         if self.schedule.is_trunk_down(identity.trunk_index, now) {
             self.metrics.calls.trunk_failures += 1;
-            return self.population.handle_call_end(now, identity, persona, true);
+            return self
+                .population
+                .handle_call_end(now, identity, persona, true);
         }
         self.metrics.calls.offered += 1;
         self.metrics.calls.redials += u64::from(identity.is_redial);
-        transport.dial(CallKey(self.calls.vacant_key()), &identity.caller_number, identity.trunk_index as u32 % ZONE_COUNT);
-        self.calls.insert(CallState::Dialing { identity, persona: Box::new(persona), dial_time: now });
+        transport.dial(
+            CallKey(self.calls.vacant_key()),
+            &identity.caller_number,
+            identity.trunk_index as u32 % ZONE_COUNT,
+        );
+        self.calls.insert(CallState::Dialing {
+            identity,
+            persona: Box::new(persona),
+            dial_time: now,
+        });
     }
 
     fn handle_event(&mut self, event: &TransportEvent, transport: &mut (impl Transport + ?Sized)) {
         let time = event.time - self.start;
         match self.calls.get_mut(event.call.0) {
-            Some(CallState::Dialing { .. }) => return self.finish_dial(event, transport.has_acknowledgements()),
+            Some(CallState::Dialing { .. }) => {
+                return self.finish_dial(event, transport.has_acknowledgements());
+            }
             Some(CallState::Active { session, .. }) => {
                 if let Err(reason) = session.handle_event(event, &mut self.metrics) {
                     self.end_call(event.call, time, reason, transport);
@@ -200,7 +242,9 @@ impl Generator {
         if matches!(event.kind, TransportEventKind::Released(_))
             && let CallState::Closing(session) = self.calls.remove(event.call.0)
         {
-            self.outputs.push_back(GeneratorOutput::Finished(Box::new(session.finish(time, &mut self.metrics))));
+            self.outputs.push_back(GeneratorOutput::Finished(Box::new(
+                session.finish(time, &mut self.metrics),
+            )));
         }
     }
 
@@ -210,17 +254,28 @@ impl Generator {
             TransportEventKind::Released(_) => None,
             _ => return,
         };
-        let CallState::Dialing { mut identity, persona, dial_time } = self.take_state(event.call) else { return };
+        let CallState::Dialing {
+            mut identity,
+            persona,
+            dial_time,
+        } = self.take_state(event.call)
+        else {
+            return;
+        };
         let time = event.time - self.start;
         let Some(call_id) = call_id else {
             self.calls.remove(event.call.0);
             self.metrics.calls.refused += 1;
             self.metrics.refusal.record(time.saturating_sub(dial_time));
-            return self.population.handle_call_end(time, identity, *persona, true);
+            return self
+                .population
+                .handle_call_end(time, identity, *persona, true);
         };
         self.outputs.push_back(GeneratorOutput::Admitted(call_id));
         self.metrics.calls.admitted += 1;
-        self.metrics.admission.record(time.saturating_sub(dial_time));
+        self.metrics
+            .admission
+            .record(time.saturating_sub(dial_time));
         let settings = SessionSettings {
             key: event.call,
             call_id,
@@ -230,16 +285,24 @@ impl Generator {
             schedule: Rc::clone(&self.schedule),
             run_start: self.start,
             answer_time: time,
- has_acknowledgements,
+            has_acknowledgements,
         };
         let session = Box::new(Session::new(*persona, settings));
-        self.frame_timers.insert(session.get_deadline(), (event.call, call_id));
+        self.frame_timers
+            .insert(session.get_deadline(), (event.call, call_id));
         self.calls[event.call.0] = CallState::Active { identity, session };
         self.active_count += 1;
     }
 
-    fn send_frames(&mut self, key: CallKey, call_id: CallId, transport: &mut (impl Transport + ?Sized)) {
-        let Some(CallState::Active { identity, session }) = self.calls.get_mut(key.0) else { return };
+    fn send_frames(
+        &mut self,
+        key: CallKey,
+        call_id: CallId,
+        transport: &mut (impl Transport + ?Sized),
+    ) {
+        let Some(CallState::Active { identity, session }) = self.calls.get_mut(key.0) else {
+            return;
+        };
         if session.call_id != call_id {
             return;
         }
@@ -254,22 +317,48 @@ impl Generator {
         };
         match result {
             Ok(()) => {
-                self.frame_timers.insert(session.get_deadline(), (key, call_id));
-                record_turns(session, identity, &self.workload, &self.schedule, &mut self.metrics);
+                self.frame_timers
+                    .insert(session.get_deadline(), (key, call_id));
+                record_turns(
+                    session,
+                    identity,
+                    &self.workload,
+                    &self.schedule,
+                    &mut self.metrics,
+                );
             }
             Err(reason) => self.end_call(key, now, reason, transport),
         }
     }
 
-    fn end_call(&mut self, key: CallKey, time: Duration, reason: EndReason, transport: &mut (impl Transport + ?Sized)) {
-        let CallState::Active { identity, mut session } = self.take_state(key) else { return };
+    fn end_call(
+        &mut self,
+        key: CallKey,
+        time: Duration,
+        reason: EndReason,
+        transport: &mut (impl Transport + ?Sized),
+    ) {
+        let CallState::Active {
+            identity,
+            mut session,
+        } = self.take_state(key)
+        else {
+            return;
+        };
         session.end_call(time, reason, transport);
-        record_turns(&mut session, &identity, &self.workload, &self.schedule, &mut self.metrics);
+        record_turns(
+            &mut session,
+            &identity,
+            &self.workload,
+            &self.schedule,
+            &mut self.metrics,
+        );
         self.active_count -= 1;
 
         let counts = &mut self.metrics.calls;
         let measured = self.schedule.get_warm_up_end()..self.schedule.get_end();
-        counts.connected_s += get_length(&intersect(&(session.answer_time..time), &measured)).as_secs_f64();
+        counts.connected_s +=
+            get_length(&intersect(&(session.answer_time..time), &measured)).as_secs_f64();
         counts.dropped += u64::from(reason.is_platform_failure());
         counts.silence_timeouts += u64::from(reason == EndReason::SilenceTimeout);
         counts.trunk_failures += u64::from(reason == EndReason::TrunkFailure);
@@ -277,7 +366,8 @@ impl Generator {
         let (persona, closing_session) = session.close(reason);
         self.calls[key.0] = CallState::Closing(Box::new(closing_session));
         let has_failed = !matches!(reason, EndReason::Completed | EndReason::HungUp);
-        self.population.handle_call_end(time, identity, persona, has_failed);
+        self.population
+            .handle_call_end(time, identity, persona, has_failed);
     }
 
     fn take_state(&mut self, key: CallKey) -> CallState {
@@ -285,14 +375,26 @@ impl Generator {
     }
 }
 
-fn record_turns(session: &mut Session<Persona>, identity: &Identity, workload: &Workload, schedule: &Schedule, metrics: &mut Metrics) {
+fn record_turns(
+    session: &mut Session<Persona>,
+    identity: &Identity,
+    workload: &Workload,
+    schedule: &Schedule,
+    metrics: &mut Metrics,
+) {
     while let Some(turn) = session.caller.meter.finished_turns.pop() {
         let labels = TurnLabels {
             // A turn that a fault caught while it waited for its reply belongs to the fault.
             period: schedule.get_interval_period(turn.end_time, turn.get_wait_end()),
             warm_up_end: schedule.get_warm_up_end(),
-            caller_type: workload.caller_types.get_index(identity.type_index).map_or("", |(name, _)| name),
-            trunk: workload.trunks.get_index(identity.trunk_index).map_or("", |(name, _)| name),
+            caller_type: workload
+                .caller_types
+                .get_index(identity.type_index)
+                .map_or("", |(name, _)| name),
+            trunk: workload
+                .trunks
+                .get_index(identity.trunk_index)
+                .map_or("", |(name, _)| name),
         };
         metrics.record_turn(&turn, &labels);
     }

@@ -53,9 +53,17 @@ pub(super) struct Population {
 }
 
 impl Population {
-    pub fn new(settings: &GeneratorSettings, workload: Rc<Workload>, schedule: Rc<Schedule>) -> Self {
+    pub fn new(
+        settings: &GeneratorSettings,
+        workload: Rc<Workload>,
+        schedule: Rc<Schedule>,
+    ) -> Self {
         let mut population = Self {
-            composers: workload.caller_types.values().map(|caller_type| Rc::new(Composer::new(caller_type, &settings.scores))).collect(),
+            composers: workload
+                .caller_types
+                .values()
+                .map(|caller_type| Rc::new(Composer::new(caller_type, &settings.scores)))
+                .collect(),
             arrival_rng: derive_rng(workload.seed, "arrivals", 0),
             workload,
             schedule,
@@ -65,7 +73,9 @@ impl Population {
             pending_dials: BTreeMap::new(),
             insertion_count: 0,
         };
-        for slot in (0..population.schedule.get_slot_count()).filter(|&slot| settings.shard.contains(slot)) {
+        for slot in
+            (0..population.schedule.get_slot_count()).filter(|&slot| settings.shard.contains(slot))
+        {
             population.schedule_slot(slot, 0, Duration::ZERO);
         }
         population.schedule_arrival(0, Duration::ZERO);
@@ -79,7 +89,11 @@ impl Population {
     /// Returns the next caller who dials at or before `now`.
     pub fn poll_dial(&mut self, now: Duration) -> Option<(Identity, Persona)> {
         loop {
-            let ((time, _), dial) = self.pending_dials.first_entry().filter(|entry| entry.key().0 <= now)?.remove_entry();
+            let ((time, _), dial) = self
+                .pending_dials
+                .first_entry()
+                .filter(|entry| entry.key().0 <= now)?
+                .remove_entry();
             match dial {
                 PendingDial::Redial(caller) => return Some(*caller),
                 PendingDial::Slot { slot, generation } => {
@@ -98,14 +112,32 @@ impl Population {
 
     /// Handles the end of a call attempt. `has_failed` is set after a refusal, a dropped call or a
     /// silence timeout.
-    pub fn handle_call_end(&mut self, time: Duration, mut identity: Identity, persona: Persona, has_failed: bool) {
+    pub fn handle_call_end(
+        &mut self,
+        time: Duration,
+        mut identity: Identity,
+        persona: Persona,
+        has_failed: bool,
+    ) {
         let traffic = &self.workload.traffic;
         if has_failed && identity.redial_rng.random_bool(traffic.redial_probability) {
-            let delay = convert_ms(traffic.redial_delay_s.sample(&mut identity.redial_rng) * 1000.0);
+            let delay =
+                convert_ms(traffic.redial_delay_s.sample(&mut identity.redial_rng) * 1000.0);
             identity.is_redial = true;
-            self.schedule_dial(time + delay.max(crate::FRAME_DURATION), PendingDial::Redial(Box::new((identity, persona))));
+            self.schedule_dial(
+                time + delay.max(crate::FRAME_DURATION),
+                PendingDial::Redial(Box::new((identity, persona))),
+            );
         } else if let Some((slot, generation)) = identity.slot {
-            self.schedule_slot(slot, generation + 1, if has_failed { time + REPLACEMENT_DELAY } else { time });
+            self.schedule_slot(
+                slot,
+                generation + 1,
+                if has_failed {
+                    time + REPLACEMENT_DELAY
+                } else {
+                    time
+                },
+            );
         }
     }
 
@@ -116,10 +148,17 @@ impl Population {
     }
 
     fn schedule_arrival(&mut self, index: u64, previous_time: Duration) {
-        let mut phases = self.schedule.phases.iter().filter(|phase| phase.interval.end > previous_time);
+        let mut phases = self
+            .schedule
+            .phases
+            .iter()
+            .filter(|phase| phase.interval.end > previous_time);
         let time = phases.find_map(|phase| {
-            let Load::Open { arrivals_per_s } = phase.load else { return None };
-            let time = previous_time.max(phase.interval.start) + draw_poisson_gap(arrivals_per_s, &mut self.arrival_rng);
+            let Load::Open { arrivals_per_s } = phase.load else {
+                return None;
+            };
+            let time = previous_time.max(phase.interval.start)
+                + draw_poisson_gap(arrivals_per_s, &mut self.arrival_rng);
             (time < phase.interval.end).then_some(time)
         });
         if let Some(time) = time {
@@ -130,16 +169,28 @@ impl Population {
     fn schedule_dial(&mut self, time: Duration, dial: PendingDial) {
         if time < self.schedule.get_end() {
             self.insertion_count += 1;
-            self.pending_dials.insert((time, self.insertion_count), dial);
+            self.pending_dials
+                .insert((time, self.insertion_count), dial);
         }
     }
 
-    fn create_caller(&self, caller_index: u64, slot: Option<(u64, u64)>, time: Duration) -> (Identity, Persona) {
+    fn create_caller(
+        &self,
+        caller_index: u64,
+        slot: Option<(u64, u64)>,
+        time: Duration,
+    ) -> (Identity, Persona) {
         let workload = &self.workload;
         let seed = derive_seed(workload.seed, "caller", caller_index);
         let mut rng = derive_rng(seed, "identity", 0);
         let caller_mix = &workload.phases[self.schedule.get_phase_index(time)].caller_mix;
-        let type_index = draw_index(workload.caller_types.keys().map(|name| caller_mix.get(name).copied().unwrap_or(0.0)), &mut rng);
+        let type_index = draw_index(
+            workload
+                .caller_types
+                .keys()
+                .map(|name| caller_mix.get(name).copied().unwrap_or(0.0)),
+            &mut rng,
+        );
         let trunk_index = draw_index(workload.trunks.values().map(|trunk| trunk.weight), &mut rng);
         let policy_number = if rng.random_bool(workload.traffic.hot_policy_probability) {
             let hot_index = rng.random_range(0..workload.traffic.hot_policy_count);

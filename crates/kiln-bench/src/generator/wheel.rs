@@ -14,11 +14,16 @@ pub(super) struct TimerWheel<T> {
 
 impl<T> TimerWheel<T> {
     pub fn new() -> Self {
-        Self { buckets: (0..BUCKET_COUNT).map(|_| Vec::new()).collect(), next_ms: 0 }
+        Self {
+            buckets: (0..BUCKET_COUNT).map(|_| Vec::new()).collect(),
+            next_ms: 0,
+        }
     }
 
     pub fn insert(&mut self, deadline: Duration, item: T) {
-        let deadline_ms = (deadline.as_micros() as u64).div_ceil(1000).clamp(self.next_ms, self.next_ms + BUCKET_COUNT - 1);
+        let deadline_ms = (deadline.as_micros() as u64)
+            .div_ceil(1000)
+            .clamp(self.next_ms, self.next_ms + BUCKET_COUNT - 1);
         self.buckets[(deadline_ms % BUCKET_COUNT) as usize].push(item);
     }
 
@@ -33,6 +38,8 @@ impl<T> TimerWheel<T> {
 
     pub fn get_deadline(&self) -> Option<Duration> {
         let mut milliseconds = self.next_ms..self.next_ms + BUCKET_COUNT;
-        milliseconds.find(|millisecond| !self.buckets[(millisecond % BUCKET_COUNT) as usize].is_empty()).map(Duration::from_millis)
+        milliseconds
+            .find(|millisecond| !self.buckets[(millisecond % BUCKET_COUNT) as usize].is_empty())
+            .map(Duration::from_millis)
     }
 }

@@ -3,6 +3,7 @@
 mod notation;
 mod player;
 mod recording;
+mod transcript;
 
 use std::path::Path;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use serde::Deserialize;
 
 pub use self::player::{PlayedCall, ScriptListener, play_script};
 pub use self::recording::{TranscriptLine, transcribe_recording};
+pub use self::transcript::LiveTranscript;
 use crate::caller::{Behavior, Reaction, TurnContext, TurnPlan};
 use crate::speech::{Utterance, get_frames_per_word};
 use crate::workload::{check_range, check_speech_rate};
@@ -73,8 +75,12 @@ impl Script {
         if path == Path::new(STOCK_SCRIPT_NAME) && !path.is_file() {
             return Self::parse(STOCK_SCRIPT_NAME, STOCK_SCRIPT);
         }
-        let text = std::fs::read_to_string(path)
-            .with_context(|| format!("cannot read script {} (built-in name: {STOCK_SCRIPT_NAME})", path.display()))?;
+        let text = std::fs::read_to_string(path).with_context(|| {
+            format!(
+                "cannot read script {} (built-in name: {STOCK_SCRIPT_NAME})",
+                path.display()
+            )
+        })?;
         Self::parse(&path.display().to_string(), &text)
     }
 
@@ -87,15 +93,24 @@ impl Script {
         let speech_rate_wpm = file.speech_rate_wpm.unwrap_or(170.0);
         check_speech_rate(speech_rate_wpm)?;
         let frame_count = get_frames_per_word(speech_rate_wpm).round() as u8;
-        let first_turn = file.turn.first().context("turn: at least one [[turn]] is required")?;
-        ensure!(first_turn.barge_in_ms.is_none(), "turn 1: barge_in_ms needs a reply to interrupt, and the greeting is not one");
+        let first_turn = file
+            .turn
+            .first()
+            .context("turn: at least one [[turn]] is required")?;
+        ensure!(
+            first_turn.barge_in_ms.is_none(),
+            "turn 1: barge_in_ms needs a reply to interrupt, and the greeting is not one"
+        );
         let turns = file.turn.iter().enumerate().map(|(index, table)| {
-            ScriptTurn::convert_table(table, index, frame_count).with_context(|| format!("turn {}", index + 1))
+            ScriptTurn::convert_table(table, index, frame_count)
+                .with_context(|| format!("turn {}", index + 1))
         });
         Ok(Self {
             turns: turns.collect::<Result<_>>()?,
             caller_name: file.caller_name.unwrap_or_else(|| "Caller".to_owned()),
-            caller_number: parse_caller_number(file.caller_number.as_deref().unwrap_or("+15550100100"))?,
+            caller_number: parse_caller_number(
+                file.caller_number.as_deref().unwrap_or("+15550100100"),
+            )?,
         })
     }
 }
@@ -113,17 +128,36 @@ fn parse_caller_number(text: &str) -> Result<String> {
 
 impl ScriptTurn {
     fn convert_table(table: &TurnTable, index: usize, frame_count: u8) -> Result<Self> {
-        ensure!(table.delay_ms.is_none() || table.barge_in_ms.is_none(), "delay_ms and barge_in_ms exclude each other");
-        let convert = |key, value_ms: u32| check_range(key, value_ms.into(), 0.0, MAX_DELAY_MS).map(|()| Duration::from_millis(value_ms.into()));
-        let default_wait_ms = if index == 0 { DEFAULT_GREETING_WAIT_MS } else { DEFAULT_REPLY_WAIT_MS };
+        ensure!(
+            table.delay_ms.is_none() || table.barge_in_ms.is_none(),
+            "delay_ms and barge_in_ms exclude each other"
+        );
+        let convert = |key, value_ms: u32| {
+            check_range(key, value_ms.into(), 0.0, MAX_DELAY_MS)
+                .map(|()| Duration::from_millis(value_ms.into()))
+        };
+        let default_wait_ms = if index == 0 {
+            DEFAULT_GREETING_WAIT_MS
+        } else {
+            DEFAULT_REPLY_WAIT_MS
+        };
         Ok(Self {
             utterance: notation::parse_utterance(&table.say, frame_count).context("say")?,
             trigger: Reaction {
                 response_delay: convert("delay_ms", table.delay_ms.unwrap_or(DEFAULT_DELAY_MS))?,
-                barge_in_offset: table.barge_in_ms.map(|value_ms| convert("barge_in_ms", value_ms)).transpose()?,
+                barge_in_offset: table
+                    .barge_in_ms
+                    .map(|value_ms| convert("barge_in_ms", value_ms))
+                    .transpose()?,
                 ..Reaction::default()
             },
-            wav_silence: convert("wav_silence_ms", table.wav_silence_ms.or(table.barge_in_ms).unwrap_or(default_wait_ms))?,
+            wav_silence: convert(
+                "wav_silence_ms",
+                table
+                    .wav_silence_ms
+                    .or(table.barge_in_ms)
+                    .unwrap_or(default_wait_ms),
+            )?,
         })
     }
 }
@@ -137,7 +171,10 @@ struct ScriptBehavior {
 
 impl ScriptBehavior {
     fn get_next_trigger(&self) -> Reaction {
-        self.turns.get(self.next_index).map(|turn| turn.trigger.clone()).unwrap_or_default()
+        self.turns
+            .get(self.next_index)
+            .map(|turn| turn.trigger.clone())
+            .unwrap_or_default()
     }
 }
 
@@ -147,12 +184,18 @@ impl Behavior for ScriptBehavior {
     }
 
     fn plan_turn(&mut self, context: &TurnContext) -> Option<TurnPlan> {
-        if context.reply.question == Some(Question::Repeat) && self.next_index > 0 && self.repeat_count < MAX_REPEATS {
+        if context.reply.question == Some(Question::Repeat)
+            && self.next_index > 0
+            && self.repeat_count < MAX_REPEATS
+        {
             self.repeat_count += 1;
         } else {
             (self.next_index, self.repeat_count) = (self.next_index + 1, 0);
         }
-        Some(TurnPlan { utterance: self.turns.get(self.next_index - 1)?.utterance.clone(), reaction: self.get_next_trigger() })
+        Some(TurnPlan {
+            utterance: self.turns.get(self.next_index - 1)?.utterance.clone(),
+            reaction: self.get_next_trigger(),
+        })
     }
 
     fn get_silence_timeout(&self) -> Duration {

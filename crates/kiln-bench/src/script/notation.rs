@@ -21,15 +21,22 @@ pub(super) fn parse_utterance(text: &str, frame_count: u8) -> Result<Utterance> 
     let mut remaining = text;
     while let Some((plain, rest)) = remaining.split_once('[') {
         push_words(plain, frame_count, &mut words)?;
-        let (directive, rest) = rest.split_once(']').with_context(|| format!("`[{rest}` has no closing bracket"))?;
-        let word = words.last_mut().with_context(|| format!("`[{directive}]` must follow a word"))?;
+        let (directive, rest) = rest
+            .split_once(']')
+            .with_context(|| format!("`[{rest}` has no closing bracket"))?;
+        let word = words
+            .last_mut()
+            .with_context(|| format!("`[{directive}]` must follow a word"))?;
         apply_directive(directive, word).with_context(|| format!("`[{directive}]`"))?;
         remaining = rest;
     }
     push_words(remaining, frame_count, &mut words)?;
 
     let last_word = words.last_mut().context("the turn has no words")?;
-    ensure!(last_word.pause_frames == 0, "a pause must be followed by a word; use the next turn's delay_ms instead");
+    ensure!(
+        last_word.pause_frames == 0,
+        "a pause must be followed by a word; use the next turn's delay_ms instead"
+    );
     last_word.boundary = Boundary::TurnEnd;
     let kind = classify_turn(&mut words);
     for word in words.iter_mut().filter(|word| word.score.is_nan()) {
@@ -45,12 +52,21 @@ pub(super) fn parse_utterance(text: &str, frame_count: u8) -> Result<Utterance> 
 /// Appends the words of `text`, with each digit as a word and NaN for the score.
 fn push_words(text: &str, frame_count: u8, words: &mut Vec<Word>) -> Result<()> {
     let create_word = |text: &str| -> Result<Word> {
-        Ok(Word { text: parse_word(text)?, mishearing: None, score: f32::NAN, frame_count, pause_frames: 0, boundary: Boundary::MidSentence })
+        Ok(Word {
+            text: parse_word(text)?,
+            mishearing: None,
+            score: f32::NAN,
+            frame_count,
+            pause_frames: 0,
+            boundary: Boundary::MidSentence,
+        })
     };
     let mut remaining = text;
     while let Some(first) = remaining.chars().next() {
         let length = if first.is_alphabetic() {
-            remaining.find(|character| !is_word_character(character)).unwrap_or(remaining.len())
+            remaining
+                .find(|character| !is_word_character(character))
+                .unwrap_or(remaining.len())
         } else {
             first.len_utf8()
         };
@@ -81,20 +97,31 @@ fn is_word_character(character: char) -> bool {
 fn parse_word(text: &str) -> Result<WordText> {
     let word = text.to_lowercase().replace('’', "'");
     let word = word.trim_end_matches(['\'', '-']);
-    ensure!(!word.is_empty() && word.chars().all(is_word_character), "expected one word in letters, found `{text}`");
-    ensure!(word.len() <= MAX_WORD_BYTES, "`{text}` is longer than {MAX_WORD_BYTES} bytes");
+    ensure!(
+        !word.is_empty() && word.chars().all(is_word_character),
+        "expected one word in letters, found `{text}`"
+    );
+    ensure!(
+        word.len() <= MAX_WORD_BYTES,
+        "`{text}` is longer than {MAX_WORD_BYTES} bytes"
+    );
     Ok(WordText::new(word))
 }
 
 fn apply_directive(directive: &str, word: &mut Word) -> Result<()> {
     let directive = directive.trim().to_lowercase();
-    let (name, value) = directive.split_once(char::is_whitespace).unwrap_or((&directive, ""));
+    let (name, value) = directive
+        .split_once(char::is_whitespace)
+        .unwrap_or((&directive, ""));
     let value = value.trim();
     match name {
         "pause" => word.pause_frames += count_frames(parse_pause(value)?),
         "heard" => word.mishearing = Some(parse_word(value)?),
         "score" => {
-            word.score = value.parse().ok().context("expected a number from 0 to 1")?;
+            word.score = value
+                .parse()
+                .ok()
+                .context("expected a number from 0 to 1")?;
             check_range("the score", word.score.into(), 0.0, 1.0)?;
         }
         _ => bail!("expected [pause 600ms], [heard WORD] or [score 0.9]"),
@@ -104,16 +131,31 @@ fn apply_directive(directive: &str, word: &mut Word) -> Result<()> {
 
 fn parse_pause(text: &str) -> Result<Duration> {
     let parse_number = |unit| text.strip_suffix(unit)?.trim().parse::<f64>().ok();
-    let pause_ms = parse_number("ms").or_else(|| Some(parse_number("s")? * 1000.0)).context("expected a length such as 600ms or 1.5s")?;
+    let pause_ms = parse_number("ms")
+        .or_else(|| Some(parse_number("s")? * 1000.0))
+        .context("expected a length such as 600ms or 1.5s")?;
     check_range("the pause in milliseconds", pause_ms, 20.0, MAX_PAUSE_MS)?;
     Ok(crate::random::convert_ms(pause_ms))
 }
 
 /// Returns the turn's kind, and marks the boundary between an approval and its withdrawal.
 fn classify_turn(words: &mut [Word]) -> TurnKind {
-    let classify = |words: &[Word]| classify_utterance(&words.iter().map(|word| word.text.as_str()).collect::<Vec<_>>().join(" "));
-    let sentence_end = words.iter().position(|word| word.boundary != Boundary::MidSentence).unwrap_or(0);
-    if classify(&words[..=sentence_end]) == Intent::Approve && classify(&words[sentence_end + 1..]) == Intent::Decline {
+    let classify = |words: &[Word]| {
+        classify_utterance(
+            &words
+                .iter()
+                .map(|word| word.text.as_str())
+                .collect::<Vec<_>>()
+                .join(" "),
+        )
+    };
+    let sentence_end = words
+        .iter()
+        .position(|word| word.boundary != Boundary::MidSentence)
+        .unwrap_or(0);
+    if classify(&words[..=sentence_end]) == Intent::Approve
+        && classify(&words[sentence_end + 1..]) == Intent::Decline
+    {
         words[sentence_end].boundary = Boundary::Correction;
         return TurnKind::WithdrawnApproval;
     }
@@ -135,15 +177,30 @@ mod tests {
 
     #[test]
     fn digits_punctuation_and_directives_are_parsed() {
-        let utterance = parse_utterance("It’s 4-8 [Pause 1.5 s] 2. My kitchen [heard Chicken][score 0.5], mm-hmm!", 15).unwrap();
-        assert_eq!(utterance.to_string(), "it's four eight [pause 1500ms] two. my kitchen mm-hmm.");
+        let utterance = parse_utterance(
+            "It’s 4-8 [Pause 1.5 s] 2. My kitchen [heard Chicken][score 0.5], mm-hmm!",
+            15,
+        )
+        .unwrap();
+        assert_eq!(
+            utterance.to_string(),
+            "it's four eight [pause 1500ms] two. my kitchen mm-hmm."
+        );
         assert_eq!(utterance.words[5].mishearing, Some("chicken".into()));
-        assert_eq!([3, 5, 6].map(|index| utterance.words[index].score), [SENTENCE_SCORE, 0.5, TURN_END_SCORE]);
+        assert_eq!(
+            [3, 5, 6].map(|index| utterance.words[index].score),
+            [SENTENCE_SCORE, 0.5, TURN_END_SCORE]
+        );
     }
 
     #[test]
     fn withdrawal_is_recognized() {
-        assert_eq!(parse_utterance("Yes. [pause 1s] Wait, not that account.", 15).unwrap().kind, TurnKind::WithdrawnApproval);
+        assert_eq!(
+            parse_utterance("Yes. [pause 1s] Wait, not that account.", 15)
+                .unwrap()
+                .kind,
+            TurnKind::WithdrawnApproval
+        );
     }
 
     #[test]
@@ -158,7 +215,10 @@ mod tests {
             ("hello [heard two words]", "one word"),
             ("hello [score NaN]", "must be from 0"),
             ("hello [cough]", "expected [pause"),
-            ("pneumonoultramicroscopicsilicovolcanoconiosis", "longer than 32"),
+            (
+                "pneumonoultramicroscopicsilicovolcanoconiosis",
+                "longer than 32",
+            ),
         ] {
             let message = format!("{:#}", parse_utterance(text, 15).unwrap_err());
             assert!(message.contains(expected), "{text:?} gave {message:?}");

@@ -12,7 +12,9 @@ use crate::FRAME_DURATION;
 use crate::metrics::Metrics;
 use crate::session::{FinishedCall, Session, SessionSettings};
 use crate::timeline::{CallEvent, EndReason};
-use crate::transport::{CallKey, Disconnection, NetworkTransport, Transport, TransportEvent, TransportEventKind};
+use crate::transport::{
+    CallKey, Disconnection, NetworkTransport, Transport, TransportEvent, TransportEventKind,
+};
 
 const CALL: CallKey = CallKey(0);
 
@@ -37,7 +39,7 @@ pub struct PlayedCall {
 struct RecordingTransport<'a> {
     inner: &'a mut dyn NetworkTransport,
     channels: [Vec<u8>; 2],
- is_released: bool,
+    is_released: bool,
 }
 
 impl Transport for RecordingTransport<'_> {
@@ -64,7 +66,7 @@ impl Transport for RecordingTransport<'_> {
 
     fn poll_event(&mut self) -> Option<TransportEvent> {
         let event = self.inner.poll_event()?;
- self.is_released |= matches!(event.kind, TransportEventKind::Released(_));
+        self.is_released |= matches!(event.kind, TransportEventKind::Released(_));
         if let TransportEventKind::AgentFrame { audio, .. } = &event.kind {
             let [caller_samples, agent_samples] = &mut self.channels;
             // One frame of jitter leaves no hole in the agent's speech.
@@ -90,14 +92,24 @@ impl RecordingTransport<'_> {
 }
 
 /// Places a call, speaks `script` and returns when the call is released.
-pub fn play_script(script: &Script, transport: &mut dyn NetworkTransport, listener: &mut impl ScriptListener) -> Result<PlayedCall> {
-    let mut transport = RecordingTransport { inner: transport, channels: Default::default(), is_released: false };
+pub fn play_script(
+    script: &Script,
+    transport: &mut dyn NetworkTransport,
+    listener: &mut impl ScriptListener,
+) -> Result<PlayedCall> {
+    let mut transport = RecordingTransport {
+        inner: transport,
+        channels: Default::default(),
+        is_released: false,
+    };
     transport.dial(CALL, &script.caller_number, 0);
     let (call_id, start) = loop {
         let event = transport.wait_for_event()?;
         match event.kind {
             TransportEventKind::Answered(call_id) => break (call_id, event.time),
-            TransportEventKind::Released(cause) => bail!("the cluster did not admit the call: {cause}"),
+            TransportEventKind::Released(cause) => {
+                bail!("the cluster did not admit the call: {cause}")
+            }
             _ => {}
         }
     };
@@ -114,7 +126,14 @@ pub fn play_script(script: &Script, transport: &mut dyn NetworkTransport, listen
         answer_time: Duration::ZERO,
         has_acknowledgements: transport.has_acknowledgements(),
     };
-    let mut session = Session::new(ScriptBehavior { turns: script.turns.clone(), next_index: 0, repeat_count: 0 }, settings);
+    let mut session = Session::new(
+        ScriptBehavior {
+            turns: script.turns.clone(),
+            next_index: 0,
+            repeat_count: 0,
+        },
+        settings,
+    );
     let mut metrics = Metrics::default();
     let mut reported_count = 0;
     let mut report_events = |timeline: &[(Duration, CallEvent)]| {
@@ -127,7 +146,9 @@ pub fn play_script(script: &Script, transport: &mut dyn NetworkTransport, listen
             break reason;
         }
         report_events(&session.caller.timeline);
-        transport.inner.exchange_io(start + session.get_deadline())?;
+        transport
+            .inner
+            .exchange_io(start + session.get_deadline())?;
     };
 
     let end_time = transport.read_clock() - start;
@@ -137,10 +158,17 @@ pub fn play_script(script: &Script, transport: &mut dyn NetworkTransport, listen
     while !transport.is_released {
         closing_session.handle_event(&transport.wait_for_event()?, &mut metrics);
     }
-    Ok(PlayedCall { call: closing_session.finish(end_time, &mut metrics), channels: transport.channels })
+    Ok(PlayedCall {
+        call: closing_session.finish(end_time, &mut metrics),
+        channels: transport.channels,
+    })
 }
 
-fn advance_session(session: &mut Session<ScriptBehavior>, transport: &mut RecordingTransport, metrics: &mut Metrics) -> Result<(), EndReason> {
+fn advance_session(
+    session: &mut Session<ScriptBehavior>,
+    transport: &mut RecordingTransport,
+    metrics: &mut Metrics,
+) -> Result<(), EndReason> {
     while let Some(event) = transport.poll_event() {
         session.handle_event(&event, metrics)?;
     }

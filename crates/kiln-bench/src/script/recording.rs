@@ -19,15 +19,21 @@ const MIN_SHOWN_PAUSE: Duration = Duration::from_millis(100);
 impl Script {
     /// Renders the caller's side of the call as μ-law samples, with fixed silences between turns.
     pub fn render_audio(&self) -> Vec<u8> {
-        let create_silence = |duration| std::iter::repeat_n(ScriptFrame::Silence, count_frames(duration) as usize);
+        let create_silence =
+            |duration| std::iter::repeat_n(ScriptFrame::Silence, count_frames(duration) as usize);
         let frames = self.turns.iter().flat_map(|turn| {
-            create_silence(turn.wav_silence).chain(Speaker::new(turn.utterance.words.clone()).map(|frame| match frame {
-                SpeakerFrame::Word(word) => ScriptFrame::Caller(word),
-                SpeakerFrame::Pause(_) => ScriptFrame::Silence,
-            }))
+            create_silence(turn.wav_silence).chain(Speaker::new(turn.utterance.words.clone()).map(
+                |frame| match frame {
+                    SpeakerFrame::Word(word) => ScriptFrame::Caller(word),
+                    SpeakerFrame::Pause(_) => ScriptFrame::Silence,
+                },
+            ))
         });
         let mut encoder = ScriptEncoder::new(0);
-        frames.chain(create_silence(TRAILING_SILENCE)).flat_map(|frame| encoder.encode_frame(&frame)).collect()
+        frames
+            .chain(create_silence(TRAILING_SILENCE))
+            .flat_map(|frame| encoder.encode_frame(&frame))
+            .collect()
     }
 }
 
@@ -52,12 +58,17 @@ struct DecodedWord {
 
 /// Decodes the scripted speech in the μ-law `channels` of a recording.
 pub fn transcribe_recording(channels: &[Vec<u8>]) -> Vec<TranscriptLine> {
-    let mut words: Vec<_> = channels.iter().flat_map(|samples| decode_words(samples)).collect();
+    let mut words: Vec<_> = channels
+        .iter()
+        .flat_map(|samples| decode_words(samples))
+        .collect();
     words.sort_by_key(|word| word.start);
     // A mono signal that was saved as stereo has every word twice.
     words.dedup_by_key(|word| (word.start, word.is_agent));
 
-    let is_same_line = |left: &DecodedWord, right: &DecodedWord| left.is_agent == right.is_agent && right.start <= left.end + MAX_PAUSE_IN_LINE;
+    let is_same_line = |left: &DecodedWord, right: &DecodedWord| {
+        left.is_agent == right.is_agent && right.start <= left.end + MAX_PAUSE_IN_LINE
+    };
     let lines = words.chunk_by(is_same_line).map(|words| {
         let mut text = words[0].text.to_string();
         for pair in words.windows(2) {
@@ -67,7 +78,11 @@ pub fn transcribe_recording(channels: &[Vec<u8>]) -> Vec<TranscriptLine> {
             }
             text += &format!(" {}", pair[1].text);
         }
-        TranscriptLine { start: words[0].start, is_agent: words[0].is_agent, text }
+        TranscriptLine {
+            start: words[0].start,
+            is_agent: words[0].is_agent,
+            text,
+        }
     });
     lines.collect()
 }
@@ -83,8 +98,16 @@ fn decode_words(samples: &[u8]) -> Vec<DecodedWord> {
         };
         let end = convert_offset(offset + FRAME_BYTES as u64);
         match words.last_mut() {
-            Some(word) if word.text == text && position > word.last_position => (word.end, word.last_position) = (end, position),
-            _ => words.push(DecodedWord { start: convert_offset(offset), end, is_agent, text, last_position: position }),
+            Some(word) if word.text == text && position > word.last_position => {
+                (word.end, word.last_position) = (end, position)
+            }
+            _ => words.push(DecodedWord {
+                start: convert_offset(offset),
+                end,
+                is_agent,
+                text,
+                last_position: position,
+            }),
         }
     });
     words
@@ -98,9 +121,16 @@ mod tests {
 
     #[test]
     fn script_survives_a_misaligned_wav_file() {
-        let script = Script::parse("test", "[[turn]]\nsay = 'It is 77 [pause 600ms] 5.'\n[[turn]]\nsay = 'Yes'").unwrap();
+        let script = Script::parse(
+            "test",
+            "[[turn]]\nsay = 'It is 77 [pause 600ms] 5.'\n[[turn]]\nsay = 'Yes'",
+        )
+        .unwrap();
         let channels = decode_wav(&encode_wav(&[&script.render_audio()[37..]]).unwrap()).unwrap();
-        let lines: Vec<_> = transcribe_recording(&channels).into_iter().map(|line| line.text).collect();
+        let lines: Vec<_> = transcribe_recording(&channels)
+            .into_iter()
+            .map(|line| line.text)
+            .collect();
         assert_eq!(lines, ["it is seven seven [pause 600ms] five", "yes"]);
     }
 }

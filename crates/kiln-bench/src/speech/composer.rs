@@ -2,8 +2,8 @@
 
 use std::sync::LazyLock;
 
-use kiln_models::script::WordText;
 use kiln_models::profile::ScoreTables;
+use kiln_models::script::WordText;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -21,7 +21,10 @@ const MAX_TURN_WORDS: usize = 2000;
 
 /// The detail sentences and their lengths in words, shortest first.
 static DETAILS_BY_LENGTH: LazyLock<Vec<(usize, &str)>> = LazyLock::new(|| {
-    let mut sentences: Vec<_> = phrases::DETAILS.iter().map(|&sentence| (count_words(sentence), sentence)).collect();
+    let mut sentences: Vec<_> = phrases::DETAILS
+        .iter()
+        .map(|&sentence| (count_words(sentence), sentence))
+        .collect();
     sentences.sort_unstable();
     sentences
 });
@@ -51,23 +54,38 @@ impl Composer {
             caller_type: caller_type.clone(),
             scores: scores.clone(),
             sentence_pause_probability: sentence_pauses / f64::max(sentence_gaps, 1.0),
-            mid_sentence_pause_probability: ((pauses - sentence_pauses) / f64::max(all_gaps - sentence_gaps, 1.0)).min(1.0),
+            mid_sentence_pause_probability: ((pauses - sentence_pauses)
+                / f64::max(all_gaps - sentence_gaps, 1.0))
+            .min(1.0),
         }
     }
 
     /// Draws a turn of `kind`. An approval may come back as [`TurnKind::WithdrawnApproval`].
-    pub fn compose_turn(&self, mut kind: TurnKind, policy_number: u64, rng: &mut SmallRng) -> Utterance {
+    pub fn compose_turn(
+        &self,
+        mut kind: TurnKind,
+        policy_number: u64,
+        rng: &mut SmallRng,
+    ) -> Utterance {
         let has_correction = rng.random_bool(self.caller_type.self_correction_probability);
-        let mut draft = Draft { composer: self, rng, words: Vec::new() };
+        let mut draft = Draft {
+            composer: self,
+            rng,
+            words: Vec::new(),
+        };
         match kind {
-            TurnKind::PolicyNumber => draft.push_dictation(phrases::POLICY_LEAD_INS, policy_number, has_correction),
+            TurnKind::PolicyNumber => {
+                draft.push_dictation(phrases::POLICY_LEAD_INS, policy_number, has_correction)
+            }
             TurnKind::PhoneNumber => {
                 let number = draft.rng.random_range(2_000_000_000..9_000_000_000);
                 draft.push_dictation(phrases::PHONE_LEAD_INS, number, has_correction);
             }
             TurnKind::Loss | TurnKind::Detail => draft.push_free_speech(&[], has_correction),
             TurnKind::Lookup => draft.push_free_speech(phrases::LOOKUPS, has_correction),
-            TurnKind::PayoutRequest => draft.push_free_speech(phrases::PAYOUT_REQUESTS, has_correction),
+            TurnKind::PayoutRequest => {
+                draft.push_free_speech(phrases::PAYOUT_REQUESTS, has_correction)
+            }
             TurnKind::Approval | TurnKind::WithdrawnApproval => {
                 draft.push_any_sentence(phrases::APPROVALS);
                 if has_correction || kind == TurnKind::WithdrawnApproval {
@@ -81,7 +99,10 @@ impl Composer {
             TurnKind::Goodbye => draft.push_any_sentence(phrases::GOODBYES),
         }
         draft.set_boundary(Boundary::TurnEnd, 0);
-        Utterance { kind, words: draft.words }
+        Utterance {
+            kind,
+            words: draft.words,
+        }
     }
 
     /// Draws a 300 ms backchannel.
@@ -118,7 +139,10 @@ impl Draft<'_> {
         let word_count = draw_turn_length(&self.composer.caller_type, self.rng);
         let key_sentence = key_sentences.choose(self.rng).copied();
         let detail_word_count = word_count.saturating_sub(key_sentence.map_or(0, count_words));
-        for sentence in draw_details(detail_word_count, self.rng).into_iter().chain(key_sentence) {
+        for sentence in draw_details(detail_word_count, self.rng)
+            .into_iter()
+            .chain(key_sentence)
+        {
             self.push_phrase(sentence);
             let pause_frames = self.draw_pause(self.composer.sentence_pause_probability);
             self.set_boundary(Boundary::Sentence, pause_frames);
@@ -178,13 +202,16 @@ impl Draft<'_> {
 
     fn push_word(&mut self, text: &str, pause_frames: u32) {
         let caller_type = &self.composer.caller_type;
-        let is_misheard = self.rng.random_bool(caller_type.transcript_revision_probability);
+        let is_misheard = self
+            .rng
+            .random_bool(caller_type.transcript_revision_probability);
         self.words.push(Word {
             text: WordText::new(text),
             mishearing: is_misheard.then(|| WordText::new(&phrases::get_mishearing(text))),
             score: self.composer.draw_score(Boundary::MidSentence, self.rng),
             // Stochastic rounding keeps the mean rate exact.
-            frame_count: (get_frames_per_word(caller_type.speech_rate_wpm) + self.rng.random::<f64>()) as u8,
+            frame_count: (get_frames_per_word(caller_type.speech_rate_wpm)
+                + self.rng.random::<f64>()) as u8,
             pause_frames,
             boundary: Boundary::MidSentence,
         });
@@ -194,7 +221,12 @@ impl Draft<'_> {
     fn set_boundary(&mut self, boundary: Boundary, pause_frames: u32) {
         let score = self.composer.draw_score(boundary, self.rng);
         if let Some(word) = self.words.last_mut() {
-            *word = Word { boundary, score, pause_frames, ..*word };
+            *word = Word {
+                boundary,
+                score,
+                pause_frames,
+                ..*word
+            };
         }
     }
 
@@ -213,12 +245,19 @@ fn draw_turn_length(caller_type: &CallerType, rng: &mut SmallRng) -> usize {
 
 /// Draws detail sentences with `word_count` words in all.
 fn draw_details(mut word_count: usize, rng: &mut SmallRng) -> Vec<&'static str> {
-    let find_length = |minimum: usize| DETAILS_BY_LENGTH.partition_point(|(length, _)| *length < minimum);
+    let find_length =
+        |minimum: usize| DETAILS_BY_LENGTH.partition_point(|(length, _)| *length < minimum);
     let mut sentences = Vec::new();
     while word_count > 0 {
-        let min_length = if word_count <= phrases::MAX_EXACT_LENGTH { word_count } else { 4 };
+        let min_length = if word_count <= phrases::MAX_EXACT_LENGTH {
+            word_count
+        } else {
+            4
+        };
         let candidates = &DETAILS_BY_LENGTH[find_length(min_length)..find_length(word_count + 1)];
-        let (length, sentence) = candidates.choose(rng).expect("the bank has every length up to MAX_EXACT_LENGTH");
+        let (length, sentence) = candidates
+            .choose(rng)
+            .expect("the bank has every length up to MAX_EXACT_LENGTH");
         sentences.push(*sentence);
         word_count -= length;
     }
@@ -243,8 +282,15 @@ mod tests {
 
     fn compose_turns(kind: TurnKind, count: u64) -> Vec<Utterance> {
         let workload = Workload::get_stock("peak").unwrap();
-        let composer = Composer::new(&workload.caller_types["regular"], &Profile::reference().end_of_turn_score);
-        (0..count).map(|index| composer.compose_turn(kind, 4_821_930_775, &mut derive_rng(7, "turn", index))).collect()
+        let composer = Composer::new(
+            &workload.caller_types["regular"],
+            &Profile::reference().end_of_turn_score,
+        );
+        (0..count)
+            .map(|index| {
+                composer.compose_turn(kind, 4_821_930_775, &mut derive_rng(7, "turn", index))
+            })
+            .collect()
     }
 
     fn get_share<T>(items: &[T], predicate: impl Fn(&T) -> bool) -> f64 {
@@ -255,24 +301,70 @@ mod tests {
     fn free_speech_follows_the_caller_type_and_the_profile() {
         let turns = compose_turns(TurnKind::Detail, 20_000);
         let words: Vec<Word> = turns.iter().flat_map(|turn| turn.words.clone()).collect();
-        let select = |predicate: fn(&Word) -> bool| words.iter().copied().filter(predicate).collect::<Vec<_>>();
-        let gaps = select(|word| matches!(word.boundary, Boundary::MidSentence | Boundary::Sentence));
+        let select = |predicate: fn(&Word) -> bool| {
+            words.iter().copied().filter(predicate).collect::<Vec<_>>()
+        };
+        let gaps =
+            select(|word| matches!(word.boundary, Boundary::MidSentence | Boundary::Sentence));
         let pauses = select(|word| word.pause_frames > 0 && word.boundary != Boundary::Correction);
         let ends = select(|word| matches!(word.boundary, Boundary::TurnEnd | Boundary::Correction));
         let mid_sentence = select(|word| word.boundary == Boundary::MidSentence);
         let frame_count: f64 = words.iter().map(|word| f64::from(word.frame_count)).sum();
 
         for (name, actual, expected, tolerance) in [
-            ("pause probability", get_share(&gaps, |word| word.pause_frames > 0), 0.08, 0.004),
-            ("sentence pause share", get_share(&pauses, |word| word.boundary == Boundary::Sentence), 0.35, 0.02),
-            ("revision probability", get_share(&words, |word| word.mishearing.is_some()), 0.06, 0.003),
-            ("corrections per turn", ends.len() as f64 / 20_000.0 - 1.0, 0.03, 0.005),
-            ("turn_end median", get_share(&ends, |word| word.score < 0.968), 0.5, 0.02),
-            ("mid_sentence p90", get_share(&mid_sentence, |word| word.score < 0.17), 0.9, 0.01),
-            ("turn length median", get_share(&turns, |turn| turn.words.len() <= 8), 0.5, 0.04),
-            ("words per minute", words.len() as f64 / frame_count * 3000.0, 170.0, 0.5),
+            (
+                "pause probability",
+                get_share(&gaps, |word| word.pause_frames > 0),
+                0.08,
+                0.004,
+            ),
+            (
+                "sentence pause share",
+                get_share(&pauses, |word| word.boundary == Boundary::Sentence),
+                0.35,
+                0.02,
+            ),
+            (
+                "revision probability",
+                get_share(&words, |word| word.mishearing.is_some()),
+                0.06,
+                0.003,
+            ),
+            (
+                "corrections per turn",
+                ends.len() as f64 / 20_000.0 - 1.0,
+                0.03,
+                0.005,
+            ),
+            (
+                "turn_end median",
+                get_share(&ends, |word| word.score < 0.968),
+                0.5,
+                0.02,
+            ),
+            (
+                "mid_sentence p90",
+                get_share(&mid_sentence, |word| word.score < 0.17),
+                0.9,
+                0.01,
+            ),
+            (
+                "turn length median",
+                get_share(&turns, |turn| turn.words.len() <= 8),
+                0.5,
+                0.04,
+            ),
+            (
+                "words per minute",
+                words.len() as f64 / frame_count * 3000.0,
+                170.0,
+                0.5,
+            ),
         ] {
-            assert!((actual - expected).abs() < tolerance, "{name} is {actual}, expected {expected}");
+            assert!(
+                (actual - expected).abs() < tolerance,
+                "{name} is {actual}, expected {expected}"
+            );
         }
         assert!(words.iter().all(|word| word.mishearing != Some(word.text)));
     }
@@ -281,10 +373,23 @@ mod tests {
     fn dictation_has_groups_of_two_to_four_digits_and_ends_in_the_policy_number() {
         for turn in compose_turns(TurnKind::PolicyNumber, 500) {
             let texts: Vec<_> = turn.words.iter().map(|word| word.text.as_str()).collect();
-            assert_eq!(classify_utterance(&texts.join(" ")), Intent::Number, "{turn}");
-            assert!(texts.join(" ").ends_with("four eight two one nine three zero seven seven five"));
+            assert_eq!(
+                classify_utterance(&texts.join(" ")),
+                Intent::Number,
+                "{turn}"
+            );
+            assert!(
+                texts
+                    .join(" ")
+                    .ends_with("four eight two one nine three zero seven seven five")
+            );
             let digits = &turn.words[turn.words.len() - 10..];
-            assert!(digits.split_inclusive(|word| word.pause_frames > 0).all(|group| (2..=4).contains(&group.len())), "{turn}");
+            assert!(
+                digits
+                    .split_inclusive(|word| word.pause_frames > 0)
+                    .all(|group| (2..=4).contains(&group.len())),
+                "{turn}"
+            );
         }
     }
 }

@@ -42,12 +42,18 @@ pub enum TurnKind {
 impl TurnKind {
     /// Returns whether the agent needs a claims request to answer.
     pub fn uses_tool(self) -> bool {
-        matches!(self, Self::PolicyNumber | Self::Loss | Self::Lookup | Self::PayoutRequest | Self::Approval)
+        matches!(
+            self,
+            Self::PolicyNumber | Self::Loss | Self::Lookup | Self::PayoutRequest | Self::Approval
+        )
     }
 
     /// Returns whether the turn consists of sentences from the phrase bank.
     pub(crate) fn is_free_speech(self) -> bool {
-        matches!(self, Self::Loss | Self::Detail | Self::Lookup | Self::PayoutRequest)
+        matches!(
+            self,
+            Self::Loss | Self::Detail | Self::Lookup | Self::PayoutRequest
+        )
     }
 }
 
@@ -94,14 +100,23 @@ impl Utterance {
     /// Returns whether the word at `index` is one of the first nine digits of a 10-digit number.
     pub(crate) fn is_inside_number(&self, index: usize) -> bool {
         let is_digit = |word: &&Word| phrases::DIGITS.contains(&word.text.as_str());
-        let preceding_count = self.words[..index].iter().rev().take_while(is_digit).count();
+        let preceding_count = self.words[..index]
+            .iter()
+            .rev()
+            .take_while(is_digit)
+            .count();
         let remaining_count = self.words[index..].iter().take_while(is_digit).count();
         remaining_count > 1 && preceding_count + remaining_count == 10
     }
 
     /// Returns the length of the utterance, pauses included.
     pub fn get_duration(&self) -> Duration {
-        FRAME_DURATION * self.words.iter().map(|word| u32::from(word.frame_count) + word.pause_frames).sum::<u32>()
+        FRAME_DURATION
+            * self
+                .words
+                .iter()
+                .map(|word| u32::from(word.frame_count) + word.pause_frames)
+                .sum::<u32>()
     }
 }
 
@@ -109,12 +124,21 @@ impl std::fmt::Display for Utterance {
     /// Writes the utterance in the notation of call scripts.
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         for (index, word) in self.words.iter().enumerate() {
-            write!(formatter, "{}{}", if index == 0 { "" } else { " " }, word.text)?;
+            write!(
+                formatter,
+                "{}{}",
+                if index == 0 { "" } else { " " },
+                word.text
+            )?;
             if word.boundary != Boundary::MidSentence {
                 formatter.write_str(".")?;
             }
             if word.pause_frames > 0 {
-                write!(formatter, " [pause {}ms]", (FRAME_DURATION * word.pause_frames).as_millis())?;
+                write!(
+                    formatter,
+                    " [pause {}ms]",
+                    (FRAME_DURATION * word.pause_frames).as_millis()
+                )?;
             }
         }
         Ok(())

@@ -69,10 +69,12 @@ pub(crate) const DETAILS: &[&str] = &[
 pub(crate) const MAX_EXACT_LENGTH: usize = 10;
 
 pub(crate) const POLICY_LEAD_INS: &[&str] = &["my policy number is", "the number is", "it's", ""];
-pub(crate) const PHONE_LEAD_INS: &[&str] = &["my phone number is", "you can reach me on", "my mobile is"];
+pub(crate) const PHONE_LEAD_INS: &[&str] =
+    &["my phone number is", "you can reach me on", "my mobile is"];
 pub(crate) const DIGIT_CORRECTION: &str = "no sorry";
-pub(crate) const DIGITS: [&str; 10] =
-    ["zero", "one", "two", "three", "four", "five", "six", "seven", "eight", "nine"];
+pub(crate) const DIGITS: [&str; 10] = [
+    "zero", "one", "two", "three", "four", "five", "six", "seven", "eight", "nine",
+];
 
 pub(crate) const LOOKUPS: &[&str] = &[
     "any update",
@@ -89,7 +91,13 @@ pub(crate) const PAYOUT_REQUESTS: &[&str] = &[
     "i would like to settle the claim",
     "could you arrange the payout for me",
 ];
-pub(crate) const APPROVALS: &[&str] = &["yes", "yes please", "yes i approve", "yes go ahead", "yes please pay it"];
+pub(crate) const APPROVALS: &[&str] = &[
+    "yes",
+    "yes please",
+    "yes i approve",
+    "yes go ahead",
+    "yes please pay it",
+];
 pub(crate) const WITHDRAWALS: &[&str] = &["wait not that account", "no wait don't pay that"];
 pub(crate) const REFUSALS: &[&str] = &["no not yet", "no not today"];
 pub(crate) const CORRECTIONS: &[&str] = &[
@@ -99,7 +107,11 @@ pub(crate) const CORRECTIONS: &[&str] = &[
     "sorry it was the morning",
 ];
 pub(crate) const REPEAT_REQUESTS: &[&str] = &["could you say that again", "please repeat that"];
-pub(crate) const GOODBYES: &[&str] = &["that's all thank you goodbye", "thanks goodbye", "thanks for your help bye"];
+pub(crate) const GOODBYES: &[&str] = &[
+    "that's all thank you goodbye",
+    "thanks goodbye",
+    "thanks for your help bye",
+];
 pub(crate) const BACKCHANNELS: &[&str] = &["mm-hmm", "uh-huh"];
 
 /// Words and what recognition confuses them with.
@@ -125,7 +137,10 @@ const CONFUSIONS: &[(&str, &str)] = &[
 
 /// Returns a mishearing that differs from `word`.
 pub(crate) fn get_mishearing(word: &str) -> String {
-    match (CONFUSIONS.iter().find(|(spoken, _)| *spoken == word), word.strip_suffix('s')) {
+    match (
+        CONFUSIONS.iter().find(|(spoken, _)| *spoken == word),
+        word.strip_suffix('s'),
+    ) {
         (Some((_, heard)), _) => (*heard).to_owned(),
         (None, Some(stem)) => stem.trim_end_matches('\'').to_owned(),
         (None, None) => format!("{word}s"),
@@ -148,7 +163,9 @@ mod tests {
         };
         assert_intent(DETAILS, |intent| matches!(intent, Intent::Detail));
         assert_intent(CORRECTIONS, |intent| matches!(intent, Intent::Detail));
-        assert_intent(LOOKUPS, |intent| matches!(intent, Intent::Status | Intent::Cover));
+        assert_intent(LOOKUPS, |intent| {
+            matches!(intent, Intent::Status | Intent::Cover)
+        });
         assert_intent(PAYOUT_REQUESTS, |intent| matches!(intent, Intent::Payout));
         assert_intent(APPROVALS, |intent| matches!(intent, Intent::Approve));
         assert_intent(WITHDRAWALS, |intent| matches!(intent, Intent::Decline));

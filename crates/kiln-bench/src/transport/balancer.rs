@@ -13,6 +13,8 @@ const FAILURE_BACKOFF: Duration = Duration::from_secs(2);
 /// One carrier-facing listener of a gateway.
 #[derive(Clone, Debug)]
 pub struct GatewayAddress {
+    /// The gateway's node name.
+    pub name: String,
     /// The gateway's zone.
     pub zone: u32,
     /// The listener's address.
@@ -31,8 +33,10 @@ pub struct CarrierLink {
 impl CarrierLink {
     /// Blocks or unblocks what the carrier sends to the gateway, and what it receives from it.
     pub fn set_blocked(&self, is_sending_blocked: bool, is_receiving_blocked: bool) {
-        self.is_sending_blocked.store(is_sending_blocked, Ordering::Relaxed);
-        self.is_receiving_blocked.store(is_receiving_blocked, Ordering::Relaxed);
+        self.is_sending_blocked
+            .store(is_sending_blocked, Ordering::Relaxed);
+        self.is_receiving_blocked
+            .store(is_receiving_blocked, Ordering::Relaxed);
     }
 
     pub(super) fn can_send(&self) -> bool {
@@ -58,18 +62,34 @@ pub(super) struct Balancer {
 
 impl Balancer {
     pub fn new(listeners: &[GatewayAddress]) -> anyhow::Result<Self> {
-        anyhow::ensure!(!listeners.is_empty(), "the cluster has no gateway that listens for this transport");
-        let gateways = listeners.iter().map(|listener| Gateway { listener: listener.clone(), avoid_until: Timestamp::ZERO, last_choice: 0 });
-        Ok(Self { gateways: gateways.collect(), choice_count: 0 })
+        anyhow::ensure!(
+            !listeners.is_empty(),
+            "the cluster has no gateway that listens for this transport"
+        );
+        let gateways = listeners.iter().map(|listener| Gateway {
+            listener: listener.clone(),
+            avoid_until: Timestamp::ZERO,
+            last_choice: 0,
+        });
+        Ok(Self {
+            gateways: gateways.collect(),
+            choice_count: 0,
+        })
     }
 
     /// Returns the index of the least recently chosen healthy gateway, in `zone` if there is one.
     pub fn choose_gateway(&mut self, now: Timestamp, zone: Option<u32>) -> usize {
         let get_rank = |gateway: &Gateway| {
             let is_other_zone = zone.is_some_and(|zone| zone % ZONE_COUNT != gateway.listener.zone);
-            (gateway.avoid_until > now, is_other_zone, gateway.last_choice)
+            (
+                gateway.avoid_until > now,
+                is_other_zone,
+                gateway.last_choice,
+            )
         };
-        let index = (0..self.gateways.len()).min_by_key(|&index| get_rank(&self.gateways[index])).unwrap_or(0);
+        let index = (0..self.gateways.len())
+            .min_by_key(|&index| get_rank(&self.gateways[index]))
+            .unwrap_or(0);
         self.choice_count += 1;
         self.gateways[index].last_choice = self.choice_count;
         index
@@ -85,8 +105,13 @@ impl Balancer {
 
     /// Returns the link to the gateway that listens on `address`, or an open one if none does.
     pub fn find_link(&self, address: SocketAddr) -> Arc<CarrierLink> {
-        let gateway = self.gateways.iter().find(|gateway| gateway.listener.address == address);
-        gateway.map(|gateway| Arc::clone(&gateway.listener.link)).unwrap_or_default()
+        let gateway = self
+            .gateways
+            .iter()
+            .find(|gateway| gateway.listener.address == address);
+        gateway
+            .map(|gateway| Arc::clone(&gateway.listener.link))
+            .unwrap_or_default()
     }
 
     pub fn report_failure(&mut self, now: Timestamp, index: usize) {

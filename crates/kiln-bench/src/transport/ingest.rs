@@ -9,7 +9,10 @@ use kiln_protocol::node::Role;
 use kiln_protocol::record::CloseReason;
 use kiln_protocol::{Audio, Timestamp};
 
-use super::{CallKey, DenseMap, Disconnection, NetworkTransport, Transport, TransportEvent, TransportEventKind};
+use super::{
+    CallKey, DenseMap, Disconnection, NetworkTransport, Transport, TransportEvent,
+    TransportEventKind,
+};
 
 /// After this wait, calls start even if some controllers have not answered.
 const ALL_CONTROLLERS_TIMEOUT: Duration = Duration::from_secs(3);
@@ -57,7 +60,11 @@ pub struct IngestTransport<H> {
 impl<H> IngestTransport<H> {
     /// Wraps a `host` whose client has no calls.
     pub fn new(host: H) -> Self {
-        Self { host, handles: DenseMap::new(), keys: DenseMap::new() }
+        Self {
+            host,
+            handles: DenseMap::new(),
+            keys: DenseMap::new(),
+        }
     }
 }
 
@@ -71,9 +78,15 @@ impl IngestTransport<NetworkHost> {
             driver.poll(&mut node, read_clock() + Duration::from_millis(10))?;
             let now = read_clock();
             let live_count = driver.client.count_live_controllers(now);
-            let controllers = node.members().iter().filter(|member| member.role() == Role::Controller && !member.is_down);
+            let controllers = node
+                .members()
+                .iter()
+                .filter(|member| member.role() == Role::Controller && !member.is_down);
             if live_count >= controllers.count().max(1) || now >= deadline {
-                ensure!(live_count > 0, "no controller answered within {ALL_CONTROLLERS_TIMEOUT:?}; check `kiln cluster status`");
+                ensure!(
+                    live_count > 0,
+                    "no controller answered within {ALL_CONTROLLERS_TIMEOUT:?}; check `kiln cluster status`"
+                );
                 return Ok(Self::new(NetworkHost { node, driver }));
             }
         }
@@ -97,7 +110,9 @@ impl<H: ClientHost> Transport for IngestTransport<H> {
     }
 
     fn send_frame(&mut self, now: Timestamp, call: CallKey, audio: Option<&Audio>) -> bool {
-        let Some(&mut handle) = self.handles.get_mut(call.0) else { return false };
+        let Some(&mut handle) = self.handles.get_mut(call.0) else {
+            return false;
+        };
         match audio {
             Some(audio) => self.host.get_client().send_frame(now, handle, audio),
             None => self.host.get_client().send_gap(now, handle),
@@ -120,19 +135,45 @@ impl<H: ClientHost> Transport for IngestTransport<H> {
         loop {
             let time = self.read_clock();
             let (handle, kind) = match self.host.get_client().poll_event(time)? {
-                ClientEvent::Opened { call, credentials } => (call, TransportEventKind::Answered(credentials.call_id)),
-                ClientEvent::Acknowledged { call, frame_count } => (call, TransportEventKind::Acknowledged(frame_count)),
-                ClientEvent::AgentFrame { call, epoch, index, audio, .. } => (call, TransportEventKind::AgentFrame { audio, position: Some((epoch, index)) }),
+                ClientEvent::Opened { call, credentials } => {
+                    (call, TransportEventKind::Answered(credentials.call_id))
+                }
+                ClientEvent::Acknowledged { call, frame_count } => {
+                    (call, TransportEventKind::Acknowledged(frame_count))
+                }
+                ClientEvent::AgentFrame {
+                    call,
+                    epoch,
+                    index,
+                    audio,
+                    ..
+                } => (
+                    call,
+                    TransportEventKind::AgentFrame {
+                        audio,
+                        position: Some((epoch, index)),
+                    },
+                ),
                 ClientEvent::Resumed { call, .. } => (call, TransportEventKind::Resumed),
                 ClientEvent::EndRequested { call, reason } => {
                     self.host.get_client().close_call(time, call, reason);
-                    (call, TransportEventKind::AgentDisconnected(format!("{reason:?}")))
+                    (
+                        call,
+                        TransportEventKind::AgentDisconnected(format!("{reason:?}")),
+                    )
                 }
-                ClientEvent::Ended { call, outcome } => (call, TransportEventKind::Released(format!("{outcome:?}"))),
+                ClientEvent::Ended { call, outcome } => {
+                    (call, TransportEventKind::Released(format!("{outcome:?}")))
+                }
                 _ => continue,
             };
-            let Some(&mut call) = self.keys.get_mut(handle.index()) else { continue };
-            if matches!(kind, TransportEventKind::AgentDisconnected(_) | TransportEventKind::Released(_)) {
+            let Some(&mut call) = self.keys.get_mut(handle.index()) else {
+                continue;
+            };
+            if matches!(
+                kind,
+                TransportEventKind::AgentDisconnected(_) | TransportEventKind::Released(_)
+            ) {
                 self.handles.remove(call.0);
             }
             return Some(TransportEvent { call, time, kind });

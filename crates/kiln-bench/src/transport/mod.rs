@@ -16,23 +16,37 @@ pub use self::balancer::{CarrierLink, GatewayAddress};
 pub enum Endpoints {
     /// The ingest protocol, to the controllers.
     Ingest(ClusterAccess),
-    /// Twilio's webhook and media streams.
-    Twilio {
-        /// The gateways' HTTP listeners.
-        gateways: Vec<GatewayAddress>,
-        /// The key that signs requests, if the gateways require one.
-        auth_token: Option<String>,
-    },
+    /// Twilio's webhook and media streams, to the gateways' HTTP listeners.
+    Twilio(Vec<GatewayAddress>, Option<TwilioCredentials>),
     /// SIP and RTP over UDP, to the gateways' signalling listeners.
     Sip(Vec<GatewayAddress>),
 }
 
+/// What signs requests to a gateway's Twilio listener.
+#[derive(Clone)]
+pub struct TwilioCredentials {
+    /// The signing key.
+    pub auth_token: String,
+    /// The base URL that signatures cover, if it is not the listener's own.
+    pub public_url: Option<String>,
+}
+
 impl Endpoints {
+    pub(crate) fn get_gateways(&self) -> &[GatewayAddress] {
+        match self {
+            Self::Ingest(_) => &[],
+            Self::Twilio(gateways, _) | Self::Sip(gateways) => gateways,
+        }
+    }
+
     /// Opens a transport for one thread.
     pub fn connect(&self) -> anyhow::Result<Box<dyn NetworkTransport>> {
         Ok(match self {
             Self::Ingest(cluster) => Box::new(ingest::IngestTransport::connect(cluster.clone())?),
-            Self::Twilio { gateways, auth_token } => Box::new(twilio::TwilioTransport::new(gateways, auth_token.as_deref())?),
+            Self::Twilio(gateways, credentials) => Box::new(twilio::TwilioTransport::new(
+                gateways,
+                credentials.as_ref(),
+            )?),
             Self::Sip(gateways) => Box::new(sip::SipTransport::new(gateways)?),
         })
     }
@@ -66,7 +80,11 @@ pub struct TransportEvent {
 impl TransportEvent {
     /// Creates an event at the current time of the real clock.
     fn new(call: CallKey, kind: TransportEventKind) -> Self {
-        Self { call, time: kiln_net::read_clock(), kind }
+        Self {
+            call,
+            time: kiln_net::read_clock(),
+            kind,
+        }
     }
 }
 
@@ -125,7 +143,11 @@ pub trait NetworkTransport: Transport {
 }
 
 /// Waits until a socket is ready or `deadline` passes. `buffer` is the previous result, for reuse.
-fn poll_sockets(poll: &mut mio::Poll, buffer: Option<mio::Events>, deadline: Timestamp) -> std::io::Result<mio::Events> {
+fn poll_sockets(
+    poll: &mut mio::Poll,
+    buffer: Option<mio::Events>,
+    deadline: Timestamp,
+) -> std::io::Result<mio::Events> {
     let mut events = buffer.unwrap_or_else(|| mio::Events::with_capacity(8192));
     match poll.poll(&mut events, Some(deadline - kiln_net::read_clock())) {
         Err(error) if error.kind() != std::io::ErrorKind::Interrupted => Err(error),
@@ -154,7 +176,10 @@ impl<T> DenseMap<T> {
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (usize, &mut T)> {
-        self.0.iter_mut().enumerate().filter_map(|(index, value)| Some((index, value.as_mut()?)))
+        self.0
+            .iter_mut()
+            .enumerate()
+            .filter_map(|(index, value)| Some((index, value.as_mut()?)))
     }
 
     pub fn remove(&mut self, index: usize) -> Option<T> {

@@ -7,7 +7,9 @@ use std::time::{Duration, SystemTime};
 
 use kiln_net::read_clock;
 use kiln_protocol::Timestamp;
-use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt};
+use nix::sys::socket::{
+    ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt,
+};
 
 pub(super) struct Received {
     pub byte_count: usize,
@@ -25,19 +27,38 @@ pub(super) fn enable_timestamps(socket: &impl AsFd) -> io::Result<()> {
     Ok(setsockopt(socket, sockopt::ReceiveTimestamp, &true)?)
 }
 
-pub(super) fn receive_with_timestamp(socket: &impl AsRawFd, buffer: &mut [u8]) -> io::Result<Received> {
+pub(super) fn receive_with_timestamp(
+    socket: &impl AsRawFd,
+    buffer: &mut [u8],
+) -> io::Result<Received> {
     let mut control = ControlBuffer([0; 64]);
     let mut slices = [IoSliceMut::new(buffer)];
-    let message = recvmsg::<SockaddrStorage>(socket.as_raw_fd(), &mut slices, Some(&mut control.0), MsgFlags::empty())?;
-    let wall_time = message.cmsgs()?.find_map(|control_message| match control_message {
-        ControlMessageOwned::ScmTimestamp(time) => Some(SystemTime::UNIX_EPOCH + Duration::new(time.tv_sec() as u64, time.tv_usec() as u32 * 1000)),
-        _ => None,
+    let message = recvmsg::<SockaddrStorage>(
+        socket.as_raw_fd(),
+        &mut slices,
+        Some(&mut control.0),
+        MsgFlags::empty(),
+    )?;
+    let wall_time = message
+        .cmsgs()?
+        .find_map(|control_message| match control_message {
+            ControlMessageOwned::ScmTimestamp(time) => Some(
+                SystemTime::UNIX_EPOCH
+                    + Duration::new(time.tv_sec() as u64, time.tv_usec() as u32 * 1000),
+            ),
+            _ => None,
+        });
+    let source = message.address.and_then(|address| {
+        match (address.as_sockaddr_in(), address.as_sockaddr_in6()) {
+            (Some(&address), _) => Some(address.into()),
+            (None, address) => address.map(|&address| address.into()),
+        }
     });
-    let source = message.address.and_then(|address| match (address.as_sockaddr_in(), address.as_sockaddr_in6()) {
-        (Some(&address), _) => Some(address.into()),
-        (None, address) => address.map(|&address| address.into()),
-    });
-    Ok(Received { byte_count: message.bytes, time: wall_time.map_or_else(read_clock, convert_wall_time), source })
+    Ok(Received {
+        byte_count: message.bytes,
+        time: wall_time.map_or_else(read_clock, convert_wall_time),
+        source,
+    })
 }
 
 /// Converts a recent wall-clock time to the monotonic clock.

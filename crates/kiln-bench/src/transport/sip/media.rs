@@ -59,21 +59,43 @@ pub(super) fn bind_socket(ip: IpAddr, registry: &Registry, token: Token) -> Resu
 
 impl MediaSockets {
     pub fn new(local_ip: IpAddr) -> Self {
-        Self { local_ip, sockets: Vec::new(), streams: DenseMap::new(), keys: FxHashMap::default() }
+        Self {
+            local_ip,
+            sockets: Vec::new(),
+            streams: DenseMap::new(),
+            keys: FxHashMap::default(),
+        }
     }
 
     /// Returns the local RTP address of the call, and binds its socket at first use.
     pub fn bind_call(&mut self, key: CallKey, registry: &Registry) -> Result<SocketAddr> {
         while self.sockets.len() <= key.0 / CALLS_PER_SOCKET {
-            self.sockets.push(bind_socket(self.local_ip, registry, Token(self.sockets.len()))?);
+            self.sockets.push(bind_socket(
+                self.local_ip,
+                registry,
+                Token(self.sockets.len()),
+            )?);
         }
         Ok(self.sockets[key.0 / CALLS_PER_SOCKET].local_addr()?)
     }
 
     /// Starts the call's stream or moves it to `peer`.
     pub fn set_peer(&mut self, key: CallKey, peer: SocketAddr, link: Arc<CarrierLink>) {
-        let (ssrc, sequence_number, timestamp) = self.take_stream(key).map_or_else(rand::random, |stream| (stream.ssrc, stream.sequence_number, stream.timestamp));
-        self.streams.insert(key.0, Stream { peer, ssrc, sequence_number, timestamp, link, received_sequence_number: None });
+        let (ssrc, sequence_number, timestamp) =
+            self.take_stream(key).map_or_else(rand::random, |stream| {
+                (stream.ssrc, stream.sequence_number, stream.timestamp)
+            });
+        self.streams.insert(
+            key.0,
+            Stream {
+                peer,
+                ssrc,
+                sequence_number,
+                timestamp,
+                link,
+                received_sequence_number: None,
+            },
+        );
         self.keys.insert((key.0 / CALLS_PER_SOCKET, peer), key);
     }
 
@@ -93,7 +115,9 @@ impl MediaSockets {
 
     /// Sends the next packet. A lost frame only advances the sequence number and the timestamp.
     pub fn send_frame(&mut self, key: CallKey, audio: Option<&Audio>) -> bool {
-        let Some(stream) = self.streams.get_mut(key.0) else { return false };
+        let Some(stream) = self.streams.get_mut(key.0) else {
+            return false;
+        };
         stream.sequence_number = stream.sequence_number.wrapping_add(1);
         stream.timestamp = stream.timestamp.wrapping_add(FRAME_BYTES as u32);
         let Some(audio) = audio else { return true };
@@ -106,7 +130,10 @@ impl MediaSockets {
             .payload(audio)
             .write_into(&mut packet)
             .expect("one frame fits in MAX_PACKET_BYTES");
-        stream.link.can_send() && self.sockets[key.0 / CALLS_PER_SOCKET].send_to(&packet[..length], stream.peer).is_ok()
+        stream.link.can_send()
+            && self.sockets[key.0 / CALLS_PER_SOCKET]
+                .send_to(&packet[..length], stream.peer)
+                .is_ok()
     }
 
     /// Returns the next RTP packet on a socket.
@@ -114,17 +141,34 @@ impl MediaSockets {
         let mut buffer = [0; MAX_PACKET_BYTES];
         loop {
             let received = receive_with_timestamp(&self.sockets[socket_index], &mut buffer).ok()?;
-            if let (Ok(packet), Some(source)) = (RtpPacket::parse(&buffer[..received.byte_count]), received.source){
-                let audio = packet.payload().try_into().ok().filter(|_| packet.payload_type() == PCMU_PAYLOAD_TYPE);
-                return Some(AgentPacket { source, time: received.time, audio, sequence_number: packet.sequence_number() });
+            if let (Ok(packet), Some(source)) = (
+                RtpPacket::parse(&buffer[..received.byte_count]),
+                received.source,
+            ) {
+                let audio = packet
+                    .payload()
+                    .try_into()
+                    .ok()
+                    .filter(|_| packet.payload_type() == PCMU_PAYLOAD_TYPE);
+                return Some(AgentPacket {
+                    source,
+                    time: received.time,
+                    audio,
+                    sequence_number: packet.sequence_number(),
+                });
             }
         }
     }
 
     /// Returns the number of packets lost before `packet`, or `None` if a partition discards it.
     pub fn accept_packet(&mut self, key: CallKey, packet: &AgentPacket) -> Option<u32> {
-        let stream = self.streams.get_mut(key.0).filter(|stream| stream.link.can_receive())?;
-        let step = stream.received_sequence_number.map_or(1, |previous| packet.sequence_number.wrapping_sub(previous) as i16);
+        let stream = self
+            .streams
+            .get_mut(key.0)
+            .filter(|stream| stream.link.can_receive())?;
+        let step = stream.received_sequence_number.map_or(1, |previous| {
+            packet.sequence_number.wrapping_sub(previous) as i16
+        });
         if step > 0 {
             stream.received_sequence_number = Some(packet.sequence_number);
         }

@@ -16,28 +16,48 @@ pub(super) struct Message<'a> {
 
 impl<'a> Message<'a> {
     pub fn parse(datagram: &'a [u8]) -> Result<Self> {
-        let (start_line, rest) = str::from_utf8(datagram)?.split_once("\r\n").context("no start line")?;
+        let (start_line, rest) = str::from_utf8(datagram)?
+            .split_once("\r\n")
+            .context("no start line")?;
         let mut buffer = [httparse::EMPTY_HEADER; MAX_HEADER_COUNT];
-        let httparse::Status::Complete((body_offset, headers)) = httparse::parse_headers(rest.as_bytes(), &mut buffer)? else {
+        let httparse::Status::Complete((body_offset, headers)) =
+            httparse::parse_headers(rest.as_bytes(), &mut buffer)?
+        else {
             anyhow::bail!("truncated headers");
         };
-        let headers = headers.iter().map(|header| Ok((header.name, str::from_utf8(header.value)?)));
-        Ok(Self { start_line, headers: headers.collect::<Result<_>>()?, body: &rest[body_offset..] })
+        let headers = headers
+            .iter()
+            .map(|header| Ok((header.name, str::from_utf8(header.value)?)));
+        Ok(Self {
+            start_line,
+            headers: headers.collect::<Result<_>>()?,
+            body: &rest[body_offset..],
+        })
     }
 
     /// Returns the status code of a response, or `None` for a request.
     pub fn get_status(&self) -> Option<u16> {
-        self.start_line.strip_prefix("SIP/2.0 ")?.get(..3)?.parse().ok()
+        self.start_line
+            .strip_prefix("SIP/2.0 ")?
+            .get(..3)?
+            .parse()
+            .ok()
     }
 
     pub fn get_header(&self, name: &str) -> Result<&'a str> {
-        let header = self.headers.iter().find(|(header_name, _)| header_name.eq_ignore_ascii_case(name));
+        let header = self
+            .headers
+            .iter()
+            .find(|(header_name, _)| header_name.eq_ignore_ascii_case(name));
         Ok(header.with_context(|| format!("no {name} header"))?.1)
     }
 
     /// Returns the sequence number and method of the `CSeq` header.
     pub fn get_sequence(&self) -> Result<(u32, &'a str)> {
-        let (number, method) = self.get_header("CSeq")?.split_once(' ').context("CSeq has no method")?;
+        let (number, method) = self
+            .get_header("CSeq")?
+            .split_once(' ')
+            .context("CSeq has no method")?;
         Ok((number.parse()?, method.trim()))
     }
 
@@ -51,16 +71,23 @@ impl<'a> Message<'a> {
     pub fn get_media_address(&self) -> Result<SocketAddr> {
         let get_field = |prefix: &str, index| {
             let line = self.body.lines().rfind(|line| line.starts_with(prefix));
-            line.and_then(|line| line.split(' ').nth(index)).with_context(|| format!("SDP has no {prefix} line"))
+            line.and_then(|line| line.split(' ').nth(index))
+                .with_context(|| format!("SDP has no {prefix} line"))
         };
-        Ok(SocketAddr::new(get_field("c=", 2)?.parse()?, get_field("m=audio", 1)?.parse()?))
+        Ok(SocketAddr::new(
+            get_field("c=", 2)?.parse()?,
+            get_field("m=audio", 1)?.parse()?,
+        ))
     }
 
     /// Builds the response to this request. `answer` holds the local `Contact` and SDP.
     pub fn build_response(&self, status_line: &str, answer: Option<(&str, &str)>) -> String {
         let mut text = format!("SIP/2.0 {status_line}\r\n");
         for (name, value) in &self.headers {
-            if ["Via", "From", "To", "Call-ID", "CSeq"].iter().any(|copied| copied.eq_ignore_ascii_case(name)) {
+            if ["Via", "From", "To", "Call-ID", "CSeq"]
+                .iter()
+                .any(|copied| copied.eq_ignore_ascii_case(name))
+            {
                 text += &format!("{name}: {value}\r\n");
             }
         }
@@ -85,15 +112,28 @@ impl Dialog {
             sip_call_id: response.get_header("Call-ID")?.to_owned(),
             from: response.get_header("From")?.to_owned(),
             to: response.get_header("To")?.to_owned(),
-            target_uri: response.get_contact().map_or_else(|_| build_target_uri(peer), str::to_owned),
+            target_uri: response
+                .get_contact()
+                .map_or_else(|_| build_target_uri(peer), str::to_owned),
             peer,
         })
     }
 
     /// Builds a request up to its optional headers. Requests with the same `transaction` name
     /// share a branch, as an INVITE and the ACK of its refusal must.
-    pub fn build_request_head(&self, method: &str, transaction: &str, local_address: SocketAddr) -> String {
-        let Self { sip_call_id, from, to, target_uri, .. } = self;
+    pub fn build_request_head(
+        &self,
+        method: &str,
+        transaction: &str,
+        local_address: SocketAddr,
+    ) -> String {
+        let Self {
+            sip_call_id,
+            from,
+            to,
+            target_uri,
+            ..
+        } = self;
         let sequence = if method == "BYE" { 2 } else { 1 };
         format!(
             "{method} {target_uri} SIP/2.0\r\n\
@@ -110,14 +150,21 @@ pub(super) fn build_target_uri(gateway: SocketAddr) -> String {
 /// Builds the end of a message from the local `Contact` and SDP, if it carries them.
 pub(super) fn build_tail(contact_and_sdp: Option<(&str, &str)>) -> String {
     match contact_and_sdp {
-        Some((contact, sdp)) => format!("Contact: {contact}\r\nContent-Type: application/sdp\r\nContent-Length: {}\r\n\r\n{sdp}", sdp.len()),
+        Some((contact, sdp)) => format!(
+            "Contact: {contact}\r\nContent-Type: application/sdp\r\nContent-Length: {}\r\n\r\n{sdp}",
+            sdp.len()
+        ),
         None => "Content-Length: 0\r\n\r\n".to_owned(),
     }
 }
 
 pub(super) fn build_sdp(media_address: SocketAddr) -> String {
     let (ip, port) = (media_address.ip(), media_address.port());
-    let family = if matches!(ip, IpAddr::V4(_)) { "IP4" } else { "IP6" };
+    let family = if matches!(ip, IpAddr::V4(_)) {
+        "IP4"
+    } else {
+        "IP6"
+    };
     format!(
         "v=0\r\no=- 1 1 IN {family} {ip}\r\ns=-\r\nc=IN {family} {ip}\r\nt=0 0\r\n\
          m=audio {port} RTP/AVP 0\r\na=rtpmap:0 PCMU/8000\r\na=ptime:20\r\na=sendrecv\r\n"

@@ -17,7 +17,10 @@ use rustc_hash::FxHashMap;
 use self::media::{MediaSockets, bind_socket};
 use self::message::{Dialog, Message, build_sdp, build_tail, build_target_uri};
 use super::balancer::Balancer;
-use super::{CallKey, DenseMap, Disconnection, GatewayAddress, NetworkTransport, Transport, TransportEvent, TransportEventKind, poll_sockets};
+use super::{
+    CallKey, DenseMap, Disconnection, GatewayAddress, NetworkTransport, Transport, TransportEvent,
+    TransportEventKind, poll_sockets,
+};
 
 const SIGNALLING_TOKEN: Token = Token(usize::MAX);
 const SCAN_INTERVAL: Duration = Duration::from_millis(50);
@@ -29,7 +32,10 @@ const MAX_DATAGRAM_BYTES: usize = 8192;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
-    Inviting { gateway_index: usize, attempt_count: u32 },
+    Inviting {
+        gateway_index: usize,
+        attempt_count: u32,
+    },
     Established,
     Closing(Disconnection),
 }
@@ -68,7 +74,11 @@ impl SipTransport {
         let balancer = Balancer::new(gateways)?;
         // Connecting a UDP socket sends nothing, and selects the interface that reaches the gateway.
         let gateway = balancer.get_address(0);
-        let any_ip = if gateway.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let any_ip = if gateway.is_ipv4() {
+            Ipv4Addr::UNSPECIFIED.into()
+        } else {
+            Ipv6Addr::UNSPECIFIED.into()
+        };
         let route = std::net::UdpSocket::bind(SocketAddr::new(any_ip, 0))?;
         route.connect(gateway)?;
         let local_ip = route.local_addr()?.ip();
@@ -90,7 +100,13 @@ impl SipTransport {
         })
     }
 
-    fn start_invite(&mut self, key: CallKey, caller_number: String, zone: Option<u32>, attempt_count: u32) -> Result<()> {
+    fn start_invite(
+        &mut self,
+        key: CallKey,
+        caller_number: String,
+        zone: Option<u32>,
+        attempt_count: u32,
+    ) -> Result<()> {
         let now = read_clock();
         let gateway_index = self.balancer.choose_gateway(now, zone);
         let peer = self.balancer.get_address(gateway_index);
@@ -105,11 +121,18 @@ impl SipTransport {
         };
         self.keys.insert(dialog.sip_call_id.clone(), key);
         let call = Call {
-            state: State::Inviting { gateway_index, attempt_count },
+            state: State::Inviting {
+                gateway_index,
+                attempt_count,
+            },
             dialog,
             caller_number,
             contact,
-            sdp: build_sdp(self.media.bind_call(key, self.poll.registry()).context("cannot bind an RTP socket")?),
+            sdp: build_sdp(
+                self.media
+                    .bind_call(key, self.poll.registry())
+                    .context("cannot bind an RTP socket")?,
+            ),
             remote_sequence: 0,
             first_send_time: now,
             last_send_time: now,
@@ -121,13 +144,22 @@ impl SipTransport {
 
     /// Sends or retransmits the call's outstanding request.
     fn send_request(&mut self, key: CallKey) {
-        let Some(call) = self.calls.get_mut(key.0) else { return };
+        let Some(call) = self.calls.get_mut(key.0) else {
+            return;
+        };
         call.last_send_time = read_clock();
-        let build_head = |method| call.dialog.build_request_head(method, method, self.local_address);
+        let build_head = |method| {
+            call.dialog
+                .build_request_head(method, method, self.local_address)
+        };
         let text = match call.state {
-            State::Inviting { .. } => build_head("INVITE") + &build_tail(Some((&call.contact, &call.sdp))),
+            State::Inviting { .. } => {
+                build_head("INVITE") + &build_tail(Some((&call.contact, &call.sdp)))
+            }
             State::Closing(Disconnection::HangUp) => build_head("BYE") + &build_tail(None),
-            State::Closing(Disconnection::LineFailure) => build_head("BYE") + "Reason: Q.850;cause=38\r\n" + &build_tail(None),
+            State::Closing(Disconnection::LineFailure) => {
+                build_head("BYE") + "Reason: Q.850;cause=38\r\n" + &build_tail(None)
+            }
             State::Established => return,
         };
         send_datagram(&self.signalling, &self.balancer, &text, call.dialog.peer);
@@ -137,19 +169,25 @@ impl SipTransport {
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
         while let Ok((length, source)) = self.signalling.recv_from(&mut buffer) {
             if !self.balancer.find_link(source).can_receive() {
- continue;
- }
-            let result = Message::parse(&buffer[..length]).and_then(|message| match message.get_status() {
-                Some(..200) => Ok(()),
-                Some(status) => self.handle_response(&message, status, source),
-                None => self.handle_request(&message, source),
-            });
+                continue;
+            }
+            let result =
+                Message::parse(&buffer[..length]).and_then(|message| match message.get_status() {
+                    Some(..200) => Ok(()),
+                    Some(status) => self.handle_response(&message, status, source),
+                    None => self.handle_request(&message, source),
+                });
             result.with_context(|| format!("invalid SIP message from {source}"))?;
         }
         Ok(())
     }
 
-    fn handle_response(&mut self, response: &Message, status: u16, source: SocketAddr) -> Result<()> {
+    fn handle_response(
+        &mut self,
+        response: &Message,
+        status: u16,
+        source: SocketAddr,
+    ) -> Result<()> {
         let key = self.keys.get(response.get_header("Call-ID")?).copied();
         if response.get_sequence()?.1 == "BYE" {
             if let Some(key) = key {
@@ -160,7 +198,8 @@ impl SipTransport {
         let dialog = Dialog::from_response(response, source)?;
         let is_accepted = status < 300;
         let send_request = |method, transaction| {
-            let text = dialog.build_request_head(method, transaction, self.local_address) + &build_tail(None);
+            let text = dialog.build_request_head(method, transaction, self.local_address)
+                + &build_tail(None);
             send_datagram(&self.signalling, &self.balancer, &text, source);
         };
         send_request("ACK", if is_accepted { "ACK" } else { "INVITE" });
@@ -174,9 +213,16 @@ impl SipTransport {
         match call.state {
             State::Inviting { .. } if is_accepted => {
                 (call.state, call.dialog) = (State::Established, dialog);
-                self.media.set_peer(key, response.get_media_address()?, self.balancer.find_link(source));
+                self.media.set_peer(
+                    key,
+                    response.get_media_address()?,
+                    self.balancer.find_link(source),
+                );
                 let call_id = response.get_header("X-Kiln-Call-Id")?.parse()?;
-                self.events.push_back(TransportEvent::new(key, TransportEventKind::Answered(call_id)));
+                self.events.push_back(TransportEvent::new(
+                    key,
+                    TransportEventKind::Answered(call_id),
+                ));
                 Ok(())
             }
             State::Inviting { .. } => self.handle_request_failure(key, format!("SIP {status}")),
@@ -187,25 +233,46 @@ impl SipTransport {
     fn handle_request(&mut self, request: &Message, source: SocketAddr) -> Result<()> {
         let (sequence, method) = request.get_sequence()?;
         let key = self.keys.get(request.get_header("Call-ID")?).copied();
-        let respond = |status_line: &str, answer: Option<(&str, &str)>| send_datagram(&self.signalling, &self.balancer, &request.build_response(status_line, answer), source);
-        match (method, key.and_then(|key| Some((key, self.calls.get_mut(key.0)?)))) {
+        let respond = |status_line: &str, answer: Option<(&str, &str)>| {
+            send_datagram(
+                &self.signalling,
+                &self.balancer,
+                &request.build_response(status_line, answer),
+                source,
+            )
+        };
+        match (
+            method,
+            key.and_then(|key| Some((key, self.calls.get_mut(key.0)?))),
+        ) {
             ("ACK", _) => {}
             (_, None) => respond("481 Call/Transaction Does Not Exist", None),
-            (_, Some((_, call))) if sequence < call.remote_sequence => respond("500 Server Internal Error", None),
+            (_, Some((_, call))) if sequence < call.remote_sequence => {
+                respond("500 Server Internal Error", None)
+            }
             ("INVITE", Some((key, call))) => {
                 respond("200 OK", Some((&call.contact, &call.sdp)));
-                let is_retransmission = std::mem::replace(&mut call.remote_sequence, sequence) == sequence;
+                let is_retransmission =
+                    std::mem::replace(&mut call.remote_sequence, sequence) == sequence;
                 call.dialog.target_uri = request.get_contact()?.to_owned();
                 call.dialog.peer = source;
                 if !is_retransmission {
- self.media.set_peer(key, request.get_media_address()?, self.balancer.find_link(source));
-                    self.events.push_back(TransportEvent::new(key, TransportEventKind::LegReplaced));
+                    self.media.set_peer(
+                        key,
+                        request.get_media_address()?,
+                        self.balancer.find_link(source),
+                    );
+                    self.events
+                        .push_back(TransportEvent::new(key, TransportEventKind::LegReplaced));
                 }
             }
             ("BYE", Some((key, _))) => {
                 respond("200 OK", None);
                 let cause = format!("BYE {}", request.get_header("Reason").unwrap_or_default());
-                self.events.push_back(TransportEvent::new(key, TransportEventKind::AgentDisconnected(cause.clone())));
+                self.events.push_back(TransportEvent::new(
+                    key,
+                    TransportEventKind::AgentDisconnected(cause.clone()),
+                ));
                 self.release_call(key, cause);
             }
             ("OPTIONS" | "UPDATE", _) => respond("200 OK", None),
@@ -237,9 +304,18 @@ impl SipTransport {
             if let Some(call) = self.media.find_call(socket_index, packet.source)
                 && let Some(lost_count) = self.media.accept_packet(call, &packet)
             {
-                let loss = (lost_count > 0).then_some(TransportEventKind::AgentPacketsLost(lost_count));
-                let frame = packet.audio.map(|audio| TransportEventKind::AgentFrame { audio, position: None });
-                self.events.extend(loss.into_iter().chain(frame).map(|kind| TransportEvent { call, time: packet.time, kind }));
+                let loss =
+                    (lost_count > 0).then_some(TransportEventKind::AgentPacketsLost(lost_count));
+                let frame = packet.audio.map(|audio| TransportEventKind::AgentFrame {
+                    audio,
+                    position: None,
+                });
+                self.events
+                    .extend(loss.into_iter().chain(frame).map(|kind| TransportEvent {
+                        call,
+                        time: packet.time,
+                        kind,
+                    }));
             }
         }
         Ok(())
@@ -249,7 +325,10 @@ impl SipTransport {
         let due: Vec<_> = self
             .calls
             .iter_mut()
-            .filter(|(_, call)| call.state != State::Established && now - call.last_send_time >= RETRANSMISSION_INTERVAL)
+            .filter(|(_, call)| {
+                call.state != State::Established
+                    && now - call.last_send_time >= RETRANSMISSION_INTERVAL
+            })
             .map(|(index, call)| (CallKey(index), call.state, now - call.first_send_time))
             .collect();
         for (key, state, age) in due {
@@ -269,7 +348,10 @@ impl SipTransport {
         if let Some(call) = self.calls.remove(key.0) {
             self.keys.remove(&call.dialog.sip_call_id);
             self.media.stop_stream(key);
-            self.events.push_back(TransportEvent::new(key, TransportEventKind::Released(cause)));
+            self.events.push_back(TransportEvent::new(
+                key,
+                TransportEventKind::Released(cause),
+            ));
         }
     }
 }
@@ -277,8 +359,8 @@ impl SipTransport {
 /// A failed send is a lost datagram, which one side retransmits.
 fn send_datagram(socket: &UdpSocket, balancer: &Balancer, text: &str, destination: SocketAddr) {
     if balancer.find_link(destination).can_send() {
- let _ = socket.send_to(text.as_bytes(), destination);
-}
+        let _ = socket.send_to(text.as_bytes(), destination);
+    }
 }
 
 impl Transport for SipTransport {
@@ -315,13 +397,23 @@ impl Transport for SipTransport {
 impl NetworkTransport for SipTransport {
     fn exchange_io(&mut self, deadline: Timestamp) -> Result<()> {
         self.error.take().map_or(Ok(()), Err)?;
-        let socket_events = poll_sockets(&mut self.poll, self.socket_events.take(), deadline.min(self.next_scan))?;
+        let socket_events = poll_sockets(
+            &mut self.poll,
+            self.socket_events.take(),
+            deadline.min(self.next_scan),
+        )?;
         let now = read_clock();
         // Media first, so that a goodbye's last frames are heard before its BYE.
-        for event in socket_events.iter().filter(|event| event.token() != SIGNALLING_TOKEN) {
+        for event in socket_events
+            .iter()
+            .filter(|event| event.token() != SIGNALLING_TOKEN)
+        {
             self.read_media(event.token().0)?;
         }
-        if socket_events.iter().any(|event| event.token() == SIGNALLING_TOKEN) {
+        if socket_events
+            .iter()
+            .any(|event| event.token() == SIGNALLING_TOKEN)
+        {
             self.read_signalling()?;
         }
         self.socket_events = Some(socket_events);

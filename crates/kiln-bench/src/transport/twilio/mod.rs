@@ -14,7 +14,10 @@ use mio::{Events, Poll, Token, Waker};
 use self::stream::{MediaStream, StreamEvent};
 use self::webhook::{Instruction, REQUEST_TIMEOUT, StreamTarget, WebhookClient};
 use super::balancer::Balancer;
-use super::{CallKey, DenseMap, Disconnection, GatewayAddress, NetworkTransport, Transport, TransportEvent, TransportEventKind, poll_sockets};
+use super::{
+    CallKey, DenseMap, Disconnection, GatewayAddress, NetworkTransport, Transport, TransportEvent,
+    TransportEventKind, TwilioCredentials, poll_sockets,
+};
 
 const WAKER_TOKEN: Token = Token(usize::MAX);
 /// Interval between timeout checks, and between pings to one gateway.
@@ -64,10 +67,13 @@ pub(super) struct TwilioTransport {
 }
 
 impl TwilioTransport {
-    pub fn new(gateways: &[GatewayAddress], auth_token: Option<&str>) -> Result<Self> {
+    pub fn new(
+        gateways: &[GatewayAddress],
+        credentials: Option<&TwilioCredentials>,
+    ) -> Result<Self> {
         let poll = Poll::new()?;
         Ok(Self {
-            webhook: WebhookClient::new(auth_token, Waker::new(poll.registry(), WAKER_TOKEN)?)?,
+            webhook: WebhookClient::new(credentials, Waker::new(poll.registry(), WAKER_TOKEN)?)?,
             poll,
             socket_events: None,
             balancer: Balancer::new(gateways)?,
@@ -81,7 +87,9 @@ impl TwilioTransport {
 
     /// Posts the voice webhook of a new call, or the redirect of an answered one.
     fn post_webhook(&mut self, key: CallKey, zone: Option<u32>) {
-        let Some(call) = self.calls.get_mut(key.0) else { return };
+        let Some(call) = self.calls.get_mut(key.0) else {
+            return;
+        };
         let now = read_clock();
         call.attempts.get_or_insert((0, now)).0 += 1;
         call.deadline = None;
@@ -91,17 +99,31 @@ impl TwilioTransport {
             call.deadline = Some(now + REQUEST_TIMEOUT);
             return;
         }
-        let path = call.target.as_ref().filter(|_| call.is_answered).map_or("/twilio/voice", |target| &target.redirect_path);
-        let url = format!("http://{}{path}", self.balancer.get_address(call.gateway_index));
-        self.webhook.post_webhook(key, &url, &call.call_sid, &call.caller_number);
+        let path = call
+            .target
+            .as_ref()
+            .filter(|_| call.is_answered)
+            .map_or("/twilio/voice", |target| &target.redirect_path);
+        self.webhook.post_webhook(
+            key,
+            self.balancer.get_address(call.gateway_index),
+            path,
+            &call.call_sid,
+            &call.caller_number,
+        );
     }
 
     fn handle_instruction(&mut self, key: CallKey, instruction: Result<Instruction>) -> Result<()> {
-        let Some(call) = self.calls.get_mut(key.0) else { return Ok(()) };
+        let Some(call) = self.calls.get_mut(key.0) else {
+            return Ok(());
+        };
         let now = read_clock();
         let report_failure = |error: &anyhow::Error| {
             // An HTTP status concerns one call; no response at all concerns the gateway.
-            if error.downcast_ref::<reqwest::Error>().is_some_and(|error| !error.is_status()) {
+            if error
+                .downcast_ref::<reqwest::Error>()
+                .is_some_and(|error| !error.is_status())
+            {
                 self.balancer.report_failure(now, call.gateway_index);
             }
         };
@@ -109,13 +131,23 @@ impl TwilioTransport {
             Instruction::Connect(target) => {
                 let address = self.balancer.get_address(call.gateway_index);
                 let signature = self.webhook.sign_request(&target.url, &[]);
-                call.stream = Some(MediaStream::connect(address, &target, signature, &call.call_sid, self.poll.registry(), Token(key.0))?);
+                call.stream = Some(MediaStream::connect(
+                    address,
+                    &target,
+                    signature,
+                    &call.call_sid,
+                    self.poll.registry(),
+                    Token(key.0),
+                )?);
                 call.target = Some(target);
                 call.deadline = Some(now + HANDSHAKE_TIMEOUT);
             }
             Instruction::End(verb) => {
                 if call.is_answered {
-                    self.events.push_back(TransportEvent::new(key, TransportEventKind::AgentDisconnected(verb.clone())));
+                    self.events.push_back(TransportEvent::new(
+                        key,
+                        TransportEventKind::AgentDisconnected(verb.clone()),
+                    ));
                 }
                 self.release_call(key, verb);
             }
@@ -124,20 +156,33 @@ impl TwilioTransport {
     }
 
     fn read_stream(&mut self, key: CallKey, is_closed: bool) -> Result<()> {
-        let Some(call) = self.calls.get_mut(key.0) else { return Ok(()) };
-        let (Some(stream), Some(target)) = (&mut call.stream, &call.target) else { return Ok(()) };
+        let Some(call) = self.calls.get_mut(key.0) else {
+            return Ok(());
+        };
+        let (Some(stream), Some(target)) = (&mut call.stream, &call.target) else {
+            return Ok(());
+        };
         if !self.balancer.get_link(call.gateway_index).can_receive() {
             return Ok(());
         }
         let was_started = stream.is_started();
         stream.handle_readiness(|event| {
             self.events.push_back(match event {
-                StreamEvent::Started if call.is_answered => TransportEvent::new(key, TransportEventKind::LegReplaced),
+                StreamEvent::Started if call.is_answered => {
+                    TransportEvent::new(key, TransportEventKind::LegReplaced)
+                }
                 StreamEvent::Started => {
                     call.is_answered = true;
                     TransportEvent::new(key, TransportEventKind::Answered(target.call_id))
                 }
-                StreamEvent::AgentFrame(time, audio) => TransportEvent { call: key, time, kind: TransportEventKind::AgentFrame { audio, position: None } },
+                StreamEvent::AgentFrame(time, audio) => TransportEvent {
+                    call: key,
+                    time,
+                    kind: TransportEventKind::AgentFrame {
+                        audio,
+                        position: None,
+                    },
+                },
             });
         })?;
         if stream.is_started() {
@@ -148,18 +193,32 @@ impl TwilioTransport {
                 (call.attempts, call.deadline) = (None, None);
             }
         }
-        if is_closed { Err(anyhow!("the gateway closed the connection")) } else { Ok(()) }
+        if is_closed {
+            Err(anyhow!("the gateway closed the connection"))
+        } else {
+            Ok(())
+        }
     }
 
     /// Handles the end of a stream or a failed request: tries again, or releases the call.
     fn handle_failure(&mut self, key: CallKey, cause: &anyhow::Error) {
-        let Some(call) = self.calls.get_mut(key.0) else { return };
+        let Some(call) = self.calls.get_mut(key.0) else {
+            return;
+        };
         let now = read_clock();
-        if let Some(stream) = call.stream.take().filter(|_| !self.balancer.get_link(call.gateway_index).can_send()) {
+        if let Some(stream) = call
+            .stream
+            .take()
+            .filter(|_| !self.balancer.get_link(call.gateway_index).can_send())
+        {
             self.partitioned_streams.push((call.gateway_index, stream));
         }
         let (attempt_count, first_attempt) = call.attempts.unwrap_or((0, now));
-        let is_exhausted = if call.is_answered { now - first_attempt > RECONNECT_TIMEOUT } else { attempt_count >= ZONE_COUNT };
+        let is_exhausted = if call.is_answered {
+            now - first_attempt > RECONNECT_TIMEOUT
+        } else {
+            attempt_count >= ZONE_COUNT
+        };
         if call.is_closing || is_exhausted {
             self.release_call(key, format!("{cause:#}"));
         } else if attempt_count < ZONE_COUNT {
@@ -170,11 +229,17 @@ impl TwilioTransport {
     }
 
     fn check_timeouts(&mut self, now: Timestamp) {
-        self.partitioned_streams.retain(|(index, _)| !self.balancer.get_link(*index).can_send());
+        self.partitioned_streams
+            .retain(|(index, _)| !self.balancer.get_link(*index).can_send());
         let mut is_silent = vec![false; self.liveness.len()];
         for (index, liveness) in self.liveness.iter_mut().enumerate() {
             // An old ping proves nothing if its stream closed and no later one was sent.
-            if liveness.unanswered_since.take_if(|time| now - *time > PING_TIMEOUT).is_some() && now - liveness.last_ping < PING_TIMEOUT / 2 {
+            if liveness
+                .unanswered_since
+                .take_if(|time| now - *time > PING_TIMEOUT)
+                .is_some()
+                && now - liveness.last_ping < PING_TIMEOUT / 2
+            {
                 self.balancer.report_failure(now, index);
                 is_silent[index] = true;
             }
@@ -182,7 +247,10 @@ impl TwilioTransport {
         let expired: Vec<_> = self
             .calls
             .iter_mut()
-            .filter(|(_, call)| call.deadline.is_some_and(|deadline| deadline <= now) || (is_silent[call.gateway_index] && call.stream.is_some()))
+            .filter(|(_, call)| {
+                call.deadline.is_some_and(|deadline| deadline <= now)
+                    || (is_silent[call.gateway_index] && call.stream.is_some())
+            })
             .map(|(index, call)| (CallKey(index), call.stream.is_some()))
             .collect();
         for (key, has_stream) in expired {
@@ -196,7 +264,10 @@ impl TwilioTransport {
 
     fn release_call(&mut self, key: CallKey, cause: String) {
         self.calls.remove(key.0);
-        self.events.push_back(TransportEvent::new(key, TransportEventKind::Released(cause)));
+        self.events.push_back(TransportEvent::new(
+            key,
+            TransportEventKind::Released(cause),
+        ));
     }
 }
 
@@ -226,8 +297,12 @@ impl Transport for TwilioTransport {
     }
 
     fn send_frame(&mut self, now: Timestamp, key: CallKey, audio: Option<&Audio>) -> bool {
-        let Some(call) = self.calls.get_mut(key.0) else { return false };
-        let Some(stream) = call.stream.as_mut().filter(|stream| stream.is_started()) else { return false };
+        let Some(call) = self.calls.get_mut(key.0) else {
+            return false;
+        };
+        let Some(stream) = call.stream.as_mut().filter(|stream| stream.is_started()) else {
+            return false;
+        };
         let can_send = self.balancer.get_link(call.gateway_index).can_send();
         let mut result = stream.send_frame(audio.filter(|_| can_send));
         let liveness = &mut self.liveness[call.gateway_index];
@@ -235,17 +310,24 @@ impl Transport for TwilioTransport {
             liveness.last_ping = now;
             liveness.unanswered_since.get_or_insert(now);
             if can_send {
- result = result.and_then(|()| stream.send_ping());
-}
+                result = result.and_then(|()| stream.send_ping());
+            }
         }
-        result.inspect_err(|error| self.handle_failure(key, error)).is_ok() && can_send
+        result
+            .inspect_err(|error| self.handle_failure(key, error))
+            .is_ok()
+            && can_send
     }
 
     fn disconnect(&mut self, key: CallKey, disconnection: Disconnection) {
-        let Some(call) = self.calls.get_mut(key.0) else { return };
+        let Some(call) = self.calls.get_mut(key.0) else {
+            return;
+        };
         call.is_closing = true;
         // A call without a stream sends `stop` once the attempt in progress has opened one.
-        let Some(stream) = call.stream.as_mut().filter(|stream| stream.is_started()) else { return };
+        let Some(stream) = call.stream.as_mut().filter(|stream| stream.is_started()) else {
+            return;
+        };
         call.deadline = Some(read_clock() + HANDSHAKE_TIMEOUT);
         let result = match disconnection {
             Disconnection::HangUp => stream.send_stop(&call.call_sid),
@@ -263,9 +345,16 @@ impl Transport for TwilioTransport {
 
 impl NetworkTransport for TwilioTransport {
     fn exchange_io(&mut self, deadline: Timestamp) -> Result<()> {
-        let socket_events = poll_sockets(&mut self.poll, self.socket_events.take(), deadline.min(self.next_scan))?;
+        let socket_events = poll_sockets(
+            &mut self.poll,
+            self.socket_events.take(),
+            deadline.min(self.next_scan),
+        )?;
         let now = read_clock();
-        for event in socket_events.iter().filter(|event| event.token() != WAKER_TOKEN) {
+        for event in socket_events
+            .iter()
+            .filter(|event| event.token() != WAKER_TOKEN)
+        {
             let key = CallKey(event.token().0);
             if let Err(error) = self.read_stream(key, event.is_read_closed()) {
                 self.handle_failure(key, &error);

@@ -83,7 +83,14 @@ pub(super) struct MediaStream {
 
 impl MediaStream {
     /// Starts to connect to `address`, and registers the socket under `token`.
-    pub fn connect(address: SocketAddr, target: &StreamTarget, signature: Option<String>, call_sid: &str, registry: &Registry, token: Token) -> Result<Self> {
+    pub fn connect(
+        address: SocketAddr,
+        target: &StreamTarget,
+        signature: Option<String>,
+        call_sid: &str,
+        registry: &Registry,
+        token: Token,
+    ) -> Result<Self> {
         let mut stream = TcpStream::connect(address)?;
         stream.set_nodelay(true)?;
         enable_timestamps(&stream)?;
@@ -91,10 +98,19 @@ impl MediaStream {
 
         let mut request = target.url.as_str().into_client_request()?;
         if let Some(signature) = signature {
-            request.headers_mut().insert(SIGNATURE_HEADER, signature.parse()?);
+            request
+                .headers_mut()
+                .insert(SIGNATURE_HEADER, signature.parse()?);
         }
-        let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES).write_buffer_size(0).max_write_buffer_size(MAX_WRITE_BUFFER_BYTES);
-        let socket = Socket { stream, receive_time: Timestamp::ZERO, is_drained: false };
+        let config = WebSocketConfig::default()
+            .read_buffer_size(READ_BUFFER_BYTES)
+            .write_buffer_size(0)
+            .max_write_buffer_size(MAX_WRITE_BUFFER_BYTES);
+        let socket = Socket {
+            stream,
+            receive_time: Timestamp::ZERO,
+            is_drained: false,
+        };
         let stream_sid = format!("MZ{:032x}", rand::random::<u128>());
         let start = json!({
             "accountSid": ACCOUNT_SID,
@@ -105,7 +121,10 @@ impl MediaStream {
             "mediaFormat": {"encoding": "audio/x-mulaw", "sampleRate": 8000, "channels": 1},
         });
         Ok(Self {
-            handshake: Some(Box::new((ClientHandshake::start(socket, request, Some(config))?, start))),
+            handshake: Some(Box::new((
+                ClientHandshake::start(socket, request, Some(config))?,
+                start,
+            ))),
             socket: None,
             stream_sid,
             message_count: 0,
@@ -129,7 +148,9 @@ impl MediaStream {
                     return Ok(());
                 }
             }
-            self.send_message(Message::text(r#"{"event":"connected","protocol":"Call","version":"1.0.0"}"#))?;
+            self.send_message(Message::text(
+                r#"{"event":"connected","protocol":"Call","version":"1.0.0"}"#,
+            ))?;
             self.send_event("start", &start.to_string())?;
             on_event(StreamEvent::Started);
         }
@@ -144,8 +165,14 @@ impl MediaStream {
             if let Some(media) = message.media {
                 let mut audio = [0; FRAME_BYTES];
                 let byte_count = BASE64_STANDARD.decode_slice(media.payload, &mut audio)?;
-                ensure!(byte_count == FRAME_BYTES, "media payload has {byte_count} bytes, expected {FRAME_BYTES}");
-                on_event(StreamEvent::AgentFrame(socket.get_ref().receive_time, audio));
+                ensure!(
+                    byte_count == FRAME_BYTES,
+                    "media payload has {byte_count} bytes, expected {FRAME_BYTES}"
+                );
+                on_event(StreamEvent::AgentFrame(
+                    socket.get_ref().receive_time,
+                    audio,
+                ));
             }
             if let Some(mark) = message.mark {
                 self.send_event("mark", &mark.to_string())?;
@@ -165,14 +192,23 @@ impl MediaStream {
     }
 
     pub fn send_stop(&mut self, call_sid: &str) -> Result<()> {
-        self.send_event("stop", &json!({"accountSid": ACCOUNT_SID, "callSid": call_sid}).to_string())?;
+        self.send_event(
+            "stop",
+            &json!({"accountSid": ACCOUNT_SID, "callSid": call_sid}).to_string(),
+        )?;
         self.send_message(Message::Close(None))
     }
 
     /// Ends the connection without a `stop` message, after the frames already written.
     pub fn shut_down(&mut self) -> Result<()> {
-        let socket = self.socket.as_ref().context("the handshake is not complete")?;
-        Ok(socket.get_ref().stream.shutdown(std::net::Shutdown::Write)?)
+        let socket = self
+            .socket
+            .as_ref()
+            .context("the handshake is not complete")?;
+        Ok(socket
+            .get_ref()
+            .stream
+            .shutdown(std::net::Shutdown::Write)?)
     }
 
     pub fn send_ping(&mut self) -> Result<()> {
@@ -186,7 +222,11 @@ impl MediaStream {
     }
 
     fn send_message(&mut self, message: Message) -> Result<()> {
-        self.socket.as_mut().context("the handshake is not complete")?.send(message).or_else(ignore_would_block)
+        self.socket
+            .as_mut()
+            .context("the handshake is not complete")?
+            .send(message)
+            .or_else(ignore_would_block)
     }
 }
 

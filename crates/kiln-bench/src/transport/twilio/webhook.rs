@@ -1,6 +1,7 @@
 //! Posts Twilio's voice webhook on a side thread and interprets the TwiML.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use aws_lc_rs::hmac;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use kiln_protocol::CallId;
 
-use crate::transport::CallKey;
+use crate::transport::{CallKey, TwilioCredentials};
 
 pub(super) const SIGNATURE_HEADER: &str = "x-twilio-signature";
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -35,6 +36,7 @@ pub(super) struct WebhookClient {
     runtime: tokio::runtime::Runtime,
     client: reqwest::Client,
     key: Option<hmac::Key>,
+    public_url: Option<String>,
     waker: Arc<mio::Waker>,
     sender: mpsc::Sender<(CallKey, Result<Instruction>)>,
     /// Holds at most one response per call.
@@ -42,12 +44,27 @@ pub(super) struct WebhookClient {
 }
 
 impl WebhookClient {
-    pub fn new(auth_token: Option<&str>, waker: mio::Waker) -> Result<Self> {
+    pub fn new(credentials: Option<&TwilioCredentials>, waker: mio::Waker) -> Result<Self> {
         let (sender, responses) = mpsc::channel();
         Ok(Self {
-            runtime: tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("webhook").enable_all().build()?,
-            client: reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(REQUEST_TIMEOUT).pool_max_idle_per_host(8).build()?,
-            key: auth_token.map(|token| hmac::Key::new(hmac::HMAC_SHA1_FOR_LEGACY_USE_ONLY, token.as_bytes())),
+            runtime: tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(1)
+                .thread_name("webhook")
+                .enable_all()
+                .build()?,
+            client: reqwest::Client::builder()
+                .no_proxy()
+                .tls_certs_only([])
+                .timeout(REQUEST_TIMEOUT)
+                .pool_max_idle_per_host(8)
+                .build()?,
+            key: credentials.map(|credentials| {
+                hmac::Key::new(
+                    hmac::HMAC_SHA1_FOR_LEGACY_USE_ONLY,
+                    credentials.auth_token.as_bytes(),
+                )
+            }),
+            public_url: credentials.and_then(|credentials| credentials.public_url.clone()),
             waker: Arc::new(waker),
             sender,
             responses,
@@ -56,20 +73,36 @@ impl WebhookClient {
 
     /// Returns the signature of a request to `url`. `form` must be sorted by name.
     pub fn sign_request(&self, url: &str, form: &[(&str, &str)]) -> Option<String> {
-        let text = form.iter().fold(url.to_owned(), |text, (name, value)| text + name + value);
+        let text = form
+            .iter()
+            .fold(url.to_owned(), |text, (name, value)| text + name + value);
         Some(BASE64_STANDARD.encode(hmac::sign(self.key.as_ref()?, text.as_bytes())))
     }
 
     /// Starts a request, whose result arrives in `responses`.
-    pub fn post_webhook(&self, call: CallKey, url: &str, call_sid: &str, caller_number: &str) {
+    pub fn post_webhook(
+        &self,
+        call: CallKey,
+        gateway: SocketAddr,
+        path: &str,
+        call_sid: &str,
+        caller_number: &str,
+    ) {
         let form = [("CallSid", call_sid), ("From", caller_number)];
+        let url = format!("http://{gateway}{path}");
+        let signed_url = self
+            .public_url
+            .as_ref()
+            .map_or_else(|| url.clone(), |base_url| format!("{base_url}{path}"));
         let mut request = self.client.post(url).form(&form);
-        if let Some(signature) = self.sign_request(url, &form) {
+        if let Some(signature) = self.sign_request(&signed_url, &form) {
             request = request.header(SIGNATURE_HEADER, signature);
         }
         let (sender, waker) = (self.sender.clone(), Arc::clone(&self.waker));
         self.runtime.spawn(async move {
-            let result = async { parse_twiml(&request.send().await?.error_for_status()?.text().await?) }.await;
+            let result =
+                async { parse_twiml(&request.send().await?.error_for_status()?.text().await?) }
+                    .await;
             // Both fail only after the transport is dropped.
             let _ = sender.send((call, result));
             let _ = waker.wake();
@@ -81,18 +114,40 @@ fn parse_twiml(text: &str) -> Result<Instruction> {
     let document = roxmltree::Document::parse(text)?;
     let find_element = |name: &str| document.descendants().find(|node| node.has_tag_name(name));
     let Some(stream) = find_element("Stream") else {
-        match ["Reject", "Dial", "Hangup"].into_iter().find(|verb| find_element(verb).is_some()) {
+        match ["Reject", "Dial", "Hangup"]
+            .into_iter()
+            .find(|verb| find_element(verb).is_some())
+        {
             Some(verb) => return Ok(Instruction::End(verb.to_owned())),
             None => bail!("TwiML has no Stream, Reject, Dial or Hangup element"),
         }
     };
-    let parameters: BTreeMap<_, _> =
-        stream.children().filter_map(|node| Some((node.attribute("name")?.to_owned(), node.attribute("value")?.to_owned()))).collect();
-    let redirect = find_element("Redirect").and_then(|node| node.text()).context("TwiML has no Redirect")?;
+    let parameters: BTreeMap<_, _> = stream
+        .children()
+        .filter_map(|node| {
+            Some((
+                node.attribute("name")?.to_owned(),
+                node.attribute("value")?.to_owned(),
+            ))
+        })
+        .collect();
+    let redirect = find_element("Redirect")
+        .and_then(|node| node.text())
+        .context("TwiML has no Redirect")?;
     Ok(Instruction::Connect(StreamTarget {
-        url: stream.attribute("url").context("Stream has no url")?.to_owned(),
-        call_id: parameters.get("call_id").context("Stream has no call_id parameter")?.parse()?,
-        redirect_path: redirect.trim().parse::<tungstenite::http::Uri>()?.path().to_owned(),
+        url: stream
+            .attribute("url")
+            .context("Stream has no url")?
+            .to_owned(),
+        call_id: parameters
+            .get("call_id")
+            .context("Stream has no call_id parameter")?
+            .parse()?,
+        redirect_path: redirect
+            .trim()
+            .parse::<tungstenite::http::Uri>()?
+            .path()
+            .to_owned(),
         parameters,
     }))
 }

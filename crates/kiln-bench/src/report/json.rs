@@ -1,0 +1,194 @@
+//! The JSON report. `docs/benchmarking.md` describes its fields.
+
+use std::collections::BTreeMap;
+
+use serde_json::{Value, json};
+
+use super::{Report, RunTotals, Totals, divide_counts};
+use crate::histogram::LatencyHistogram;
+use crate::metrics::{Merge, Metrics, TurnMetrics, WINDOW};
+
+impl Report {
+    /// Builds the JSON report. An infinite or unmeasured value is `null`.
+    pub fn to_json(&self) -> Value {
+        let Totals {
+            callers, cluster, ..
+        } = &self.totals;
+        let all_turns = callers.get_all_turns();
+        let [frame_ack, failover] = self.get_client_histograms();
+        let describe_split = |split: &BTreeMap<String, TurnMetrics>| {
+            split
+                .iter()
+                .map(|(name, turns)| (name, describe_group(turns)))
+                .collect::<Value>()
+        };
+        let mut report = json!({
+            "run": self.description,
+            "valid": self.problems.is_empty(),
+            "invalid_reasons": self.problems,
+            "progress_failures": self.list_progress_failures(),
+            "calls": callers.calls,
+            "processes": self.description.processes,
+            "cpu_cores": self.describe_cpu(),
+            "peak_memory_mib": self.describe_memory(),
+            "voice_to_voice_ms": describe_voice_to_voice(callers),
+            "voice_to_voice_fault_ms": describe_latency(&callers.fault_turns.voice_to_voice),
+            "answer_ms": describe_latency(&callers.steady_turns.answer),
+            "barge_in_silence_ms": describe_latency(&callers.steady_turns.barge_in_silence),
+            "dead_air_ms": describe_latency(&callers.steady_turns.dead_air),
+            "frame_ack_ms": describe_latency(frame_ack),
+            "frame_ack_fault_ms": describe_latency(&callers.frame_ack_fault),
+            "failover_ms": describe_latency(failover),
+            "failover_dead_air_ms": describe_latency(&callers.failover_dead_air),
+            "leg_outage_ms": describe_latency(&callers.leg_outage),
+            "admission_ms": describe_latency(&callers.admission),
+            "refusal_ms": describe_latency(&callers.refusal),
+            "generator_lateness_ms": describe_latency(&callers.generator_lateness),
+            "turns": describe_turns(&callers.steady_turns),
+            "payouts": self.totals.payouts,
+            "speculation": self.describe_speculation(),
+            "checked": self.totals.checked,
+            "violations": self.totals.violations,
+            "violation_examples": self.violation_examples,
+            "example_calls": self.totals.examples,
+            "node_counters": cluster.counters,
+        });
+        report["calls"]["mean_concurrent"] =
+            json!(callers.calls.connected_s / self.get_measured_s());
+        // Unanswered turns count in warm-up and under faults too.
+        report["turns"]["unanswered_rate"] =
+            json!(divide_counts(all_turns.unanswered, all_turns.count));
+        report["turns"]["whole_run_count"] = json!(all_turns.count);
+        report["faults"] = json!({"scheduled": self.totals.faults_scheduled, "applied": self.totals.faults_applied, "declared": self.totals.faults_declared});
+        let pause_count = all_turns.sentence_pauses + all_turns.mid_sentence_pauses;
+        report["speech"] = json!({
+            "between_sentence_pause_share": divide_counts(all_turns.sentence_pauses, pause_count),
+            "mid_sentence_pause_share": divide_counts(all_turns.mid_sentence_pauses, pause_count),
+            "mean_reply_words": divide_counts(all_turns.reply_words, all_turns.complete_replies),
+            "barge_in_rate": divide_counts(all_turns.barge_in_silence.get_count(), all_turns.count),
+        });
+        report["stage_utilization"] = cluster
+            .stages
+            .iter()
+            .map(|(name, stage)| (name, stage.busy_us as f64 / 1e6 / stage.slot_s))
+            .collect();
+        report["by_period"] = json!({
+            "warm_up": describe_group(&callers.warm_up_turns),
+            "fault": describe_group(&callers.fault_turns),
+            "whole_run": describe_group(&all_turns),
+        });
+        report["by_caller_type"] = describe_split(&callers.by_caller_type);
+        report["by_trunk"] = describe_split(&callers.by_trunk);
+        report["by_tool_use"] = describe_split(&callers.by_tool_use);
+        report["runs"] = self.runs.iter().map(describe_run).collect();
+        report
+    }
+
+    fn describe_cpu(&self) -> Value {
+        let cpu_cores = &self.totals.cluster.cpu_cores;
+        let absent_cores = if cpu_cores.is_empty() { f64::NAN } else { 0.0 };
+        let roles = ["gateway", "controller", "log", "worker", "generator"]
+            .map(|role| (role, absent_cores));
+        roles
+            .into_iter()
+            .chain(
+                cpu_cores
+                    .iter()
+                    .map(|(role, cores)| (role.as_str(), cores / self.runs.len() as f64)),
+            )
+            .collect()
+    }
+
+    fn describe_memory(&self) -> Value {
+        let mut peaks = BTreeMap::<&str, u64>::new();
+        for (role, sample) in self
+            .runs
+            .iter()
+            .flat_map(|run| &run.series)
+            .flat_map(|sample| &sample.roles)
+        {
+            let peak = peaks.entry(role).or_default();
+            *peak = (sample.memory_bytes >> 20).max(*peak);
+        }
+        json!(peaks)
+    }
+
+    fn describe_speculation(&self) -> Value {
+        let cluster = &self.totals.cluster;
+        let get_counter = |name| cluster.counters.get("controller")?.get(name).copied();
+        let attempts = get_counter("speculation_attempts");
+        let mut stages = cluster.stages.get("reasoning").cloned().unwrap_or_default();
+        stages.merge(&cluster.stages.get("tts").cloned().unwrap_or_default());
+        json!({
+            "attempts": attempts,
+            "miss_rate": get_counter("speculation_misses").zip(attempts).map(|(misses, attempts)| divide_counts(misses, attempts)),
+            "aborts_per_s": stages.aborts as f64 / self.get_measured_s(),
+            "dead_work_share": divide_counts(stages.dead_us, stages.busy_us),
+        })
+    }
+}
+
+fn describe_run(run: &RunTotals) -> Value {
+    let callers = &run.totals.callers;
+    let latency_series = callers.series.iter().map(|(index, histogram)| {
+        let mut window = describe_latency(histogram);
+        window["start_s"] = json!(index * WINDOW.as_secs());
+        window
+    });
+    json!({
+        "seed": run.seed,
+        "voice_to_voice_ms": describe_voice_to_voice(callers),
+        "turns": describe_turns(&callers.steady_turns),
+        "dropped": callers.calls.dropped,
+        "violations": run.totals.violations.values().sum::<u64>(),
+        "voice_to_voice_series": latency_series.collect::<Value>(),
+        "usage_series": run.series,
+    })
+}
+
+fn describe_latency(histogram: &LatencyHistogram) -> Value {
+    let quantiles = [
+        ("p50", 0.5),
+        ("p90", 0.9),
+        ("p99", 0.99),
+        ("p999", 0.999),
+        ("max", 1.0),
+    ];
+    let mut latency: Value = quantiles
+        .into_iter()
+        .map(|(name, quantile)| (name, histogram.get_quantile_ms(quantile)))
+        .collect();
+    latency["count"] = json!(histogram.get_count());
+    latency
+}
+
+fn describe_voice_to_voice(callers: &Metrics) -> Value {
+    let mut latency = describe_latency(&callers.steady_turns.voice_to_voice);
+    let window_p90s = callers
+        .windows
+        .values()
+        .map(|window| window.get_quantile_ms(0.9).unwrap_or(f64::INFINITY));
+    latency["worst_window_p90"] = json!(window_p90s.reduce(f64::max));
+    latency
+}
+
+fn describe_turns(turns: &TurnMetrics) -> Value {
+    json!({
+        "count": turns.count,
+        "cut_off_rate": divide_counts(turns.cut_offs, turns.count),
+        "early_start_rate": divide_counts(turns.early_starts, turns.count),
+        "stutter_rate": divide_counts(turns.stutters, turns.count),
+        "filler_rate": divide_counts(turns.fillers, turns.count),
+        "unanswered_rate": divide_counts(turns.unanswered, turns.count),
+    })
+}
+
+fn describe_group(turns: &TurnMetrics) -> Value {
+    json!({
+        "turns": describe_turns(turns),
+        "voice_to_voice_ms": describe_latency(&turns.voice_to_voice),
+        "answer_ms": describe_latency(&turns.answer),
+        "barge_in_silence_ms": describe_latency(&turns.barge_in_silence),
+        "dead_air_ms": describe_latency(&turns.dead_air),
+    })
+}

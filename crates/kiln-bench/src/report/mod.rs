@@ -1,0 +1,229 @@
+//! The benchmark report: merged measurements, as JSON and as a readable summary.
+
+mod json;
+mod measurements;
+mod summary;
+
+use anyhow::{Context, Result, ensure};
+use kiln_check::Violation;
+
+pub use self::measurements::Measurements;
+pub(crate) use self::measurements::{
+    ClusterMetrics, Examples, RoleSample, RunDescription, Totals, UsageSample,
+};
+use crate::histogram::LatencyHistogram;
+use crate::metrics::Merge;
+use crate::target::TransportKind;
+
+/// A run whose generator is later than this at p99 is invalid.
+const MAX_LATENESS_MS: f64 = 20.0;
+
+/// The overall result of a benchmark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// A valid run without violations.
+    Passed = 0,
+    /// A promise was broken.
+    Violated = 1,
+    /// The figures cannot be trusted.
+    Invalid = 2,
+}
+
+/// The merged shards of one run.
+struct RunTotals {
+    seed: u64,
+    totals: Totals,
+    series: Vec<UsageSample>,
+}
+
+/// The figures of one or more runs of the same benchmark. `Display` writes the summary.
+pub struct Report {
+    description: RunDescription,
+    runs: Vec<RunTotals>,
+    /// All runs pooled.
+    totals: Totals,
+    violation_examples: Vec<Violation>,
+    problems: Vec<String>,
+}
+
+impl Report {
+    /// Merges the shards of each run, and pools the runs.
+    pub fn new(mut parts: Vec<Measurements>) -> Result<Self> {
+        let description = parts
+            .first()
+            .context("there are no measurements")?
+            .description
+            .clone();
+        if let Some(other) = parts.iter().find(|part| part.description != description) {
+            anyhow::bail!(
+                "the measurements are of different benchmarks: {description:?} and {:?}",
+                other.description
+            );
+        }
+        let mut report = Self {
+            description,
+            runs: Vec::new(),
+            totals: Totals::default(),
+            violation_examples: Vec::new(),
+            problems: Vec::new(),
+        };
+        parts.sort_by_key(|part| (part.start_unix_s, part.seed, part.shard));
+        for shards in parts.chunk_by(|left, right| {
+            (left.start_unix_s, left.seed) == (right.start_unix_s, right.seed)
+        }) {
+            report.add_run(shards)?;
+        }
+        Ok(report)
+    }
+
+    fn add_run(&mut self, shards: &[Measurements]) -> Result<()> {
+        let Measurements {
+            seed,
+            shard: first_shard,
+            ..
+        } = shards[0];
+        ensure!(
+            shards
+                .windows(2)
+                .all(|pair| pair[0].shard.index < pair[1].shard.index
+                    && pair[0].shard.count == pair[1].shard.count),
+            "the run with seed {seed} has a repeated shard or unequal shard counts"
+        );
+        if shards.len() != first_shard.count as usize {
+            self.problems.push(format!(
+                "the run with seed {seed} has {} of its {} shards",
+                shards.len(),
+                first_shard.count
+            ));
+        }
+        let mut run = RunTotals {
+            seed,
+            totals: Totals::default(),
+            series: shards[0].series.clone(),
+        };
+        for part in shards {
+            run.totals.merge(&part.totals);
+            self.violation_examples
+                .extend_from_slice(&part.violation_examples);
+            self.problems.extend(part.list_problems());
+        }
+        for part in &shards[1..] {
+            run.series
+                .iter_mut()
+                .zip(&part.series)
+                .for_each(|(sample, other)| sample.concurrent_calls += other.concurrent_calls);
+        }
+        if run.totals.callers.calls.admitted == 0 {
+            self.problems.push("no call was admitted".to_owned());
+        }
+        self.totals.merge(&run.totals);
+        self.runs.push(run);
+        Ok(())
+    }
+
+    /// Returns the overall result.
+    pub fn get_verdict(&self) -> Verdict {
+        judge_totals(&self.totals, &self.problems)
+    }
+
+    /// Returns the time after warm-up of all runs.
+    fn get_measured_s(&self) -> f64 {
+        self.description.measured_s * self.runs.len() as f64
+    }
+
+    /// Returns the acknowledgement and failover times, from whichever side runs the ingest client.
+    fn get_client_histograms(&self) -> [&LatencyHistogram; 2] {
+        let Totals {
+            callers, cluster, ..
+        } = &self.totals;
+        match self.description.transport {
+            TransportKind::Ingest => [&callers.frame_ack, &callers.failover],
+            TransportKind::Twilio | TransportKind::Sip => {
+                [&cluster.gateway_frame_ack, &cluster.gateway_failover]
+            }
+        }
+    }
+
+    /// Lists the progress requirements that the runs miss.
+    fn list_progress_failures(&self) -> Vec<String> {
+        let Totals {
+            callers,
+            payouts,
+            faults_scheduled,
+            ..
+        } = &self.totals;
+        let turns = callers.get_all_turns();
+        // Each entry is a share, its highest allowed value and its meaning.
+        let mut shares = vec![(
+            divide_counts(turns.unanswered, turns.count),
+            0.001,
+            "of turns were unanswered",
+        )];
+        if let Some(target) = self
+            .description
+            .mean_target
+            .filter(|target| *target <= self.description.calls.into() && *faults_scheduled == 0)
+        {
+            let get_payouts = |key| payouts.get(key).copied().unwrap_or(0);
+            shares.extend([
+                (
+                    1.0 - callers.calls.connected_s / self.get_measured_s() / target,
+                    0.02,
+                    "of the target concurrency was missing",
+                ),
+                (
+                    divide_counts(callers.calls.refused, callers.calls.offered),
+                    0.001,
+                    "of calls were refused",
+                ),
+                (
+                    1.0 - divide_counts(get_payouts("paid"), get_payouts("approved")),
+                    0.02,
+                    "of approved payouts were not paid",
+                ),
+            ]);
+        }
+        let failures = shares.into_iter().filter(|(share, limit, _)| share > limit);
+        failures
+            .map(|(share, limit, meaning)| {
+                format!("{:.2}% {meaning} (limit {}%)", share * 100.0, limit * 100.0)
+            })
+            .collect()
+    }
+}
+
+impl Measurements {
+    /// Returns whether these are one machine's share of a larger run.
+    pub fn is_partial(&self) -> bool {
+        self.shard.count > 1
+    }
+
+    /// Returns the result of this share alone.
+    pub fn get_verdict(&self) -> Verdict {
+        judge_totals(&self.totals, &self.list_problems())
+    }
+
+    /// Lists the reasons why this share is invalid.
+    pub fn list_problems(&self) -> Vec<String> {
+        let lateness_ms = self.totals.callers.generator_lateness.get_quantile_ms(0.99);
+        let lateness = lateness_ms.filter(|lateness_ms| *lateness_ms > MAX_LATENESS_MS).map(|lateness_ms| {
+            format!("generator {} was {lateness_ms} ms late at p99 (limit {MAX_LATENESS_MS} ms); it needs more CPU or --threads", self.shard.index)
+        });
+        self.problems.iter().cloned().chain(lateness).collect()
+    }
+}
+
+fn judge_totals(totals: &Totals, problems: &[String]) -> Verdict {
+    if totals.violations.values().any(|count| *count > 0) {
+        Verdict::Violated
+    } else if problems.is_empty() {
+        Verdict::Passed
+    } else {
+        Verdict::Invalid
+    }
+}
+
+/// Returns NaN, which JSON writes as `null`, if there is nothing to divide.
+fn divide_counts(count: u64, total: u64) -> f64 {
+    count as f64 / total as f64
+}

@@ -1,0 +1,158 @@
+//! Writes a call's timeline, as the caller experienced it, interleaved with its log records.
+
+use std::fmt::Write;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use kiln_check::Violation;
+use kiln_log::LogReader;
+use kiln_protocol::record::Record;
+use kiln_protocol::record::record::Kind;
+use kiln_protocol::{CallId, Message, Timestamp};
+
+use crate::FRAME_DURATION;
+use crate::report::Examples;
+use crate::timeline::Timeline;
+
+/// A record whose client clock is further than this from its frame's time has another machine's clock.
+const MAX_CLOCK_DIFFERENCE: Duration = Duration::from_secs(30);
+
+pub(super) struct CallHistory {
+    pub call_id: CallId,
+    pub answer_time: Duration,
+    pub timeline: Timeline,
+}
+
+pub(super) struct Dumper<'a> {
+    pub reader: LogReader,
+    pub run_start: Timestamp,
+    pub violations: &'a [Violation],
+}
+
+impl Dumper<'_> {
+    /// Writes `KEY-CALL_ID.txt` into `directory` for each of `examples`.
+    pub fn write_examples(
+        &self,
+        directory: &Path,
+        examples: &Examples,
+        histories: &[CallHistory],
+    ) -> Result<()> {
+        for (key, call_id) in examples.iter() {
+            if let Some(history) = histories.iter().find(|history| history.call_id == call_id) {
+                let path = directory.join(format!("{key}-{call_id}.txt"));
+                std::fs::write(&path, self.format_call(history)?)
+                    .with_context(|| format!("cannot write {}", path.display()))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn format_call(&self, history: &CallHistory) -> Result<String> {
+        let CallHistory {
+            call_id,
+            answer_time,
+            timeline,
+        } = history;
+        let mut text = format!(
+            "Call {call_id} was admitted {:.3} s into the run. Times count from its admission.\n",
+            answer_time.as_secs_f64()
+        );
+        for violation in self
+            .violations
+            .iter()
+            .filter(|violation| violation.call == call_id.to_string())
+        {
+            writeln!(text, "{}: {}", violation.key, violation.explanation)?;
+        }
+        let mut lines: Vec<_> = timeline
+            .iter()
+            .map(|(time, event)| {
+                (
+                    time.saturating_sub(*answer_time),
+                    format!("caller      {event}"),
+                )
+            })
+            .collect();
+        match self.reader.read_call(*call_id) {
+            Ok(Some(log)) => {
+                for logged in &log.records {
+                    let record = Record::decode(logged.body.as_ref())?;
+                    lines.push((
+                        self.get_record_time(&record, *answer_time),
+                        format!("log {:<7} {}", logged.frame_count, format_record(record)),
+                    ));
+                }
+            }
+            Ok(None) => writeln!(text, "The call has no log.")?,
+            Err(error) => writeln!(text, "Cannot read the log: {error}")?,
+        }
+        lines.sort_by_key(|(time, _)| *time);
+        for (time, line) in lines {
+            writeln!(text, "{:8.3} {line}", time.as_secs_f64())?;
+        }
+        Ok(text)
+    }
+
+    fn get_record_time(&self, record: &Record, answer_time: Duration) -> Duration {
+        let frame_time = FRAME_DURATION * record.frame_count;
+        let clock_time =
+            Timestamp::from_micros(record.client_clock_us) - (self.run_start + answer_time);
+        if !clock_time.is_zero() && clock_time.abs_diff(frame_time) < MAX_CLOCK_DIFFERENCE {
+            clock_time
+        } else {
+            frame_time
+        }
+    }
+}
+
+fn format_record(record: Record) -> String {
+    match record.kind {
+        Some(Kind::UtteranceFinalized(utterance)) => {
+            let words: Vec<_> = utterance
+                .words
+                .iter()
+                .map(|word| word.text.as_str())
+                .collect();
+            format!(
+                "final frames {}..{} backchannel={} {:?}",
+                utterance.first_frame,
+                utterance.end_frame,
+                utterance.is_backchannel,
+                words.join(" ")
+            )
+        }
+        Some(Kind::StepCommitted(step)) => {
+            let tools: Vec<_> = step
+                .plan
+                .actions
+                .iter()
+                .map(|action| &action.tool)
+                .collect();
+            format!(
+                "commit epoch {} turn {} step {} {:?} -> {:?} {tools:?} {:?}",
+                step.epoch, step.turn, step.step, step.input.transcript, step.reply, step.timing
+            )
+        }
+        Some(Kind::EpochRaised(raised)) => format!(
+            "epoch {} {:?} cancels {:?} {:?}",
+            raised.epoch,
+            raised.cause(),
+            raised.cancelled_transcript(),
+            raised.played
+        ),
+        Some(Kind::SegmentStarted(segment)) => format!(
+            "segment epoch {} index {} {:?}",
+            segment.epoch, segment.first_frame_index, segment.text
+        ),
+        Some(Kind::ActionFinished(result)) => format!(
+            "action {} {:?} {:?}",
+            result.tool,
+            result.id,
+            result.status()
+        ),
+        Some(Kind::CarrierState(state)) => format!("carrier state of {} bytes", state.len()),
+        Some(other) => format!("{other:?}"),
+        None => "unknown record".to_owned(),
+    }
+}

@@ -1,0 +1,84 @@
+//! Applies a workload's faults and the rolling restart to a local cluster.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use indicatif::ProgressBar;
+use kiln_check::ClusterChecker;
+use kiln_cluster::{Fault, LocalCluster, NodeKind, NodeSpec};
+use kiln_net::read_clock;
+use kiln_protocol::Timestamp;
+
+use crate::transport::GatewayAddress;
+
+/// The carrier's name in partition rules, which no node has.
+const CARRIER_NAME: &str = "carrier";
+
+pub(super) struct FaultInjector<'a> {
+    pub cluster: &'a LocalCluster,
+    pub checker: &'a ClusterChecker,
+    pub progress_bar: &'a ProgressBar,
+    pub run_start: Timestamp,
+}
+
+impl FaultInjector<'_> {
+    /// Applies `fault` with its times multiplied by `duration_scale`, and returns when it is reverted.
+    pub fn run_fault(&self, fault: &Fault, duration_scale: f64) -> Result<()> {
+        let fault = Fault {
+            at_s: fault.at_s * duration_scale,
+            duration_s: fault.duration_s * duration_scale,
+            ..fault.clone()
+        };
+        let now = read_clock();
+        let run_start = Instant::now() + (self.run_start - now) - (now - self.run_start);
+        let handle_start = |targets: &[NodeSpec]| {
+            if targets.iter().any(|node| node.kind == NodeKind::Gateway) {
+                let start = read_clock();
+                self.checker
+                    .record_gateway_fault(start..start + Duration::from_secs_f64(fault.duration_s));
+            }
+            self.print_step(
+                &format!("{:?}", fault.action),
+                &targets.iter().collect::<Vec<_>>(),
+            );
+        };
+        let result = self.cluster.run_fault(&fault, run_start, handle_start);
+        result.with_context(|| {
+            format!(
+                "cannot apply the {:?} of {:?} at {} s",
+                fault.action, fault.role, fault.at_s
+            )
+        })
+    }
+
+    /// Drains and restarts every node in turn. It is not a fault, so the check excuses nothing.
+    pub fn run_rolling_restart(&self) -> Result<()> {
+        self.cluster
+            .cluster
+            .restart_nodes(None, |nodes| self.print_step("Restart", nodes))
+            .context("the rolling restart failed")
+    }
+
+    /// Copies the cluster's partitions to the carrier's links.
+    pub fn update_carrier_links(&self, gateways: &[GatewayAddress]) {
+        for gateway in gateways {
+            let is_blocked =
+                |source, destination| self.cluster.get_link_state(source, destination).is_blocked;
+            gateway.link.set_blocked(
+                is_blocked(CARRIER_NAME, &gateway.name),
+                is_blocked(&gateway.name, CARRIER_NAME),
+            );
+        }
+    }
+
+    fn print_step(&self, action: &str, nodes: &[&NodeSpec]) {
+        let targets = match nodes {
+            [] => return,
+            [node] => node.name.clone(),
+            [node, others @ ..] => format!("{} and {} more", node.name, others.len()),
+        };
+        let time_s = (read_clock() - self.run_start).as_secs_f64();
+        self.progress_bar
+            .suspend(|| eprintln!("{time_s:6.1} s  {action} {targets}"));
+    }
+}

@@ -1,0 +1,369 @@
+//! A benchmark run: the cluster, generator threads, faults, sampling and the history check.
+
+mod dump;
+mod faults;
+mod load;
+mod monitor;
+mod options;
+mod sampler;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{OnceLock, mpsc};
+use std::thread::{Scope, ScopedJoinHandle};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use kiln_check::ClusterChecker;
+use kiln_cluster::{Cluster, FaultRole, LocalCluster, LocalOptions};
+use kiln_net::{read_clock, read_unix_ms};
+use kiln_protocol::Timestamp;
+
+use self::dump::{CallHistory, Dumper};
+use self::faults::FaultInjector;
+use self::load::{LoadContext, LoadResult, generate_load};
+use self::monitor::Monitor;
+pub use self::options::{FaultWindow, RunOptions};
+use self::sampler::Sampler;
+use crate::generator::GeneratorSettings;
+use crate::metrics::Merge;
+use crate::report::{Measurements, RunDescription};
+use crate::schedule::Schedule;
+use crate::target::{TransportKind, find_endpoints, open_log_reader, read_ledger};
+use crate::transport::Endpoints;
+use crate::workload::Workload;
+
+/// Time for the generator threads to build their callers before the first one dials.
+const START_DELAY: Duration = Duration::from_millis(300);
+/// Time that the platform has to finish its calls after the last hang-up.
+pub const SETTLE_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Plays a workload and checks its history. Progress goes to standard error.
+pub fn run_benchmark(options: &RunOptions) -> Result<Measurements> {
+    let workload = options.load_workload()?;
+    if let Some(directory) = &options.dump {
+        std::fs::create_dir_all(directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+    }
+    if let Some(path) = &options.cluster {
+        return Run::new(options, &workload, &Cluster::load(path)?, None)?.execute();
+    }
+    eprintln!("Starting a local cluster for {} calls", options.calls);
+    let local_cluster = LocalCluster::start(&LocalOptions {
+        calls: options.calls,
+        profile: options.profile.clone(),
+        seed: Some(workload.seed),
+        has_gateways: options.transport != TransportKind::Ingest,
+        claims_server: toml::Table::try_from(workload.build_claims_behavior(options.calls))?,
+        overrides: options.overrides.clone(),
+        faults: workload.faults.clone(),
+        ..LocalOptions::default()
+    })?;
+    let result = Run::new(
+        options,
+        &workload,
+        &local_cluster.cluster,
+        Some(&local_cluster),
+    )?
+    .execute();
+    if let Some(directory) = &options.dump {
+        copy_node_output(&local_cluster.cluster, &directory.join("output"))?;
+    }
+    // A crash explains any other failure, so it is reported with it.
+    match (result, local_cluster.supervisor.check_crashes()) {
+        (result, Ok(())) => result,
+        (Err(error), Err(crash)) => Err(error.context(crash)),
+        (Ok(mut measurements), Err(crash)) => {
+            measurements.problems.push(format!("{crash:#}"));
+            Ok(measurements)
+        }
+    }
+}
+
+struct Run<'a> {
+    options: &'a RunOptions,
+    workload: &'a Workload,
+    cluster: &'a Cluster,
+    local_cluster: Option<&'a LocalCluster>,
+    schedule: Schedule,
+    endpoints: Endpoints,
+    profile: kiln_models::Profile,
+}
+
+impl<'a> Run<'a> {
+    fn new(
+        options: &'a RunOptions,
+        workload: &'a Workload,
+        cluster: &'a Cluster,
+        local_cluster: Option<&'a LocalCluster>,
+    ) -> Result<Self> {
+        Ok(Self {
+            options,
+            workload,
+            cluster,
+            local_cluster,
+            schedule: options.build_schedule(workload),
+            endpoints: find_endpoints(cluster, options.transport)?,
+            profile: cluster.config.load_profile()?,
+        })
+    }
+
+    fn execute(&self) -> Result<Measurements> {
+        let deletes_audio = self.local_cluster.is_some()
+            || (self.options.delete_audio && self.options.get_shard().index == 0);
+        let checker = ClusterChecker::start(open_log_reader(self.cluster)?, deletes_audio);
+        let mut measurements = Measurements::new(self.describe_run());
+        let (start, histories) = self.play_workload(&checker, &mut measurements)?;
+
+        eprintln!("Checking the call logs and the ledger");
+        let findings = checker
+            .finish(SETTLE_TIMEOUT)
+            .context("cannot read the call logs back")?;
+        measurements.add_check(findings.check_ledger(&read_ledger(self.cluster)?))?;
+        if let Some(directory) = &self.options.dump {
+            let dumper = Dumper {
+                reader: open_log_reader(self.cluster)?,
+                run_start: start,
+                violations: &measurements.violation_examples,
+            };
+            dumper.write_examples(directory, &measurements.totals.examples, &histories)?;
+        }
+        Ok(measurements)
+    }
+
+    fn describe_run(&self) -> RunDescription {
+        let mut processes = BTreeMap::from(
+            ["gateway", "controller", "log", "worker"].map(|role| (role.to_owned(), 0)),
+        );
+        for node in &self.cluster.nodes {
+            processes
+                .entry(node.kind.command().to_owned())
+                .and_modify(|count| *count += 1);
+        }
+        RunDescription {
+            workload: self.workload.name.clone(),
+            profile: self.profile.name.clone(),
+            transport: self.options.transport,
+            calls: self.options.calls,
+            duration_scale: self.options.duration_scale,
+            measured_s: (self.schedule.get_end() - self.schedule.get_warm_up_end()).as_secs_f64(),
+            mean_target: self.schedule.get_mean_target(),
+            line_delay_ms: self
+                .workload
+                .trunks
+                .iter()
+                .map(|(name, trunk)| (name.clone(), trunk.delay_ms))
+                .collect(),
+            processes,
+        }
+    }
+
+    /// Returns the start of the run and, if they are to be dumped, the histories of its calls.
+    fn play_workload(
+        &self,
+        checker: &ClusterChecker,
+        measurements: &mut Measurements,
+    ) -> Result<(Timestamp, Vec<CallHistory>)> {
+        let context = LoadContext {
+            settings: OnceLock::new(),
+            is_aborted: AtomicBool::new(false),
+            checker,
+            keeps_histories: self.options.dump.is_some(),
+        };
+        let monitor = Monitor::new(
+            &self.schedule,
+            self.options.get_thread_count(),
+            &context.is_aborted,
+        );
+        std::thread::scope(|scope| {
+            let generators = self.spawn_generators(scope, &context, &monitor);
+            let result = self.choose_start(measurements).and_then(|start| {
+                context.settings.get_or_init(|| GeneratorSettings {
+                    workload: self.workload.clone(),
+                    schedule: self.schedule.clone(),
+                    scores: self.profile.end_of_turn_score.clone(),
+                    start,
+                    shard: measurements.shard,
+                    number_prefix: measurements.start_unix_s as u16,
+                });
+                self.supervise_run(start, checker, &monitor, measurements)
+                    .map(|()| start)
+            });
+            context
+                .is_aborted
+                .fetch_or(result.is_err(), Ordering::Relaxed);
+            let mut histories = Vec::new();
+            for generator in generators {
+                let load = join_thread(generator)?;
+                measurements.totals.callers.merge(&load.metrics);
+                measurements.totals.examples.merge(&load.examples);
+                histories.extend(load.histories);
+            }
+            Ok((result?, histories))
+        })
+    }
+
+    /// Starts the generator threads, and waits until each has connected or failed.
+    fn spawn_generators<'scope>(
+        &'scope self,
+        scope: &'scope Scope<'scope, '_>,
+        context: &'scope LoadContext,
+        monitor: &'scope Monitor,
+    ) -> Vec<ScopedJoinHandle<'scope, Result<LoadResult>>> {
+        // No message is sent: the receiver returns when every sender is dropped.
+        let (connecting, all_connected) = mpsc::channel::<()>();
+        let spawn_generator = |(index, progress)| {
+            let connecting = connecting.clone();
+            let shard = self
+                .options
+                .get_shard()
+                .split(index, monitor.progress.len() as u32);
+            scope.spawn(move || {
+                let result = self.endpoints.connect().and_then(|mut transport| {
+                    drop(connecting);
+                    generate_load(context, shard, transport.as_mut(), progress)
+                });
+                context
+                    .is_aborted
+                    .fetch_or(result.is_err(), Ordering::Relaxed);
+                result
+            })
+        };
+        let generators = (0..).zip(&monitor.progress).map(spawn_generator).collect();
+        drop(connecting);
+        let _ = all_connected.recv();
+        generators
+    }
+
+    fn choose_start(&self, measurements: &mut Measurements) -> Result<Timestamp> {
+        let unix_time = Duration::from_millis(read_unix_ms());
+        let start_time = self
+            .options
+            .start_at
+            .map_or(unix_time + START_DELAY, |seconds| {
+                Duration::from_secs(seconds.into())
+            });
+        ensure!(
+            start_time >= unix_time,
+            "--start-at passed {:.1?} before the generator was ready",
+            unix_time - start_time
+        );
+        (
+            measurements.seed,
+            measurements.start_unix_s,
+            measurements.shard,
+        ) = (
+            self.workload.seed,
+            start_time.as_secs(),
+            self.options.get_shard(),
+        );
+        Ok(read_clock() + (start_time - unix_time))
+    }
+
+    /// Samples the cluster, shows progress and applies faults until the last phase and fault end.
+    fn supervise_run(
+        &self,
+        start: Timestamp,
+        checker: &ClusterChecker,
+        monitor: &Monitor,
+        measurements: &mut Measurements,
+    ) -> Result<()> {
+        for window in self
+            .options
+            .fault_windows
+            .iter()
+            .filter(|window| window.hits_gateway)
+        {
+            checker
+                .record_gateway_fault(start + window.interval.start..start + window.interval.end);
+        }
+        let is_first_shard = measurements.shard.index == 0;
+        let mut sampler = Sampler::new(is_first_shard.then_some(self.cluster), self.local_cluster);
+        let injector = self.local_cluster.map(|cluster| FaultInjector {
+            cluster,
+            checker,
+            progress_bar: &monitor.progress_bar,
+            run_start: start,
+        });
+        std::thread::scope(|scope| {
+            scope.spawn(|| monitor.show_progress(start));
+            let sampling = scope.spawn(|| monitor.sample_run(start, &mut sampler));
+            let fault_errors = injector
+                .as_ref()
+                .map(|injector| self.inject_faults(injector, monitor, &mut measurements.problems))
+                .unwrap_or_default();
+            if is_first_shard {
+                measurements.totals.faults_scheduled =
+                    (self.workload.faults.len() + self.options.fault_windows.len()) as u64;
+                measurements.totals.faults_declared = self.options.fault_windows.len() as u64;
+                measurements.totals.faults_applied =
+                    (self.workload.faults.len() - fault_errors.len()) as u64;
+            }
+            measurements.problems.extend(fault_errors);
+            join_thread(sampling)
+        })?;
+        measurements.totals.cluster = sampler.compute_metrics();
+        measurements.series = sampler.series;
+        Ok(())
+    }
+
+    /// Returns the error of each fault that was not applied. A failed restart is added to `problems`.
+    fn inject_faults(
+        &self,
+        injector: &FaultInjector,
+        monitor: &Monitor,
+        problems: &mut Vec<String>,
+    ) -> Vec<String> {
+        let end = injector.run_start + self.schedule.get_end();
+        std::thread::scope(|scope| {
+            // The generators apply trunk faults.
+            let faults = self
+                .workload
+                .faults
+                .iter()
+                .filter(|fault| fault.role != FaultRole::Trunk);
+            let threads: Vec<_> = faults
+                .map(|fault| scope.spawn(|| injector.run_fault(fault, self.options.duration_scale)))
+                .collect();
+            if self.options.rolling_restart {
+                scope.spawn(|| {
+                    monitor.wait_until(injector.run_start + self.schedule.get_warm_up_end());
+                    match injector.run_rolling_restart() {
+                        Err(error) => problems.push(format!("{error:#}")),
+                        Ok(()) if read_clock() > end => problems.push(format!("the rolling restart outlasted the load by {:.0?}; raise --duration-scale", read_clock() - end)),
+                        Ok(()) => {}
+                    }
+                });
+            }
+            while !threads.iter().all(ScopedJoinHandle::is_finished) {
+                std::thread::sleep(Duration::from_millis(5));
+                injector.update_carrier_links(self.endpoints.get_gateways());
+            }
+            injector.update_carrier_links(self.endpoints.get_gateways());
+            threads
+                .into_iter()
+                .filter_map(|thread| join_thread(thread).err())
+                .map(|error| format!("{error:#}"))
+                .collect()
+        })
+    }
+}
+
+fn join_thread<T>(thread: ScopedJoinHandle<'_, Result<T>>) -> Result<T> {
+    thread
+        .join()
+        .unwrap_or_else(|_| Err(anyhow!("a benchmark thread panicked")))
+}
+
+/// Copies the output files that are not empty.
+fn copy_node_output(cluster: &Cluster, output_directory: &Path) -> Result<()> {
+    std::fs::create_dir_all(output_directory)?;
+    for entry in std::fs::read_dir(cluster.config.get_data_path("output"))? {
+        let entry = entry?;
+        if entry.metadata()?.len() > 0 {
+            std::fs::copy(entry.path(), output_directory.join(entry.file_name()))?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,177 @@
+//! The options of a benchmark run.
+
+use std::num::NonZeroU16;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use kiln_cluster::{FaultRole, Override};
+
+use crate::generator::Shard;
+use crate::schedule::Schedule;
+use crate::target::TransportKind;
+use crate::workload::{Workload, check_range};
+
+/// Calls that one generator thread carries at about a third of a core.
+const INGEST_CALLS_PER_THREAD: u32 = 4000;
+const CARRIER_CALLS_PER_THREAD: u32 = 700;
+
+/// What [`super::run_benchmark`] does.
+#[derive(Clone, Debug, clap::Args)]
+pub struct RunOptions {
+    /// A workload file, or the name of a built-in one: peak, cancellation-storm, overload, node-faults, zone-loss
+    #[arg(long, value_name = "FILE", default_value = "peak")]
+    pub workload: PathBuf,
+    /// The rated capacity in concurrent calls, which scales the workload and sizes a local cluster
+    #[arg(long, value_name = "C", default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    pub calls: u32,
+    /// The model profile [default: the cluster's, or the built-in reference profile]
+    #[arg(long, value_name = "FILE", conflicts_with = "cluster")]
+    pub profile: Option<PathBuf>,
+    /// Replaces the workload's seed
+    #[arg(long, value_name = "N")]
+    pub seed: Option<u64>,
+    /// The protocol that callers use
+    #[arg(long, value_enum, default_value_t)]
+    pub transport: TransportKind,
+    /// Multiplies phase and fault times, but not speech
+    #[arg(long, value_name = "X", default_value_t = 1.0)]
+    pub duration_scale: f64,
+    /// Changes a setting of the local cluster; repeatable
+    #[arg(
+        long = "set",
+        value_name = "SECTION.KEY=VALUE",
+        conflicts_with = "cluster"
+    )]
+    pub overrides: Vec<Override>,
+    /// Drains and restarts every node of the local cluster in turn, starting after warm-up
+    #[arg(long, conflicts_with = "cluster")]
+    pub rolling_restart: bool,
+    /// Generator threads [default: from the load]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZeroU16>,
+    /// Saves each example call's timeline beside its log records, and the nodes' output
+    #[arg(long, value_name = "DIRECTORY")]
+    pub dump: Option<PathBuf>,
+    /// Drives the running cluster of this cluster file instead of starting one
+    #[arg(
+        long,
+        alias = "config",
+        value_name = "FILE",
+        help_heading = "Running cluster"
+    )]
+    pub cluster: Option<PathBuf>,
+    /// Plays one machine's share of the callers, such as 0/4
+    #[arg(long, value_name = "INDEX/COUNT", requires_all = ["cluster", "start_at"], help_heading = "Running cluster")]
+    pub shard: Option<Shard>,
+    /// Starts at this Unix time in seconds, which all shards must share
+    #[arg(long, value_name = "SECONDS", help_heading = "Running cluster")]
+    pub start_at: Option<u32>,
+    /// Declares a fault applied from outside, in seconds from the start; add :gateway if it hits one, :no-quorum if it leaves none; repeatable
+    #[arg(
+        long = "fault-window",
+        value_name = "START-END[:FLAG]",
+        help_heading = "Running cluster"
+    )]
+    pub fault_windows: Vec<FaultWindow>,
+    /// Deletes the audio that the cluster archives during the run, as on a local cluster. For test clusters only
+    #[arg(long, requires = "cluster", help_heading = "Running cluster")]
+    pub delete_audio: bool,
+}
+
+impl RunOptions {
+    /// Loads the workload with the seed of this run, and checks that the options can play it.
+    pub(super) fn load_workload(&self) -> Result<Workload> {
+        check_range("--duration-scale", self.duration_scale, 0.001, 10_000.0)?;
+        let mut workload = Workload::load(&self.workload)?;
+        workload.seed = self.seed.unwrap_or(workload.seed);
+        for (index, fault) in workload.faults.iter().enumerate() {
+            let location = format!("{}: fault {}", self.workload.display(), index + 1);
+            ensure!(
+                self.cluster.is_none() || fault.role == FaultRole::Trunk,
+                "{location}: faults need a local cluster; apply them yourself and declare them with --fault-window"
+            );
+            ensure!(
+                self.transport != TransportKind::Ingest || fault.role != FaultRole::Gateway,
+                "{location}: role \"gateway\" needs --transport twilio or sip"
+            );
+        }
+        Ok(workload)
+    }
+
+    pub(super) fn build_schedule(&self, workload: &Workload) -> Schedule {
+        let mut schedule = Schedule::new(workload, self.calls, self.duration_scale);
+        for window in &self.fault_windows {
+            if window.has_quorum {
+                schedule.add_fault(window.interval.clone());
+            } else {
+                schedule.add_quorum_outage(window.interval.clone());
+            }
+        }
+        schedule
+    }
+
+    pub(super) fn get_shard(&self) -> Shard {
+        self.shard.unwrap_or(Shard::ALL)
+    }
+
+    pub(super) fn get_thread_count(&self) -> u32 {
+        let calls_per_thread = match self.transport {
+            TransportKind::Ingest => INGEST_CALLS_PER_THREAD,
+            TransportKind::Twilio | TransportKind::Sip => CARRIER_CALLS_PER_THREAD,
+        };
+        let core_count = std::thread::available_parallelism().map_or(1, |count| count.get() as u32);
+        let default_count = self
+            .calls
+            .div_ceil(self.get_shard().count * calls_per_thread)
+            .min(core_count);
+        self.threads
+            .map_or(default_count, |count| count.get().into())
+    }
+}
+
+/// A fault that is applied from outside the benchmark.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FaultWindow {
+    /// From the fault's start to its end.
+    pub interval: Range<Duration>,
+    /// Whether a gateway is among its targets.
+    pub hits_gateway: bool,
+    /// Whether every log group keeps a quorum.
+    pub has_quorum: bool,
+}
+
+impl FromStr for FaultWindow {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse_time = |text: &str| {
+            Duration::try_from_secs_f32(text.parse().ok()?)
+                .ok()
+                .filter(|time| time.as_secs() <= u32::MAX.into())
+        };
+        let mut fields = text.split(':');
+        let interval = fields
+            .next()
+            .and_then(|field| field.split_once('-'))
+            .and_then(|(start, end)| Some(parse_time(start)?..parse_time(end)?));
+        let interval = interval
+            .filter(|interval| !interval.is_empty())
+            .ok_or("expected START-END in seconds, with START below END")?;
+        let mut window = Self {
+            interval,
+            hits_gateway: false,
+            has_quorum: true,
+        };
+        for flag in fields {
+            match flag {
+                "gateway" => window.hits_gateway = true,
+                "no-quorum" => window.has_quorum = false,
+                _ => return Err("expected the flag gateway or no-quorum"),
+            }
+        }
+        Ok(window)
+    }
+}

@@ -1,0 +1,122 @@
+//! Access to the cluster under test: its entry points, call logs and ledger.
+
+use std::net::ToSocketAddrs;
+
+use anyhow::{Context, Result};
+use kiln_archive::Archive;
+use kiln_claims::ClaimsClient;
+use kiln_claims::api::LedgerEntry;
+use kiln_cluster::{Cluster, NodeKind, Port};
+use kiln_log::LogReader;
+use serde::{Deserialize, Serialize};
+
+use crate::transport::{Endpoints, GatewayAddress, TwilioCredentials};
+
+/// The protocol that callers use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum TransportKind {
+    /// The native client library, straight to the controllers
+    #[default]
+    Ingest,
+    /// Twilio Media Streams, through the gateways
+    Twilio,
+    /// SIP and RTP over UDP, through the gateways
+    Sip,
+}
+
+/// Finds the addresses and credentials of `transport` in the cluster file.
+pub fn find_endpoints(cluster: &Cluster, transport: TransportKind) -> Result<Endpoints> {
+    Ok(match transport {
+        TransportKind::Ingest => Endpoints::Ingest(cluster.access.clone()),
+        TransportKind::Sip => Endpoints::Sip(list_gateways(cluster, Port::Sip)?),
+        TransportKind::Twilio => Endpoints::Twilio(
+            list_gateways(cluster, Port::Twilio)?,
+            load_twilio_credentials(cluster)?,
+        ),
+    })
+}
+
+fn list_gateways(cluster: &Cluster, port: Port) -> Result<Vec<GatewayAddress>> {
+    let gateways = cluster
+        .nodes
+        .iter()
+        .filter(|node| node.kind == NodeKind::Gateway)
+        .map(|node| {
+            let text = node.get_address(port);
+            let address = text
+                .to_socket_addrs()
+                .ok()
+                .and_then(|mut addresses| addresses.next());
+            Ok(GatewayAddress {
+                name: node.name.clone(),
+                zone: node.zone,
+                address: address.with_context(|| {
+                    format!("cannot resolve {text}, the address of {}", node.name)
+                })?,
+                link: Default::default(),
+            })
+        });
+    gateways.collect()
+}
+
+fn load_twilio_credentials(cluster: &Cluster) -> Result<Option<TwilioCredentials>> {
+    let get_setting = |key| {
+        cluster
+            .config
+            .file
+            .gateway
+            .get("twilio")?
+            .get(key)?
+            .as_str()
+    };
+    let Some(path) = get_setting("auth_token_file") else {
+        return Ok(None);
+    };
+    let path = cluster.config.resolve_path(path.as_ref());
+    let auth_token = std::fs::read_to_string(&path).with_context(|| {
+        format!(
+            "cannot read gateway.twilio.auth_token_file {}",
+            path.display()
+        )
+    })?;
+    Ok(Some(TwilioCredentials {
+        auth_token: auth_token.trim().to_owned(),
+        public_url: get_setting("public_url").map(|url| url.trim_end_matches('/').to_owned()),
+    }))
+}
+
+/// Opens a reader of the cluster's live and archived calls.
+pub fn open_log_reader(cluster: &Cluster) -> Result<LogReader> {
+    Ok(LogReader::new(
+        &cluster.access,
+        Archive::open(&cluster.config.load_archive_settings()?)?,
+    ))
+}
+
+/// Reads the whole ledger of the cluster's claims server.
+pub fn read_ledger(cluster: &Cluster) -> Result<Vec<LedgerEntry>> {
+    let client = ClaimsClient::new(
+        &cluster.config.get_claims_url()?,
+        cluster.config.file.claims.token.clone(),
+    )?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    runtime
+        .block_on(client.read_ledger())
+        .context("cannot read the claims ledger")
+}
+
+/// Checks one finished call against its log and the ledger, and returns the verdict and the ledger.
+pub fn check_call(
+    cluster: &Cluster,
+    call: crate::FinishedCall,
+) -> Result<(kiln_check::Report, Vec<LedgerEntry>)> {
+    let checker = kiln_check::ClusterChecker::start(open_log_reader(cluster)?, false);
+    checker.register_call(call.call_id);
+    checker.submit(call.observation);
+    let findings = checker.finish(crate::run::SETTLE_TIMEOUT)?;
+    let ledger = read_ledger(cluster)?;
+    Ok((findings.check_ledger(&ledger), ledger))
+}
