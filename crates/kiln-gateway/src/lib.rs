@@ -5,6 +5,8 @@
 //! call through a `leg::Leg`. `docs/telephony.md` describes the external behaviour.
 
 mod call;
+#[cfg(test)]
+mod fuzz;
 mod gateway;
 mod leg;
 mod media;

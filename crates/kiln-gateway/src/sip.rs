@@ -2,6 +2,7 @@
 //!
 //! The dialog is a plain struct, because it goes through the call log to a replacement gateway.
 
+mod address;
 mod dialog;
 mod sdp;
 mod server;

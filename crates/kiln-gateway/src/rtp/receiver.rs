@@ -7,7 +7,7 @@ use kiln_protocol::{FRAME_BYTES, Timestamp};
 use rtp_types::RtpPacket;
 
 use super::reorder::{Continuity, ReorderBuffer};
-use super::{PCMA, PCMU};
+use super::{COMFORT_NOISE, PCMA, PCMU};
 use crate::timeline::{SAMPLE_DURATION, Timeline};
 
 /// How late a packet may be before its time is logged as suppressed silence.
@@ -15,6 +15,9 @@ const JITTER_ALLOWANCE: Duration = Duration::from_millis(60);
 /// The same for the first frame of a silence that no comfort noise or event packet announced.
 /// The agent needs 200 ms of silence to end a turn, so this wait does not delay a reply.
 const UNANNOUNCED_SILENCE_DELAY: Duration = Duration::from_millis(200);
+/// If the logged silence exceeds the sender's own by this many samples (200 ms), its packets were
+/// delayed. That silence is then reported as a gap, so that it cannot release a payout.
+const MAX_EXCESS_SILENCE: u32 = 1600;
 /// The keys of RFC 4733's events 0 to 15.
 const EVENT_KEYS: &[u8; 16] = b"0123456789*#ABCD";
 /// A longer event continues in a segment with a new timestamp (RFC 4733, section 2.5.1.3).
@@ -55,7 +58,13 @@ impl RtpReceiver {
     }
 
     /// Confirms the current silence if the source's `packet_count` shows that nothing is missing.
-    pub fn handle_sender_report(&mut self, ssrc: u32, packet_count: u32, timeline: &mut Timeline) {
+    pub fn handle_sender_report(
+        &mut self,
+        ssrc: u32,
+        timestamp: u32,
+        packet_count: u32,
+        timeline: &mut Timeline,
+    ) {
         if self.reorder_buffer.ssrc() != Some(ssrc) || self.reorder_buffer.poll_timeout().is_some()
         {
             return;
@@ -63,7 +72,7 @@ impl RtpReceiver {
         let counts = &mut self.depacketizer.counts;
         let offset = packet_count.wrapping_sub(counts.packet_count);
         counts.unverified_offset = Some(offset);
-        if offset == counts.offset {
+        if offset == counts.offset && !self.depacketizer.is_delayed(timestamp) {
             timeline.resolve_silence(false);
         }
     }
@@ -154,14 +163,24 @@ impl Depacketizer {
         }
         // Comfort noise, a telephone event or a keep-alive. Its timestamp does not give the
         // length of a loss, so each lost packet counts as one frame.
-        timeline.resolve_silence(lost_count > 0);
+        let is_event = Some(packet.payload_type()) == self.event_payload_type;
+        let event_duration = match packet.payload() {
+            &[_, _, high, low, ..] if is_event => u16::from_be_bytes([high, low]),
+            _ => 0,
+        };
+        if lost_count > 0 || is_event || packet.payload_type() == COMFORT_NOISE {
+            timeline.resolve_silence(
+                lost_count > 0
+                    || self.is_delayed(packet.timestamp().wrapping_add(event_duration.into())),
+            );
+        }
         timeline.push_loss(lost_count as usize * FRAME_BYTES);
         self.filled_sample_count = self
             .filled_sample_count
             .saturating_add(lost_count * FRAME_BYTES as u32);
         self.next_audio_at.get_or_insert(now);
         self.is_silence_announced = true;
-        if Some(packet.payload_type()) == self.event_payload_type {
+        if is_event {
             self.handle_event(packet, timeline);
         }
     }
@@ -174,9 +193,7 @@ impl Depacketizer {
         has_loss: bool,
         timeline: &mut Timeline,
     ) {
-        let skipped_count = self.next_timestamp.map_or(0, |expected| {
-            (packet.timestamp().wrapping_sub(expected) as i32).max(0) as u32
-        });
+        let skipped_count = self.count_skipped_samples(packet.timestamp());
         if has_loss {
             timeline.resolve_silence(true);
             timeline.push_loss(skipped_count.saturating_sub(self.filled_sample_count) as usize);
@@ -190,7 +207,7 @@ impl Depacketizer {
                 );
                 timeline.push_suppressed(silent_count.saturating_sub(self.filled_sample_count) as usize);
             }
-            timeline.resolve_silence(false);
+            timeline.resolve_silence(self.is_delayed(packet.timestamp()));
         }
         let payload = packet.payload();
         if packet.payload_type() == PCMU {
@@ -232,6 +249,19 @@ impl Depacketizer {
         if let Some(key) = EVENT_KEYS.get(usize::from(code)).filter(|_| is_new_press) {
             timeline.push_key(*key);
         }
+    }
+
+    fn count_skipped_samples(&self, timestamp: u32) -> u32 {
+        self.next_timestamp.map_or(0, |expected| {
+            (timestamp.wrapping_sub(expected) as i32).max(0) as u32
+        })
+    }
+
+    /// Returns whether far more silence has been logged than the sender had reached at `timestamp`.
+    fn is_delayed(&self, timestamp: u32) -> bool {
+        self.next_timestamp.is_some()
+            && self.filled_sample_count
+                >= self.count_skipped_samples(timestamp) + MAX_EXCESS_SILENCE
     }
 
     #[inline]

@@ -124,8 +124,12 @@ impl RtpSession {
         }
         if is_rtcp {
             if let Packet::Sr(report) = Compound::parse(packet).ok()?.next()?.ok()? {
-                self.receiver
-                    .handle_sender_report(report.ssrc(), report.packet_count(), timeline);
+                self.receiver.handle_sender_report(
+                    report.ssrc(),
+                    report.rtp_timestamp(),
+                    report.packet_count(),
+                    timeline,
+                );
             }
         } else {
             self.receiver.handle_packet(now, packet, timeline)?;

@@ -10,8 +10,9 @@ const MASTER_KEY_BYTES: usize = 16;
 const REPLAY_WINDOW: usize = 128;
 /// An adopted stream's rollover counter is found by trial up to this value (11 hours of audio).
 const MAX_ADOPTED_ROLLOVER_COUNT: u32 = 32;
-/// An RTCP header, the sender's SSRC, the SRTCP index and the authentication tag.
-const MIN_SRTCP_BYTES: usize = 22;
+/// The E flag, the SRTCP index and the authentication tag.
+const SRTCP_TRAILER_BYTES: usize = 14;
+const MIN_SRTCP_BYTES: usize = 8 + SRTCP_TRAILER_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
 pub(crate) enum CryptoSuite {
@@ -112,10 +113,69 @@ impl SrtpDecryptor {
         if packet.len() < MIN_SRTCP_BYTES || !self.sources.contains(&read_u32(packet, 4)?) {
             return None;
         }
-        self.context.decrypt_rtcp(packet).ok()
+        // The library skips authentication if the E flag is clear.
+        let is_encrypted = packet[packet.len() - SRTCP_TRAILER_BYTES] & 0x80 != 0;
+        is_encrypted.then(|| self.context.decrypt_rtcp(packet).ok())?
     }
 }
 
 fn read_u32(packet: &[u8], offset: usize) -> Option<u32> {
     Some(u32::from_be_bytes(*packet.get(offset..)?.first_chunk()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use rtcp_types::Compound;
+
+    use super::*;
+    use crate::fuzz::generate_mutations;
+
+    const RTP_PACKET: [u8; 16] = [0x80, 0, 0, 5, 0, 0, 0, 0, 0, 0, 0, 7, 1, 2, 3, 4];
+
+    #[test]
+    fn adopted_stream_is_decrypted_after_rollovers_and_a_replay_is_not() {
+        let key = SrtpKey::generate(CryptoSuite::Tag80);
+        let mut sender = key.create_context();
+        sender.set_roc(7, 3);
+        let packet = sender.encrypt_rtp(&RTP_PACKET).unwrap();
+        assert_eq!(
+            SrtpDecryptor::new(key.clone(), false).decrypt_rtp(&packet),
+            None
+        );
+        let mut decryptor = SrtpDecryptor::new(key, true);
+        assert_eq!(decryptor.decrypt_rtp(&packet).unwrap(), RTP_PACKET[..]);
+        assert_eq!(decryptor.decrypt_rtp(&packet), None);
+    }
+
+    #[test]
+    fn mutated_packets_are_not_authentic() {
+        let report = [&[0x80, 200, 0, 6, 0, 0, 0, 7][..], &[0; 20]].concat();
+        for suite in [CryptoSuite::Tag80, CryptoSuite::Tag32] {
+            let key = SrtpKey {
+                suite,
+                key_and_salt: [9; 30],
+            };
+            let (mut sender, mut decryptor) =
+                (key.create_context(), SrtpDecryptor::new(key, false));
+            let samples = vec![
+                sender.encrypt_rtp(&RTP_PACKET).unwrap().to_vec(),
+                sender.encrypt_rtcp(&report).unwrap().to_vec(),
+                report.clone(),
+            ];
+            assert!(
+                decryptor.decrypt_rtp(&samples[0]).is_some()
+                    && decryptor.decrypt_rtcp(&samples[1]).is_some()
+            );
+            for packet in generate_mutations(samples) {
+                assert_eq!(
+                    decryptor
+                        .decrypt_rtp(&packet)
+                        .or(decryptor.decrypt_rtcp(&packet)),
+                    None,
+                    "{packet:?}"
+                );
+                Compound::parse(&packet).map(Iterator::count).ok();
+            }
+        }
+    }
 }

@@ -1,6 +1,8 @@
 //! One dialog's task. `session/invite.rs` has the offers and answers, `session/transfer.rs` REFER.
 
 mod invite;
+#[cfg(test)]
+mod tests;
 mod transfer;
 
 use std::sync::Arc;
@@ -15,6 +17,7 @@ use rsipstack::transport::SipConnection;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
+use super::address::parse_caller_number;
 use super::build_header;
 use super::dialog::Dialog;
 use super::sdp::Negotiation;
@@ -22,7 +25,6 @@ use super::server::{DialogQueue, SipServer, send_capabilities, send_reply, wait_
 use super::session_timer::SessionTimer;
 use super::transport::Protocol;
 use crate::leg::{CallSource, CarrierState, Command, Leg, LegEvent, LegOutcome};
-use crate::signalling::MAX_CALLER_NUMBER_LENGTH;
 
 /// What a replacement gateway needs to continue the dialog.
 #[derive(Clone, Deserialize, Serialize)]
@@ -299,18 +301,6 @@ impl Session {
             }
         });
     }
-}
-
-/// Returns the user part of `From`, or `None` if the header is malformed or the number too long.
-fn parse_caller_number(invite: &Request) -> Option<String> {
-    let uri = invite.from_header().ok()?.typed().ok()?.uri;
-    let text = uri.to_string();
-    let user = text
-        .strip_prefix("tel:")
-        .or(uri.user())
-        .unwrap_or("anonymous");
-    let number = user.split(';').next()?;
-    (number.len() <= MAX_CALLER_NUMBER_LENGTH).then(|| number.to_owned())
 }
 
 fn is_success(response: &Response) -> bool {

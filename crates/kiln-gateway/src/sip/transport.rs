@@ -24,6 +24,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::codec::FramedRead;
 use tokio_util::sync::CancellationToken;
 
+use super::address::{NextHopLocator, parse_next_hop};
 use super::build_header;
 use crate::signalling::{HANDSHAKE_TIMEOUT, start_tcp_listener};
 use crate::{Listeners, SipSettings, tls};
@@ -96,6 +97,7 @@ impl SipTransport {
         layer.set_whitelist(move |ip| std::future::ready(udp_settings.is_allowed(ip)));
         let endpoint = EndpointBuilder::new()
             .with_user_agent("Kiln")
+            .with_target_locator(Box::new(NextHopLocator))
             .with_transport_layer(layer)
             .build();
         let transactions = endpoint.incoming_transactions()?;
@@ -213,7 +215,7 @@ impl SipTransport {
         protocol: Protocol,
         request: &Request,
     ) -> anyhow::Result<SipConnection> {
-        let target = request.destination().host_with_port;
+        let target = parse_next_hop(&request.destination())?.addr;
         let host = target.host.to_string().trim_matches(['[', ']']).to_owned();
         let port = target.port.map_or(
             if protocol == Protocol::Tls {

@@ -292,3 +292,48 @@ fn check_write(result: tungstenite::Result<()>) -> Result<(), MediaEnd> {
         _ => Ok(()),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+    use crate::fuzz::generate_mutations;
+
+    #[tokio::test]
+    async fn mutated_messages_add_a_bounded_number_of_frames() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = WebSocket::from_raw_socket(
+            TcpStream::connect(listener.local_addr().unwrap()).unwrap(),
+            Role::Client,
+            None,
+        );
+        client
+            .send(r#"{"event":"start","start":{"streamSid":"MZ1"}}"#.into())
+            .unwrap();
+        let (socket, _) = listener.accept().unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let (mut stream, _) = TwilioStream::accept(Socket::new(socket, None))
+            .await
+            .unwrap();
+
+        let samples = [
+            r#"{"event":"media","media":{"timestamp":"20","payload":"AAEC\/wQFBgc="}}"#,
+            r#"{"event":"dtmf","dtmf":{"digit":"1"}}"#,
+            r#"{"event":"mark","mark":{"name":"1"}}"#,
+        ];
+        let (mut timeline, mut metrics) = (Timeline::default(), Metrics::default());
+        let mut accepted_count = 0;
+        for input in generate_mutations(samples.map(Vec::from).to_vec()) {
+            let result = stream.handle_message(
+                Timestamp::ZERO,
+                &String::from_utf8_lossy(&input),
+                &mut timeline,
+                &mut metrics,
+            );
+            accepted_count += usize::from(result.is_ok());
+            assert!(timeline.drain_frames().count() <= 251);
+        }
+        assert!(accepted_count > 100);
+    }
+}

@@ -1,1 +1,338 @@
+use kiln_protocol::frame::CallerFrame;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rtp_types::RtpPacketBuilder;
 
+use super::*;
+
+use crate::timeline::LineFrame;
+
+const EVENT: u8 = 101;
+
+struct Line {
+    receiver: RtpReceiver,
+    timeline: Timeline,
+    now: Timestamp,
+    ssrc: u32,
+}
+
+impl Line {
+    fn new() -> Self {
+        let mut receiver = RtpReceiver::default();
+        receiver.configure(Timestamp::ZERO, Some(EVENT), true);
+        Self {
+            receiver,
+            timeline: Timeline::default(),
+            now: Timestamp::ZERO,
+            ssrc: 7,
+        }
+    }
+
+    fn send_packet(&mut self, payload_type: u8, sequence: u16, timestamp: u32, payload: &[u8]) {
+        let builder = RtpPacketBuilder::<&[u8], &[u8]>::new()
+            .payload_type(payload_type)
+            .ssrc(self.ssrc);
+        let packet = builder
+            .sequence_number(sequence)
+            .timestamp(timestamp)
+            .payload(payload)
+            .write_vec()
+            .unwrap();
+        self.receiver
+            .handle_packet(self.now, &packet, &mut self.timeline)
+            .unwrap();
+    }
+
+    /// Sends 20 ms of the byte `label` as frame `frame_index`, then waits 20 ms.
+    fn send_audio(&mut self, sequence: u16, frame_index: u32, label: char) {
+        self.send_packet(
+            PCMU,
+            sequence,
+            frame_index.wrapping_mul(160),
+            &[label as u8; 160],
+        );
+        self.advance_ms(20);
+    }
+
+    fn advance_ms(&mut self, duration_ms: u64) {
+        self.now += Duration::from_millis(duration_ms);
+        self.receiver.handle_timeout(self.now, &mut self.timeline);
+    }
+
+    fn take_frames(&mut self) -> Vec<LineFrame> {
+        self.timeline.drain_frames().collect()
+    }
+
+    /// One character for each frame: its label, `_` if lost or `.` if suppressed. `+` precedes a
+    /// frame that confirms silence, and `!` one that reveals loss.
+    fn take_summary(&mut self) -> String {
+        let symbols = [
+            (CallerFrame::CONFIRMS_SILENCE, '+'),
+            (CallerFrame::REVEALS_LOSS, '!'),
+            (CallerFrame::LOST, '_'),
+            (CallerFrame::SUPPRESSED, '.'),
+        ];
+        let mut summary = String::new();
+        for frame in self.take_frames() {
+            summary.extend(
+                symbols
+                    .iter()
+                    .filter(|(flag, _)| frame.flags & flag != 0)
+                    .map(|(_, symbol)| symbol),
+            );
+            summary.extend(frame.audio[0].is_ascii().then_some(frame.audio[0] as char));
+        }
+        summary
+    }
+}
+
+#[test]
+fn reordered_and_duplicated_packets_are_logged_once_in_order() {
+    let mut line = Line::new();
+    for (sequence, label) in [(0, 'a'), (2, 'c'), (1, 'b'), (1, 'b'), (2, 'c'), (3, 'd')] {
+        line.send_audio(sequence, sequence.into(), label);
+    }
+    assert_eq!(line.take_summary(), "abcd");
+}
+
+#[test]
+fn loss_is_a_gap_and_a_packet_after_its_gap_is_discarded() {
+    let mut line = Line::new();
+    for (sequence, label) in [(0, 'a'), (3, 'd'), (4, 'e'), (1, 'b'), (5, 'f')] {
+        line.send_audio(sequence, sequence.into(), label);
+    }
+    assert_eq!(line.take_summary(), "a__def");
+}
+
+#[test]
+fn sequence_and_timestamp_wrap() {
+    let mut line = Line::new();
+    line.send_audio(u16::MAX - 1, u32::MAX - 1, 'a');
+    line.send_audio(0, 0, 'c');
+    line.send_audio(u16::MAX, u32::MAX, 'b');
+    assert_eq!(line.take_summary(), "abc");
+}
+
+#[test]
+fn new_ssrc_continues_the_frames_and_ignores_delayed_packets_of_the_old_one() {
+    let mut line = Line::new();
+    for (ssrc, sequence, label) in [
+        (1, 10, 'a'),
+        (2, 40_000, 'b'),
+        (1, 11, 'x'),
+        (2, 40_001, 'c'),
+    ] {
+        line.ssrc = ssrc;
+        line.send_audio(sequence, sequence.into(), label);
+    }
+    assert_eq!(line.take_summary(), "abc");
+}
+
+#[test]
+fn sequence_jump_needs_two_consecutive_packets() {
+    let mut line = Line::new();
+    for (sequence, label) in [
+        (0, 'a'),
+        (9000, 'x'),
+        (1, 'b'),
+        (20_000, 'c'),
+        (20_001, 'd'),
+    ] {
+        line.send_audio(sequence, sequence.into(), label);
+    }
+    assert_eq!(line.take_summary(), "abcd");
+}
+
+#[test]
+fn alaw_is_converted() {
+    let mut line = Line::new();
+    let mut expected: [u8; 160] = std::array::from_fn(|index| index as u8);
+    line.send_packet(PCMA, 0, 0, &expected);
+    convert_alaw_to_ulaw(&mut expected);
+    assert_eq!(line.take_frames()[0].audio, expected);
+}
+
+#[test]
+fn suppressed_silence_is_logged_in_real_time_and_confirmed_by_the_next_packet() {
+    let mut line = Line::new();
+    line.send_audio(0, 0, 'a');
+    line.send_packet(COMFORT_NOISE, 1, 160, &[60]);
+    line.advance_ms(100);
+    assert_eq!(line.take_summary(), "a...");
+    line.send_audio(2, 6, 'b');
+    assert_eq!(line.take_summary(), "..+b");
+}
+
+#[test]
+fn outage_looks_like_silence_until_the_next_packet_reveals_the_loss() {
+    let mut line = Line::new();
+    line.send_audio(0, 0, 'a');
+    line.advance_ms(200);
+    line.send_audio(11, 11, 'b');
+    line.send_audio(12, 12, 'c');
+    assert_eq!(line.take_summary(), "a........!__bc");
+}
+
+#[test]
+fn delayed_audio_is_kept_and_the_silence_before_it_is_not_confirmed() {
+    let mut line = Line::new();
+    line.send_audio(0, 0, 'a');
+    line.advance_ms(3000);
+    line.send_audio(1, 1, 'b');
+    assert!(line.take_summary().ends_with("..!b"));
+}
+
+#[test]
+fn timestamp_jump_adds_no_more_silence_than_the_time_that_passed() {
+    let mut line = Line::new();
+    line.send_audio(0, 0, 'a');
+    line.send_audio(1, 500, 'b');
+    assert_eq!(line.take_summary(), "a...+b");
+}
+
+#[test]
+fn sender_report_confirms_silence_only_if_no_packet_is_missing() {
+    for (reported_count, is_confirmed) in [(1, true), (4, false)] {
+        let mut line = Line::new();
+        line.send_audio(500, 0, 'a');
+        for _ in 0..2 {
+            line.advance_ms(300);
+            line.receiver.handle_sender_report(
+                line.ssrc,
+                (line.now.as_micros() / 125) as u32,
+                reported_count,
+                &mut line.timeline,
+            );
+        }
+        line.advance_ms(20);
+        assert_eq!(line.take_summary().contains('+'), is_confirmed);
+    }
+}
+
+#[test]
+fn adopted_stream_learns_the_sender_report_offset() {
+    let mut line = Line::new();
+    line.send_audio(500, 0, 'a');
+    line.receiver
+        .handle_sender_report(line.ssrc, 160, 9001, &mut line.timeline);
+    line.send_audio(501, 1, 'b');
+    line.advance_ms(200);
+    line.receiver
+        .handle_sender_report(line.ssrc, 1920, 9002, &mut line.timeline);
+    line.advance_ms(20);
+    assert_eq!(line.take_summary(), "ab........+.");
+}
+
+#[test]
+fn one_press_is_one_digit() {
+    let mut line = Line::new();
+    // (timestamp, event, end bit): repeated end packets, the same key again with only an end
+    // packet, a press with no end packet, a delayed end packet, and a press in two segments.
+    let packets = [
+        (0, 4, 0),
+        (0, 4, 0),
+        (0, 4, 1),
+        (0, 4, 1),
+        (0, 4, 1),
+        (800, 4, 1),
+        (1600, 11, 0),
+        (800, 4, 1),
+        (2400, 7, 0),
+        (2400 + 0xFFFF, 7, 1),
+    ];
+    for ((timestamp, code, end_bit), sequence) in packets.into_iter().zip(0..) {
+        line.send_packet(EVENT, sequence, timestamp, &[code, end_bit << 7, 0, 160]);
+    }
+    line.advance_ms(300);
+    let keys: Vec<u8> = line
+        .take_frames()
+        .iter()
+        .map(|frame| frame.keypad)
+        .filter(|key| *key != 0)
+        .collect();
+    assert_eq!(keys, b"44#7");
+}
+
+#[test]
+fn every_sample_keeps_its_position_for_any_packet_time_loss_and_reordering() {
+    for seed in 0..300 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let packet_size = 80 * rng.random_range(1..=6);
+        let (first_sequence, first_timestamp): (u16, u32) = rng.random();
+        let mut expected: Vec<u8> = (0..packet_size * 60)
+            .map(|_| rng.random_range(0..0xFF))
+            .collect();
+        let mut indexes: Vec<usize> = (0..60)
+            .filter(|index| matches!(index, 0 | 59) || rng.random_bool(0.9))
+            .collect();
+        for pair in indexes[1..]
+            .chunks_exact_mut(2)
+            .filter(|_| rng.random_bool(0.2))
+        {
+            pair.reverse();
+        }
+        let mut line = Line::new();
+        for &index in &indexes {
+            for _ in 0..rng.random_range(1..=2) {
+                let timestamp = first_timestamp.wrapping_add((index * packet_size) as u32);
+                line.send_packet(
+                    PCMU,
+                    first_sequence.wrapping_add(index as u16),
+                    timestamp,
+                    &expected[index * packet_size..][..packet_size],
+                );
+            }
+        }
+        line.advance_ms(40);
+        for index in (0..60).filter(|index| !indexes.contains(index)) {
+            expected[index * packet_size..][..packet_size].fill(0xFF);
+        }
+        let frames = line.take_frames();
+        assert_eq!(
+            frames
+                .iter()
+                .flat_map(|frame| frame.audio)
+                .collect::<Vec<_>>(),
+            expected,
+            "seed {seed}"
+        );
+        assert!(
+            frames
+                .iter()
+                .all(|frame| (frame.flags == CallerFrame::LOST) == frame.audio.contains(&0xFF)),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn mutated_packets_add_a_bounded_number_of_frames() {
+    let build_packet = |first_byte, payload_type, tail: &[u8]| {
+        [
+            &[first_byte, payload_type, 0, 0, 0, 0, 0, 0, 0, 0, 0, 7],
+            tail,
+        ]
+        .concat()
+    };
+    let samples = vec![
+        build_packet(0x80, PCMA, &[1; 24]),
+        build_packet(0x80, EVENT, &[1, 0x80, 0, 160]),
+        // Padding, an extension and a contributing source.
+        build_packet(
+            0xB1,
+            PCMU,
+            &[0, 0, 0, 9, 0xBE, 0xDE, 0, 1, 0, 0, 0, 0, 1, 1, 0, 2],
+        ),
+    ];
+    let mut line = Line::new();
+    for (index, mut packet) in crate::fuzz::generate_mutations(samples).enumerate() {
+        if let Some(sequence @ [0, 0]) = packet.get_mut(2..4) {
+            sequence.copy_from_slice(&(index as u16).to_be_bytes());
+        }
+        line.receiver
+            .handle_packet(line.now, &packet, &mut line.timeline);
+        line.advance_ms(20);
+        // At most three buffered packets are released, each after a gap of at most 5 s.
+        assert!(line.take_frames().len() <= 3 * 255, "{packet:?}");
+    }
+}

@@ -1,0 +1,143 @@
+use std::time::Duration;
+
+use kiln_client::{CallOutcome, ClientEvent, RESUME_TIMEOUT};
+use kiln_protocol::ingest::Released;
+use kiln_protocol::ingest::controller_control::Kind;
+use kiln_protocol::record::CloseReason;
+
+use crate::harness::Harness;
+
+#[test]
+fn closed_connection_spreads_its_calls_over_the_other_controllers() {
+    let mut harness = Harness::new(3, 1000);
+    let calls = harness.open_calls(300);
+    harness.controllers[0].is_silent = true;
+    harness.send_audio(&calls, 3);
+    harness.client.handle_disconnected(harness.now, 0);
+    harness.send_audio(&calls, 1);
+    assert!(harness.logs.iter().all(|log| log.frames.len() == 4));
+    assert!(
+        harness.controllers[1..]
+            .iter()
+            .all(|controller| controller.streams.len() > 120)
+    );
+}
+
+#[test]
+fn silent_zone_costs_one_timeout_and_no_frame() {
+    let mut harness = Harness::new(6, 1000);
+    let calls = harness.open_calls(1000);
+    harness.send_audio(&calls, 2);
+    for index in [0, 3] {
+        harness.controllers[index].is_silent = true;
+    }
+    harness.send_audio(&calls, 15);
+    assert!(
+        harness
+            .logs
+            .iter()
+            .all(|log| log.frames.len() == 17 && log.resume_counters == [1])
+    );
+    assert!(
+        harness.largest_batch_bytes < 300_000,
+        "a backlog must be split into batches"
+    );
+}
+
+#[test]
+fn slow_log_moves_a_call_only_after_the_longer_timeout() {
+    let mut harness = Harness::new(2, 10);
+    let calls = harness.open_calls(1);
+    harness.controllers[0].is_log_unavailable = true;
+    harness.send_audio(&calls, 50);
+    assert_eq!(harness.client.metrics().failover_count, 0);
+    harness.send_audio(&calls, 15);
+    assert_eq!(harness.logs[0].frames.len(), 65);
+}
+
+#[test]
+fn released_call_moves_at_once() {
+    let mut harness = Harness::new(2, 10);
+    let calls = harness.open_calls(1);
+    harness.controllers[0].push_control(0, Kind::Released(Released { is_closed: false }));
+    harness.send_audio(&calls, 1);
+    assert_eq!(
+        (
+            harness.controllers[1].streams.len(),
+            harness.logs[0].frames.len()
+        ),
+        (1, 1)
+    );
+}
+
+#[test]
+fn close_survives_a_failover() {
+    let mut harness = Harness::new(2, 10);
+    let calls = harness.open_calls(1);
+    harness.controllers[0].is_silent = true;
+    harness.send_audio(&calls, 3);
+    harness
+        .client
+        .close_call(harness.now, calls[0], CloseReason::CallerHungUp);
+    harness.send_audio(&calls, 20);
+    assert_eq!(harness.logs[0].frames.len(), 3);
+    assert_eq!(harness.list_outcomes(), [CallOutcome::Closed]);
+}
+
+#[test]
+fn call_without_a_quorum_waits_for_the_resume_timeout() {
+    let timeout_frame_count = (RESUME_TIMEOUT.as_millis() / 20) as usize;
+    let mut harness = Harness::new(1, 10);
+    let calls = harness.open_calls(1);
+    harness.controllers[0].is_log_unavailable = true;
+    harness.send_audio(&calls, timeout_frame_count - 50);
+    harness.controllers[0].is_log_unavailable = false;
+    harness.send_audio(&calls, 50);
+    assert_eq!(harness.logs[0].frames.len(), timeout_frame_count);
+    assert!(
+        (2..40).contains(&harness.logs[0].resume_counters[0]),
+        "attempts must back off"
+    );
+
+    harness.controllers[0].is_log_unavailable = true;
+    harness.send_audio(&calls, timeout_frame_count + 5);
+    assert_eq!(harness.list_outcomes(), [CallOutcome::Lost]);
+}
+
+#[test]
+fn pause_of_the_client_expires_no_timeout() {
+    let mut harness = Harness::new(2, 10);
+    let calls = harness.open_calls(1);
+    harness.client.send_gap(harness.now, calls[0]);
+    harness.now += Duration::from_secs(60);
+    harness.client.handle_timeout(harness.now);
+    harness.send_audio(&calls, 1);
+    assert_eq!(
+        (
+            harness.client.metrics().failover_count,
+            harness.logs[0].frames.len()
+        ),
+        (0, 2)
+    );
+}
+
+#[test]
+fn adoption_starts_a_new_leg_and_supersedes_the_old_one() {
+    let mut harness = Harness::new(1, 10);
+    let calls = harness.open_calls(1);
+    harness.send_audio(&calls, 1);
+    let ClientEvent::Opened { credentials, .. } = harness.events[0].clone() else {
+        panic!("expected Opened, found {:?}", harness.events[0]);
+    };
+    let adopted = harness.client.adopt_call(harness.now, credentials);
+    harness.send_audio(&[adopted], 2);
+    harness.controllers[0].push_control(0, Kind::Released(Released { is_closed: false }));
+    harness.advance_ms(100);
+    let positions: Vec<_> = harness.logs[0]
+        .frames
+        .iter()
+        .map(|frame| (frame.leg, frame.sequence))
+        .collect();
+    assert_eq!(positions, [(0, 0), (1, 0), (1, 1)]);
+    assert_eq!(harness.list_outcomes(), [CallOutcome::Superseded]);
+}

@@ -1,0 +1,97 @@
+use std::time::Duration;
+
+use kiln_client::ClientEvent;
+use kiln_protocol::Epoch;
+use kiln_protocol::frame::{AgentFrame, SILENCE};
+use kiln_protocol::ingest::Rewind;
+use kiln_protocol::ingest::controller_control::Kind;
+
+use crate::harness::Harness;
+
+const EPOCH: Epoch = Epoch::new(1, 1);
+
+fn start_call() -> Harness {
+    let mut harness = Harness::new(2, 10);
+    harness.open_calls(1);
+    harness
+}
+
+/// Has controller 0 send a frame whose stamp is `age_ms` old on arrival. Returns whether it played.
+fn deliver_frame(harness: &mut Harness, epoch: Epoch, index: u32, age_ms: u64) -> bool {
+    let stamp_us = (harness.now - Duration::from_millis(age_ms - 1)).as_micros();
+    harness.controllers[0].frames.push(AgentFrame {
+        stream: 0,
+        epoch,
+        index,
+        stamp_us,
+        audio: SILENCE,
+    });
+    harness.events.clear();
+    harness.advance_ms(20);
+    harness
+        .events
+        .iter()
+        .any(|event| matches!(event, ClientEvent::AgentFrame { .. }))
+}
+
+#[test]
+fn late_frame_is_dropped_and_requested_again_once() {
+    let harness = &mut start_call();
+    assert!(deliver_frame(harness, EPOCH, 0, 80));
+    assert!(!deliver_frame(harness, EPOCH, 1, 81));
+    assert!(
+        !deliver_frame(harness, EPOCH, 2, 1),
+        "a frame after a hole must not play"
+    );
+    assert_eq!(
+        harness.controllers[0].rewinds,
+        [Rewind {
+            epoch: EPOCH,
+            next_index: 1
+        }]
+    );
+    assert!(
+        !deliver_frame(harness, EPOCH, 0, 1),
+        "a repeated frame must not play"
+    );
+    assert!(deliver_frame(harness, EPOCH, 1, 1));
+}
+
+#[test]
+fn cancelled_epoch_does_not_play() {
+    let harness = &mut start_call();
+    assert!(deliver_frame(harness, EPOCH, 0, 1));
+    harness.controllers[0].push_control(0, Kind::Fence(EPOCH.next()));
+    assert!(!deliver_frame(harness, EPOCH, 1, 1));
+    assert!(matches!(
+        harness.events[..],
+        [ClientEvent::AudioCancelled { .. }]
+    ));
+}
+
+#[test]
+fn older_epoch_does_not_follow_a_newer_one() {
+    let harness = &mut start_call();
+    assert!(deliver_frame(harness, EPOCH.next(), 0, 1));
+    assert!(!deliver_frame(harness, EPOCH, 0, 1));
+}
+
+#[test]
+fn continually_late_audio_moves_the_call_and_mutes_the_old_controller() {
+    let harness = &mut start_call();
+    for _ in 0..22 {
+        assert!(!deliver_frame(harness, EPOCH, 0, 200));
+    }
+    assert_eq!(harness.controllers[1].streams.len(), 1);
+    assert!(!deliver_frame(harness, EPOCH, 0, 1));
+}
+
+#[test]
+fn caller_frames_carry_the_playout_position() {
+    let harness = &mut Harness::new(1, 10);
+    let calls = harness.open_calls(1);
+    assert!(deliver_frame(harness, EPOCH, 0, 1) && deliver_frame(harness, EPOCH, 1, 1));
+    harness.send_audio(&calls, 1);
+    let frame = harness.logs[0].frames[0];
+    assert_eq!((frame.played_epoch, frame.played_frame_count), (EPOCH, 2));
+}

@@ -1,0 +1,6 @@
+//! The ingest client against scripted controllers, in virtual time.
+
+mod admission;
+mod failover;
+mod fence;
+mod harness;

@@ -1,0 +1,91 @@
+//! Reads the user and the next hop of a URI.
+//!
+//! rsipstack splits a URI at its first semicolon, so it misreads the user parameters that carriers
+//! send, as in `sip:+15550100;npdi@host`. It does reproduce such a URI's text.
+
+use rsipstack::sip::prelude::*;
+use rsipstack::sip::{Request, Uri, parse_uri};
+use rsipstack::transaction::endpoint::TargetLocator;
+use rsipstack::transport::SipAddr;
+
+use crate::signalling::MAX_CALLER_NUMBER_LENGTH;
+
+/// Returns the user in `From`, or `None` if the header is malformed or the number is too long.
+pub(super) fn parse_caller_number(invite: &Request) -> Option<String> {
+    let uri = invite.from_header().ok()?.typed().ok()?.uri.to_string();
+    let user = match uri.split_once(':')? {
+        ("tel", number) => number,
+        (_, address) => address
+            .split_once('@')
+            .map_or("anonymous", |(user, _)| user),
+    };
+    let number = user
+        .split([';', ':'])
+        .next()?
+        .replace("%2B", "+")
+        .replace("%2b", "+");
+    (number.len() <= MAX_CALLER_NUMBER_LENGTH).then_some(number)
+}
+
+/// Returns the host, port and transport of `uri`.
+pub(super) fn parse_next_hop(uri: &Uri) -> rsipstack::Result<SipAddr> {
+    match uri.to_string().split_once('@') {
+        Some((_, host_and_parameters)) => {
+            SipAddr::try_from(&parse_uri(&format!("sip:{host_and_parameters}"))?)
+        }
+        None => SipAddr::try_from(uri),
+    }
+}
+
+/// Makes the transaction layer use [`parse_next_hop`].
+pub(super) struct NextHopLocator;
+
+#[async_trait::async_trait]
+impl TargetLocator for NextHopLocator {
+    async fn locate(&self, uri: &Uri) -> rsipstack::Result<SipAddr> {
+        parse_next_hop(uri)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn caller_number_is_read_from_every_form_of_the_header() {
+        let cases = [
+            ("sip:+15550100@carrier.example;tag=a", "+15550100"),
+            (
+                "\"Kiara\" <sips:+15550100;npdi@carrier.example;user=phone>;tag=a",
+                "+15550100",
+            ),
+            ("<sip:%2B15550100@[2001:db8::1]:5060>", "+15550100"),
+            (
+                "<tel:+15550100;verstat=TN-Validation-Passed>;tag=a",
+                "+15550100",
+            ),
+            ("<sip:carrier.example>;tag=a", "anonymous"),
+        ];
+        for (header, expected) in cases {
+            let invite =
+                Request::try_from(format!("INVITE sip:a@b SIP/2.0\r\nf: {header}\r\n\r\n"))
+                    .unwrap();
+            assert_eq!(
+                parse_caller_number(&invite).as_deref(),
+                Some(expected),
+                "{header}"
+            );
+        }
+    }
+
+    #[test]
+    fn user_parameters_change_neither_the_text_nor_the_next_hop() {
+        let text = "sip:+15550100;tgrp=A;trunk-context=carrier.example@192.0.2.9:5070;user=phone";
+        let uri = parse_uri(text).unwrap();
+        assert_eq!(uri.to_string(), text);
+        assert_eq!(
+            parse_next_hop(&uri).unwrap().addr.to_string(),
+            "192.0.2.9:5070"
+        );
+    }
+}

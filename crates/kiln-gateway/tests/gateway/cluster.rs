@@ -1,0 +1,183 @@
+//! Starts the controller and gateways on threads.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use kiln_gateway::{Listeners, Settings, TlsSettings};
+use kiln_net::{ClusterAccess, Node, NodeHandle, NodeOptions};
+use kiln_protocol::node::{Member, Role};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+
+use crate::controller::{ControllerState, run_controller};
+
+pub const TIMEOUT: Duration = Duration::from_secs(30);
+pub const APOLOGY_SAMPLE: u8 = 0x33;
+
+pub trait ByteStream: Read + Write {}
+impl<T: Read + Write> ByteStream for T {}
+
+#[track_caller]
+pub fn wait_until(mut is_satisfied: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !is_satisfied() {
+        assert!(
+            Instant::now() < deadline,
+            "the condition was false for {TIMEOUT:?}"
+        );
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+pub struct Gateway {
+    pub name: String,
+    pub twilio_address: SocketAddr,
+    pub sip_address: SocketAddr,
+    pub sip_tls_address: SocketAddr,
+    pub node: NodeHandle,
+    pub thread: JoinHandle<()>,
+}
+
+pub struct Cluster {
+    pub settings: Settings,
+    state: Arc<Mutex<ControllerState>>,
+    seeds: Vec<Member>,
+    nodes: Vec<NodeHandle>,
+}
+
+impl Cluster {
+    pub fn start() -> Self {
+        let mut cluster = Self {
+            settings: Settings::default(),
+            state: Arc::default(),
+            seeds: Vec::new(),
+            nodes: Vec::new(),
+        };
+        let (node, state) = (cluster.start_node(Role::Controller), cluster.state.clone());
+        std::thread::spawn(|| run_controller(node, state));
+        cluster
+    }
+
+    pub fn start_gateway(&mut self) -> Gateway {
+        // Each gateway has its own loopback address, so no other test can take a reserved port.
+        static NEXT_HOST: AtomicU8 = AtomicU8::new(1);
+        let any_port =
+            SocketAddr::from(([127, 0, 77, NEXT_HOST.fetch_add(1, Ordering::Relaxed)], 0));
+        let reservations = [(); 3].map(|()| TcpListener::bind(any_port).unwrap());
+        let [twilio_address, sip_address, sip_tls_address] =
+            reservations.map(|listener| listener.local_addr().unwrap());
+        let listeners = Listeners {
+            twilio: Some(twilio_address),
+            sip: Some(sip_address),
+            sip_tls: Some(sip_tls_address),
+        };
+        let (node, settings) = (self.start_node(Role::Gateway), self.settings.clone());
+        let gateway = Gateway {
+            name: node.member().name.clone(),
+            twilio_address,
+            sip_address,
+            sip_tls_address,
+            node: node.handle(),
+            thread: std::thread::spawn(|| {
+                kiln_gateway::run(settings, node, listeners, vec![[APOLOGY_SAMPLE; 160]; 2])
+                    .unwrap()
+            }),
+        };
+        wait_until(|| gateway.node.get_status().is_ready);
+        gateway
+    }
+
+    pub fn lock_controller(&self) -> MutexGuard<'_, ControllerState> {
+        self.state.lock().unwrap()
+    }
+
+    #[track_caller]
+    pub fn wait_for_controller(&self, is_satisfied: impl Fn(&ControllerState) -> bool) {
+        wait_until(|| is_satisfied(&self.lock_controller()));
+    }
+
+    fn start_node(&mut self, role: Role) -> Node {
+        let node = Node::start(NodeOptions {
+            member: Member {
+                name: format!("node-{}", self.seeds.len()),
+                role: role.into(),
+                ..Default::default()
+            },
+            listen: Some(([127, 0, 0, 1], 0).into()),
+            cluster: ClusterAccess {
+                seeds: self.seeds.clone(),
+                ..Default::default()
+            },
+            ..Default::default()
+        })
+        .unwrap();
+        self.seeds.push(node.member().clone());
+        self.nodes.push(node.handle());
+        node
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.nodes.iter().for_each(NodeHandle::request_drain);
+    }
+}
+
+/// A self-signed certificate for `localhost`.
+pub struct Certificate {
+    pub settings: TlsSettings,
+    pub certified_key: rcgen::CertifiedKey<rcgen::KeyPair>,
+    _directory: tempfile::TempDir,
+}
+
+impl Certificate {
+    pub fn generate() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let certified_key = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+        let settings = TlsSettings {
+            certificate_file: directory.path().join("certificate.pem"),
+            key_file: directory.path().join("key.pem"),
+        };
+        std::fs::write(&settings.certificate_file, certified_key.cert.pem()).unwrap();
+        std::fs::write(
+            &settings.key_file,
+            certified_key.signing_key.serialize_pem(),
+        )
+        .unwrap();
+        Self {
+            settings,
+            certified_key,
+            _directory: directory,
+        }
+    }
+}
+
+/// Connects over TCP, and with TLS if there is a `certificate` to trust.
+pub fn connect_stream(
+    address: SocketAddr,
+    certificate: Option<&Certificate>,
+) -> Box<dyn ByteStream> {
+    let stream = TcpStream::connect(address).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let Some(certificate) = certificate else {
+        return Box::new(stream);
+    };
+    let mut roots = RootCertStore::empty();
+    roots
+        .add(certificate.certified_key.cert.der().clone())
+        .unwrap();
+    let builder =
+        ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let config = builder
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    Box::new(StreamOwned::new(
+        ClientConnection::new(config.into(), "localhost".try_into().unwrap()).unwrap(),
+        stream,
+    ))
+}

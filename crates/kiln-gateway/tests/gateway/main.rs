@@ -1,0 +1,7 @@
+//! Real gateways on loopback sockets, between a scripted carrier and a scripted controller.
+
+mod cluster;
+mod controller;
+mod sip;
+mod sip_carrier;
+mod twilio;

@@ -1,0 +1,384 @@
+use std::io::BufReader;
+use std::net::TcpListener;
+
+use base64_simd::STANDARD;
+use kiln_gateway::{Listeners, Settings};
+use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::ingest::Released;
+use kiln_protocol::ingest::controller_control::Kind;
+use kiln_protocol::record::CloseReason;
+use rustls::pki_types::PrivatePkcs8KeyDer;
+use rustls::{ServerConfig, ServerConnection, StreamOwned};
+use webrtc_srtp::context::Context;
+use webrtc_srtp::protection_profile::ProtectionProfile;
+
+use crate::cluster::{
+    APOLOGY_SAMPLE, Certificate, Cluster, Gateway, TIMEOUT, connect_stream, wait_until,
+};
+use crate::controller::CALL_ID;
+use crate::sip_carrier::{Carrier, bind_socket, build_rtp_packet, find_line, parse_media_address};
+
+/// Starts a call over UDP and logs one frame of the sample 1. Also returns the answer.
+fn start_call(cluster: &Cluster, gateway: &Gateway) -> (Carrier, String) {
+    let mut carrier = Carrier::new(gateway.sip_address);
+    let answer = carrier.send_invite("sendrecv");
+    carrier.send_audio(parse_media_address(&answer), 0, 1);
+    cluster.wait_for_controller(|state| {
+        state.list_audio() == [(0, 1)] && !state.carrier_state.is_empty()
+    });
+    (carrier, answer)
+}
+
+fn create_srtp_context(description: &str) -> Context {
+    let key = STANDARD
+        .decode_to_vec(find_line(
+            description,
+            "a=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:",
+        ))
+        .unwrap();
+    Context::new(
+        &key[..16],
+        &key[16..],
+        ProtectionProfile::Aes128CmHmacSha1_80,
+        None,
+        None,
+    )
+    .unwrap()
+}
+
+#[test]
+fn call_works_over_udp_and_tcp() {
+    for is_tcp in [false, true] {
+        let mut cluster = Cluster::start();
+        let gateway = cluster.start_gateway();
+        let mut carrier = Carrier::new(gateway.sip_address);
+        carrier.stream = is_tcp.then(|| BufReader::new(connect_stream(gateway.sip_address, None)));
+        let answer = carrier.send_invite("sendrecv");
+        assert_eq!(find_line(&answer, "X-Kiln-Call-Id: "), CALL_ID.to_string());
+        assert_eq!(
+            find_line(&answer, "Contact: ").contains("transport=tcp"),
+            is_tcp
+        );
+
+        cluster.lock_controller().play_frame([9; 160]);
+        let (packet, source) = carrier.receive_rtp();
+        assert_eq!(
+            (&packet[12..], source),
+            (&[9; 160][..], parse_media_address(&answer))
+        );
+        carrier.send_audio(source, 0, 1);
+        assert!(
+            carrier
+                .send_request("BYE", "", "")
+                .starts_with("SIP/2.0 200")
+        );
+        cluster.wait_for_controller(|state| state.close_reason == Some(CloseReason::CallerHungUp));
+        let state = cluster.lock_controller();
+        assert_eq!(
+            (state.caller_number.as_str(), state.list_audio()),
+            ("+15550100", vec![(0, 1)])
+        );
+    }
+}
+
+#[test]
+fn media_is_accepted_only_from_the_negotiated_address() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (mut carrier, answer) = start_call(&cluster, &gateway);
+    let media_address = parse_media_address(&answer);
+    let old_socket = std::mem::replace(&mut carrier.media_socket, bind_socket());
+    carrier.send_audio(media_address, 1, 66);
+    assert_eq!(
+        parse_media_address(&carrier.send_invite("sendrecv")),
+        media_address
+    );
+    old_socket
+        .send_to(&build_rtp_packet(1, 77), media_address)
+        .unwrap();
+    carrier.send_audio(media_address, 1, 2);
+    cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (0, 2)]);
+}
+
+#[test]
+fn calls_with_one_carrier_address_get_different_ports() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (first_carrier, first_answer) = start_call(&cluster, &gateway);
+    let mut second_carrier = Carrier::new(gateway.sip_address);
+    // The branch comes from the sequence number, and must differ from the first INVITE's.
+    second_carrier.sequence = 10;
+    let second_answer =
+        second_carrier.send_request("INVITE", "", &first_carrier.build_sdp("sendrecv"));
+    assert_ne!(
+        parse_media_address(&first_answer),
+        parse_media_address(&second_answer)
+    );
+}
+
+#[test]
+fn hold_replaces_the_audio_with_flagged_frames() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (mut carrier, answer) = start_call(&cluster, &gateway);
+    assert!(carrier.send_invite("sendonly").contains("a=recvonly"));
+    carrier.send_audio(parse_media_address(&answer), 1, 66);
+    cluster.wait_for_controller(|state| {
+        state
+            .frames
+            .iter()
+            .any(|frame| frame.has_flag(CallerFrame::ON_HOLD))
+    });
+    assert!(carrier.send_invite("sendrecv").contains("a=sendrecv"));
+    carrier.send_audio(parse_media_address(&answer), 2, 2);
+    cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (0, 2)]);
+}
+
+#[test]
+fn unacceptable_requests_get_their_status() {
+    let mut cluster = Cluster::start();
+    cluster.lock_controller().is_full = true;
+    let mut carrier = Carrier::new(cluster.start_gateway().sip_address);
+    let sdp = carrier.build_sdp("sendrecv");
+    let cases = [
+        ("INVITE", "", sdp.as_str(), "503"),
+        ("INVITE", "", "not SDP", "488"),
+        ("INVITE", "Session-Expires: 30\r\n", &sdp, "422"),
+        ("INVITE", "Require: 100rel\r\n", &sdp, "420"),
+        ("BYE", "", "", "481"),
+        ("REGISTER", "", "", "405"),
+    ];
+    for (method, headers, body, expected_status) in cases {
+        let response = carrier.send_request(method, headers, body);
+        assert!(
+            response[8..].starts_with(expected_status) && !response.contains("Retry-After"),
+            "{response}"
+        );
+    }
+}
+
+#[test]
+fn address_outside_the_allow_list_gets_no_answer() {
+    let mut cluster = Cluster::start();
+    cluster.settings.sip.allowed_networks = vec!["127.0.78.1/32".parse().unwrap()];
+    let gateway = cluster.start_gateway();
+    assert_eq!(
+        std::io::read_to_string(connect_stream(gateway.sip_address, None)).unwrap(),
+        ""
+    );
+
+    let mut carrier = Carrier::new(gateway.sip_address);
+    carrier.write_request("REGISTER", "", "");
+    let allowed_socket = std::net::UdpSocket::bind("127.0.78.1:0").unwrap();
+    allowed_socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    carrier.contact = allowed_socket.local_addr().unwrap().to_string();
+    let other_socket = std::mem::replace(&mut carrier.signalling_socket, allowed_socket);
+    // Requests are answered in order, so an answer to the first would have arrived before this one.
+    assert!(
+        carrier
+            .send_request("REGISTER", "", "")
+            .starts_with("SIP/2.0 405")
+    );
+    other_socket.set_nonblocking(true).unwrap();
+    assert!(other_socket.recv(&mut [0; 16]).is_err());
+}
+
+#[test]
+fn listener_beyond_loopback_needs_a_carrier_check() {
+    let address = Some(([192, 0, 2, 1], 5060).into());
+    for (twilio, sip, expected_key) in [
+        (address, None, "auth_token_file"),
+        (None, address, "allowed_networks"),
+    ] {
+        let error = Settings::default()
+            .validate(&Listeners {
+                twilio,
+                sip,
+                sip_tls: None,
+            })
+            .unwrap_err();
+        assert!(error.to_string().contains(expected_key), "{error}");
+    }
+}
+
+#[test]
+fn adopting_gateway_moves_the_call_with_a_reinvite_and_retries_after_a_collision() {
+    let mut cluster = Cluster::start();
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut carrier, answer) = start_call(&cluster, &gateways[0]);
+    cluster
+        .lock_controller()
+        .request_adoption(&gateways[1].name);
+    carrier.answer_request("INVITE", "491 Request Pending", "");
+    let reinvite = carrier.answer_request("INVITE", "200 OK", &carrier.build_sdp("sendrecv"));
+    assert_eq!(find_line(&reinvite, "From: "), find_line(&answer, "To: "));
+    assert_eq!(
+        find_line(&reinvite, "o="),
+        find_line(&answer, "o=").replace(" 1 IN", " 2 IN")
+    );
+    assert!(find_line(&reinvite, "Contact: ").contains(&gateways[1].sip_address.to_string()));
+    carrier.send_audio(parse_media_address(&reinvite), 50, 2);
+    cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (1, 2)]);
+
+    cluster
+        .lock_controller()
+        .request_end(CloseReason::AgentHungUp);
+    carrier.answer_request("BYE", "200 OK", "");
+    assert_eq!(
+        carrier.gateway_address, gateways[1].sip_address,
+        "the superseded gateway must send nothing"
+    );
+}
+
+#[test]
+fn secure_call_is_adopted_over_a_new_tls_connection_with_a_new_key() {
+    let certificate = Certificate::generate();
+    let mut cluster = Cluster::start();
+    cluster.settings.sip.tls = Some(certificate.settings.clone());
+    cluster.settings.sip.carrier_ca_file = certificate.settings.certificate_file.clone();
+    cluster.settings.sip.require_srtp = true;
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut carrier = Carrier::new(gateways[0].sip_address);
+    carrier.contact = format!("localhost:{}", listener.local_addr().unwrap().port());
+    carrier.stream = Some(BufReader::new(connect_stream(
+        gateways[0].sip_tls_address,
+        Some(&certificate),
+    )));
+    assert!(carrier.send_invite("sendrecv").starts_with("SIP/2.0 488"));
+
+    let sdp = carrier.build_sdp(
+        "crypto:1 AES_CM_128_HMAC_SHA1_80 inline:AAECAwQFBgcICQoLDA0ODxAREhMUFRYXGBkaGxwd",
+    );
+    let answer = carrier.send_request("INVITE", "", &sdp);
+    let mut encryptor = create_srtp_context(&sdp);
+    let mut send_encrypted = |carrier: &Carrier, description, sequence, sample| {
+        let packet = encryptor
+            .encrypt_rtp(&build_rtp_packet(sequence, sample))
+            .unwrap();
+        carrier
+            .media_socket
+            .send_to(&packet, parse_media_address(description))
+            .unwrap();
+    };
+    carrier.send_audio(parse_media_address(&answer), u16::MAX, 66);
+    send_encrypted(&carrier, &answer, u16::MAX, 1);
+    cluster.wait_for_controller(|state| {
+        state.list_audio() == [(0, 1)] && !state.carrier_state.is_empty()
+    });
+
+    cluster
+        .lock_controller()
+        .request_adoption(&gateways[1].name);
+    let key = PrivatePkcs8KeyDer::from(certificate.certified_key.signing_key.serialize_der());
+    let config =
+        ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| {
+                builder.with_no_client_auth().with_single_cert(
+                    vec![certificate.certified_key.cert.der().clone()],
+                    key.into(),
+                )
+            })
+            .unwrap();
+    socket2::SockRef::from(&listener)
+        .set_read_timeout(Some(TIMEOUT))
+        .unwrap();
+    let stream = StreamOwned::new(
+        ServerConnection::new(config.into()).unwrap(),
+        listener.accept().unwrap().0,
+    );
+    carrier.stream = Some(BufReader::new(Box::new(stream)));
+    let reinvite = carrier.answer_request("INVITE", "200 OK", &sdp);
+    // The leg logs silence once it has the answer. The carrier's rollover counter is then 1.
+    cluster.wait_for_controller(|state| state.frames.iter().any(|frame| frame.leg == 1));
+    send_encrypted(&carrier, &reinvite, 5, 2);
+    cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (1, 2)]);
+    cluster.lock_controller().play_frame([9; 160]);
+    assert_ne!(
+        find_line(&reinvite, "a=crypto:"),
+        find_line(&answer, "a=crypto:")
+    );
+    assert_eq!(
+        create_srtp_context(&reinvite)
+            .decrypt_rtp(&carrier.receive_rtp().0)
+            .unwrap()[12..],
+        [9; 160]
+    );
+}
+
+#[test]
+fn failed_transfer_keeps_the_call_and_a_successful_one_ends_it() {
+    let mut cluster = Cluster::start();
+    cluster.settings.sip.transfer_to = Some("sip:desk@localhost".to_owned());
+    let gateway = cluster.start_gateway();
+    let (mut carrier, _) = start_call(&cluster, &gateway);
+    let headers = "Event: refer\r\nSubscription-State: terminated\r\n";
+
+    cluster
+        .lock_controller()
+        .request_end(CloseReason::Transferred);
+    let refer = carrier.answer_request("REFER", "202 Accepted", "");
+    assert_eq!(
+        find_line(&refer, "Refer-To: "),
+        format!("<sip:desk@localhost?X-Kiln-Call-Id={CALL_ID}>")
+    );
+    carrier.send_request("NOTIFY", headers, "SIP/2.0 486 Busy Here\r\n");
+    cluster.wait_for_controller(|state| state.transfer_failure_count == 1);
+    // The acknowledgement of a later frame tells the client that the failure was handled.
+    let frame_count = cluster.lock_controller().frames.len();
+    cluster.wait_for_controller(|state| state.frames.len() > frame_count);
+
+    cluster
+        .lock_controller()
+        .request_end(CloseReason::Transferred);
+    carrier.answer_request("REFER", "202 Accepted", "");
+    carrier.send_request(
+        "NOTIFY",
+        "Event: refer\r\nSubscription-State: active\r\n",
+        "SIP/2.0 180 Ringing\r\n",
+    );
+    carrier.send_request("NOTIFY", headers, "SIP/2.0 200 OK\r\n");
+    carrier.answer_request("BYE", "200 OK", "");
+    let state = cluster.lock_controller();
+    assert_eq!(
+        (state.close_reason, state.transfer_failure_count),
+        (Some(CloseReason::Transferred), 1)
+    );
+}
+
+#[test]
+fn lost_call_gets_the_apology_a_transfer_attempt_and_a_bye_with_a_reason() {
+    let mut cluster = Cluster::start();
+    cluster.settings.sip.transfer_to = Some("sip:desk@localhost".to_owned());
+    let gateway = cluster.start_gateway();
+    let (mut carrier, _) = start_call(&cluster, &gateway);
+    cluster
+        .lock_controller()
+        .send_control(Kind::Released(Released { is_closed: true }));
+    assert_eq!(carrier.receive_rtp().0[12..], [APOLOGY_SAMPLE; 160]);
+    carrier.answer_request("REFER", "403 Forbidden", "");
+    assert_eq!(
+        find_line(&carrier.answer_request("BYE", "200 OK", ""), "Reason: "),
+        "SIP;cause=503"
+    );
+}
+
+#[test]
+fn draining_gateway_hands_its_call_to_another_gateway() {
+    let mut cluster = Cluster::start();
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut carrier, _) = start_call(&cluster, &gateways[1]);
+    gateways[1].node.request_drain();
+    let response = Carrier::new(gateways[1].sip_address).send_request("OPTIONS", "", "");
+    assert!(
+        response.starts_with("SIP/2.0 503") && response.contains("Retry-After"),
+        "{response}"
+    );
+    wait_until(|| {
+        cluster.lock_controller().play_frame([9; 160]);
+        gateways[1].thread.is_finished()
+    });
+    carrier.answer_request("INVITE", "200 OK", &carrier.build_sdp("sendrecv"));
+    assert_eq!(carrier.gateway_address, gateways[0].sip_address);
+}

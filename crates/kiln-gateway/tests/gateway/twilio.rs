@@ -1,0 +1,310 @@
+use base64_simd::STANDARD;
+use kiln_gateway::sign_request;
+use kiln_protocol::Epoch;
+use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::ingest::Released;
+use kiln_protocol::ingest::controller_control::Kind;
+use kiln_protocol::record::CloseReason;
+use serde_json::{Value, json};
+use tungstenite::client::ClientRequestBuilder;
+use tungstenite::{Message, WebSocket};
+
+use crate::cluster::{
+    APOLOGY_SAMPLE, ByteStream, Certificate, Cluster, Gateway, connect_stream, wait_until,
+};
+
+const VOICE_FORM: &str = "From=%2B15550100&CallSid=CA1";
+
+#[derive(Default)]
+struct Twilio<'a> {
+    certificate: Option<&'a Certificate>,
+    auth_token: &'a str,
+}
+
+struct Stream(WebSocket<Box<dyn ByteStream>>);
+
+impl Twilio<'_> {
+    /// Returns the whole HTTP response.
+    fn post_form(&self, gateway: &Gateway, path: &str, form: &str) -> String {
+        let fields: Vec<_> = form_urlencoded::parse(form.as_bytes())
+            .into_owned()
+            .collect();
+        let signature = sign_request(
+            self.auth_token,
+            &format!("https://localhost{path}"),
+            &fields,
+        );
+        let mut stream = connect_stream(gateway.twilio_address, self.certificate);
+        let headers =
+            format!("Host: localhost\r\nConnection: close\r\nX-Twilio-Signature: {signature}");
+        write!(
+            stream,
+            "POST {path} HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{form}",
+            form.len()
+        )
+        .unwrap();
+        std::io::read_to_string(stream).unwrap()
+    }
+
+    fn open_stream(&self, gateway: &Gateway, twiml: &str) -> Option<Stream> {
+        let url = extract_text(twiml, "url=\"", '"');
+        let request = ClientRequestBuilder::new(url.parse().unwrap()).with_header(
+            "X-Twilio-Signature",
+            sign_request(self.auth_token, url, &[]),
+        );
+        let mut stream = Stream(
+            tungstenite::client(
+                request,
+                connect_stream(gateway.twilio_address, self.certificate),
+            )
+            .ok()?
+            .0,
+        );
+        let [call_id, token] = ["call_id", "token"]
+            .map(|name| extract_text(twiml, &format!("\"{name}\" value=\""), '"'));
+        stream.send_json(json!({"event": "connected"}));
+        stream.send_json(json!({"event": "start", "start": {"streamSid": "MZ1", "customParameters": {"call_id": call_id, "token": token}}}));
+        Some(stream)
+    }
+
+    /// Starts a call and logs one frame of the sample 1. Returns the stream and the redirect path.
+    fn start_call(&self, cluster: &Cluster, gateway: &Gateway) -> (Stream, String) {
+        let twiml = self.post_form(gateway, "/twilio/voice", VOICE_FORM);
+        let mut stream = self.open_stream(gateway, &twiml).unwrap();
+        stream.send_audio(0, &[1; 160]);
+        cluster.wait_for_controller(|state| state.frames.len() == 1);
+        (stream, extract_text(&twiml, "<Redirect>", '<').to_owned())
+    }
+}
+
+impl Stream {
+    fn send_json(&mut self, message: Value) {
+        self.0.send(message.to_string().into()).unwrap();
+    }
+
+    fn send_audio(&mut self, timestamp_ms: u32, samples: &[u8]) {
+        self.send_json(json!({"event": "media", "media": {"timestamp": timestamp_ms.to_string(), "payload": STANDARD.encode_to_string(samples)}}));
+    }
+
+    /// Skips to the next message of the kind `event`. Returns `None` if the stream closes first.
+    fn receive_event(&mut self, event: &str) -> Option<Value> {
+        loop {
+            match self.0.read() {
+                Ok(Message::Text(text)) => {
+                    let message: Value = serde_json::from_str(&text).unwrap();
+                    assert_eq!(message["streamSid"], "MZ1");
+                    if message["event"] == event {
+                        return Some(message);
+                    }
+                }
+                Ok(_) => {}
+                Err(tungstenite::Error::Io(error))
+                    if error.kind() == std::io::ErrorKind::WouldBlock =>
+                {
+                    panic!("no {event} and no close")
+                }
+                Err(_) => return None,
+            }
+        }
+    }
+
+    fn receive_audio(&mut self) -> Option<Vec<u8>> {
+        Some(
+            STANDARD
+                .decode_to_vec(
+                    self.receive_event("media")?["media"]["payload"]
+                        .as_str()
+                        .unwrap(),
+                )
+                .unwrap(),
+        )
+    }
+}
+
+fn extract_text<'a>(document: &'a str, prefix: &str, terminator: char) -> &'a str {
+    let (_, tail) = document
+        .split_once(prefix)
+        .unwrap_or_else(|| panic!("no {prefix} in {document}"));
+    tail.split(terminator).next().unwrap()
+}
+
+#[test]
+fn call_carries_audio_gaps_keys_marks_and_clear() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (mut stream, _) = Twilio::default().start_call(&cluster, &gateway);
+
+    cluster.lock_controller().play_frame([9; 160]);
+    assert_eq!(stream.receive_audio().unwrap(), [9; 160]);
+    assert!(stream.receive_event("mark").is_some());
+    cluster
+        .lock_controller()
+        .send_control(Kind::Fence(Epoch::new(1, 2)));
+    assert!(stream.receive_event("clear").is_some());
+
+    stream.send_audio(60, &[2; 320]);
+    stream.send_json(json!({"event": "dtmf", "dtmf": {"digit": "#"}}));
+    stream.send_audio(101, &[3; 160]);
+    stream.send_json(json!({"event": "stop"}));
+    cluster.wait_for_controller(|state| state.close_reason == Some(CloseReason::CallerHungUp));
+    let state = cluster.lock_controller();
+    let frames: Vec<_> = state
+        .frames
+        .iter()
+        .map(|frame| (frame.audio[0], frame.flags, frame.keypad))
+        .collect();
+    let gap = (0xFF, CallerFrame::LOST, 0);
+    assert_eq!(
+        frames,
+        [(1, 0, 0), gap, gap, (2, 0, 0), (2, 0, 0), (3, 0, b'#')]
+    );
+    assert_eq!(state.caller_number, "+15550100");
+}
+
+#[test]
+fn overload_and_the_call_rate_limit_reject_the_call() {
+    for (is_full, max_calls_per_second) in [(true, 1000), (false, 0)] {
+        let mut cluster = Cluster::start();
+        cluster.lock_controller().is_full = is_full;
+        cluster.settings.max_calls_per_second = max_calls_per_second;
+        assert!(
+            Twilio::default()
+                .post_form(&cluster.start_gateway(), "/twilio/voice", VOICE_FORM)
+                .contains("<Reject")
+        );
+    }
+}
+
+#[test]
+fn requests_over_tls_need_a_valid_signature() {
+    let (certificate, token_file) = (
+        Certificate::generate(),
+        tempfile::NamedTempFile::new().unwrap(),
+    );
+    std::fs::write(&token_file, "token\r\n").unwrap();
+    let mut cluster = Cluster::start();
+    cluster.settings.twilio.tls = Some(certificate.settings.clone());
+    cluster.settings.twilio.auth_token_file = Some(token_file.path().into());
+    let gateway = cluster.start_gateway();
+    let [twilio, wrong_account] = ["token", "other"].map(|auth_token| Twilio {
+        certificate: Some(&certificate),
+        auth_token,
+    });
+
+    assert!(
+        wrong_account
+            .post_form(&gateway, "/twilio/voice", VOICE_FORM)
+            .starts_with("HTTP/1.1 403")
+    );
+    let twiml = twilio.post_form(&gateway, "/twilio/voice", VOICE_FORM);
+    assert!(wrong_account.open_stream(&gateway, &twiml).is_none());
+    let mut stream = twilio.open_stream(&gateway, &twiml).unwrap();
+    for index in 0..200 {
+        stream.send_audio(20 * index, &[1; 160]);
+    }
+    cluster.wait_for_controller(|state| state.frames.len() == 200);
+    cluster.lock_controller().play_frame([9; 160]);
+    assert_eq!(stream.receive_audio().unwrap(), [9; 160]);
+}
+
+#[test]
+fn malformed_or_oversized_message_closes_only_the_stream_and_the_redirect_resumes_the_call() {
+    for message in [
+        "{".to_owned(),
+        format!(r#"{{"event":"{}"}}"#, "x".repeat(20_000)),
+    ] {
+        let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+        let gateways = [(); 2].map(|()| cluster.start_gateway());
+        let (mut stream, redirect) = twilio.start_call(&cluster, &gateways[0]);
+        stream.0.send(message.into()).unwrap();
+        assert_eq!(stream.receive_audio(), None);
+
+        assert!(
+            twilio
+                .post_form(&gateways[1], &format!("{redirect}AAAA"), VOICE_FORM)
+                .contains("<Hangup/>")
+        );
+        let mut stream = twilio
+            .open_stream(
+                &gateways[1],
+                &twilio.post_form(&gateways[1], &redirect, VOICE_FORM),
+            )
+            .unwrap();
+        stream.send_audio(0, &[2; 160]);
+        cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (1, 2)]);
+
+        cluster
+            .lock_controller()
+            .request_end(CloseReason::AgentHungUp);
+        assert_eq!(stream.receive_audio(), None);
+        assert!(
+            twilio
+                .post_form(&gateways[0], &redirect, VOICE_FORM)
+                .contains("<Hangup/>")
+        );
+    }
+}
+
+#[test]
+fn transfer_dials_from_any_gateway_and_a_failure_returns_to_the_agent() {
+    for (dial_status, is_successful) in [("completed", true), ("busy", false)] {
+        let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+        cluster.settings.twilio.transfer_to = Some("+15550142".to_owned());
+        let gateways = [(); 2].map(|()| cluster.start_gateway());
+        let (mut stream, redirect) = twilio.start_call(&cluster, &gateways[0]);
+        cluster
+            .lock_controller()
+            .request_end(CloseReason::Transferred);
+        cluster.wait_for_controller(|state| !state.carrier_state.is_empty());
+        stream.send_audio(20, &[1; 160]);
+        assert_eq!(stream.receive_audio(), None);
+
+        let dial = twilio.post_form(&gateways[1], &redirect, VOICE_FORM);
+        assert!(dial.contains("<Number>+15550142</Number>"), "{dial}");
+        let twiml = twilio.post_form(
+            &gateways[0],
+            extract_text(&dial, "action=\"", '"'),
+            &format!("DialCallStatus={dial_status}"),
+        );
+        assert_eq!(twiml.contains("<Connect>"), !is_successful);
+        let expected = (
+            is_successful.then_some(CloseReason::Transferred),
+            usize::from(!is_successful),
+        );
+        cluster.wait_for_controller(|state| {
+            (state.close_reason, state.transfer_failure_count) == expected
+        });
+    }
+}
+
+#[test]
+fn lost_call_gets_the_whole_apology_before_the_stream_closes() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (mut stream, _) = Twilio::default().start_call(&cluster, &gateway);
+    cluster
+        .lock_controller()
+        .send_control(Kind::Released(Released { is_closed: true }));
+    assert_eq!(
+        std::iter::from_fn(|| stream.receive_audio()).collect::<Vec<_>>(),
+        [[APOLOGY_SAMPLE; 160]; 2]
+    );
+}
+
+#[test]
+fn drain_closes_the_stream_and_leaves_the_call_open() {
+    let mut cluster = Cluster::start();
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut stream, redirect) = Twilio::default().start_call(&cluster, &gateways[1]);
+    gateways[1].node.request_drain();
+    wait_until(|| {
+        cluster.lock_controller().play_frame([9; 160]);
+        stream.receive_audio().is_none()
+    });
+    wait_until(|| gateways[1].thread.is_finished());
+    assert!(
+        Twilio::default()
+            .post_form(&gateways[0], &redirect, VOICE_FORM)
+            .contains("<Connect>")
+    );
+}
