@@ -231,6 +231,11 @@ impl Controller {
         self.outputs.pop()
     }
 
+    /// The log writer, for a simulator's invariant checks.
+    pub fn log_writer(&self) -> &Writer {
+        &self.writer
+    }
+
     fn deliver_log_events(&mut self) {
         while let Some(event) = self.writer.poll_event() {
             match event {

@@ -1,1 +1,406 @@
-//! Tests.
+//! The scheduler against scripted workers, in virtual time.
+
+use kiln_protocol::Lane;
+use kiln_protocol::node::WorkerLoad;
+use kiln_protocol::worker::{AudioChunk, Failure, FailureReason, ToWorker, request, response};
+
+use super::*;
+use crate::{Output, WorkerChoice};
+
+const CALL_INDEX: usize = 7;
+
+/// A request as a worker received it.
+#[derive(Clone, Debug)]
+struct Received {
+    worker: u32,
+    request: Request,
+}
+
+struct Fixture {
+    scheduler: Scheduler,
+    stage: Stage,
+    now: Timestamp,
+    paused_workers: Vec<u32>,
+    requests: VecDeque<Received>,
+    messages: Vec<(u32, Lane, ToWorker)>,
+}
+
+fn build_chunk(is_last: bool) -> response::Kind {
+    response::Kind::Chunk(AudioChunk {
+        is_last,
+        ..Default::default()
+    })
+}
+
+impl Fixture {
+    fn new(stage: Stage, worker_count: u32, settings: SchedulerSettings) -> Self {
+        let mut fixture = Self {
+            scheduler: Scheduler::new(settings, 1),
+            stage,
+            now: Timestamp::from_millis(1000),
+            paused_workers: Vec::new(),
+            requests: VecDeque::new(),
+            messages: Vec::new(),
+        };
+        (0..worker_count).for_each(|worker| fixture.connect_worker(worker));
+        fixture
+    }
+
+    /// Creates a `tts` pool whose latency history is 100 ms for every request.
+    fn with_history(worker_count: u32) -> Self {
+        let mut fixture = Self::new(Stage::Tts, worker_count, SchedulerSettings::default());
+        for request_id in 1000..1032 {
+            let received = fixture.dispatch_request(request_id);
+            fixture.advance_time(100);
+            fixture.send_response(&received, build_chunk(true));
+        }
+        fixture.take_responses();
+        fixture
+    }
+
+    fn connect_worker(&mut self, worker: u32) {
+        self.scheduler
+            .handle_accepted(ConnectionId::new(worker, 0), format!("worker-{worker}"));
+        self.send_message(worker, self.build_load(), Vec::new());
+    }
+
+    fn build_load(&self) -> WorkerLoad {
+        WorkerLoad {
+            stage: self.stage.into(),
+            slot_count: 3,
+            controller_count: 3,
+            ..Default::default()
+        }
+    }
+
+    fn send_message(&mut self, worker: u32, load: WorkerLoad, responses: Vec<Response>) {
+        let payload = FromWorker {
+            load: Some(load),
+            responses,
+            ..Default::default()
+        }
+        .encode_to_vec();
+        self.scheduler
+            .handle_message(ConnectionId::new(worker, 0), payload.into(), self.now)
+            .unwrap();
+    }
+
+    fn send_response(&mut self, received: &Received, kind: response::Kind) {
+        let response = Response {
+            request_id: received.request.request_id,
+            kind: Some(kind),
+            ..Default::default()
+        };
+        self.send_message(received.worker, self.build_load(), vec![response]);
+        self.run_iteration();
+    }
+
+    fn start_request(&mut self, request_id: u64, attempt: u32, priority: Priority) {
+        let kind = match self.stage {
+            Stage::Tool => request::Kind::Tool(Default::default()),
+            _ => request::Kind::Tts(Default::default()),
+        };
+        let request = Request {
+            request_id,
+            epoch: Epoch::new(1, attempt),
+            priority: priority.into(),
+            kind: Some(kind),
+            ..Default::default()
+        };
+        self.scheduler.start_request(CALL_INDEX, request, self.now);
+        self.run_iteration();
+    }
+
+    fn dispatch_request(&mut self, request_id: u64) -> Received {
+        self.start_request(request_id, 0, Priority::Speculative);
+        self.take_request()
+    }
+
+    #[track_caller]
+    fn take_request(&mut self) -> Received {
+        assert_eq!(self.requests.len(), 1, "{:?}", self.requests);
+        self.requests.pop_front().unwrap()
+    }
+
+    /// Returns `(request id, is failure)` of each response that reached the call.
+    fn take_responses(&mut self) -> Vec<(u64, bool)> {
+        std::iter::from_fn(|| self.scheduler.poll_response())
+            .map(|StageResponse { response, .. }| {
+                (
+                    response.request_id,
+                    matches!(response.kind, Some(response::Kind::Failure(_))),
+                )
+            })
+            .collect()
+    }
+
+    fn run_iteration(&mut self) {
+        let mut outputs = OutputQueue::default();
+        self.scheduler.handle_timeout(self.now);
+        self.scheduler.flush_batches(self.now, &mut outputs);
+        while let Some(Output::Send {
+            connection,
+            lane,
+            payload,
+        }) = outputs.pop()
+        {
+            let (worker, message) = (
+                connection.index() as u32,
+                ToWorker::decode(payload).unwrap(),
+            );
+            if message.requests_load && !self.paused_workers.contains(&worker) {
+                self.send_message(worker, self.build_load(), Vec::new());
+            }
+            self.requests
+                .extend(message.requests.iter().map(|request| Received {
+                    worker,
+                    request: request.clone(),
+                }));
+            self.messages.push((worker, lane, message));
+        }
+    }
+
+    fn advance_time(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            self.now += Duration::from_millis(1);
+            self.run_iteration();
+        }
+    }
+
+    fn disconnect_worker(&mut self, worker: u32) {
+        self.scheduler
+            .handle_disconnected(ConnectionId::new(worker, 0), self.now);
+        self.run_iteration();
+    }
+
+    fn was_cancelled(&self, received: &Received) -> bool {
+        self.messages.iter().any(|(worker, lane, message)| {
+            (*worker, *lane) == (received.worker, Lane::Urgent)
+                && message
+                    .cancelled_request_ids
+                    .contains(&received.request.request_id)
+        })
+    }
+}
+
+#[test]
+fn request_goes_to_the_worker_with_the_fewest_requests() {
+    let mut fixture = Fixture::new(Stage::Tts, 4, SchedulerSettings::default());
+    let received: Vec<_> = (0..4)
+        .map(|request_id| fixture.dispatch_request(request_id))
+        .collect();
+    assert_eq!(
+        received
+            .iter()
+            .map(|received| received.worker)
+            .collect::<Vec<_>>(),
+        [0, 1, 2, 3]
+    );
+    fixture.send_response(&received[2], build_chunk(true));
+    assert_eq!(fixture.dispatch_request(4).worker, 2);
+}
+
+#[test]
+fn fence_is_urgent_reaches_only_holders_and_drops_late_responses() {
+    let mut fixture = Fixture::new(Stage::Tts, 3, SchedulerSettings::default());
+    let stale = fixture.dispatch_request(1);
+    fixture.start_request(2, 1, Priority::Committed);
+    let live = fixture.take_request();
+    fixture
+        .scheduler
+        .fence_call(CALL_INDEX, Epoch::new(1, 1), fixture.now, fixture.now);
+    fixture.send_response(&stale, build_chunk(true));
+    fixture.send_response(&live, build_chunk(true));
+    let fenced = fixture
+        .messages
+        .iter()
+        .filter(|(_, _, message)| !message.fences.is_empty());
+    assert_eq!(
+        fenced
+            .map(|(worker, lane, _)| (*worker, *lane))
+            .collect::<Vec<_>>(),
+        [(stale.worker, Lane::Urgent)]
+    );
+    assert_eq!(fixture.take_responses(), [(2, false)]);
+}
+
+#[test]
+fn first_dispatch_to_respond_supplies_every_response() {
+    let mut fixture = Fixture::with_history(3);
+    let original = fixture.dispatch_request(1);
+    fixture.advance_time(110);
+    let hedge = fixture.take_request();
+    assert_ne!(hedge.worker, original.worker);
+    assert_eq!(hedge.request.priority(), Priority::Hedge);
+    fixture.send_response(&hedge, build_chunk(false));
+    assert!(fixture.was_cancelled(&original));
+    fixture.send_response(&original, build_chunk(false));
+    fixture.send_response(&original, build_chunk(true));
+    fixture.send_response(&hedge, build_chunk(true));
+    assert_eq!(fixture.take_responses(), [(1, false), (1, false)]);
+}
+
+#[test]
+fn hedges_stay_within_the_budget_when_every_request_is_slow() {
+    let mut fixture = Fixture::with_history(100);
+    (0..100).for_each(|request_id| _ = fixture.dispatch_request(request_id));
+    fixture.advance_time(200);
+    let expected = (132.0 * SchedulerSettings::default().hedge_budget) as usize;
+    assert!(
+        (10..=expected).contains(&fixture.requests.len()),
+        "{}",
+        fixture.requests.len()
+    );
+}
+
+#[test]
+fn request_that_is_never_answered_is_resent_and_then_fails() {
+    let mut fixture = Fixture::new(
+        Stage::Tts,
+        2,
+        SchedulerSettings {
+            hedge_budget: 0.0,
+            ..Default::default()
+        },
+    );
+    let original = fixture.dispatch_request(1);
+    fixture.advance_time(1000);
+    let duplicate = fixture.take_request();
+    assert_eq!(duplicate.request.priority(), Priority::Speculative);
+    assert_eq!(fixture.take_responses(), []);
+    fixture.advance_time(9000);
+    assert_eq!(fixture.take_responses(), [(1, true)]);
+    assert!(fixture.was_cancelled(&original) && fixture.was_cancelled(&duplicate));
+}
+
+#[test]
+fn worker_loss_is_hidden_from_the_call_only_before_the_first_response() {
+    let mut fixture = Fixture::new(Stage::Tts, 3, SchedulerSettings::default());
+    let original = fixture.dispatch_request(1);
+    fixture.disconnect_worker(original.worker);
+    let resent = fixture.take_request();
+    fixture.send_response(&resent, build_chunk(false));
+    fixture.disconnect_worker(resent.worker);
+    assert_eq!(fixture.take_responses(), [(1, false), (1, true)]);
+    assert!(fixture.requests.is_empty());
+}
+
+#[test]
+fn tool_request_is_never_duplicated_or_fenced_and_fails_when_its_worker_pauses() {
+    let mut fixture = Fixture::new(Stage::Tool, 2, SchedulerSettings::default());
+    let received = fixture.dispatch_request(1);
+    fixture
+        .scheduler
+        .fence_call(CALL_INDEX, Epoch::new(1, 5), fixture.now, fixture.now);
+    fixture.advance_time(20_000);
+    assert_eq!(fixture.take_responses(), []);
+    fixture.paused_workers.push(received.worker);
+    fixture.advance_time(650);
+    assert_eq!(fixture.take_responses(), [(1, true)]);
+    assert!(fixture.requests.is_empty());
+
+    assert!(
+        (2..6).all(|request_id| fixture.dispatch_request(request_id).worker != received.worker)
+    );
+    fixture.send_message(received.worker, fixture.build_load(), Vec::new());
+    assert_eq!(fixture.dispatch_request(6).worker, received.worker);
+}
+
+#[test]
+fn slow_worker_is_used_only_after_the_others_have_filled_their_share() {
+    let mut fixture = Fixture::with_history(1);
+    for request_id in 0..2 {
+        let received = fixture.dispatch_request(request_id);
+        fixture.advance_time(300);
+        fixture.send_response(&received, build_chunk(true));
+    }
+    fixture.connect_worker(1);
+    for request_id in 2..6 {
+        let received = fixture.dispatch_request(request_id);
+        assert_eq!(received.worker, 1);
+        fixture.send_response(&received, build_chunk(true));
+    }
+    assert_eq!(
+        [6, 7].map(|request_id| fixture.dispatch_request(request_id).worker),
+        [1, 0]
+    );
+}
+
+#[test]
+fn refused_request_is_resent_after_a_backoff() {
+    let mut fixture = Fixture::new(Stage::Tts, 1, SchedulerSettings::default());
+    let refused = fixture.dispatch_request(1);
+    let failure = Failure {
+        reason: FailureReason::QueueFull.into(),
+        ..Default::default()
+    };
+    fixture.send_response(&refused, response::Kind::Failure(failure));
+    assert!(fixture.requests.is_empty());
+    fixture.advance_time(30);
+    assert_ne!(
+        fixture.take_request().request.request_id,
+        refused.request.request_id
+    );
+    assert_eq!(fixture.take_responses(), []);
+}
+
+#[test]
+fn request_waits_for_a_replacement_of_a_draining_worker() {
+    let mut fixture = Fixture::new(Stage::Tts, 1, SchedulerSettings::default());
+    fixture.send_message(
+        0,
+        WorkerLoad {
+            is_draining: true,
+            ..fixture.build_load()
+        },
+        Vec::new(),
+    );
+    fixture.start_request(1, 0, Priority::Committed);
+    assert!(fixture.requests.is_empty());
+    fixture.connect_worker(1);
+    fixture.run_iteration();
+    assert_eq!(fixture.take_request().worker, 1);
+}
+
+#[test]
+fn pull_gives_a_freed_slot_to_committed_work_first() {
+    let mut fixture = Fixture::new(
+        Stage::Tts,
+        1,
+        SchedulerSettings {
+            worker_choice: WorkerChoice::Pull,
+            ..Default::default()
+        },
+    );
+    let running = fixture.dispatch_request(1);
+    fixture.start_request(2, 0, Priority::Speculative);
+    fixture.start_request(3, 0, Priority::Committed);
+    fixture.send_response(&running, build_chunk(true));
+    assert_eq!(
+        fixture.take_request().request.priority(),
+        Priority::Committed
+    );
+}
+
+#[test]
+fn load_from_other_controllers_limits_speculation_until_a_probe_refreshes_the_report() {
+    let mut fixture = Fixture::new(Stage::Tts, 1, SchedulerSettings::default());
+    assert_eq!(fixture.scheduler.compute_load_hint(), Default::default());
+    fixture.send_message(
+        0,
+        WorkerLoad {
+            busy_count: 3,
+            queued_count: 2,
+            ..fixture.build_load()
+        },
+        Vec::new(),
+    );
+    fixture.advance_time(1500);
+    let hint = fixture.scheduler.compute_load_hint();
+    assert!(
+        hint.is_tts_saturated && hint.min_speculation_confidence > 1.0,
+        "{hint:?}"
+    );
+    fixture.advance_time(2000);
+    assert_eq!(fixture.scheduler.compute_load_hint(), Default::default());
+}
