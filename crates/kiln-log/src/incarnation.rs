@@ -5,6 +5,13 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::{ProtocolError, REPLICA_COUNT};
 
+const SLOT_MASK: u64 = 3;
+
+/// Builds an id that names `slot` in its low bits. It is never 0.
+pub(crate) fn build_incarnation(slot: u8, random: u64) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&random.to_le_bytes()) & !SLOT_MASK | (u64::from(slot) + 1)
+}
+
 /// A grow-only set of the incarnations of a group. Two votes form a quorum only if their replicas
 /// have equal sets, which excludes a vote of an incarnation that the other knows to be replaced.
 #[derive(Clone, Debug, Default)]
@@ -17,7 +24,7 @@ impl IncarnationSet {
     /// Adds `ids` and returns whether the set grew.
     pub fn merge(&mut self, ids: &[u64]) -> bool {
         let previous_count = self.sorted_ids.len();
-        for &id in ids {
+        for &id in ids.iter().filter(|&&id| id != 0) {
             if let Err(index) = self.sorted_ids.binary_search(&id) {
                 self.sorted_ids.insert(index, id);
             }
@@ -27,6 +34,14 @@ impl IncarnationSet {
             self.digest = xxhash_rust::xxh3::xxh3_64(self.sorted_ids.as_bytes());
         }
         has_grown
+    }
+
+    /// Counts the ids of the slot that `incarnation` belongs to.
+    pub fn count_in_slot_of(&self, incarnation: u64) -> usize {
+        self.sorted_ids
+            .iter()
+            .filter(|&id| (id ^ incarnation) & SLOT_MASK == 0)
+            .count()
     }
 
     pub fn ids(&self) -> &[u64] {

@@ -185,18 +185,24 @@ impl Replica {
         byte_count: usize,
         now: Timestamp,
     ) -> Result<(), ProtocolError> {
-        let peer_index = self.identify_peer(connection, reply.incarnation)?;
+        let origin = reply
+            .state
+            .as_ref()
+            .map(|state| Origin::parse(&state.origin))
+            .transpose()?;
+        if let Some(origin) = origin {
+            // The call's initial replica in this slot may be a process that is still voting.
+            self.merge_incarnations(&origin.replicas.map(|replica| replica.incarnation));
+        }
+        let Some(peer_index) = self.identify_peer(connection, reply.incarnation) else {
+            return Ok(());
+        };
         let call_id = reply.call_id;
         self.charge_throttle(byte_count, now);
         if reply.is_archived {
             self.drop_archived_calls(vec![call_id]);
             return Ok(());
         }
-        let origin = reply
-            .state
-            .as_ref()
-            .map(|state| Origin::parse(&state.origin))
-            .transpose()?;
         if self
             .catch_up
             .jobs
@@ -321,12 +327,16 @@ impl Replica {
         if job.replies.contains(&PeerReply::NotRequested) {
             return;
         }
-        self.statistics.recovered_calls += u64::from(self.unrecovered_calls.remove(&call_id));
+        let was_unrecovered = self.unrecovered_calls.remove(&call_id);
         if let Some(call) = self.calls.get_mut(&call_id) {
             call.is_trusted = true;
         } else if let Some(log) = job.staged_log {
             self.insert_trusted_call(call_id, *log, now);
             self.write_checkpoint(call_id, now);
+        }
+        if was_unrecovered {
+            self.statistics.recovered_calls += 1;
+            self.recovered_position = self.journal.appended_position();
         }
         self.apply_buffered_runs(&job.buffered_runs, now);
     }

@@ -27,7 +27,7 @@ use self::archiving::ArchiveQueue;
 use self::calls::{ArchivedCalls, Call};
 use self::catch_up::CatchUp;
 use self::peers::Peer;
-use crate::incarnation::{IncarnationSet, Origin};
+use crate::incarnation::{IncarnationSet, Origin, build_incarnation};
 use crate::stored_log::StoredLog;
 use crate::wire::{Body, Message, ReplicaStatus, decode_message, encode_control};
 use crate::{ProtocolError, REPLICA_COUNT, ReplicaId};
@@ -51,6 +51,8 @@ pub struct Replica {
     calls: FxHashMap<CallId, Call>,
     /// The calls known to exist on which this incarnation may not vote yet.
     unrecovered_calls: FxHashSet<CallId>,
+    /// The journal position after the latest recovered call.
+    recovered_position: Position,
     archived_calls: ArchivedCalls,
     peers: [Peer; PEER_COUNT],
     writers: Vec<ConnectionId>,
@@ -81,8 +83,7 @@ impl Replica {
         replay: Replay,
         now: Timestamp,
     ) -> Self {
-        // 0 stands for an unreachable replica in a call's origin.
-        let incarnation = incarnation.max(1);
+        let incarnation = build_incarnation(id.slot, incarnation);
         let mut incarnations = IncarnationSet::default();
         incarnations.merge(&[incarnation]);
         Self {
@@ -99,6 +100,7 @@ impl Replica {
                     (call_id, Call::new(log, false, first_segment, now))
                 })
                 .collect(),
+            recovered_position: Position::default(),
             archived_calls: replay.archived_calls,
             peers: [1, 2].map(|offset| Peer::new((id.slot + offset) % REPLICA_COUNT as u8)),
             writers: Vec::new(),
@@ -149,7 +151,7 @@ impl Replica {
                 self.handle_fetch_reply(connection, reply, byte_count, now)?
             }
             Body::ListCalls(request) => self.handle_list_calls(connection, request.incarnation),
-            Body::CallList(list) => self.handle_call_list(connection, &list)?,
+            Body::CallList(list) => self.handle_call_list(connection, &list),
             Body::State(state) => self.merge_state(state, now),
             Body::Archived(archived) => self.drop_archived_calls(archived.call_ids),
             Body::AppendReply(_) | Body::FenceReply(_) | Body::ReadReply(_) | Body::Orphans(_) => {
@@ -201,9 +203,11 @@ impl Replica {
         self.is_draining = true;
     }
 
-    /// Whether both peers have listed their calls and every call is recovered.
+    /// Whether both peers have listed their calls and every call is recovered and synced.
     pub fn is_ready(&self) -> bool {
-        self.unrecovered_calls.is_empty() && self.peers.iter().all(|peer| peer.has_listed_calls)
+        self.unrecovered_calls.is_empty()
+            && self.journal.synced_position() >= self.recovered_position
+            && self.peers.iter().all(|peer| peer.has_listed_calls)
     }
 
     /// The number of calls that are not yet archived.

@@ -5,7 +5,8 @@ use std::time::Duration;
 use kiln_protocol::{ConnectionId, Timestamp};
 
 use super::Replica;
-use crate::wire::{Body, CallList, ListCalls, ReplicaStatus, encode_control};
+use crate::incarnation::build_incarnation;
+use crate::wire::{Body, CallList, FenceOutcome, ListCalls, ReplicaStatus, encode_control};
 use crate::{ProtocolError, ReplicaId};
 
 /// A peer is not asked for data after this long without a heartbeat.
@@ -70,14 +71,12 @@ impl Replica {
         &self,
         connection: ConnectionId,
         echoed_incarnation: Option<u64>,
-    ) -> Result<usize, ProtocolError> {
+    ) -> Option<usize> {
         let index = self
             .peers
             .iter()
             .position(|peer| peer.connection == Some(connection));
-        index
-            .filter(|_| echoed_incarnation == Some(self.incarnation))
-            .ok_or(ProtocolError::Unexpected)
+        index.filter(|_| echoed_incarnation == Some(self.incarnation))
     }
 
     pub(super) fn handle_peer_status(
@@ -115,26 +114,53 @@ impl Replica {
     }
 
     /// A call that is opened later without this incarnation is recovered when its first run arrives.
-    pub(super) fn handle_call_list(
-        &mut self,
-        connection: ConnectionId,
-        list: &CallList,
-    ) -> Result<(), ProtocolError> {
-        self.peers[self.identify_peer(connection, list.incarnation)?].has_listed_calls = true;
+    pub(super) fn handle_call_list(&mut self, connection: ConnectionId, list: &CallList) {
+        let Some(peer_index) = self.identify_peer(connection, list.incarnation) else {
+            return;
+        };
+        self.peers[peer_index].has_listed_calls = true;
         for call_id in list.calls.iter().map(|summary| summary.call_id) {
             if !self.calls.contains_key(&call_id) && !self.archived_calls.contains(call_id) {
                 self.unrecovered_calls.insert(call_id);
             }
         }
         self.maintenance_deadline = Timestamp::ZERO;
-        Ok(())
     }
 
     /// Writers learn of a larger set before they get any vote that carries its digest.
     pub(super) fn merge_incarnations(&mut self, incarnations: &[u64]) {
+        let own_slot_count = self.incarnations.count_in_slot_of(self.incarnation);
         if self.incarnations.merge(incarnations) {
+            if self.incarnations.count_in_slot_of(self.incarnation) > own_slot_count {
+                self.start_next_incarnation();
+            }
             self.announce_status();
         }
+    }
+
+    /// Acts as if restarted. Another incarnation of this slot is usually a predecessor, but it may be
+    /// a replacement that has voted while this process was cut off.
+    fn start_next_incarnation(&mut self) {
+        self.incarnation = build_incarnation(self.id.slot, self.incarnation);
+        self.incarnations.merge(&[self.incarnation]);
+        for (_, _, vote) in &mut self.unsynced_votes {
+            match vote {
+                Body::AppendReply(reply) => reply.is_withdrawn = true,
+                Body::FenceReply(reply) => reply.set_outcome(FenceOutcome::Recovering),
+                _ => {}
+            }
+        }
+        self.catch_up = Default::default();
+        for (&call_id, call) in &mut self.calls {
+            call.is_trusted = false;
+            self.unrecovered_calls.insert(call_id);
+        }
+        self.peers
+            .iter_mut()
+            .for_each(|peer| peer.has_listed_calls = false);
+        self.send_to_peers(Body::ListCalls(ListCalls {
+            incarnation: Some(self.incarnation),
+        }));
     }
 
     pub(super) fn send_heartbeats(&mut self) {

@@ -6,8 +6,8 @@ use kiln_protocol::{CallId, ConnectionId, Message};
 
 use super::Replica;
 use super::archiving::ArchiveJob;
-use crate::CallLog;
 use crate::wire::{Body, CallList, Fetch, FetchReply, ListedCall, Read, ReadReply};
+use crate::{CallLog, LogLength};
 
 impl Replica {
     /// Returns the entries of a call that this replica knows to be committed.
@@ -15,6 +15,18 @@ impl Replica {
         Some(CallLog::from_stored_log(
             call_id,
             &self.calls.get(&call_id)?.log,
+        ))
+    }
+
+    /// Returns the last term and the length, synced or not, of a call that this replica votes on.
+    pub fn get_log_head(&self, call_id: CallId) -> Option<(u32, LogLength)> {
+        let log = &self.calls.get(&call_id).filter(|call| call.is_trusted)?.log;
+        Some((
+            log.version().last_term,
+            LogLength {
+                frame_count: log.frames.end(),
+                record_count: log.records.len() as u32,
+            },
         ))
     }
 

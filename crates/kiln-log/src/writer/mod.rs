@@ -155,10 +155,14 @@ impl Writer {
         let group_index = self.intern_group(replica.group);
         let slot = usize::from(replica.slot);
         self.groups[usize::from(group_index)].links[slot] = None;
+        self.discard_votes(group_index.into(), slot);
+    }
+
+    fn discard_votes(&mut self, group_index: usize, slot: usize) {
         for (_, call) in self
             .calls
             .iter_mut()
-            .filter(|(_, call)| call.group_index == group_index)
+            .filter(|(_, call)| usize::from(call.group_index) == group_index)
         {
             if let Some(tail) = &mut call.tail {
                 tail.synced_counts[slot] = None;
@@ -191,6 +195,11 @@ impl Writer {
             Body::ReadReply(reply) => self.handle_read_reply(reply)?,
             Body::Status(status) => {
                 status.check_sender(replica)?;
+                if self.groups[group_index].list_initial_replicas()[slot].incarnation
+                    != status.incarnation
+                {
+                    self.discard_votes(group_index, slot);
+                }
                 self.groups[group_index].handle_status(slot, status, &mut self.outbox);
                 self.recount_votes(group_index, now);
             }
@@ -242,6 +251,17 @@ impl Writer {
         self.orphans
             .pop_front()
             .map(|call_id| WriterEvent::Orphan { call_id })
+    }
+
+    /// Lists the term and the durable prefix of each owned call whose term has started on a quorum.
+    pub fn list_durable_logs(&self) -> impl Iterator<Item = (CallId, u32, LogLength)> {
+        self.calls.iter().filter_map(|(_, call)| {
+            let tail = call
+                .tail
+                .as_ref()
+                .filter(|tail| call.takeover.is_none() && tail.committed_count().is_some())?;
+            Some((tail.call_id, tail.term, tail.base_length()))
+        })
     }
 
     /// Totals since the writer was created.

@@ -150,6 +150,7 @@ impl Writer {
         let mut rejected_runs = reply.rejected_runs.iter().peekable();
         for (run_index, run_end) in (0..).zip(run_ends.iter()) {
             if rejected_runs.next_if_eq(&&run_index).is_none()
+                && !reply.is_withdrawn
                 && let Some(Call {
                     tail: Some(tail), ..
                 }) = find_call(&mut self.calls, run_end.key)

@@ -296,10 +296,14 @@ impl Writer {
             return;
         };
         tail.base_record_count = log.records.len() as u32;
-        tail.is_closed = log.is_closed;
+
         let (handle, length) = (key.handle, tail.base_length());
-        // A closed call keeps its tail, so that the replicas learn that the close is committed.
         let event = if log.is_closed {
+            // Tells the replicas that the close is committed.
+            let group = &mut self.groups[usize::from(call.group_index)];
+            tail.encode_unsent(key, &mut group.batch, tail.sent_at);
+            self.urgent_calls.push(key);
+            call.tail = None;
             WriterEvent::TakeoverFailed {
                 handle,
                 error: TakeoverError::Closed,

@@ -1,0 +1,81 @@
+use kiln_log::{AppendError, OpenError};
+
+use crate::cluster::{Cluster, EntryKind, WRITERS};
+
+#[test]
+fn entries_are_durable_only_after_two_replicas_sync() {
+    let mut cluster = Cluster::start(1);
+    let (owner, _) = cluster.start_call(100);
+    cluster.sync_probabilities = [1.0, 0.0, 0.0];
+    cluster.append_entry(owner, EntryKind::Record).unwrap();
+    cluster.run_for(1000);
+    assert_eq!(cluster.count_pending_entries(owner), 1);
+    cluster.sync_probabilities[2] = 1.0;
+    cluster.wait_until_durable(owner);
+}
+
+#[test]
+fn one_failed_replica_does_not_delay_acknowledgements() {
+    let faults: [fn(&mut Cluster); 4] = [
+        |cluster| cluster.kill_node(0, false),
+        |cluster| cluster.is_paused[0] = true,
+        |cluster| cluster.sync_probabilities[0] = 0.0,
+        |cluster| cluster.disks[0].set_full(true),
+    ];
+    for inject_fault in faults {
+        let mut cluster = Cluster::start(2);
+        let (owner, _) = cluster.start_call(100);
+        inject_fault(&mut cluster);
+        for _ in 0..500 {
+            cluster.append_entry(owner, EntryKind::Frame).unwrap();
+            cluster.append_entry(owner, EntryKind::Record).unwrap();
+            cluster.wait_until(20, |cluster| cluster.count_pending_entries(owner) == 0);
+        }
+    }
+}
+
+#[test]
+fn slow_replica_overflows_its_buffer_then_catches_up() {
+    let mut cluster = Cluster::start(3);
+    let (owner, call_id) = cluster.start_call(100);
+    cluster.is_paused[2] = true;
+    cluster.stream_entries(&[owner], 10_000);
+    assert_eq!(cluster.writers[&owner.0].statistics().replica_overflows, 1);
+    cluster.is_paused[2] = false;
+    cluster.stream_entries(&[owner], 1000);
+    cluster.run_for(300);
+    cluster.check_call_log(&cluster.get_replica(2).read_call(call_id).unwrap());
+    cluster.kill_node(0, false);
+    cluster.finish_call(owner);
+}
+
+#[test]
+fn writer_without_a_quorum_refuses_calls_and_bounds_its_buffer() {
+    let mut cluster = Cluster::start(4);
+    let (owner, _) = cluster.start_call(100);
+    cluster.kill_node(0, false);
+    cluster.kill_node(1, false);
+    cluster.run_for(100);
+    let writer = cluster.writers.get_mut(&WRITERS[0]).unwrap();
+    assert_eq!(
+        writer.open_call(0, cluster.now).unwrap_err(),
+        OpenError::NoQuorum
+    );
+    let error = (0..10_000).find_map(|_| cluster.append_entry(owner, EntryKind::Frame).err());
+    assert_eq!(error, Some(AppendError::BufferFull));
+    cluster.run_for(100);
+    cluster.start_node(0);
+    cluster.start_node(1);
+    cluster.finish_call(owner);
+}
+
+#[test]
+fn closed_call_refuses_appends() {
+    let mut cluster = Cluster::start(5);
+    let (owner, _) = cluster.start_call(100);
+    cluster.append_entry(owner, EntryKind::Close).unwrap();
+    assert_eq!(
+        cluster.append_entry(owner, EntryKind::Frame),
+        Err(AppendError::Closed)
+    );
+}

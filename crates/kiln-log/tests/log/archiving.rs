@@ -1,0 +1,84 @@
+use kiln_log::{OpenError, TakeoverError};
+
+use crate::cluster::{Cluster, WRITERS};
+
+#[test]
+fn long_call_keeps_the_journal_flat_and_is_uploaded_once() {
+    let mut cluster = Cluster::start(1);
+    let (owner, call_id) = cluster.start_call(100);
+    let (_idle_owner, _) = cluster.start_call(100);
+    for _ in 0..60 {
+        cluster.stream_entries(&[owner], 1000);
+        let used_bytes = cluster.get_replica(0).journal().usage().used_bytes;
+        assert!(
+            used_bytes <= 128 << 10,
+            "the journal has {used_bytes} bytes"
+        );
+    }
+    cluster.run_for(300);
+    cluster.check_call_log(&cluster.get_replica(0).read_call(call_id).unwrap());
+    cluster.finish_call(owner);
+    let frame_count: u64 = (0..3)
+        .map(|slot| cluster.get_replica(slot).statistics().archived_frames)
+        .sum();
+    assert_eq!(frame_count, 3010);
+}
+
+#[test]
+fn idle_journal_becomes_empty() {
+    let mut cluster = Cluster::start(2);
+    let (owner, _) = cluster.start_call(500);
+    cluster.finish_call(owner);
+    cluster.wait_until(70_000, |cluster| {
+        (0..3).all(|slot| cluster.get_replica(slot).journal().usage().used_bytes == 0)
+    });
+}
+
+#[test]
+fn archive_outage_stops_admission_then_appends_and_loses_nothing() {
+    let mut cluster = Cluster::start(3);
+    cluster.archive.is_unavailable = true;
+    let owners = [(); 10].map(|()| cluster.open_call(WRITERS[0]));
+    cluster.stream_entries(&owners, 15_000);
+    let writer = cluster.writers.get_mut(&WRITERS[1]).unwrap();
+    assert_eq!(
+        writer.open_call(0, cluster.now).unwrap_err(),
+        OpenError::DiskFull
+    );
+    cluster.wait_until_durable(owners[0]);
+    cluster.stream_entries(&owners, 10_000);
+    assert!(cluster.count_pending_entries(owners[0]) > 100);
+    cluster.archive.is_unavailable = false;
+    owners
+        .into_iter()
+        .for_each(|owner| cluster.finish_call(owner));
+    cluster.wait_until(5000, |cluster| {
+        cluster.writers[&WRITERS[1]].can_open(cluster.now)
+    });
+}
+
+#[test]
+fn stale_replica_does_not_revive_an_archived_call() {
+    let mut cluster = Cluster::start(4);
+    let (owner, call_id) = cluster.start_call(200);
+    cluster.kill_node(2, false);
+    cluster.stream_entries(&[owner], 200);
+    cluster.finish_call(owner);
+    // Replicas 0 and 1 delete their segments and restart, so only the manifest knows of the close.
+    cluster.run_for(70_000);
+    cluster.archive.is_unavailable = true;
+    (0..2).for_each(|slot| cluster.kill_node(slot, false));
+    (0..3).for_each(|slot| cluster.start_node(slot));
+    let claim = cluster.build_resume(call_id, 0, 1);
+    assert_eq!(
+        cluster.take_over(WRITERS[1], call_id, claim.clone()),
+        Err(TakeoverError::Unavailable)
+    );
+    cluster.archive.is_unavailable = false;
+    assert_eq!(
+        cluster.take_over(WRITERS[1], call_id, claim),
+        Err(TakeoverError::Closed)
+    );
+    cluster.wait_until_ready();
+    assert_eq!(cluster.get_replica(2).call_count(), 0);
+}

@@ -1,0 +1,12 @@
+//! Tests of the call log: writers and replicas in virtual time, and the driver on real sockets.
+
+mod appends;
+mod archiving;
+mod cluster;
+mod history;
+mod malformed_input;
+mod network;
+mod processes;
+mod random_faults;
+mod recovery;
+mod takeover;

@@ -1,0 +1,116 @@
+use kiln_log::TakeoverError;
+use kiln_store::{DiskSnapshot, MemoryDisk};
+
+use crate::cluster::{Cluster, EntryKind, NODE_COUNT, OwnerState, WRITERS};
+
+#[test]
+fn replica_with_a_bad_disk_votes_only_after_reading_both_peers() {
+    let disk_faults: [fn(&MemoryDisk, &DiskSnapshot); 3] = [
+        |disk, _| disk.wipe(),
+        |disk, snapshot| disk.restore(snapshot),
+        |disk, _| assert!(disk.corrupt(1)),
+    ];
+    for damage_disk in disk_faults {
+        let mut cluster = Cluster::start(1);
+        let (owner, call_id) = cluster.start_call(200);
+        let snapshot = cluster.disks[0].snapshot();
+        // Only replicas 0 and 1 get the next entries.
+        cluster.network.blocked_routes.insert((owner.0, 2));
+        cluster.stream_entries(&[owner], 400);
+        cluster.kill_node(owner.0, false);
+        cluster.kill_node(0, false);
+        damage_disk(&cluster.disks[0], &snapshot);
+        cluster.is_paused[1] = true;
+        cluster.start_node(0);
+        let claim = cluster.build_resume(call_id, 0, 1);
+        assert_eq!(
+            cluster.take_over(WRITERS[1], call_id, claim.clone()),
+            Err(TakeoverError::Unavailable)
+        );
+        assert!(!cluster.get_replica(0).is_ready());
+
+        cluster.is_paused[1] = false;
+        cluster.wait_until_ready();
+        cluster.kill_node(1, false);
+        let owner = cluster.take_over(WRITERS[1], call_id, claim).unwrap();
+        cluster.finish_call(owner);
+    }
+}
+
+#[test]
+fn vote_of_a_dead_incarnation_does_not_complete_a_quorum() {
+    let mut cluster = Cluster::start(2);
+    let (owner, _) = cluster.start_call(200);
+    cluster
+        .network
+        .blocked_routes
+        .extend([(owner.0, 1), (owner.0, 2)]);
+    cluster.append_entry(owner, EntryKind::Record).unwrap();
+    cluster.run_for(40);
+    // The writer has the vote of replica 0, and does not learn that it lost the record.
+    cluster.network.blocked_routes.insert((0, owner.0));
+    cluster.kill_node(0, false);
+    cluster.disks[0].wipe();
+    cluster.start_node(0);
+    cluster.wait_until_ready();
+    cluster.network.blocked_routes.remove(&(owner.0, 1));
+    cluster.run_for(500);
+    assert_eq!(cluster.count_pending_entries(owner), 1);
+    cluster.network.blocked_routes.clear();
+    cluster.finish_call(owner);
+}
+
+#[test]
+fn wiped_replica_recovers_its_promise() {
+    let mut cluster = Cluster::start(3);
+    let (old_owner, call_id) = cluster.start_call(200);
+    cluster.is_paused[old_owner.0] = true;
+    cluster
+        .network
+        .blocked_routes
+        .extend([(WRITERS[1], 2), (old_owner.0, 1)]);
+    cluster
+        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
+        .unwrap();
+    cluster.kill_node(WRITERS[1], false);
+    cluster.kill_node(0, false);
+    cluster.disks[0].wipe();
+    cluster.start_node(0);
+    cluster.is_paused[old_owner.0] = false;
+    cluster.append_entry(old_owner, EntryKind::Record).unwrap();
+    cluster.wait_until(2000, |cluster| {
+        cluster.owners[&old_owner].state == OwnerState::Fenced
+    });
+    assert_eq!(cluster.count_pending_entries(old_owner), 1);
+}
+
+#[test]
+fn calls_survive_a_power_loss_of_every_node() {
+    // The durations cover states before and after parts, checkpoints and segment deletions.
+    for duration_ms in (300..9000).step_by(700) {
+        let mut cluster = Cluster::start(duration_ms);
+        let (owner, call_id) = cluster.start_call(100);
+        cluster.stream_entries(&[owner], duration_ms);
+        (0..NODE_COUNT).for_each(|node| cluster.kill_node(node, false));
+        (0..NODE_COUNT).for_each(|node| cluster.start_node(node));
+        let owner = cluster
+            .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
+            .unwrap();
+        cluster.finish_call(owner);
+    }
+}
+
+#[test]
+fn rolling_replacement_keeps_the_owner() {
+    let mut cluster = Cluster::start(5);
+    let (owner, _) = cluster.start_call(3000);
+    for slot in 0..3 {
+        cluster.kill_node(slot, false);
+        cluster.disks[slot].wipe();
+        cluster.stream_entries(&[owner], 1000);
+        cluster.start_node(slot);
+        cluster.stream_entries(&[owner], 1000);
+        assert!(cluster.get_replica(slot).is_ready());
+    }
+    cluster.finish_call(owner);
+}

@@ -1,0 +1,140 @@
+use kiln_log::{AppendError, Claim, TakeoverError};
+use kiln_protocol::CallId;
+
+use crate::cluster::{Cluster, EntryKind, OwnerState, WRITERS};
+
+#[test]
+fn paused_owner_is_fenced_when_it_wakes() {
+    let mut cluster = Cluster::start(1);
+    let (old_owner, call_id) = cluster.start_call(1000);
+    cluster.append_entry(old_owner, EntryKind::Record).unwrap();
+    cluster.is_paused[old_owner.0] = true;
+    let new_owner = cluster
+        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
+        .unwrap();
+    cluster.is_paused[old_owner.0] = false;
+    cluster.wait_until(100, |cluster| {
+        cluster.owners[&old_owner].state == OwnerState::Fenced
+    });
+    assert_eq!(cluster.count_pending_entries(old_owner), 1);
+    assert_eq!(
+        cluster.append_entry(old_owner, EntryKind::Frame),
+        Err(AppendError::NotOwner)
+    );
+    cluster.finish_call(new_owner);
+}
+
+#[test]
+fn invalid_claims_do_not_disturb_the_owner() {
+    let mut cluster = Cluster::start(2);
+    let (_, call_id) = cluster.start_call(100);
+    let owner = cluster
+        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 2))
+        .unwrap();
+    let cases = [
+        (
+            cluster.build_resume(call_id, 0, 1),
+            TakeoverError::StaleClaim,
+        ),
+        (
+            Claim::NewLeg {
+                token: "wrong".into(),
+            },
+            TakeoverError::InvalidToken,
+        ),
+        (Claim::Orphan, TakeoverError::NotOrphaned),
+    ];
+    for (claim, expected) in cases {
+        assert_eq!(cluster.take_over(WRITERS[2], call_id, claim), Err(expected));
+    }
+    cluster.finish_call(owner);
+}
+
+#[test]
+fn new_leg_excludes_older_legs() {
+    let mut cluster = Cluster::start(3);
+    let (_, call_id) = cluster.start_call(100);
+    let token = cluster.histories[&call_id].resume_token.clone();
+    let owner = cluster
+        .take_over(WRITERS[1], call_id, Claim::NewLeg { token })
+        .unwrap();
+    assert_eq!(
+        cluster.owners[&owner].state,
+        OwnerState::Owning { term: 2, leg: 1 }
+    );
+    let result = cluster.take_over(WRITERS[2], call_id, cluster.build_resume(call_id, 0, 99));
+    assert_eq!(result, Err(TakeoverError::StaleClaim));
+}
+
+#[test]
+fn takeover_reports_unknown_closed_and_unavailable_calls() {
+    let mut cluster = Cluster::start(4);
+    let (owner, call_id) = cluster.start_call(100);
+    let claim = cluster.build_resume(call_id, 0, 1);
+    cluster.finish_call(owner);
+    let cases = [
+        (call_id, TakeoverError::Closed),
+        (CallId::new(0, 0, 1), TakeoverError::NotFound),
+        (CallId::new(0, 7, 1), TakeoverError::Unavailable),
+    ];
+    for (call_id, expected) in cases {
+        assert_eq!(
+            cluster.take_over(WRITERS[1], call_id, claim.clone()),
+            Err(expected)
+        );
+    }
+}
+
+#[test]
+fn replica_that_missed_the_whole_call_completes_a_quorum() {
+    let mut cluster = Cluster::start(5);
+    cluster.network.blocked_routes.insert((WRITERS[0], 2));
+    let (_, call_id) = cluster.start_call(4000);
+    cluster.kill_node(WRITERS[0], false);
+    cluster.kill_node(0, false);
+    let owner = cluster
+        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
+        .unwrap();
+    cluster.finish_call(owner);
+}
+
+#[test]
+fn new_owner_reads_frames_from_memory_and_from_the_archive() {
+    let mut cluster = Cluster::start(6);
+    let (_, call_id) = cluster.start_call(6000);
+    let owner = cluster
+        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
+        .unwrap();
+    for first_frame in [295, 10, 300] {
+        cluster
+            .writers
+            .get_mut(&owner.0)
+            .unwrap()
+            .read_frames(owner.1, first_frame, cluster.now);
+        cluster.wait_until(1000, |cluster| {
+            cluster.owners[&owner].first_frame_read == Some(first_frame)
+        });
+    }
+}
+
+#[test]
+fn orphan_is_adopted_and_can_still_be_resumed() {
+    let mut cluster = Cluster::start(7);
+    let (_, call_id) = cluster.start_call(100);
+    cluster.run_for(10_000);
+    assert_eq!(
+        cluster.orphans,
+        [],
+        "an idle call with a live writer is not an orphan"
+    );
+    cluster.kill_node(WRITERS[0], false);
+    cluster.wait_until(5000, |cluster| !cluster.orphans.is_empty());
+    assert_eq!(cluster.orphans[0].1, call_id);
+    cluster
+        .take_over(WRITERS[1], call_id, Claim::Orphan)
+        .unwrap();
+    let owner = cluster
+        .take_over(WRITERS[2], call_id, cluster.build_resume(call_id, 0, 1))
+        .unwrap();
+    cluster.finish_call(owner);
+}
