@@ -4,6 +4,7 @@
 
 mod address;
 mod dialog;
+mod framing;
 mod sdp;
 mod server;
 mod session;

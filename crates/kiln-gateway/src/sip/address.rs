@@ -1,18 +1,48 @@
 //! Reads the user and the next hop of a URI.
 //!
 //! rsipstack splits a URI at its first semicolon, so it misreads the user parameters that carriers
-//! send, as in `sip:+15550100;npdi@host`. It does reproduce such a URI's text.
+//! send, as in `sip:+15550100;npdi@host`. It also escapes a `%` again. So dialogs keep URIs as text.
 
 use rsipstack::sip::prelude::*;
-use rsipstack::sip::{Request, Uri, parse_uri};
+use rsipstack::sip::{Host, HostWithPort, Request, Uri, parse_uri};
 use rsipstack::transaction::endpoint::TargetLocator;
 use rsipstack::transport::SipAddr;
 
 use crate::signalling::MAX_CALLER_NUMBER_LENGTH;
 
+/// Returns the text of the first URI in the header `name`, such as `From` or `Contact`.
+pub(super) fn extract_uri(message: &impl HeadersExt, name: &str) -> Option<String> {
+    let value = message
+        .header_value(name)?
+        .replace("\\\\", "")
+        .replace("\\\"", "");
+    let address = match value.strip_prefix('"') {
+        Some(display_name) => display_name.split_once('"')?.1,
+        None => &value,
+    };
+    let uri = match address.split_once('<') {
+        Some((prefix, bracketed)) if !prefix.contains(':') => bracketed.split_once('>')?.0,
+        _ => address.split([';', ',']).next()?.trim(),
+    };
+    (uri.contains(':') && uri.bytes().all(|byte| byte.is_ascii_graphic())).then(|| uri.to_owned())
+}
+
+/// Builds a URI that is written as exactly `text`.
+pub(super) fn build_verbatim_uri(text: &str) -> Uri {
+    let host_with_port = HostWithPort {
+        host: Host::Domain(text.into()),
+        port: None,
+    };
+    Uri {
+        scheme: None,
+        host_with_port,
+        ..Default::default()
+    }
+}
+
 /// Returns the user in `From`, or `None` if the header is malformed or the number is too long.
 pub(super) fn parse_caller_number(invite: &Request) -> Option<String> {
-    let uri = invite.from_header().ok()?.typed().ok()?.uri.to_string();
+    let uri = extract_uri(invite, "From")?;
     let user = match uri.split_once(':')? {
         ("tel", number) => number,
         (_, address) => address
@@ -29,11 +59,12 @@ pub(super) fn parse_caller_number(invite: &Request) -> Option<String> {
 
 /// Returns the host, port and transport of `uri`.
 pub(super) fn parse_next_hop(uri: &Uri) -> rsipstack::Result<SipAddr> {
-    match uri.to_string().split_once('@') {
+    let text = uri.to_string();
+    match text.split_once('@') {
         Some((_, host_and_parameters)) => {
             SipAddr::try_from(&parse_uri(&format!("sip:{host_and_parameters}"))?)
         }
-        None => SipAddr::try_from(uri),
+        None => SipAddr::try_from(&parse_uri(&text)?),
     }
 }
 
@@ -56,7 +87,7 @@ mod tests {
         let cases = [
             ("sip:+15550100@carrier.example;tag=a", "+15550100"),
             (
-                "\"Kiara\" <sips:+15550100;npdi@carrier.example;user=phone>;tag=a",
+                "\"K \\\" <x>\" <sips:+15550100;npdi@carrier.example;user=phone>;tag=a",
                 "+15550100",
             ),
             ("<sip:%2B15550100@[2001:db8::1]:5060>", "+15550100"),
@@ -81,7 +112,7 @@ mod tests {
     #[test]
     fn user_parameters_change_neither_the_text_nor_the_next_hop() {
         let text = "sip:+15550100;tgrp=A;trunk-context=carrier.example@192.0.2.9:5070;user=phone";
-        let uri = parse_uri(text).unwrap();
+        let uri = build_verbatim_uri(text);
         assert_eq!(uri.to_string(), text);
         assert_eq!(
             parse_next_hop(&uri).unwrap().addr.to_string(),

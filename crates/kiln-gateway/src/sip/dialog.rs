@@ -1,10 +1,11 @@
 //! A dialog that the carrier started (RFC 3261, section 12).
 
 use rsipstack::sip::prelude::*;
-use rsipstack::sip::{Header, Method, Request, Version, parse_uri};
+use rsipstack::sip::{Header, Method, Request, Version};
 use rsipstack::transaction::random_text;
 use serde::{Deserialize, Serialize};
 
+use super::address::{build_verbatim_uri, extract_uri};
 use super::build_header;
 
 const TAG_LENGTH: usize = 16;
@@ -44,12 +45,11 @@ impl Dialog {
             local_party: format!("{};tag={local_tag}", invite.header_value("To")?),
             key: (call_id, local_tag, remote_tag),
             remote_party: invite.header_value("From")?,
-            remote_target: parse_contact(invite)?,
+            remote_target: extract_uri(invite, "Contact")?,
             route_set: invite
-                .typed_record_route_headers()
-                .ok()?
+                .record_route_headers()
                 .iter()
-                .map(|route| format!("<{}>", route.uri))
+                .map(|header| header.value().to_owned())
                 .collect(),
             remote_sequence: invite.cseq_header().ok()?.seq().ok()?,
             local_sequence: 0,
@@ -74,7 +74,7 @@ impl Dialog {
     }
 
     pub fn refresh_target(&mut self, message: &impl HeadersExt) {
-        if let Some(target) = parse_contact(message) {
+        if let Some(target) = extract_uri(message, "Contact") {
             self.remote_target = target;
         }
     }
@@ -85,7 +85,7 @@ impl Dialog {
         method: Method,
         extra_headers: Vec<Header>,
         body: Vec<u8>,
-    ) -> Option<Request> {
+    ) -> Request {
         self.local_sequence += 1;
         let mut headers: Vec<Header> = self
             .route_set
@@ -100,23 +100,12 @@ impl Dialog {
             build_header("CSeq", format!("{} {method}", self.local_sequence)),
         ]);
         headers.extend(extra_headers);
-        Some(Request {
+        Request {
             method,
-            uri: parse_uri(&self.remote_target).ok()?,
+            uri: build_verbatim_uri(&self.remote_target),
             version: Version::V2,
             headers: headers.into(),
             body,
-        })
+        }
     }
-}
-
-fn parse_contact(message: &impl HeadersExt) -> Option<String> {
-    Some(
-        message
-            .typed_contact_headers()
-            .ok()?
-            .first()?
-            .uri
-            .to_string(),
-    )
 }

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use kiln_client::CallCredentials;
 use kiln_protocol::CallId;
 use kiln_protocol::record::CloseReason;
-use rsipstack::sip::prelude::*;
 use rsipstack::sip::{Header, Method, Request, Response, SipMessage, StatusCode, StatusCodeKind};
 use rsipstack::transaction::Transaction;
 use rsipstack::transport::SipConnection;
@@ -275,12 +274,11 @@ impl Session {
         let (protocol, connection) = (self.state.protocol, self.connection.clone());
         tokio::spawn(async move {
             let exchange = async {
-                let mut transaction =
-                    (transport.send_request(request?, protocol, connection).await)
-                        .inspect_err(
-                            |error| tracing::warn!(%method, %error, "cannot send a SIP request"),
-                        )
-                        .ok()?;
+                let mut transaction = (transport.send_request(request, protocol, connection).await)
+                    .inspect_err(
+                        |error| tracing::warn!(%method, %error, "cannot send a SIP request"),
+                    )
+                    .ok()?;
                 loop {
                     match transaction.receive().await? {
                         SipMessage::Response(response)

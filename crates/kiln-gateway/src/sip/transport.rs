@@ -5,27 +5,25 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use futures::StreamExt;
 use rsipstack::sip::{Header, Request, SipMessage, Transport};
 use rsipstack::transaction::endpoint::EndpointInnerRef;
 use rsipstack::transaction::key::{TransactionKey, TransactionRole};
 use rsipstack::transaction::{EndpointBuilder, Transaction, TransactionReceiver};
 use rsipstack::transport::channel::ChannelConnection;
-use rsipstack::transport::stream::{SipCodec, SipCodecType};
 use rsipstack::transport::udp::UdpConnection;
 use rsipstack::transport::{SipAddr, SipConnection, TransportEvent, TransportLayer};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpStream, UdpSocket};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
-use tokio_util::codec::FramedRead;
 use tokio_util::sync::CancellationToken;
 
 use super::address::{NextHopLocator, parse_next_hop};
 use super::build_header;
+use super::framing::read_message;
 use crate::signalling::{HANDSHAKE_TIMEOUT, start_tcp_listener};
 use crate::{Listeners, SipSettings, tls};
 
@@ -274,10 +272,10 @@ impl SipTransport {
         let keep_alive = tokio::sync::Notify::new();
         let read = async {
             let peer = connection.get_addr();
-            let mut frames = FramedRead::new(reader, SipCodec::new());
-            while let Some(frame) = timeout(IDLE_TIMEOUT, frames.next()).await? {
-                match frame? {
-                    SipCodecType::Message(message) => {
+            let mut reader = BufReader::new(reader);
+            loop {
+                match timeout(IDLE_TIMEOUT, read_message(&mut reader)).await?? {
+                    Some(message) => {
                         let message = SipConnection::update_msg_received(
                             message,
                             peer.get_socketaddr()?,
@@ -287,13 +285,11 @@ impl SipTransport {
                             .on_received_message(message, connection.clone(), peer)
                             .await?;
                     }
-                    SipCodecType::KeepaliveRequest => keep_alive.notify_one(),
-                    SipCodecType::KeepaliveResponse => {}
+                    None => keep_alive.notify_one(),
                 }
                 // The dispatcher runs before the next message, which bounds its queue.
                 tokio::task::yield_now().await;
             }
-            Ok(())
         };
         let write = async {
             loop {

@@ -1,11 +1,11 @@
-use bytes::BytesMut;
 use rsipstack::sip::Transport;
+use rsipstack::sip::prelude::*;
 use rsipstack::transaction::key::{TransactionKey, TransactionRole};
-use rsipstack::transport::stream::SipCodec;
-use tokio_util::codec::Decoder;
 
 use super::*;
 use crate::fuzz::generate_mutations;
+use crate::sip::address::parse_next_hop;
+use crate::sip::framing::read_message;
 
 const INVITE: &str = "INVITE sip:claims@192.0.2.1:5060;user=phone SIP/2.0
 Via: SIP/2.0/UDP [2001:db8::1]:5060;branch=z9hG4bK1;rport, SIP/2.0/TCP carrier.example;branch=z9hG4bK2
@@ -14,7 +14,7 @@ From: \"Kiara\" <sip:+15550100;npdi@carrier.example>;tag=a
 To: <tel:+15550199>
 Call-ID: 1@carrier.example
 CSeq: 1 INVITE
-Contact: \"K\" <sip:kiara@192.0.2.9:5060?x=y>;expires=60
+Contact: \"K\" <sip:%2B1;tgrp=A@192.0.2.9:5060>;expires=60
 Supported: timer
 Session-Expires: 1800;refresher=uac
 Content-Type: application/sdp
@@ -32,10 +32,9 @@ a=rtcp:4001 IN IP4 192.0.2.9
 a=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:AAECAwQFBgcICQoLDA0ODxAREhMUFRYXGBkaGxwd
 ";
 
-/// Applies every parser that an INVITE reaches. Returns the caller's number if all accept it.
+/// Applies every parser that an INVITE reaches. Returns the caller, target and next hop if all accept it.
 fn parse_invite(bytes: &[u8]) -> Option<String> {
     let address = ([192, 0, 2, 1], 5060).into();
-    SipCodec::new().decode(&mut BytesMut::from(bytes)).ok();
     let message =
         SipConnection::update_msg_received(bytes.try_into().ok()?, address, Transport::Udp).ok()?;
     let invite = Request::try_from(message).ok()?;
@@ -50,24 +49,33 @@ fn parse_invite(bytes: &[u8]) -> Option<String> {
     };
     state.apply_request(&invite).ok()?;
     state.negotiation.build_description(address, false);
-    state
+    let bye = state
         .dialog
-        .build_request(Method::Bye, Vec::new(), Vec::new())?
-        .destination();
-    caller_number
+        .build_request(Method::Bye, Vec::new(), Vec::new());
+    Some(format!(
+        "{} {} {}",
+        caller_number?,
+        bye.uri,
+        parse_next_hop(&bye.destination()).ok()?.addr
+    ))
 }
 
-#[test]
-fn mutated_invites_are_accepted_or_rejected_without_a_panic() {
+#[tokio::test]
+async fn mutated_invites_are_accepted_or_rejected_without_a_panic() {
     let invite = INVITE.replace('\n', "\r\n");
     let invite = invite.replace(
         "LENGTH",
         &invite.split_once("\r\n\r\n").unwrap().1.len().to_string(),
     );
-    assert_eq!(parse_invite(invite.as_bytes()).unwrap(), "+15550100");
-    let accepted_count = generate_mutations(vec![invite.into_bytes()])
-        .filter_map(|input| parse_invite(&input))
-        .count();
+    assert_eq!(
+        parse_invite(invite.as_bytes()).unwrap(),
+        "+15550100 sip:%2B1;tgrp=A@192.0.2.9:5060 192.0.2.8"
+    );
+    let mut accepted_count = 0;
+    for input in generate_mutations(vec![invite.into_bytes()]) {
+        read_message(input.as_slice()).await.ok();
+        accepted_count += usize::from(parse_invite(&input).is_some());
+    }
     assert!(
         accepted_count > 100,
         "only {accepted_count} inputs reached the last parser"
