@@ -1,0 +1,124 @@
+//! The state outside the processes: time, randomness, faults, storage and the recorded history.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use kiln_archive::Archive;
+use kiln_bench::FinishedCall;
+use kiln_claims::api::LedgerEntry;
+use kiln_protocol::{Timestamp, ZONE_COUNT};
+use kiln_store::{DiskSnapshot, MemoryDisk};
+use rand::{Rng, SeedableRng};
+
+use crate::fault::ActiveFaults;
+use crate::network::EndpointId;
+use crate::{NodeKind, Outcome, Scenario, TraceEntry, TraceEvent, Trigger};
+
+pub(crate) type SimulationRng = rand::rngs::SmallRng;
+
+/// Small, so that a short simulation creates and deletes many segments.
+const SEGMENT_BYTES: u32 = 64 << 10;
+const DISK_QUOTA_BYTES: u64 = 1 << 30;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Event {
+    Wake(NodeKind),
+    /// The oldest segment that this endpoint sent may be due.
+    Deliver(EndpointId),
+    StartFault(usize),
+    EndFault(usize),
+}
+
+pub(crate) struct Disk {
+    pub(crate) device: MemoryDisk,
+    /// Recent states, for a rollback.
+    pub(crate) snapshots: VecDeque<DiskSnapshot>,
+    /// Synced data was destroyed, and the replica has not recovered yet.
+    pub(crate) is_damaged: bool,
+}
+
+pub(crate) struct Environment<'a> {
+    pub(crate) scenario: &'a Scenario,
+    pub(crate) true_time: Timestamp,
+    pub(crate) rng: SimulationRng,
+    pub(crate) faults: ActiveFaults,
+    /// By zone.
+    pub(crate) disks: [Disk; ZONE_COUNT as usize],
+    pub(crate) archive: Archive,
+    pub(crate) ledger: Vec<LedgerEntry>,
+    pub(crate) finished_calls: Vec<FinishedCall>,
+    pub(crate) outcome: Outcome,
+    events: BinaryHeap<Reverse<(Timestamp, Event)>>,
+    /// Indexes of the scenario's faults whose trigger has not occurred.
+    untriggered_faults: Vec<usize>,
+}
+
+impl<'a> Environment<'a> {
+    pub(crate) fn new(scenario: &'a Scenario) -> Self {
+        let create_disk = |_| Disk {
+            device: MemoryDisk::new(SEGMENT_BYTES, DISK_QUOTA_BYTES),
+            snapshots: VecDeque::new(),
+            is_damaged: false,
+        };
+        Self {
+            scenario,
+            true_time: Timestamp::ZERO,
+            rng: SimulationRng::seed_from_u64(scenario.seed),
+            faults: ActiveFaults::default(),
+            disks: std::array::from_fn(create_disk),
+            archive: Archive::in_memory(),
+            ledger: Vec::new(),
+            finished_calls: Vec::new(),
+            outcome: Outcome::new(scenario.seed, scenario.class),
+            events: BinaryHeap::new(),
+            untriggered_faults: (0..scenario.faults.len()).collect(),
+        }
+    }
+
+    pub(crate) fn schedule_event(&mut self, due_at: Timestamp, event: Event) {
+        self.events
+            .push(Reverse((due_at.max(self.true_time), event)));
+    }
+
+    /// Advances true time to the next event and returns it.
+    pub(crate) fn pop_event(&mut self) -> Option<Event> {
+        let Reverse((due_at, event)) = self.events.pop()?;
+        self.true_time = due_at;
+        Some(event)
+    }
+
+    /// Schedules the next fault that waits for `trigger`. Returns whether there was one.
+    pub(crate) fn fire_trigger(&mut self, trigger: Trigger) -> bool {
+        let faults = &self.scenario.faults;
+        let index = self
+            .untriggered_faults
+            .extract_if(.., |index| faults[*index].trigger == trigger)
+            .next();
+        index
+            .inspect(|&index| {
+                self.schedule_event(
+                    self.true_time + faults[index].delay,
+                    Event::StartFault(index),
+                )
+            })
+            .is_some()
+    }
+
+    pub(crate) fn draw_delay(&mut self, range_us: Range<u64>) -> Duration {
+        Duration::from_micros(self.rng.random_range(range_us))
+    }
+
+    pub(crate) fn get_elapsed_time(&self) -> Duration {
+        self.true_time - Timestamp::ZERO
+    }
+
+    pub(crate) fn record_event(&mut self, node: NodeKind, event: TraceEvent) {
+        self.outcome.trace.push(TraceEntry {
+            time: self.get_elapsed_time(),
+            node,
+            event,
+        });
+    }
+}

@@ -1,0 +1,134 @@
+//! The ingest client, with the benchmark's callers on it.
+
+use std::time::Duration;
+
+use kiln_bench::transport::ingest::{ClientHost, IngestTransport};
+use kiln_bench::{Generator, GeneratorOutput, GeneratorSettings, Schedule, Shard};
+use kiln_client::{Client, ClientSettings};
+use kiln_protocol::ingest::Downlink;
+use kiln_protocol::node::Service;
+use kiln_protocol::{ConnectionId, Lane, Message, Timestamp, ZONE_COUNT};
+use rand::Rng;
+
+use super::dialer::Dialer;
+use super::{Context, Process};
+use crate::network::{Input, Segment};
+use crate::{Coverage, NodeKind};
+
+/// When the workload starts. By then the controllers have usually synthesized their prompts.
+pub(crate) const CALLER_START_TIME: Duration = Duration::from_millis(1500);
+
+struct SimulatedHost {
+    client: Client<ConnectionId>,
+    now: Timestamp,
+}
+
+impl ClientHost for SimulatedHost {
+    type ConnectionId = ConnectionId;
+
+    fn get_client(&mut self) -> &mut Client<ConnectionId> {
+        &mut self.client
+    }
+
+    fn read_clock(&self) -> Timestamp {
+        self.now
+    }
+}
+
+pub(super) struct ClientProcess {
+    generator: Generator,
+    transport: IngestTransport<SimulatedHost>,
+    dialer: Dialer,
+}
+
+impl ClientProcess {
+    pub(super) fn new(context: &mut Context) -> Self {
+        let scenario = context.environment.scenario;
+        let generator = Generator::new(&GeneratorSettings {
+            workload: scenario.workload.clone(),
+            schedule: Schedule::new(&scenario.workload, scenario.call_count, 1.0),
+            scores: scenario.profile.end_of_turn_score.clone(),
+            start: context.now + CALLER_START_TIME,
+            shard: Shard::ALL,
+            number_prefix: 1,
+        });
+        let client = Client::new(ClientSettings::default(), context.environment.rng.random());
+        Self {
+            generator,
+            transport: IngestTransport::new(SimulatedHost {
+                client,
+                now: context.now,
+            }),
+            dialer: Dialer::new(Service::Ingest, (0..ZONE_COUNT).map(NodeKind::Controller)),
+        }
+    }
+}
+
+impl Process for ClientProcess {
+    fn handle_input(
+        &mut self,
+        context: &mut Context,
+        Input {
+            connection,
+            segment,
+            ..
+        }: Input,
+    ) {
+        let (client, now) = (&mut self.transport.host.client, context.now);
+        match segment {
+            Segment::Open(_) => unreachable!("no node dials the client"),
+            Segment::Established => {
+                client.handle_connected(now, connection, self.dialer.get_zone(connection))
+            }
+            Segment::Message(payload) => {
+                let downlink =
+                    Downlink::decode(payload).expect("a controller sends valid protobuf");
+                if let Err(error) = client.handle_downlink(now, connection, &downlink) {
+                    context.report_protocol_error(error);
+                }
+            }
+            Segment::Close => {
+                self.dialer.handle_disconnected(context, connection);
+                client.handle_disconnected(now, connection);
+            }
+        }
+    }
+
+    fn run_iteration(&mut self, context: &mut Context) -> Option<Timestamp> {
+        self.transport.host.now = context.now;
+        self.transport.host.client.handle_timeout(context.now);
+        self.generator.advance(&mut self.transport);
+        while let Some(output) = self.generator.poll_output() {
+            if let GeneratorOutput::Finished(call) = output {
+                context.environment.finished_calls.push(*call);
+            }
+        }
+        let client = &mut self.transport.host.client;
+        while let Some((connection, uplink)) = client.poll_uplink(context.now) {
+            context.send_message(connection, Lane::Bulk, uplink.encode_to_vec());
+        }
+        Some(
+            self.dialer
+                .dial_nodes(context)
+                .min(client.poll_timeout())
+                .min(self.generator.get_deadline()),
+        )
+    }
+
+    fn describe_pending_work(&self, _now: Timestamp) -> Option<String> {
+        (!self.generator.is_finished()).then(|| "calls are not released".to_owned())
+    }
+
+    fn report_coverage(&self, _now: Timestamp, coverage: &mut Coverage) {
+        let (client, calls) = (
+            self.transport.host.client.metrics(),
+            &self.generator.get_metrics().calls,
+        );
+        coverage.add_count("client.failovers", client.failover_count);
+        coverage.add_count("client.fenced_frames", client.dropped_frame_count);
+        coverage.add_count("client.rewinds", client.rewind_count);
+        coverage.add_count("calls.refused", calls.refused);
+        coverage.add_count("calls.redials", calls.redials);
+        coverage.add_count("calls.dropped", calls.dropped);
+    }
+}

@@ -1,0 +1,114 @@
+//! A controller.
+
+use kiln_agent::Dialogue;
+use kiln_claims::KinrossAgent;
+use kiln_controller::{Controller, Output, Settings};
+use kiln_log::Writer;
+use kiln_protocol::node::{Hello, Member, Service};
+use kiln_protocol::{PROTOCOL_VERSION, Timestamp, ZONE_COUNT};
+use rand::Rng;
+
+use super::{Context, Process};
+use crate::network::{Input, Segment};
+use crate::{Coverage, NodeKind};
+
+pub(super) struct ControllerProcess(Controller);
+
+impl ControllerProcess {
+    pub(super) fn new(context: &mut Context) -> Self {
+        let (name, seed) = (context.node.to_string(), context.environment.rng.random());
+        let mut controller = Controller::new(
+            Settings::default(),
+            name,
+            &KinrossAgent.prompts(),
+            seed,
+            context.now,
+        );
+        let members = NodeKind::list_all()
+            .filter(|node| matches!(node, NodeKind::Controller(_) | NodeKind::Log(_)));
+        controller.set_members(&members.map(NodeKind::build_member).collect::<Vec<_>>());
+        Self(controller)
+    }
+}
+
+impl Process for ControllerProcess {
+    fn handle_input(
+        &mut self,
+        context: &mut Context,
+        Input {
+            connection,
+            service,
+            segment,
+        }: Input,
+    ) {
+        let (controller, now) = (&mut self.0, context.now);
+        controller.set_unix_ms(context.unix_ms);
+        match segment {
+            Segment::Open(node) => {
+                let Member {
+                    name, role, zone, ..
+                } = node.build_member();
+                let hello = Hello {
+                    protocol_version: PROTOCOL_VERSION,
+                    service: service.into(),
+                    name,
+                    role,
+                    zone,
+                    ..Default::default()
+                };
+                controller.handle_accepted(connection, &hello, now);
+            }
+            Segment::Established => controller.handle_connected(connection, now),
+            Segment::Message(payload) => {
+                controller.handle_message(connection, service, payload, now)
+            }
+            Segment::Close => controller.handle_disconnected(connection, service, now),
+        }
+    }
+
+    fn run_iteration(&mut self, context: &mut Context) -> Option<Timestamp> {
+        let (controller, now) = (&mut self.0, context.now);
+        controller.set_unix_ms(context.unix_ms);
+        if context.is_draining {
+            controller.start_draining(now);
+        }
+        controller.dial_log_replicas(now, |address| {
+            let replica = (0..ZONE_COUNT)
+                .map(NodeKind::Log)
+                .find(|node| node.to_string() == address);
+            context.open_connection(
+                replica.expect("`address` is a replica's name"),
+                Service::Log,
+            )
+        });
+        controller.handle_timeout(now);
+        while let Some(output) = controller.poll_output() {
+            match output {
+                Output::Send {
+                    connection,
+                    lane,
+                    payload,
+                } => context.send_message(connection, lane, payload),
+                Output::Close(connection) => context.close_connection(connection),
+            }
+        }
+        (!controller.is_drained()).then(|| controller.poll_timeout())
+    }
+
+    fn describe_pending_work(&self, now: Timestamp) -> Option<String> {
+        match self.0.log_writer().list_durable_logs().next() {
+            Some((call_id, ..)) => Some(format!("owns call {call_id}")),
+            None => (!self.0.is_ready(now)).then(|| "not ready".to_owned()),
+        }
+    }
+
+    fn report_coverage(&self, now: Timestamp, coverage: &mut Coverage) {
+        for (name, count) in self.0.build_status(now).counters {
+            coverage.add_count(format_args!("controller.{name}"), count);
+        }
+    }
+
+    fn get_writer(&self) -> Option<&Writer> {
+        Some(self.0.log_writer())
+    }
+}

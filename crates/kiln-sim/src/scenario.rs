@@ -1,0 +1,147 @@
+//! The inputs of one simulation, and their derivation from a seed.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use kiln_bench::Workload;
+use kiln_log::ReplicaSettings;
+use kiln_models::{LogNormal, Profile};
+use rand::{Rng, SeedableRng};
+
+use crate::Fault;
+use crate::environment::SimulationRng;
+use crate::fault_schedule::draw_faults;
+
+/// Callers continue for this long after the last fault.
+const QUIET_PERIOD: Duration = Duration::from_secs(25);
+const RAMP_DURATION_S: f64 = 2.0;
+
+static STOCK_INPUTS: LazyLock<(Workload, Profile)> = LazyLock::new(|| {
+    (
+        Workload::get_stock("peak").expect("`peak` is built in"),
+        Profile::reference(),
+    )
+});
+
+/// The kind of fault schedule, which decides how much progress is required.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ScenarioClass {
+    /// One fault in one zone at a time. No call may be dropped.
+    SingleZone,
+    /// Overlapping faults anywhere, including the loss of a quorum.
+    Overlapping,
+    /// Many short, overlapping faults on controllers and log replicas.
+    LogStress,
+}
+
+/// Everything that determines a simulation.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Seeds the network, the disks, the clocks and each process.
+    pub seed: u64,
+    /// The kind of `faults`.
+    pub class: ScenarioClass,
+    /// The faults.
+    pub faults: Vec<Fault>,
+    /// Every fault ends by this time.
+    pub fault_period: Duration,
+    /// Concurrent calls.
+    pub call_count: u32,
+    /// The callers, their lines and the claims system.
+    pub workload: Workload,
+    /// The simulated models.
+    pub profile: Arc<Profile>,
+    /// The replicas' intervals for archiving and checkpoints.
+    pub replica_settings: ReplicaSettings,
+}
+
+impl Scenario {
+    /// Creates a scenario without faults, in which one caller at a time asks for a payout at once.
+    pub fn new(seed: u64, fault_period: Duration) -> Self {
+        let (mut workload, mut profile) = STOCK_INPUTS.clone();
+        workload.seed = seed;
+        workload.phases[0].duration_s = RAMP_DURATION_S;
+        workload.phases[1].duration_s =
+            (fault_period + QUIET_PERIOD).as_secs_f64() - RAMP_DURATION_S;
+        workload.traffic.redial_probability = 1.0;
+        workload.traffic.redial_delay_s = build_distribution(1.0, 2.0);
+        for caller in workload.caller_types.values_mut() {
+            caller.call_duration_s = build_distribution(10.0, 60.0);
+            caller.turn_length_words = build_distribution(6.0, 16.0);
+            caller.payout_probability = 1.0;
+            caller.self_correction_probability = 0.0;
+            caller.hang_up_probability = 0.0;
+        }
+        // Short replies bring more payouts per simulated second.
+        profile.tts.speech_rate_wpm = 600.0;
+        Self {
+            seed,
+            class: ScenarioClass::SingleZone,
+            faults: Vec::new(),
+            fault_period,
+            call_count: 1,
+            workload,
+            profile: Arc::new(profile),
+            replica_settings: ReplicaSettings::default(),
+        }
+    }
+
+    /// Derives random callers, settings and faults from `seed`.
+    pub fn from_seed(seed: u64) -> Self {
+        let mut rng = SimulationRng::seed_from_u64(!seed);
+        let (class, period_s) = match rng.random_range(0..10) {
+            0..2 => (ScenarioClass::SingleZone, 50),
+            2..6 => (ScenarioClass::Overlapping, 55),
+            _ => (ScenarioClass::LogStress, 15),
+        };
+        let mut scenario = Self::new(seed, Duration::from_secs(period_s));
+        scenario.class = class;
+        scenario.faults = draw_faults(&mut rng, class, scenario.fault_period);
+        scenario.call_count = rng.random_range(1..=4);
+        scenario.replica_settings.part_interval_ms = rng.random_range(1000..=10_000);
+        scenario.replica_settings.checkpoint_interval_ms = rng.random_range(1000..=15_000);
+        for caller in scenario.workload.caller_types.values_mut() {
+            caller.self_correction_probability = rng.random_range(0.0..0.5);
+            caller.barge_in_probability = rng.random_range(0.0..0.3);
+            caller.hang_up_probability = rng.random_range(
+                0.0..if class == ScenarioClass::LogStress {
+                    0.6
+                } else {
+                    0.04
+                },
+            );
+            caller.pause_ms = build_distribution(rng.random_range(300.0..1200.0), 2800.0);
+        }
+        if class == ScenarioClass::Overlapping && rng.random() {
+            scenario.degrade_dependencies(&mut rng);
+        }
+        scenario
+    }
+
+    /// Raises the error rates of the lines, the models and the claims system.
+    fn degrade_dependencies(&mut self, rng: &mut SimulationRng) {
+        self.workload.claims.error_probability = rng.random_range(0.0..0.3);
+        self.workload.claims.lost_response_probability = rng.random_range(0.0..0.3);
+        for trunk in self.workload.trunks.values_mut() {
+            trunk.loss_probability = rng.random_range(0.0..0.02);
+            trunk.loss_burst_frames = rng.random_range(1.0..8.0);
+            trunk.noise_bursts_per_min = rng.random_range(0.0..10.0);
+        }
+        let profile = Arc::make_mut(&mut self.profile);
+        for probability in [
+            &mut profile.asr.stall_probability,
+            &mut profile.asr.missing_final_probability,
+            &mut profile.reasoning.stall_probability,
+            &mut profile.tts.stall_probability,
+        ] {
+            *probability = rng
+                .random_range(0.0..0.05)
+                .try_into()
+                .expect("the value is below 1");
+        }
+    }
+}
+
+fn build_distribution(p50: f64, p99: f64) -> LogNormal {
+    LogNormal::new(p50, p99).expect("`p50` is positive and at most `p99`")
+}

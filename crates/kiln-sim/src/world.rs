@@ -1,0 +1,189 @@
+//! The event loop of a simulation.
+
+use std::time::Duration;
+
+use kiln_protocol::Timestamp;
+
+use crate::clock::Clock;
+use crate::environment::{Environment, Event};
+use crate::log_invariant::LogInvariant;
+use crate::network::Network;
+use crate::process::{Context, Process, start_process};
+use crate::verdict::check_history;
+use crate::{Action, NodeKind, Outcome, Scenario, Trigger};
+
+/// Time after the last fault by which the callers are gone and every node is idle and ready.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(120);
+const SETTLE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(crate) struct Node {
+    pub(crate) process: Option<Box<dyn Process>>,
+    pub(crate) clock: Clock,
+    pub(crate) is_draining: bool,
+    /// The true time of the node's valid [`Event::Wake`]. Other wake events are stale.
+    wake_at: Timestamp,
+}
+
+pub(crate) struct World<'a> {
+    pub(crate) environment: Environment<'a>,
+    pub(crate) network: Network,
+    /// By [`NodeKind::index`].
+    pub(crate) nodes: Vec<Node>,
+    log_invariant: LogInvariant,
+}
+
+impl<'a> World<'a> {
+    pub(crate) fn new(scenario: &'a Scenario) -> Self {
+        let mut environment = Environment::new(scenario);
+        while environment.fire_trigger(Trigger::Start) {}
+        let create_node = |kind| {
+            environment.schedule_event(Timestamp::ZERO, Event::Wake(kind));
+            // Violations are defined on the client's clock, so it runs at the true rate.
+            let clock = Clock::new(&mut environment.rng, kind != NodeKind::Client);
+            Node {
+                process: None,
+                clock,
+                is_draining: false,
+                wake_at: Timestamp::ZERO,
+            }
+        };
+        let nodes = NodeKind::list_all().map(create_node).collect();
+        Self {
+            environment,
+            network: Network::new(),
+            nodes,
+            log_invariant: LogInvariant::default(),
+        }
+    }
+
+    pub(crate) fn run_to_end(mut self) -> Outcome {
+        let fault_end = Timestamp::ZERO + self.environment.scenario.fault_period;
+        self.run_until(fault_end);
+        while let Some(pending_work) = self.describe_pending_work() {
+            if self.environment.true_time > fault_end + SETTLE_TIMEOUT {
+                self.environment
+                    .outcome
+                    .add_failure("not_settled", pending_work);
+                break;
+            }
+            self.run_until(self.environment.true_time + SETTLE_CHECK_INTERVAL);
+        }
+        for kind in NodeKind::list_all() {
+            self.stop_process(kind);
+        }
+        check_history(self.environment, &self.log_invariant)
+    }
+
+    fn run_until(&mut self, deadline: Timestamp) {
+        while self.environment.true_time <= deadline {
+            match self
+                .environment
+                .pop_event()
+                .expect("a running cluster always has a timer")
+            {
+                Event::Wake(kind) => self.run_node(kind),
+                Event::Deliver(endpoint) => {
+                    if let Some(kind) = self
+                        .network
+                        .deliver_segment(&mut self.environment, endpoint)
+                    {
+                        self.schedule_wake(kind, Timestamp::ZERO);
+                    }
+                }
+                Event::StartFault(index) => self.start_fault(index),
+                Event::EndFault(index) => self.end_fault(index),
+            }
+        }
+    }
+
+    /// Wakes `kind` a random scheduling delay after the true time `deadline`, unless it wakes earlier.
+    pub(crate) fn schedule_wake(&mut self, kind: NodeKind, deadline: Timestamp) {
+        let wake_at =
+            deadline.max(self.environment.true_time) + self.environment.draw_delay(20..1500);
+        let node = &mut self.nodes[kind.index()];
+        if wake_at < node.wake_at {
+            node.wake_at = wake_at;
+            self.environment.schedule_event(wake_at, Event::Wake(kind));
+        }
+    }
+
+    /// Runs one iteration of a node's event loop. A node without a process starts one.
+    fn run_node(&mut self, kind: NodeKind) {
+        let Self {
+            environment,
+            network,
+            nodes,
+            ..
+        } = self;
+        let (node, true_time) = (&mut nodes[kind.index()], environment.true_time);
+        if node.wake_at != true_time {
+            return;
+        }
+        node.wake_at = Timestamp::MAX;
+        let is_drained =
+            node.process.is_none() && environment.faults.has_fault(kind, Action::Drain);
+        if is_drained
+            || environment.faults.is_down(kind)
+            || environment.faults.has_fault(kind, Action::Pause)
+        {
+            return;
+        }
+        let (now, unix_ms) = (
+            node.clock.convert_to_local(true_time),
+            node.clock.read_unix_ms(true_time),
+        );
+        let mut context = Context {
+            node: kind,
+            now,
+            unix_ms,
+            is_draining: node.is_draining,
+            environment,
+            network,
+        };
+        let process = node
+            .process
+            .get_or_insert_with(|| start_process(&mut context));
+        context.network.start_listening(kind);
+        while let Some(input) = context.network.pop_input(kind) {
+            process.handle_input(&mut context, input);
+        }
+        let deadline = process
+            .run_iteration(&mut context)
+            .map(|deadline| node.clock.convert_to_true(deadline));
+        self.log_invariant
+            .check_step(kind, &self.nodes, &mut self.environment);
+        if deadline.is_none() {
+            self.stop_process(kind);
+        }
+        self.schedule_wake(kind, deadline.unwrap_or(Timestamp::ZERO));
+    }
+
+    pub(crate) fn stop_process(&mut self, kind: NodeKind) {
+        let node = &mut self.nodes[kind.index()];
+        node.is_draining = false;
+        if let Some(process) = node.process.take() {
+            process.report_coverage(
+                node.clock.convert_to_local(self.environment.true_time),
+                &mut self.environment.outcome.coverage,
+            );
+            self.network.remove_process(&mut self.environment, kind);
+        }
+    }
+
+    fn describe_pending_work(&self) -> Option<String> {
+        let describe_node = |(kind, node): (NodeKind, &Node)| {
+            let work = match &node.process {
+                Some(process) => process.describe_pending_work(
+                    node.clock.convert_to_local(self.environment.true_time),
+                )?,
+                None => "not running".to_owned(),
+            };
+            Some(format!("{kind}: {work}"))
+        };
+        let descriptions: Vec<_> = NodeKind::list_all()
+            .zip(&self.nodes)
+            .filter_map(describe_node)
+            .collect();
+        (!descriptions.is_empty()).then(|| descriptions.join("; "))
+    }
+}

@@ -1,0 +1,4 @@
+//! Whole-cluster simulations.
+
+mod payout_crashes;
+mod seeds;
