@@ -1,0 +1,104 @@
+use kiln_protocol::ingest::{Detach, Open, Opened, RefusalReason};
+use kiln_protocol::node::Role;
+
+use crate::cluster::*;
+
+const DIALOG_STATE: &[u8] = b"dialog";
+
+/// Returns a gateway with a call that has carrier state.
+fn start_carrier_call() -> (Cluster, usize, Opened) {
+    let mut cluster = Cluster::start(10);
+    let gateway = cluster.connect_client(0, Role::Gateway);
+    let call = cluster.open_call(gateway, 0);
+    cluster.send_request(gateway, 0, Request::CarrierState(DIALOG_STATE.into()));
+    cluster.advance_time(200);
+    (cluster, gateway, call)
+}
+
+#[test]
+fn another_gateway_is_asked_to_adopt_a_call_without_a_live_gateway() {
+    let failures: [fn(&mut Cluster, usize); 3] = [
+        Cluster::disconnect_client,
+        |cluster, gateway| cluster.clients[gateway].is_paused = true,
+        // The call becomes an orphan, as when its gateway and controller fail together.
+        |cluster, gateway| {
+            cluster.run_request(gateway, 0, Request::Detach(Detach::default()));
+            cluster.disconnect_client(gateway);
+        },
+    ];
+    for fail_gateway in failures {
+        let (mut cluster, gateway, call) = start_carrier_call();
+        let load_generator = cluster.connect_client(0, Role::Client);
+        let spares = [0, 1].map(|controller| cluster.connect_client(controller, Role::Gateway));
+        let find_adoption = |cluster: &Cluster| {
+            spares
+                .iter()
+                .find_map(|spare| cluster.clients[*spare].adoptions.first().cloned())
+        };
+        cluster.advance_time(2000);
+        assert_eq!(find_adoption(&cluster), None);
+
+        fail_gateway(&mut cluster, gateway);
+        cluster.wait_until(|cluster| find_adoption(cluster).is_some());
+        let adoption = find_adoption(&cluster).unwrap();
+        assert_eq!(
+            (
+                adoption.call_id,
+                &adoption.resume_token,
+                &adoption.carrier_state[..]
+            ),
+            (call.call_id, &call.resume_token, DIALOG_STATE)
+        );
+        assert_eq!(cluster.clients[load_generator].adoptions, []);
+        let response = cluster.run_request(spares[1], 0, build_resume(&call, None, 1));
+        assert!(
+            matches!(&response, Response::Resumed(resumed) if resumed.carrier_state() == DIALOG_STATE),
+            "{response:?}"
+        );
+    }
+}
+
+#[test]
+fn fenced_owner_requests_no_adoption() {
+    let (mut cluster, gateway, call) = start_carrier_call();
+    let [spare, reconnected] =
+        [0, 1].map(|controller| cluster.connect_client(controller, Role::Gateway));
+    cluster.disconnect_client(gateway);
+    assert!(matches!(
+        cluster.run_request(reconnected, 0, build_resume(&call, Some(0), 1)),
+        Response::Resumed(_)
+    ));
+    cluster.advance_time(5000);
+    assert_eq!(cluster.clients[spare].adoptions, []);
+}
+
+#[test]
+fn drain_refuses_new_work_and_releases_every_call_for_a_resume() {
+    let mut cluster = Cluster::start(50);
+    let [first, second] = [0, 1].map(|controller| cluster.connect_client(controller, Role::Client));
+    let calls: Vec<_> = (0..40)
+        .map(|stream| cluster.open_call(first, stream))
+        .collect();
+    cluster.controllers[0].start_draining(cluster.now);
+    assert!(!cluster.controllers[0].is_drained() && !cluster.controllers[0].is_ready(cluster.now));
+    for request in [
+        Request::Open(Open::default()),
+        build_resume(&calls[0], Some(0), 1),
+    ] {
+        assert_eq!(
+            cluster.run_request(first, 40, request),
+            build_refusal(RefusalReason::Overloaded)
+        );
+    }
+    for (stream, call) in (0..).zip(&calls) {
+        assert_eq!(
+            cluster.receive_response(first, stream),
+            build_release(false)
+        );
+        assert!(matches!(
+            cluster.run_request(second, stream, build_resume(call, Some(0), 2)),
+            Response::Resumed(_)
+        ));
+    }
+    assert!(cluster.controllers[0].is_drained());
+}

@@ -1,0 +1,7 @@
+//! The controller's side of the ingest protocol, with real log replicas and workers in virtual time.
+
+mod admission;
+mod cluster;
+mod handover;
+mod ingest;
+mod takeover;
