@@ -138,6 +138,10 @@ pub struct CheckedCounts {
     pub caller_frames: u64,
     /// Agent frames.
     pub agent_frames: u64,
+    /// Committed turns.
+    pub turns: u64,
+    /// Words in the committed replies to them.
+    pub reply_words: u64,
     /// Logged changes of epoch.
     pub cancellations: u64,
     /// Payments in the ledger.
@@ -191,6 +195,8 @@ impl Findings {
         self.checked.calls += other.checked.calls;
         self.checked.caller_frames += other.checked.caller_frames;
         self.checked.agent_frames += other.checked.agent_frames;
+        self.checked.turns += other.checked.turns;
+        self.checked.reply_words += other.checked.reply_words;
         self.checked.cancellations += other.checked.cancellations;
         self.checked.frames_in_gateway_gaps += other.checked.frames_in_gateway_gaps;
         self.checked.frames_held_by_gateways += other.checked.frames_held_by_gateways;

@@ -16,6 +16,10 @@ use crate::observation::HeardRun;
 impl CallCheck<'_> {
     /// Returns the statements that she heard and that the ledger must confirm.
     pub(super) fn check_replies(&mut self) -> Vec<Statement> {
+        for step in self.iter_steps() {
+            self.findings.checked.turns += u64::from(step.step == 0);
+            self.findings.checked.reply_words += step.reply.split_whitespace().count() as u64;
+        }
         let mut replies: BTreeMap<(u32, u32), Vec<&HeardRun>> = BTreeMap::new();
         for run in self
             .observation

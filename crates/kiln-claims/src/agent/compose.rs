@@ -64,6 +64,7 @@ impl Step<'_> {
     }
 
     /// Returns a farewell, a question, or the acknowledgement of a request that is still running.
+    /// A result plays only after its acknowledgement, so acknowledgements are short.
     fn build_last_sentence(&self) -> (String, AnswerKind) {
         use AnswerKind::{Description, Digits, Open, YesNo};
         let state = &*self.state;
@@ -102,23 +103,15 @@ impl Step<'_> {
                 ("Could you say that again?", Description)
             }
             _ if self.asks_to_repeat => ("Could you say that again?", Open),
-            Phase::VerifyingPolicy => (
-                "Thank you, I am looking up that policy for you now. One moment please.",
-                Open,
-            ),
+            Phase::VerifyingPolicy => ("One moment while I find that policy.", Open),
             Phase::AwaitingDescription => ("Please tell me what happened.", Description),
-            Phase::OpeningClaim => (
-                "I am sorry to hear that. One moment while I open your claim.",
-                Open,
-            ),
-            Phase::ClaimOpen(_) if state.payout == Payout::Committed => (
-                "Thank you, I am arranging that payment for you. One moment please.",
-                Open,
-            ),
-            Phase::ClaimOpen(_) if !state.topics.is_empty() => (
-                "Let me check that in our claims system for you. One moment please.",
-                Open,
-            ),
+            Phase::OpeningClaim => ("One moment while I open your claim.", Open),
+            Phase::ClaimOpen(_) if state.payout == Payout::Committed => {
+                ("Thank you. One moment while I arrange that payment.", Open)
+            }
+            Phase::ClaimOpen(_) if !state.topics.is_empty() => {
+                ("One moment while I check that.", Open)
+            }
             Phase::ClaimOpen(_) => ("Can I help with anything else?", Open),
         };
         (sentence.into(), answer_kind)

@@ -111,9 +111,7 @@ impl Notice {
             (Self::PolicyVerified, Phase::AwaitingDescription | Phase::OpeningClaim) => {
                 format!("I found policy {}.", spell_digits(&state.policy_number))
             }
-            (Self::ClaimOpened, Phase::ClaimOpen(_)) => {
-                "Your claim is open, with your description on file.".into()
-            }
+            (Self::ClaimOpened, Phase::ClaimOpen(_)) => "I am so sorry. Your claim is open.".into(),
             (Self::Status, Phase::ClaimOpen(_)) => {
                 "Your claim has been assessed and accepted for settlement.".into()
             }

@@ -41,7 +41,10 @@ fn call_runs_from_greeting_to_goodbye() {
         (Ending::HangUp, 1)
     );
 
-    // The reference profile's `tts` load assumes this mean.
+    // The reference profile's `tts` load assumes 14 words a reply. This mean leaves out the
+    // acknowledgements, which add to it.
+    call.replies
+        .retain(|reply| !classify_reply(reply).is_awaiting_result);
     let word_count: usize = call
         .replies
         .iter()
