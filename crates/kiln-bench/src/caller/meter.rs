@@ -162,9 +162,8 @@ impl TurnMeter {
         } else if let (Some(barge_in_time), Some(frame)) = (self.barge_in_time, &self.last_frame)
             && time > frame.time + MAX_FRAME_SPACING
         {
-            let duration = frame
-                .time
-                .saturating_sub(barge_in_time + self.round_trip_delay);
+            // From the start of her first frame to the end of the agent's last.
+ let duration = (frame.time + FRAME_DURATION * 2).saturating_sub(barge_in_time + self.round_trip_delay);
             timeline.push((frame.time, CallEvent::AgentYielded(duration)));
             if let Some(turn) = self.current_turn.as_mut().or(self.open_turns.last_mut()) {
                 turn.barge_in_silence = Some(duration);
