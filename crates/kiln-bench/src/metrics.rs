@@ -125,7 +125,9 @@ define_mergeable! {
         pub cut_offs: u64,
         /// Turns in which agent audio started between sentences or before a self-correction.
         pub early_starts: u64,
-        /// Turns whose reply had a gap.
+        /// Number of turns whose reply belongs to this set; a fault can start in between.
+        pub exchange_count: u64,
+        /// Those of `exchange_count` whose reply had a gap.
         pub stutters: u64,
         /// Turns in which a fixed prompt preceded the reply.
         pub fillers: u64,
@@ -152,7 +154,10 @@ define_mergeable! {
 
 /// The groups that a turn is counted in.
 pub(crate) struct TurnLabels<'a> {
+    /// The period of the wait for the reply.
     pub period: Period,
+    /// The period of the whole exchange, which differs if a fault began during the reply.
+    pub reply_period: Period,
     pub warm_up_end: Duration,
     pub caller_type: &'a str,
     pub trunk: &'a str,
@@ -168,11 +173,29 @@ impl Metrics {
             .entry(get_window_index(turn.end_time))
             .or_default()
             .record_or_infinite(latency);
-        match labels.period {
-            Period::WarmUp => self.warm_up_turns.record_turn(turn),
-            Period::Fault => self.fault_turns.record_turn(turn),
+        if labels.period == Period::Steady {
+            let window_index = get_window_index(turn.end_time - labels.warm_up_end);
+            self.windows
+                .entry(window_index)
+                .or_default()
+                .record_or_infinite(latency);
+        }
+        self.update_groups(labels.period, turn, labels, TurnMetrics::record_turn);
+        self.update_groups(labels.reply_period, turn, labels, TurnMetrics::record_reply);
+    }
+
+    fn update_groups(
+        &mut self,
+        period: Period,
+        turn: &TurnMeasurement,
+        labels: &TurnLabels,
+        update: fn(&mut TurnMetrics, &TurnMeasurement),
+    ) {
+        match period {
+            Period::WarmUp => update(&mut self.warm_up_turns, turn),
+            Period::Fault => update(&mut self.fault_turns, turn),
             Period::Steady => {
-                self.steady_turns.record_turn(turn);
+                update(&mut self.steady_turns, turn);
                 let tool_use = if turn.kind.uses_tool() {
                     "tool"
                 } else {
@@ -183,13 +206,8 @@ impl Metrics {
                     (&mut self.by_trunk, labels.trunk),
                     (&mut self.by_tool_use, tool_use),
                 ] {
-                    split.entry(key.to_owned()).or_default().record_turn(turn);
+                    update(split.entry(key.to_owned()).or_default(), turn);
                 }
-                let window_index = get_window_index(turn.end_time - labels.warm_up_end);
-                self.windows
-                    .entry(window_index)
-                    .or_default()
-                    .record_or_infinite(latency);
             }
         }
     }
@@ -204,32 +222,38 @@ impl Metrics {
 }
 
 impl TurnMetrics {
+    /// Records what is known when the reply starts.
     fn record_turn(&mut self, turn: &TurnMeasurement) {
         self.count += 1;
         self.cut_offs += u64::from(turn.is_cut_off);
         self.early_starts += u64::from(turn.is_early_start);
-        self.stutters += u64::from(turn.has_stutter);
         self.fillers += u64::from(turn.has_filler);
         self.unanswered += u64::from(turn.reply_delay.is_none());
         self.sentence_pauses += turn.sentence_pause_count;
         self.mid_sentence_pauses += turn.mid_sentence_pause_count;
+        self.voice_to_voice
+            .record_or_infinite(turn.get_voice_to_voice());
+        if let Some(duration) = turn.barge_in_silence {
+            self.barge_in_silence.record(duration);
+        }
+    }
+
+    /// Records the rest of the exchange.
+    fn record_reply(&mut self, turn: &TurnMeasurement) {
+        self.exchange_count += 1;
+        self.stutters += u64::from(turn.has_stutter);
         if turn.is_reply_complete {
             self.complete_replies += 1;
             self.reply_words += turn.reply_word_count;
         }
-        self.voice_to_voice
-            .record_or_infinite(turn.get_voice_to_voice());
         if turn.kind.uses_tool() && (turn.answer_delay.is_some() || turn.is_answer_missing) {
             self.answer
                 .record_or_infinite(turn.answer_delay.filter(|_| !turn.is_cut_off));
-        }
-        if let Some(duration) = turn.barge_in_silence {
-            self.barge_in_silence.record(duration);
         }
         self.dead_air.record(turn.dead_air);
     }
 }
 
-pub(crate) fn get_window_index(time: Duration) -> u64 {
+fn get_window_index(time: Duration) -> u64 {
     time.as_secs() / WINDOW.as_secs()
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiln_claims::{HeardReply, classify_reply};
+use kiln_claims::{HeardReply, Question, classify_reply};
 use kiln_protocol::{Epoch, UNKNOWN_WORD};
 
 use super::{HeardFrame, MAX_FRAME_SPACING};
@@ -124,6 +124,10 @@ impl Listener {
     /// Returns whether the agent has asked a question or ended the conversation, and is silent.
     pub fn is_reply_complete(&self) -> bool {
         !self.is_agent_speaking() && (self.reply.question.is_some() || self.reply.is_call_ending)
+    }
+
+    pub fn is_prompted(&self) -> bool {
+        self.reply.question == Some(Question::StillThere)
     }
 
     /// Returns the meaning of the words heard so far, and clears them.

@@ -23,6 +23,8 @@ const DISTURBANCE_WINDOW: Duration = Duration::from_millis(100);
 pub(crate) struct TurnMeasurement {
     pub kind: TurnKind,
     pub end_time: Duration,
+    /// When the next turn started or the call ended.
+    pub exchange_end_time: Duration,
     /// `None` if the turn is unanswered.
     pub reply_delay: Option<Duration>,
     pub answer_delay: Option<Duration>,
@@ -55,6 +57,7 @@ impl TurnMeasurement {
         Self {
             kind: utterance.kind,
             end_time: Duration::ZERO,
+            exchange_end_time: Duration::ZERO,
             reply_delay: None,
             answer_delay: None,
             is_answer_missing: false,
@@ -133,7 +136,7 @@ impl TurnMeter {
         };
         for mut turn in self.open_turns.extract_if(.., is_finished) {
             turn.is_reply_complete = !is_barge_in && turn.reply_word_count > 0;
-            finish_turn(turn, &mut self.finished_turns, timeline);
+            finish_turn(turn, time, &mut self.finished_turns, timeline);
         }
         self.current_turn = Some(TurnMeasurement::new(utterance));
         self.barge_in_time = is_barge_in.then_some(time);
@@ -163,7 +166,8 @@ impl TurnMeter {
             && time > frame.time + MAX_FRAME_SPACING
         {
             // From the start of her first frame to the end of the agent's last.
- let duration = (frame.time + FRAME_DURATION * 2).saturating_sub(barge_in_time + self.round_trip_delay);
+            let duration = (frame.time + FRAME_DURATION * 2)
+                .saturating_sub(barge_in_time + self.round_trip_delay);
             timeline.push((frame.time, CallEvent::AgentYielded(duration)));
             if let Some(turn) = self.current_turn.as_mut().or(self.open_turns.last_mut()) {
                 turn.barge_in_silence = Some(duration);
@@ -315,7 +319,7 @@ impl TurnMeter {
                 self.schedule.get_time_with_quorum(turn.end_time..time) > REPLY_TIMEOUT;
             if turn.reply_delay.is_some() || is_overdue || reason.is_platform_failure() {
                 turn.is_answer_missing = reason.is_platform_failure();
-                finish_turn(turn, &mut self.finished_turns, timeline);
+                finish_turn(turn, time, &mut self.finished_turns, timeline);
             }
         }
     }
@@ -323,9 +327,11 @@ impl TurnMeter {
 
 fn finish_turn(
     mut turn: TurnMeasurement,
+    time: Duration,
     finished_turns: &mut Vec<TurnMeasurement>,
     timeline: &mut Timeline,
 ) {
+    turn.exchange_end_time = time;
     if turn.reply_delay.is_none() {
         turn.is_answer_missing = true;
         timeline.push((turn.end_time, CallEvent::Unanswered));

@@ -21,6 +21,8 @@ use crate::timeline::{CallEvent, EndReason, Timeline};
 /// Agent frames further apart than this have over 60 ms of silence between them.
 const MAX_FRAME_SPACING: Duration = Duration::from_millis(80);
 const NOISE_BURST_DURATION: Duration = Duration::from_millis(200);
+/// Limit on the response delay after "are you still there?", which a longer one would provoke again.
+const MAX_PROMPTED_DELAY: Duration = Duration::from_secs(1);
 /// Silence after a reply with an unintelligible word, before the caller takes the turn anyway.
 const MISSED_WORD_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -209,7 +211,12 @@ impl<B: Behavior> Caller<B> {
                 .max(self.listener.get_last_audio_time() + FRAME_DURATION * 2),
         );
         if self.listener.is_reply_complete() {
-            (silence >= self.reaction.response_delay)
+            let max_delay = if self.listener.is_prompted() {
+                MAX_PROMPTED_DELAY
+            } else {
+                Duration::MAX
+            };
+            (silence >= self.reaction.response_delay.min(max_delay))
                 .then(|| self.start_turn(time, false))
                 .transpose()
         } else if self.listener.has_missed_word && silence >= MISSED_WORD_TIMEOUT {

@@ -17,9 +17,9 @@ use crate::speech::{Composer, TurnKind, Utterance};
 const INITIAL_REPLY_LENGTH: Duration = Duration::from_secs(6);
 /// Assumed voice-to-voice time, as part of the length of an exchange.
 const NOMINAL_REPLY_DELAY: Duration = Duration::from_millis(650);
-/// The payout is due at least this long before the run ends: the exchange in progress, the request
-/// and the offer all precede her approval.
-const PAYOUT_LEAD_TIME: Duration = Duration::from_secs(25);
+/// The payout is due at least this long before the run ends: the exchange in progress, the request,
+/// the offer and her approval must all fit.
+const PAYOUT_LEAD_TIME: Duration = Duration::from_secs(40);
 /// Requests for the payout in one call, after which the caller stops asking.
 const MAX_PAYOUT_REQUESTS: u32 = 8;
 

@@ -386,6 +386,7 @@ fn record_turns(
         let labels = TurnLabels {
             // A turn that a fault caught while it waited for its reply belongs to the fault.
             period: schedule.get_interval_period(turn.end_time, turn.get_wait_end()),
+            reply_period: schedule.get_interval_period(turn.end_time, turn.exchange_end_time),
             warm_up_end: schedule.get_warm_up_end(),
             caller_type: workload
                 .caller_types

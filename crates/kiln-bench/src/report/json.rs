@@ -177,7 +177,7 @@ fn describe_turns(turns: &TurnMetrics) -> Value {
         "count": turns.count,
         "cut_off_rate": divide_counts(turns.cut_offs, turns.count),
         "early_start_rate": divide_counts(turns.early_starts, turns.count),
-        "stutter_rate": divide_counts(turns.stutters, turns.count),
+        "stutter_rate": divide_counts(turns.stutters, turns.exchange_count),
         "filler_rate": divide_counts(turns.fillers, turns.count),
         "unanswered_rate": divide_counts(turns.unanswered, turns.count),
     })

@@ -227,3 +227,6 @@ fn judge_totals(totals: &Totals, problems: &[String]) -> Verdict {
 fn divide_counts(count: u64, total: u64) -> f64 {
     count as f64 / total as f64
 }
+
+#[cfg(test)]
+mod tests;

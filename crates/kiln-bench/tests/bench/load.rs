@@ -5,19 +5,42 @@ use std::time::Duration;
 use kiln_bench::timeline::{CallEvent, EndReason};
 use kiln_bench::{Shard, Workload};
 
-use crate::platform::{Behavior, Outcome, assert_near, build_fluent_workload, play_shard, play_workload};
+use crate::platform::{
+    Behavior, Outcome, assert_near, build_fluent_workload, play_shard, play_workload,
+};
 
 fn build_behavior() -> Behavior {
-    Behavior { reply_frames: 25, yield_frames: 15, ..Behavior::default() }
+    Behavior {
+        reply_frames: 25,
+        yield_frames: 15,
+        ..Behavior::default()
+    }
 }
 
 #[test]
 fn closed_loop_ramps_up_and_holds_its_target() {
     let outcome = play_workload(&build_fluent_workload(), 100, build_behavior());
     assert_near(outcome.metrics.calls.connected_s / 90.0, 100.0, 0.01);
-    assert_eq!(outcome.dials.iter().filter(|dial| dial.time < Duration::from_secs(15)).count(), 50);
-    assert_near(outcome.dials.iter().filter(|dial| dial.zone == 0).count() as f64 / outcome.dials.len() as f64, 0.65, 0.12);
-    assert!(outcome.calls.iter().any(|call| call.end_reason == EndReason::Completed));
+    assert_eq!(
+        outcome
+            .dials
+            .iter()
+            .filter(|dial| dial.time < Duration::from_secs(15))
+            .count(),
+        50
+    );
+    assert_near(
+        outcome.dials.iter().filter(|dial| dial.zone == 0).count() as f64
+            / outcome.dials.len() as f64,
+        0.65,
+        0.12,
+    );
+    assert!(
+        outcome
+            .calls
+            .iter()
+            .any(|call| call.end_reason == EndReason::Completed)
+    );
 }
 
 #[test]
@@ -26,7 +49,16 @@ fn open_loop_dials_at_its_rate_whatever_the_platform_does() {
     for phase in &mut workload.phases {
         (phase.concurrency_fraction, phase.arrival_fraction_per_s) = (None, Some(0.1));
     }
-    let counts = play_workload(&workload, 500, Behavior { refuses_calls: true, ..build_behavior() }).metrics.calls;
+    let counts = play_workload(
+        &workload,
+        500,
+        Behavior {
+            refuses_calls: true,
+            ..build_behavior()
+        },
+    )
+    .metrics
+    .calls;
     assert_near((counts.offered - counts.redials) as f64, 6000.0, 250.0);
     assert!(counts.redials > 4000);
     assert_eq!((counts.refused, counts.admitted), (counts.offered, 0));
@@ -38,15 +70,29 @@ fn shards_play_the_same_callers_as_one_generator() {
     workload.phases = Workload::get_stock("overload").unwrap().phases;
     workload.phases[3].arrival_fraction_per_s = Some(0.05);
     let summarize = |outcomes: &[Outcome]| {
-        let mut caller_numbers: Vec<_> = outcomes.iter().flat_map(|outcome| &outcome.dials).map(|dial| dial.caller_number.clone()).collect();
-        let events = outcomes.iter().flat_map(|outcome| &outcome.calls).flat_map(|call| &call.timeline);
-        let mut turns: Vec<_> = events.filter(|(_, event)| matches!(event, CallEvent::TurnStarted(_))).map(|(_, event)| event.to_string()).collect();
+        let mut caller_numbers: Vec<_> = outcomes
+            .iter()
+            .flat_map(|outcome| &outcome.dials)
+            .map(|dial| dial.caller_number.clone())
+            .collect();
+        let events = outcomes
+            .iter()
+            .flat_map(|outcome| &outcome.calls)
+            .flat_map(|call| &call.timeline);
+        let mut turns: Vec<_> = events
+            .filter(|(_, event)| matches!(event, CallEvent::TurnStarted(_)))
+            .map(|(_, event)| event.to_string())
+            .collect();
         caller_numbers.sort();
         turns.sort();
         (caller_numbers, turns)
     };
-    let shards = [0, 1, 2].map(|index| play_shard(&workload, 6, build_behavior(), Shard::ALL.split(index, 3)));
-    assert_eq!(summarize(&shards), summarize(&[play_workload(&workload, 6, build_behavior())]));
+    let shards = [0, 1, 2]
+        .map(|index| play_shard(&workload, 6, build_behavior(), Shard::ALL.split(index, 3)));
+    assert_eq!(
+        summarize(&shards),
+        summarize(&[play_workload(&workload, 6, build_behavior())])
+    );
 }
 
 #[test]
@@ -57,7 +103,11 @@ fn caller_approves_one_payout_before_her_call_ends() {
         caller_type.call_duration_s = kiln_models::LogNormal::new(20.0, 80.0).unwrap();
     }
     let outcome = play_workload(&workload, 10, build_behavior());
-    let completed_calls: Vec<_> = outcome.calls.iter().filter(|call| call.end_reason == EndReason::Completed).collect();
+    let completed_calls: Vec<_> = outcome
+        .calls
+        .iter()
+        .filter(|call| call.end_reason == EndReason::Completed)
+        .collect();
     assert!(completed_calls.len() >= 10);
     for call in completed_calls {
         let approvals = call.timeline.iter().filter(|(_, event)| matches!(event, CallEvent::TurnStarted(text) if text.split([' ', '.']).next() == Some("yes")));
@@ -71,10 +121,25 @@ fn disconnected_trunk_ends_its_calls_without_counting_them_as_dropped() {
     workload.faults = vec![toml::from_str("at_s = 50\nduration_s = 20\naction = 'disconnect'\nrole = 'trunk'\ntrunk = 'carrier_a'").unwrap()];
     let outcome = play_workload(&workload, 30, build_behavior());
     let outage = Duration::from_secs(50)..Duration::from_secs(70);
-    assert!(!outcome.dials.iter().any(|dial| dial.zone == 0 && outage.contains(&dial.time)));
-    assert!(outcome.calls.iter().filter(|call| call.end_reason == EndReason::TrunkFailure).count() > 10);
+    assert!(
+        !outcome
+            .dials
+            .iter()
+            .any(|dial| dial.zone == 0 && outage.contains(&dial.time))
+    );
+    assert!(
+        outcome
+            .calls
+            .iter()
+            .filter(|call| call.end_reason == EndReason::TrunkFailure)
+            .count()
+            > 10
+    );
     assert_eq!(outcome.metrics.calls.dropped, 0);
     // The fault window, from 50 to 80 s, is windows 2 to 4 after warm-up.
     assert!(outcome.metrics.fault_turns.count > 0);
-    assert_eq!(outcome.metrics.windows.keys().copied().collect::<Vec<_>>(), [0, 1, 5, 6, 7, 8]);
+    assert_eq!(
+        outcome.metrics.windows.keys().copied().collect::<Vec<_>>(),
+        [0, 1, 5, 6, 7, 8]
+    );
 }

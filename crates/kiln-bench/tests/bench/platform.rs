@@ -4,8 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kiln_bench::metrics::Metrics;
-use kiln_bench::transport::{CallKey, Disconnection, Transport, TransportEvent, TransportEventKind};
-use kiln_bench::{FinishedCall, Generator, GeneratorOutput, GeneratorSettings, Schedule, Shard, Workload};
+use kiln_bench::transport::{
+    CallKey, Disconnection, Transport, TransportEvent, TransportEventKind,
+};
+use kiln_bench::{
+    FinishedCall, Generator, GeneratorOutput, GeneratorSettings, Schedule, Shard, Workload,
+};
 use kiln_claims::{Intent, classify_utterance};
 use kiln_models::script::{AgentWordFrame, ScriptEncoder, ScriptFrame, decode_word};
 use kiln_models::{LogNormal, Profile};
@@ -53,14 +57,18 @@ impl Call {
                     word_index,
                     position,
                     frame_count: WORD_FRAMES,
-                    frame_index: u32::from(word_index) * u32::from(WORD_FRAMES) + u32::from(position),
+                    frame_index: u32::from(word_index) * u32::from(WORD_FRAMES)
+                        + u32::from(position),
                     is_fixed_prompt: step.is_none(),
                     turn: step.map_or(0, |_| self.turn),
                     step: step.unwrap_or(0),
                     ..Default::default()
                 })
             }));
-            self.playout.extend(std::iter::repeat_n(None, if word_index == 0 { gap_frames } else { 0 }));
+            self.playout.extend(std::iter::repeat_n(
+                None,
+                if word_index == 0 { gap_frames } else { 0 },
+            ));
         }
     }
 
@@ -72,11 +80,20 @@ impl Call {
         let result = match classify_utterance(&std::mem::take(&mut self.transcript)) {
             Intent::Payout => "Our offer is 900 pounds. Do you approve?",
             Intent::Approve => "900 pounds has been paid. Anything else?",
-            Intent::Goodbye => return self.queue_speech("Thank you. Goodbye.", Some(0), behavior.gap_frames),
-            _ => return self.queue_speech("I have noted that. Is there anything else?", Some(0), behavior.gap_frames),
+            Intent::Goodbye => {
+                return self.queue_speech("Thank you. Goodbye.", Some(0), behavior.gap_frames);
+            }
+            _ => {
+                return self.queue_speech(
+                    "I have noted that. Is there anything else?",
+                    Some(0),
+                    behavior.gap_frames,
+                );
+            }
         };
         self.queue_speech(ACKNOWLEDGEMENT, Some(0), behavior.gap_frames);
-        self.playout.extend(std::iter::repeat_n(None, behavior.tool_frames));
+        self.playout
+            .extend(std::iter::repeat_n(None, behavior.tool_frames));
         self.queue_speech(result, Some(1), 0);
     }
 }
@@ -99,7 +116,11 @@ pub struct Dial {
 
 impl Platform {
     fn push_event(&mut self, call: CallKey, kind: TransportEventKind) {
-        self.events.push_back(TransportEvent { call, time: self.now, kind });
+        self.events.push_back(TransportEvent {
+            call,
+            time: self.now,
+            kind,
+        });
     }
 }
 
@@ -113,14 +134,21 @@ impl Transport for Platform {
     }
 
     fn dial(&mut self, key: CallKey, caller_number: &str, zone: u32) {
-        self.dials.push(Dial { time: self.now - Timestamp::ZERO, caller_number: caller_number.to_owned(), zone });
+        self.dials.push(Dial {
+            time: self.now - Timestamp::ZERO,
+            caller_number: caller_number.to_owned(),
+            zone,
+        });
         if self.behavior.refuses_calls {
             return self.push_event(key, TransportEventKind::Released("refused".to_owned()));
         }
         let mut call = Call::default();
         call.queue_speech("What is your policy number?", None, 0);
         self.calls.insert(key.0, call);
-        self.push_event(key, TransportEventKind::Answered(CallId::new(0, 0, self.dials.len() as u64)));
+        self.push_event(
+            key,
+            TransportEventKind::Answered(CallId::new(0, 0, self.dials.len() as u64)),
+        );
     }
 
     /// Each caller frame clocks out one agent frame.
@@ -137,14 +165,25 @@ impl Transport for Platform {
             }
         } else {
             (call.silent_frames, call.speech_frames) = (call.silent_frames + 1, 0);
-            if call.silent_frames == self.behavior.reply_frames && classify_utterance(&call.transcript.replace("mm-hmm", "").replace("uh-huh", "")) != Intent::Unrecognized {
+            if call.silent_frames == self.behavior.reply_frames
+                && classify_utterance(&call.transcript.replace("mm-hmm", "").replace("uh-huh", ""))
+                    != Intent::Unrecognized
+            {
                 call.queue_reply(&self.behavior);
             }
         }
-        let acknowledged_count = call.frame_count.saturating_sub(self.behavior.acknowledgement_lag_frames);
+        let acknowledged_count = call
+            .frame_count
+            .saturating_sub(self.behavior.acknowledgement_lag_frames);
         if let Some(word) = call.playout.pop_front().flatten() {
             let audio = self.encoder.encode_frame(&ScriptFrame::Agent(word));
-            self.push_event(key, TransportEventKind::AgentFrame { audio, position: None });
+            self.push_event(
+                key,
+                TransportEventKind::AgentFrame {
+                    audio,
+                    position: None,
+                },
+            );
         }
         self.push_event(key, TransportEventKind::Acknowledged(acknowledged_count));
         true
@@ -170,7 +209,12 @@ pub fn play_workload(workload: &Workload, rated_calls: u32, behavior: Behavior) 
     play_shard(workload, rated_calls, behavior, Shard::ALL)
 }
 
-pub fn play_shard(workload: &Workload, rated_calls: u32, behavior: Behavior, shard: Shard) -> Outcome {
+pub fn play_shard(
+    workload: &Workload,
+    rated_calls: u32,
+    behavior: Behavior,
+    shard: Shard,
+) -> Outcome {
     let mut generator = Generator::new(&GeneratorSettings {
         workload: workload.clone(),
         schedule: Schedule::new(workload, rated_calls, 1.0),
@@ -179,7 +223,14 @@ pub fn play_shard(workload: &Workload, rated_calls: u32, behavior: Behavior, sha
         shard,
         number_prefix: 0,
     });
-    let mut platform = Platform { behavior, now: Timestamp::ZERO, calls: BTreeMap::new(), events: VecDeque::new(), encoder: ScriptEncoder::new(1), dials: Vec::new() };
+    let mut platform = Platform {
+        behavior,
+        now: Timestamp::ZERO,
+        calls: BTreeMap::new(),
+        events: VecDeque::new(),
+        encoder: ScriptEncoder::new(1),
+        dials: Vec::new(),
+    };
     let mut calls = Vec::new();
     while !generator.is_finished() {
         if platform.events.is_empty() {
@@ -192,7 +243,11 @@ pub fn play_shard(workload: &Workload, rated_calls: u32, behavior: Behavior, sha
             }
         }
     }
-    Outcome { metrics: generator.get_metrics().clone(), calls, dials: platform.dials }
+    Outcome {
+        metrics: generator.get_metrics().clone(),
+        calls,
+        dials: platform.dials,
+    }
 }
 
 /// Returns `peak` with ideal lines and callers who never pause, interrupt or hang up early.
@@ -200,7 +255,11 @@ pub fn build_fluent_workload() -> Workload {
     let mut workload = Workload::get_stock("peak").unwrap();
     let zero = LogNormal::new(0.0, 0.0).unwrap();
     for trunk in workload.trunks.values_mut() {
-        (trunk.jitter_ms, trunk.loss_probability, trunk.noise_bursts_per_min) = (zero, 0.0, 0.0);
+        (
+            trunk.jitter_ms,
+            trunk.loss_probability,
+            trunk.noise_bursts_per_min,
+        ) = (zero, 0.0, 0.0);
     }
     for caller_type in workload.caller_types.values_mut() {
         caller_type.digit_pause_ms = zero;
@@ -215,5 +274,8 @@ pub fn build_fluent_workload() -> Workload {
 
 #[track_caller]
 pub fn assert_near(actual: f64, expected: f64, tolerance: f64) {
-    assert!((actual - expected).abs() <= tolerance, "{actual} is not within {tolerance} of {expected}");
+    assert!(
+        (actual - expected).abs() <= tolerance,
+        "{actual} is not within {tolerance} of {expected}"
+    );
 }

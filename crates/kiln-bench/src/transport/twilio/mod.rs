@@ -155,7 +155,7 @@ impl TwilioTransport {
         Ok(())
     }
 
-    fn read_stream(&mut self, key: CallKey, is_closed: bool) -> Result<()> {
+    fn read_stream(&mut self, key: CallKey) -> Result<()> {
         let Some(call) = self.calls.get_mut(key.0) else {
             return Ok(());
         };
@@ -193,11 +193,7 @@ impl TwilioTransport {
                 (call.attempts, call.deadline) = (None, None);
             }
         }
-        if is_closed {
-            Err(anyhow!("the gateway closed the connection"))
-        } else {
-            Ok(())
-        }
+        Ok(())
     }
 
     /// Handles the end of a stream or a failed request: tries again, or releases the call.
@@ -356,7 +352,9 @@ impl NetworkTransport for TwilioTransport {
             .filter(|event| event.token() != WAKER_TOKEN)
         {
             let key = CallKey(event.token().0);
-            if let Err(error) = self.read_stream(key, event.is_read_closed()) {
+            // The first pass stops at a short read, before it would see the end of the stream.
+            let pass_count = if event.is_read_closed() { 2 } else { 1 };
+            if let Err(error) = (0..pass_count).try_for_each(|_| self.read_stream(key)) {
                 self.handle_failure(key, &error);
             }
         }

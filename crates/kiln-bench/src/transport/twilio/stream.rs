@@ -157,7 +157,11 @@ impl MediaStream {
         while let Some(socket) = &mut self.socket {
             let text = match socket.read() {
                 Ok(Message::Text(text)) => text,
-                Ok(Message::Close(_)) => bail!("the gateway closed the stream"),
+                Ok(Message::Close(_)) => {
+                    // Sends the reply to the close.
+                    let _ = socket.flush();
+                    bail!("the gateway closed the stream");
+                }
                 Ok(_) => continue,
                 Err(error) => return ignore_would_block(error),
             };

@@ -1,0 +1,168 @@
+use std::time::Duration;
+
+use kiln_check::ViolationKey;
+
+use super::*;
+use crate::Shard;
+
+/// Builds one shard of two, with 100 turns of `latency_ms`, as read back from its file.
+fn build_part(seed: u64, index: u32, latency_ms: u64) -> Measurements {
+    let processes = ["gateway", "controller", "log", "worker"]
+        .map(|role| (role.to_owned(), 3))
+        .into();
+    let mut part = Measurements::new(RunDescription {
+        calls: 10,
+        measured_s: 90.0,
+        mean_target: Some(10.0),
+        processes,
+        ..Default::default()
+    });
+    (part.seed, part.shard) = (seed, Shard { index, count: 2 });
+    part.add_check(kiln_check::Report::default()).unwrap();
+    let callers = &mut part.totals.callers;
+    (
+        callers.calls.offered,
+        callers.calls.admitted,
+        callers.calls.connected_s,
+    ) = (5, 5, 450.0);
+    for _ in 0..100 {
+        callers
+            .steady_turns
+            .voice_to_voice
+            .record(Duration::from_millis(latency_ms));
+        callers
+            .windows
+            .entry(index.into())
+            .or_default()
+            .record(Duration::from_millis(latency_ms));
+    }
+    serde_json::from_str(&serde_json::to_string(&part).unwrap()).unwrap()
+}
+
+fn build_report(change: impl FnOnce(&mut Measurements)) -> Report {
+    let mut part = build_part(1, 1, 900);
+    change(&mut part);
+    Report::new(vec![part, build_part(1, 0, 500)]).unwrap()
+}
+
+#[test]
+fn report_has_every_stable_field() {
+    let json = build_report(|_| {}).to_json();
+    let latency = "p50 p90 p99 count";
+    for (object, fields) in [
+        ("calls", "offered admitted refused dropped mean_concurrent"),
+        ("processes", "gateway controller log worker"),
+        ("cpu_cores", "gateway controller log worker generator"),
+        ("voice_to_voice_ms", "p50 p90 p99 count worst_window_p90"),
+        ("voice_to_voice_fault_ms", latency),
+        ("answer_ms", latency),
+        ("barge_in_silence_ms", latency),
+        ("frame_ack_ms", latency),
+        ("failover_ms", latency),
+        (
+            "turns",
+            "count cut_off_rate early_start_rate stutter_rate filler_rate unanswered_rate",
+        ),
+        (
+            "payouts",
+            "approved paid withdrawn withdrawn_late parked retrying",
+        ),
+        (
+            "speculation",
+            "attempts miss_rate aborts_per_s dead_work_share",
+        ),
+        (
+            "checked",
+            "caller_frames agent_frames cancellations payouts",
+        ),
+        (
+            "violations",
+            "frames_lost words_lost stale_audio audio_disorder wrong_replies talk_overs",
+        ),
+        (
+            "violations",
+            "actions_uncommitted actions_duplicated actions_missing",
+        ),
+        ("faults", "scheduled applied"),
+    ] {
+        for field in fields.split(' ') {
+            assert!(
+                json[object].get(field).is_some(),
+                "{object}.{field} is missing"
+            );
+        }
+    }
+}
+
+#[test]
+fn shards_add_up_and_seeds_are_pooled() {
+    let parts = vec![
+        build_part(1, 0, 500),
+        build_part(2, 1, 900),
+        build_part(1, 1, 500),
+        build_part(2, 0, 500),
+    ];
+    let report = Report::new(parts).unwrap();
+    let json = report.to_json();
+    let get_ms = |pointer| json.pointer(pointer).unwrap().as_f64().unwrap().round();
+    assert_eq!(report.get_verdict(), Verdict::Passed);
+    assert_eq!(json["calls"]["admitted"], 20);
+    assert_eq!(json["calls"]["mean_concurrent"], 10.0);
+    assert_eq!(
+        [
+            "/voice_to_voice_ms/p50",
+            "/voice_to_voice_ms/worst_window_p90",
+            "/runs/0/voice_to_voice_ms/p90",
+            "/runs/1/voice_to_voice_ms/p90"
+        ]
+        .map(get_ms),
+        [500.0, 900.0, 500.0, 900.0]
+    );
+    assert!(json["failover_ms"]["p99"].is_null());
+}
+
+#[test]
+fn missing_repeated_or_unrelated_shards_are_not_accepted() {
+    assert_eq!(
+        Report::new(vec![build_part(1, 0, 500)])
+            .unwrap()
+            .get_verdict(),
+        Verdict::Invalid
+    );
+    assert!(Report::new(vec![build_part(1, 0, 500), build_part(1, 0, 500)]).is_err());
+    let mut unrelated = build_part(1, 1, 500);
+    unrelated.description.calls = 20;
+    assert!(Report::new(vec![build_part(1, 0, 500), unrelated]).is_err());
+}
+
+#[test]
+fn one_late_generator_makes_the_run_invalid() {
+    let report = build_report(|part| {
+        part.totals
+            .callers
+            .generator_lateness
+            .record(Duration::from_millis(21))
+    });
+    assert_eq!(report.get_verdict(), Verdict::Invalid);
+    assert!(report.to_string().contains("generator 1 was 21 ms late"));
+}
+
+#[test]
+fn violation_in_one_shard_fails_the_run() {
+    let mut check = kiln_check::Report::default();
+    check.violations.counts.insert(ViolationKey::StaleAudio, 1);
+    let report = build_report(|part| part.add_check(check).unwrap());
+    assert_eq!(report.get_verdict(), Verdict::Violated);
+    assert!(report.to_string().contains("Violation stale_audio: 1"));
+}
+
+#[test]
+fn insufficient_progress_is_reported_without_failing_the_run() {
+    assert!(build_report(|_| {}).list_progress_failures().is_empty());
+    let report = build_report(|part| part.totals.callers.calls.refused = 1);
+    assert_eq!(
+        report.list_progress_failures(),
+        ["10.00% of calls were refused (limit 0.1%)"]
+    );
+    assert_eq!(report.get_verdict(), Verdict::Passed);
+}
