@@ -8,10 +8,10 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use crate::aligned_buffer::PAGE_BYTES;
+use crate::aligned_buffer::{AlignedBuffer, PAGE_BYTES};
 use crate::file_device::{FileDevice, SPARE_LIFETIME};
 use crate::format::Batch;
-use crate::journal::{Completion, Queues};
+use crate::journal::{Completion, MAX_BATCH_BYTES, Queues};
 use crate::scan::scan_device;
 use crate::segments::Segments;
 use crate::{Journal, Location, OpenError, ScanReport, Settings};
@@ -86,7 +86,16 @@ struct Executor {
 
 impl Executor {
     fn write_batches(&self, batches: Receiver<Batch>, delay_file: Option<&Path>) {
+        let mut staging = AlignedBuffer::with_huge_pages(MAX_BATCH_BYTES as usize);
         for mut batch in batches {
+            // A backlog is in ordinary pages. Copying it to huge pages drains it faster.
+            let is_staged =
+                !batch.buffer.is_reusable && batch.buffer.len() <= MAX_BATCH_BYTES as usize;
+            if is_staged {
+                staging.resize(0);
+                staging.extend_from_slice(&batch.buffer);
+                std::mem::swap(&mut staging, &mut batch.buffer);
+            }
             if let Some(delay) = delay_file.and_then(read_sync_delay) {
                 thread::sleep(delay);
             }
@@ -102,6 +111,9 @@ impl Executor {
                     return;
                 }
                 thread::sleep(DISK_FULL_RETRY_INTERVAL);
+            }
+            if is_staged {
+                std::mem::swap(&mut staging, &mut batch.buffer);
             }
             self.send_completion(Completion::Written(batch));
         }
