@@ -1,1 +1,84 @@
-//! The `kiln-admin` crate.
+//! Operating a cluster: call search and export, parked actions, erasure, the web console with its
+//! admin API, and each node's monitoring endpoint.
+//!
+//! The commands and the API share [`Admin`], which reads the log replicas and the archive. It
+//! sends nothing to controllers or workers.
+
+pub mod console;
+pub mod detail;
+mod erasure;
+mod error;
+mod index;
+mod monitoring;
+mod prometheus;
+mod recording;
+mod resolution;
+mod search;
+mod settings;
+mod traces;
+
+use std::path::Path;
+use std::sync::LazyLock;
+
+use kiln_log::{CallLog, LogReader};
+use kiln_protocol::CallId;
+
+pub use erasure::ErasureReport;
+pub use error::Error;
+pub use monitoring::spawn_monitoring_endpoint;
+pub use resolution::{ActionList, AuditEntry, AuditEvent, Decision, Resolution};
+pub use search::{CallList, CallListing, CallQuery, CallState};
+pub use settings::Settings;
+
+/// Runs the console's server, tool requests and span exports.
+static RUNTIME: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(2)
+        .enable_all()
+        .build();
+    runtime.expect("cannot start the admin runtime's threads")
+});
+
+/// Administrative access to one cluster's calls. Every method blocks. Threads can share it.
+pub struct Admin {
+    settings: Settings,
+    reader: LogReader,
+    index: index::SearchIndex,
+    live_calls: search::LiveCallCache,
+}
+
+impl Admin {
+    /// Opens the search index in `index_directory`, creating it if needed. The index is a cache:
+    /// it can be deleted, and processes can share it.
+    pub fn open(
+        settings: Settings,
+        reader: LogReader,
+        index_directory: &Path,
+    ) -> Result<Self, Error> {
+        let index = index::SearchIndex::open(index_directory, reader.archive().clone())?;
+        Ok(Self {
+            settings,
+            reader,
+            index,
+            live_calls: Default::default(),
+        })
+    }
+
+    fn read_log(&self, call_id: CallId) -> Result<CallLog, Error> {
+        self.reader
+            .read_call(call_id)?
+            .ok_or_else(|| Error::NotFound(format!("call {call_id}")))
+    }
+}
+
+fn to_timestamp(unix_ms: u64) -> jiff::Timestamp {
+    jiff::Timestamp::from_millisecond(unix_ms as i64).unwrap_or(jiff::Timestamp::MAX)
+}
+
+fn to_unix_ms(timestamp: jiff::Timestamp) -> u64 {
+    timestamp.as_millisecond().max(0) as u64
+}
+
+fn read_unix_ms() -> u64 {
+    to_unix_ms(jiff::Timestamp::now())
+}

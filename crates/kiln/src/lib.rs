@@ -94,7 +94,7 @@ fn run_command(
         Command::Call(arguments) => return commands::call::run(arguments),
         Command::Wav(arguments) => return commands::wav::run(arguments),
         Command::Calls(arguments) => return commands::calls::run(arguments),
-        Command::Actions(arguments) => return commands::actions::run(arguments),
+        Command::Actions(arguments) => return commands::actions::run(arguments, build_toolbox),
         Command::Bench(arguments) => return commands::bench::run(arguments),
         Command::Simulate(arguments) => return commands::simulate::run(arguments),
         Command::Gateway(arguments) => {
@@ -113,7 +113,7 @@ fn run_command(
             nodes::claims_server::run(&arguments.load_context("claims-server", None)?)
         }
         Command::Console(arguments) => {
-            nodes::console::run(&arguments.load_context("console", None)?)
+            nodes::console::run(&arguments.load_context("console", None)?, build_toolbox)
         }
     };
     node_result.map(|()| ExitCode::SUCCESS)

@@ -1,8 +1,247 @@
 //! `kiln calls`.
 
-#[derive(clap::Args)]
-pub(crate) struct Arguments {}
+pub(super) mod output;
 
-pub(crate) fn run(_: Arguments) -> anyhow::Result<std::process::ExitCode> {
-    anyhow::bail!("not implemented yet")
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use jiff::{Span, Timestamp, Zoned, civil, tz::TimeZone};
+use kiln_admin::{Admin, CallQuery};
+use kiln_protocol::CallId;
+use kiln_protocol::frame::CallerFrame;
+use serde_json::json;
+
+use self::output::{
+    format_call, format_call_list, format_json, print_output, warn_of_unavailable_groups,
+};
+use super::ConfigArgument;
+use crate::nodes::console::{load_settings, open_admin};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Search live and archived calls, newest first
+    List(ListArguments),
+    /// Print a call's transcript as the caller heard it, and the evidence for its actions
+    Show {
+        /// The call's id
+        id: CallId,
+        /// Print JSON, with every attempt and log record
+        #[arg(long)]
+        json: bool,
+    },
+    /// Write a call to a file
+    Export {
+        /// The call's id
+        id: CallId,
+        /// FILE.wav for two-channel audio, FILE.json for the call, FILE.jsonl for its logged frames
+        file: PathBuf,
+    },
+    /// Erase recordings and transcripts, keeping tombstones and payment records
+    Erase {
+        /// The call's id
+        #[arg(required_unless_present = "caller", conflicts_with = "caller")]
+        id: Option<CallId>,
+        /// Erase every call from this number
+        #[arg(long, value_name = "NUMBER")]
+        caller: Option<String>,
+        /// Confirm the erasure, which cannot be undone
+        #[arg(long, required = true)]
+        yes: bool,
+    },
+    /// Read every archived call into the search index again
+    Reindex,
+}
+
+#[derive(clap::Args)]
+struct ListArguments {
+    /// The caller's exact number
+    #[arg(long, value_name = "NUMBER")]
+    caller: Option<String>,
+    /// Short for --label policy=NUMBER
+    #[arg(long, value_name = "NUMBER")]
+    policy: Option<String>,
+    /// Short for --label claim=ID
+    #[arg(long, value_name = "ID")]
+    claim: Option<String>,
+    /// A label that the agent set
+    #[arg(long = "label", value_name = "KEY=VALUE", value_parser = parse_label)]
+    labels: Vec<(String, String)>,
+    /// The earliest start: an age such as 2h, a local date or time, or an RFC 3339 time
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since: Option<Timestamp>,
+    /// The exclusive latest start, in the same formats
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<Timestamp>,
+    /// Continue after this call, the last of the previous page
+    #[arg(long, value_name = "ID")]
+    before: Option<CallId>,
+    /// The page size, at most 100000
+    #[arg(long, default_value_t = CallQuery::default().limit)]
+    limit: u32,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
+    let config = arguments.config.load_cluster()?.config;
+    let admin = open_admin(&config, load_settings(&config)?)?;
+    match arguments.command {
+        Command::List(arguments) => list_calls(&admin, arguments)?,
+        Command::Show { id, json: true } => print_output(&format_json(&admin.read_call(id)?)?)?,
+        Command::Show { id, json: false } => print_output(&format_call(&admin.read_call(id)?))?,
+        Command::Export { id, file } => export_call(&admin, id, &file)?,
+        Command::Erase { id, caller, .. } => {
+            return erase_calls(&admin, id, &caller.unwrap_or_default());
+        }
+        Command::Reindex => admin.rebuild_index()?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn list_calls(admin: &Admin, arguments: ListArguments) -> Result<()> {
+    let ListArguments {
+        caller,
+        policy,
+        claim,
+        labels,
+        since,
+        until,
+        before,
+        limit,
+        json,
+    } = arguments;
+    let shortcuts = [("claim", claim), ("policy", policy)]
+        .into_iter()
+        .filter_map(|(key, value)| Some((key.to_owned(), value?)));
+    let labels = shortcuts.chain(labels).collect();
+    let list = admin.search_calls(&CallQuery {
+        caller,
+        labels,
+        since,
+        until,
+        before,
+        limit,
+    })?;
+    warn_of_unavailable_groups(&list.unavailable_log_groups);
+    print_output(&if json {
+        format_json(&list)?
+    } else {
+        format_call_list(&list)
+    })
+}
+
+fn export_call(admin: &Admin, call_id: CallId, path: &Path) -> Result<()> {
+    let content = match path
+        .extension()
+        .unwrap_or_default()
+        .to_ascii_lowercase()
+        .to_str()
+    {
+        Some("wav") => admin.export_recording(call_id)?,
+        Some("json") => format_json(&admin.read_call(call_id)?)?.into_bytes(),
+        Some("jsonl") => admin
+            .read_frames(call_id)?
+            .into_iter()
+            .map(format_frame)
+            .collect::<String>()
+            .into_bytes(),
+        _ => bail!(
+            "{}: expected the extension .wav, .json or .jsonl",
+            path.display()
+        ),
+    };
+    std::fs::write(path, content).with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn format_frame(frame: CallerFrame) -> String {
+    let CallerFrame {
+        sequence,
+        leg,
+        flags,
+        keypad,
+        client_clock_us,
+        played_epoch,
+        played_frame_count,
+        audio,
+    } = frame;
+    let line = json!({
+        "leg": leg,
+        "sequence": sequence,
+        "flags": flags,
+        "keypad": keypad,
+        "client_clock_us": client_clock_us,
+        "played_epoch": played_epoch,
+        "played_frame_count": played_frame_count,
+        "audio": BASE64_STANDARD.encode(audio),
+    });
+    format!("{line}\n")
+}
+
+/// Exits with status 1 if calls may remain.
+fn erase_calls(admin: &Admin, call_id: Option<CallId>, caller: &str) -> Result<ExitCode> {
+    let report = call_id.map_or_else(
+        || admin.erase_caller(caller),
+        |call_id| admin.erase_call(call_id),
+    )?;
+    warn_of_unavailable_groups(&report.unavailable_log_groups);
+    for call_id in &report.live_calls {
+        eprintln!("warning: call {call_id} is not archived yet; repeat the command after it ends");
+    }
+    print_output(&format!("Calls erased: {}\n", report.erased_calls.len()))?;
+    let is_complete = report.live_calls.is_empty() && report.unavailable_log_groups.is_empty();
+    Ok(if is_complete {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
+}
+
+fn parse_label(text: &str) -> Result<(String, String)> {
+    let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
+    Ok((key.to_owned(), value.to_owned()))
+}
+
+fn parse_time(text: &str) -> Result<Timestamp> {
+    let parse_local_time = |_| {
+        text.parse::<civil::DateTime>()?
+            .to_zoned(TimeZone::system())
+            .map(Timestamp::from)
+    };
+    let parse_age = |_| {
+        Zoned::now()
+            .checked_sub(text.parse::<Span>()?.abs())
+            .map(Timestamp::from)
+    };
+    text.parse()
+        .or_else(parse_local_time)
+        .or_else(parse_age)
+        .context("expected an age such as 2h, a date such as 2027-01-08, or an RFC 3339 time")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn times_are_ages_dates_or_timestamps() {
+        assert_eq!(
+            parse_time("1970-01-01T02:00:00+01:00").unwrap().as_second(),
+            3600
+        );
+        assert!(parse_time("2027-01-08").unwrap() < parse_time("2027-01-08 09:30").unwrap());
+        assert!(parse_time("3d").unwrap() < parse_time("2h").unwrap());
+        assert!(parse_time("2h ago").unwrap() < Timestamp::now());
+        assert!(parse_time("yesterday").is_err());
+    }
 }

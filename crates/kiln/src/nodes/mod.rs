@@ -9,7 +9,7 @@ pub(crate) mod worker;
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use kiln_cluster::{ClusterConfig, NodeKind, NodeSpec, Override, Port};
 use kiln_net::{Node, NodeOptions};
 use kiln_protocol::node::Stage;
@@ -85,6 +85,12 @@ impl NodeContext {
             cluster: self.config.load_access()?,
         })?;
         node.drain_on_sigterm()?;
+        if self.spec.kind.is_member() {
+            let address = self.spec.get_listen_address(Port::Metrics);
+            let settings = console::load_settings(&self.config)?;
+            kiln_admin::spawn_monitoring_endpoint(address, node.handle(), &settings)
+                .with_context(|| format!("cannot serve metrics on {address}"))?;
+        }
         tracing::info!(
             name = self.spec.name,
             version = env!("CARGO_PKG_VERSION"),
@@ -107,6 +113,7 @@ impl NodeContext {
 
 /// Validates every role's section, so that a bad setting is reported before any node starts.
 pub(crate) fn check_settings(config: &ClusterConfig) -> Result<()> {
+    console::load_settings(config)?;
     let mut nodes = config.list_nodes();
     nodes.dedup_by_key(|node| node.kind);
     nodes.into_iter().try_for_each(|spec| {

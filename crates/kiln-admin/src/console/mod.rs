@@ -1,0 +1,144 @@
+//! The console process: the admin API, the web page, and the periodic jobs behind them.
+
+mod api;
+mod assets;
+mod overview;
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::{HeaderValue, header};
+use axum::response::Response;
+use axum_server::tls_rustls::RustlsConfig;
+use kiln_agent::Toolbox;
+use kiln_cluster::Cluster;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use self::overview::{Overview, SAMPLE_INTERVAL};
+use crate::{Admin, Error, RUNTIME};
+
+const INDEX_INTERVAL: Duration = Duration::from_secs(5);
+const RETENTION_INTERVAL: Duration = Duration::from_secs(600);
+/// Further requests that read calls get 503.
+const MAX_CONCURRENT_REQUESTS: usize = 32;
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; media-src blob:; base-uri 'none'; form-action 'none'; \
+    frame-ancestors 'none'; require-trusted-types-for 'script'";
+
+/// The console's state.
+pub struct Console {
+    admin: Admin,
+    toolbox: Toolbox,
+    overview: Mutex<Overview>,
+    request_permits: Arc<Semaphore>,
+}
+
+impl Console {
+    /// Creates a console that executes resolved actions with `toolbox`.
+    pub fn new(admin: Admin, toolbox: Toolbox) -> Arc<Self> {
+        let request_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
+        Arc::new(Self {
+            admin,
+            toolbox,
+            overview: Mutex::default(),
+            request_permits,
+        })
+    }
+
+    /// Starts the threads that sample `cluster`, refresh the index, enforce retention and export
+    /// spans. They run until the process exits.
+    pub fn spawn_jobs(self: &Arc<Self>, cluster: Cluster) -> Result<(), Error> {
+        self.spawn_job("overview", SAMPLE_INTERVAL, move |console| {
+            let status = cluster.fetch_status().map_err(std::io::Error::other)?;
+            console.overview.lock().add_sample(
+                cluster.config.file.calls,
+                &cluster.nodes,
+                status,
+                std::time::Instant::now(),
+            );
+            Ok(())
+        })?;
+        self.spawn_job("index", INDEX_INTERVAL, |console| {
+            console.admin.index.refresh()
+        })?;
+        self.spawn_job("retention", RETENTION_INTERVAL, |console| {
+            console.admin.enforce_retention().map(drop)
+        })?;
+        if self.admin.settings.traces_url.is_some() {
+            let client = reqwest::Client::builder().no_proxy().build()?;
+            self.spawn_job("traces", INDEX_INTERVAL, move |console| {
+                console.admin.export_traces(&client)
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Serves requests on `listener`, with TLS if a certificate is set. Returns only on an error.
+    pub fn serve(self: Arc<Self>, listener: TcpListener) -> std::io::Result<()> {
+        listener.set_nonblocking(true)?;
+        let tls_files = self
+            .admin
+            .settings
+            .certificate_file
+            .clone()
+            .zip(self.admin.settings.key_file.clone());
+        let service = Router::new()
+            .nest("/api", api::build_router(self))
+            .merge(assets::build_router())
+            .layer(axum::middleware::map_response(add_security_headers))
+            .into_make_service();
+        RUNTIME.block_on(async {
+            match tls_files {
+                Some((certificate, key)) => {
+                    let config = RustlsConfig::from_pem_file(&certificate, &key)
+                        .await
+                        .map_err(|error| {
+                            std::io::Error::other(format!(
+                                "cannot load {} and {}: {error}",
+                                certificate.display(),
+                                key.display()
+                            ))
+                        })?;
+                    axum_server::from_tcp_rustls(listener, config)?
+                        .serve(service)
+                        .await
+                }
+                None => axum_server::from_tcp(listener)?.serve(service).await,
+            }
+        })
+    }
+
+    fn spawn_job(
+        self: &Arc<Self>,
+        name: &'static str,
+        interval: Duration,
+        job: impl Fn(&Self) -> Result<(), Error> + Send + 'static,
+    ) -> Result<(), Error> {
+        let console = self.clone();
+        thread::Builder::new().name(name.to_owned()).spawn(move || {
+            loop {
+                if let Err(error) = job(&console) {
+                    tracing::warn!(job = name, %error, "console job failed and will be retried");
+                }
+                thread::sleep(interval);
+            }
+        })?;
+        Ok(())
+    }
+}
+
+async fn add_security_headers(mut response: Response) -> Response {
+    let headers = [
+        (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CACHE_CONTROL, "no-store"),
+        (header::REFERRER_POLICY, "no-referrer"),
+    ];
+    response
+        .headers_mut()
+        .extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
+    response
+}

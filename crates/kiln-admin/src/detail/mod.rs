@@ -1,0 +1,142 @@
+//! What happened on one call, derived from its log. Times are milliseconds of logged audio.
+
+mod actions;
+mod playback;
+mod timeline;
+
+use kiln_archive::{CallSummary, LoggedRecord};
+use kiln_log::CallLog;
+use kiln_protocol::frame::{CallerFrame, parse_packed};
+use kiln_protocol::record::record::Kind;
+use kiln_protocol::record::{Record, Word};
+use kiln_protocol::{CallId, Message};
+use serde::Serialize;
+
+pub(crate) use actions::list_actions;
+pub use actions::{ActionDetail, ActionState, Evidence, Offer, ParkReason};
+pub(crate) use playback::Playback;
+pub(crate) use timeline::list_attempts;
+pub use timeline::{Attempt, CallEvent, Speaker, StageSpan, Utterance};
+
+use crate::{Admin, CallListing, CallState, Error};
+
+/// Everything that is shown or exported of a call, except its audio.
+#[derive(Clone, Debug, Serialize)]
+pub struct CallDetail {
+    /// The call's identity and search keys.
+    #[serde(flatten)]
+    pub listing: CallListing,
+    /// Whether the audio is stored. Without it, what was played is unknown and `transcript` has
+    /// only the caller's side.
+    pub has_recording: bool,
+    /// Both sides' speech as the caller heard it, by start time.
+    pub transcript: Vec<Utterance>,
+    /// Every committed or cancelled attempt at a reply.
+    pub attempts: Vec<Attempt>,
+    /// Takeovers, gaps and the end of the call.
+    pub events: Vec<CallEvent>,
+    /// Every action that a plan requested.
+    pub actions: Vec<ActionDetail>,
+    /// The log's control records, without the carrier state, which holds the resume token.
+    pub records: Vec<Record>,
+}
+
+impl Admin {
+    /// Reads one call, live or archived.
+    pub fn read_call(&self, call_id: CallId) -> Result<CallDetail, Error> {
+        let log = self.read_log(call_id)?;
+        let frames = self.read_recorded_frames(&log)?;
+        let records = decode_records(&log.records)?;
+        let playback = Playback::new(frames.as_deref().unwrap_or_default());
+        let state = match log.erased_unix_ms {
+            Some(_) => CallState::Erased,
+            None if log.is_archived => CallState::Archived,
+            None => CallState::Live,
+        };
+        Ok(CallDetail {
+            listing: CallListing::new(
+                call_id,
+                state,
+                log.length.frame_count,
+                CallSummary::from_records(&log.records),
+            ),
+            has_recording: frames.is_some(),
+            transcript: timeline::build_transcript(&records, &playback),
+            attempts: list_attempts(&records),
+            events: timeline::list_events(&records),
+            actions: self.read_actions(call_id, &records)?,
+            records,
+        })
+    }
+
+    /// Returns every logged frame of a call.
+    pub fn read_frames(&self, call_id: CallId) -> Result<Vec<CallerFrame>, Error> {
+        self.require_frames(&self.read_log(call_id)?)
+    }
+
+    pub(crate) fn require_frames(&self, log: &CallLog) -> Result<Vec<CallerFrame>, Error> {
+        self.read_recorded_frames(log)?
+            .ok_or_else(|| Error::NotFound(format!("the recording of call {}", log.call_id)))
+    }
+
+    /// Returns `None` if the recording was erased or one of its packs was deleted.
+    fn read_recorded_frames(&self, log: &CallLog) -> Result<Option<Vec<CallerFrame>>, Error> {
+        if log.erased_unix_ms.is_some() {
+            return Ok(None);
+        }
+        match log.read_frames(self.reader.archive(), 0..log.length.frame_count) {
+            Err(kiln_archive::Error::NotFound(_)) => Ok(None),
+            result => Ok(Some(
+                parse_packed(&result?)
+                    .map_err(|error| Error::Decode(error.to_string()))?
+                    .to_vec(),
+            )),
+        }
+    }
+}
+
+/// Decodes `records`, omitting the carrier state.
+pub(crate) fn decode_records(records: &[LoggedRecord]) -> Result<Vec<Record>, Error> {
+    records
+        .iter()
+        .map(|record| {
+            Record::decode(record.body.clone()).map_err(|error| Error::Decode(error.to_string()))
+        })
+        .filter(|record| {
+            !matches!(
+                record,
+                Ok(Record {
+                    kind: Some(Kind::CarrierState(_)),
+                    ..
+                })
+            )
+        })
+        .collect()
+}
+
+pub(crate) fn to_milliseconds(frame_count: u32) -> u64 {
+    u64::from(frame_count) * u64::from(kiln_audio::FRAME_MS)
+}
+
+/// Converts a protobuf name with a two-word prefix, such as `EPOCH_CAUSE_BARGE_IN`, to `barge_in`.
+pub(crate) fn format_enum_name(name: &str) -> String {
+    name.splitn(3, '_')
+        .last()
+        .unwrap_or(name)
+        .to_ascii_lowercase()
+}
+
+fn join_words(words: &[Word]) -> String {
+    words
+        .iter()
+        .map(|word| word.text.as_str())
+        .collect::<Vec<_>>()
+        .join(" ")
+}
+
+/// Splits `text` after `word_count` words.
+fn split_words(text: &str, word_count: usize) -> (String, String) {
+    let words: Vec<_> = text.split_whitespace().collect();
+    let (head, tail) = words.split_at(word_count.min(words.len()));
+    (head.join(" "), tail.join(" "))
+}

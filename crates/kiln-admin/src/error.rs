@@ -1,0 +1,33 @@
+//! The error type of administrative operations.
+
+/// A failed operation. The first three variants are the caller's to fix; retry the others.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A parameter is missing or out of range.
+    #[error("{0}")]
+    InvalidRequest(String),
+    /// The named call or action does not exist.
+    #[error("{0} does not exist")]
+    NotFound(String),
+    /// The state of the call or action does not allow the operation.
+    #[error("{0}")]
+    Conflict(String),
+    /// The log replicas could not be read.
+    #[error(transparent)]
+    Log(#[from] kiln_log::ReadError),
+    /// The archive could not be read or written.
+    #[error(transparent)]
+    Archive(#[from] kiln_archive::Error),
+    /// A logged record or an audit entry could not be decoded.
+    #[error("cannot decode stored data: {0}")]
+    Decode(String),
+    /// The search index failed.
+    #[error("search index: {0}")]
+    Index(#[from] rusqlite::Error),
+    /// The OpenTelemetry collector did not accept the spans.
+    #[error("cannot export spans: {0}")]
+    Export(#[from] reqwest::Error),
+    /// A file, socket or thread could not be created.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}

@@ -1,0 +1,257 @@
+//! A SQLite index of the archived calls. It is a cache of the manifests.
+
+mod refresh;
+
+use std::fs::DirBuilder;
+use std::ops::Range;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::time::Duration;
+
+use kiln_archive::{Archive, CallSummary, Manifest};
+use kiln_protocol::{CallId, Message};
+use parking_lot::Mutex;
+use rusqlite::{Connection, OptionalExtension, Row, ToSql, TransactionBehavior, params};
+
+use crate::{CallListing, CallState, Error};
+
+/// The name holds the schema version, so another version builds its own index.
+const FILE_NAME: &str = "calls-1.sqlite";
+const SCHEMA: &str = "
+    PRAGMA secure_delete = ON;
+    PRAGMA cache_size = -262144;
+    CREATE TABLE IF NOT EXISTS calls (
+        sequence INTEGER PRIMARY KEY, id BLOB UNIQUE, frame_count INTEGER, is_erased INTEGER, summary BLOB);
+    CREATE TABLE IF NOT EXISTS terms (term TEXT, id BLOB, PRIMARY KEY (term, id)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS pending_calls (
+        id BLOB PRIMARY KEY, is_erasure INTEGER, unix_ms INTEGER) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS change_lists (
+        unix_ms INTEGER, id TEXT, PRIMARY KEY (unix_ms, id)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS cursors (name TEXT PRIMARY KEY, value INTEGER);
+";
+/// The largest time that a call id can hold.
+pub(crate) const MAX_UNIX_MS: u64 = (1 << 48) - 1;
+
+/// A property of a call that can be searched for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Term<'a> {
+    Caller(&'a str),
+    Label(&'a str, &'a str),
+    /// The call has a parked action.
+    Parked,
+    /// The call has a parked action that is not known to be resolved.
+    Unresolved,
+    /// The call is not erased.
+    Recorded,
+}
+
+impl ToSql for Term<'_> {
+    fn to_sql(&self, target: rusqlite::types::Assign) -> rusqlite::Result<()> {
+        match self {
+            Self::Caller(number) => format!("caller:{number}").into_sql(target),
+            Self::Label(key, value) => format!("label:{key:?}{value}").into_sql(target),
+            Self::Parked => "parked".to_sql(target),
+            Self::Unresolved => "unresolved".to_sql(target),
+            Self::Recorded => "recorded".to_sql(target),
+        }
+    }
+}
+
+pub(crate) fn list_terms(summary: &CallSummary, is_erased: bool) -> impl Iterator<Item = Term<'_>> {
+    let recorded = (!is_erased).then_some([Term::Recorded, Term::Caller(&summary.caller_number)]);
+    let parked = summary
+        .has_parked_action
+        .then_some([Term::Parked, Term::Unresolved]);
+    let labels = summary
+        .labels
+        .iter()
+        .map(|(key, value)| Term::Label(key, value));
+    recorded.into_iter().chain(parked).flatten().chain(labels)
+}
+
+pub(crate) struct SearchIndex {
+    connection: Mutex<Connection>,
+    archive: Archive,
+    /// Held during a refresh, so that threads do not fetch the same manifests.
+    refresh_lock: Mutex<()>,
+}
+
+impl SearchIndex {
+    pub fn open(directory: &Path, archive: Archive) -> Result<Self, Error> {
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(directory)?;
+        let mut connection = Connection::open(directory.join(FILE_NAME))?;
+        connection.busy_timeout(Duration::from_secs(60))?;
+        connection.set_transaction_behavior(TransactionBehavior::Immediate);
+        connection.execute_batch(SCHEMA)?;
+        Ok(Self {
+            connection: connection.into(),
+            archive,
+            refresh_lock: Mutex::default(),
+        })
+    }
+
+    /// Returns the newest `limit` calls in `ids` that have all `terms`. The first term drives the
+    /// query, so it should be the most selective.
+    pub fn find_calls(
+        &self,
+        terms: &[Term],
+        ids: Range<CallId>,
+        limit: u32,
+    ) -> Result<Vec<CallListing>, Error> {
+        let source = if terms.is_empty() {
+            "calls"
+        } else {
+            "terms CROSS JOIN calls USING (id)"
+        };
+        let mut sql = format!(
+            "SELECT id, frame_count, is_erased, summary FROM {source} WHERE id >= ? AND id < ?"
+        );
+        for index in 0..terms.len() {
+            sql += match index {
+                0 => " AND term = ?",
+                _ => {
+                    " AND (SELECT count(*) FROM terms other WHERE other.term = ? AND other.id = terms.id)"
+                }
+            };
+        }
+        sql += &format!(" ORDER BY id DESC LIMIT {limit}");
+        let (start, end) = (encode_id(ids.start), encode_id(ids.end));
+        let mut parameters: Vec<&dyn ToSql> = vec![&start, &end];
+        parameters.extend(terms.iter().map(|term| term as &dyn ToSql));
+        let read_listing = |row: &Row| {
+            let state = if row.get("is_erased")? {
+                CallState::Erased
+            } else {
+                CallState::Archived
+            };
+            Ok(CallListing::new(
+                read_id(row)?,
+                state,
+                row.get("frame_count")?,
+                read_summary(row)?,
+            ))
+        };
+        Ok(self
+            .connection
+            .lock()
+            .prepare(&sql)?
+            .query_map(&*parameters, read_listing)?
+            .collect::<Result<_, _>>()?)
+    }
+
+    pub fn mark_resolved(&self, call_ids: &[CallId]) -> Result<(), Error> {
+        if call_ids.is_empty() {
+            return Ok(());
+        }
+        self.run_transaction(|connection| {
+            call_ids
+                .iter()
+                .try_for_each(|&id| delete_term(connection, Term::Unresolved, id))
+        })
+    }
+
+    /// Returns up to `limit` calls that were indexed after `sequence`, with their sequence numbers.
+    pub fn list_calls_after(&self, sequence: i64, limit: u32) -> Result<Vec<(i64, CallId)>, Error> {
+        let connection = self.connection.lock();
+        let mut statement = connection.prepare(
+            "SELECT sequence, id FROM calls WHERE sequence > ? ORDER BY sequence LIMIT ?",
+        )?;
+        let rows = statement.query_map(params![sequence, limit], |row| {
+            Ok((row.get(0)?, read_id(row)?))
+        })?;
+        Ok(rows.collect::<Result<_, _>>()?)
+    }
+
+    /// Returns a named cursor, which starts at 0.
+    pub fn get_cursor(&self, name: &str) -> Result<i64, Error> {
+        let value = self.connection.lock().query_row(
+            "SELECT value FROM cursors WHERE name = ?",
+            [name],
+            |row| row.get(0),
+        );
+        Ok(value.optional()?.unwrap_or(0))
+    }
+
+    pub fn set_cursor(&self, name: &str, value: i64) -> Result<(), Error> {
+        self.connection
+            .lock()
+            .execute("REPLACE INTO cursors VALUES (?, ?)", params![name, value])?;
+        Ok(())
+    }
+
+    fn run_transaction(
+        &self,
+        operation: impl FnOnce(&Connection) -> rusqlite::Result<()>,
+    ) -> Result<(), Error> {
+        let mut connection = self.connection.lock();
+        let transaction = connection.transaction()?;
+        operation(&transaction)?;
+        Ok(transaction.commit()?)
+    }
+}
+
+/// What the index keeps of a manifest.
+struct Entry {
+    call_id: CallId,
+    frame_count: u32,
+    is_erased: bool,
+    summary: CallSummary,
+}
+
+impl From<Manifest> for Entry {
+    fn from(manifest: Manifest) -> Self {
+        Self {
+            call_id: manifest.call_id,
+            frame_count: manifest.frame_count,
+            is_erased: manifest.erased_unix_ms.is_some(),
+            summary: CallSummary::from_records(&manifest.records),
+        }
+    }
+}
+
+/// Inserts `entry`. Only an erasure replaces an existing row, so a stale read cannot undo one.
+fn store_entry(connection: &Connection, entry: &Entry) -> rusqlite::Result<()> {
+    let id = encode_id(entry.call_id);
+    let mut select =
+        connection.prepare_cached("SELECT is_erased, summary FROM calls WHERE id = ?")?;
+    match select
+        .query_row([id], |row| Ok((row.get(0)?, read_summary(row)?)))
+        .optional()?
+    {
+        Some((false, summary)) if entry.is_erased => {
+            list_terms(&summary, false)
+                .try_for_each(|term| delete_term(connection, term, entry.call_id))?;
+        }
+        Some(_) => return Ok(()),
+        None => {}
+    }
+    connection
+        .prepare_cached("INSERT INTO calls VALUES (NULL, ?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE SET is_erased = ?3, summary = ?4")?
+        .execute(params![id, entry.frame_count, entry.is_erased, entry.summary.encode_to_vec()])?;
+    let mut insert = connection.prepare_cached("INSERT INTO terms VALUES (?, ?)")?;
+    list_terms(&entry.summary, entry.is_erased)
+        .try_for_each(|term| insert.execute(params![term, id]).map(drop))
+}
+
+fn delete_term(connection: &Connection, term: Term, call_id: CallId) -> rusqlite::Result<()> {
+    let mut statement = connection.prepare_cached("DELETE FROM terms WHERE term = ? AND id = ?")?;
+    statement
+        .execute(params![term, encode_id(call_id)])
+        .map(drop)
+}
+
+fn encode_id(call_id: CallId) -> [u8; 16] {
+    call_id.to_u128().to_be_bytes()
+}
+
+fn read_id(row: &Row) -> rusqlite::Result<CallId> {
+    Ok(CallId::from_u128(u128::from_be_bytes(row.get("id")?)))
+}
+
+fn read_summary(row: &Row) -> rusqlite::Result<CallSummary> {
+    let summary = CallSummary::decode(row.get_ref("summary")?.as_blob()?);
+    Ok(summary.map_err(rusqlite::types::FromSqlError::other)?)
+}

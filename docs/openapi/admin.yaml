@@ -1,0 +1,298 @@
+openapi: 3.1.0
+info:
+  title: Kiln admin API
+  version: "1"
+  description: >-
+    Served by `kiln console`. In a call, a field that ends in `_ms` is an offset into its logged
+    audio. A request body is limited to 16 KiB (413), and 32 requests run at once (503).
+servers: [{ url: /api }]
+security: [{ token: [] }]
+paths:
+  /overview:
+    get:
+      operationId: getOverview
+      summary: Load, latency and nodes, sampled every 2 s
+      responses:
+        "200":
+          description: The latest sample and five minutes of history
+          content: { application/json: { schema: { $ref: "#/components/schemas/Overview" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /calls:
+    get:
+      operationId: searchCalls
+      summary: Search live and archived calls, newest first
+      description: Any label that the agent sets can be matched as `label.KEY=VALUE`.
+      parameters:
+        - { name: caller, in: query, schema: { type: string } }
+        - { name: label.policy, in: query, schema: { type: string } }
+        - { name: label.claim, in: query, schema: { type: string } }
+        - { name: since, in: query, schema: { type: string, format: date-time } }
+        - { name: until, in: query, description: Exclusive, schema: { type: string, format: date-time } }
+        - { name: before, in: query, description: The previous page's `next_before`, schema: { $ref: "#/components/schemas/CallId" } }
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200":
+          description: One page
+          content: { application/json: { schema: { $ref: "#/components/schemas/CallList" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /calls/{id}:
+    get:
+      operationId: getCall
+      summary: One call's transcript, attempts, events, actions and log records
+      parameters: [{ $ref: "#/components/parameters/CallId" }]
+      responses:
+        "200":
+          description: The call
+          content: { application/json: { schema: { $ref: "#/components/schemas/Call" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /calls/{id}/recording:
+    get:
+      operationId: getRecording
+      summary: The caller's audio on the left channel, and the agent's played words on the right
+      parameters: [{ $ref: "#/components/parameters/CallId" }]
+      responses:
+        "200": { description: An 8 kHz WAV file, content: { audio/wav: {} } }
+        default: { $ref: "#/components/responses/Error" }
+  /actions:
+    get:
+      operationId: listParkedActions
+      summary: Parked actions, newest call first
+      parameters:
+        - { name: all, in: query, description: Include resolved actions, schema: { type: boolean, default: false } }
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200":
+          description: The actions
+          content: { application/json: { schema: { $ref: "#/components/schemas/ActionList" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /actions/{id}/resolution:
+    post:
+      operationId: resolveAction
+      summary: Execute or dismiss a parked action
+      description: Idempotent. A decision that contradicts an earlier one gets 409.
+      parameters: [{ name: id, in: path, required: true, schema: { type: string } }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [decision, operator]
+              properties:
+                decision: { enum: [execute, dismiss] }
+                operator: { type: string, minLength: 1, maxLength: 2000 }
+                note: { type: string, maxLength: 2000 }
+                is_verified_unapplied: { type: boolean, description: Required to execute once the idempotency key may have expired }
+      responses:
+        "200":
+          description: The action. It is still `parked` if the outcome is unknown.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Action" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /erasures:
+    post:
+      operationId: eraseCalls
+      summary: Erase the recordings and transcripts of one call or one caller
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              minProperties: 1
+              maxProperties: 1
+              properties:
+                caller: { type: string, minLength: 1 }
+                call_id: { $ref: "#/components/schemas/CallId" }
+      responses:
+        "200":
+          description: The erasure is complete if `live_calls` and `unavailable_log_groups` are empty
+          content: { application/json: { schema: { $ref: "#/components/schemas/ErasureReport" } } }
+        default: { $ref: "#/components/responses/Error" }
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer, description: "`console.token` in the cluster file" }
+  parameters:
+    CallId: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/CallId" } }
+    Limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 100000, default: 50 } }
+  responses:
+    Error:
+      description: 400 invalid request, 401 wrong token, 404 not found, 409 conflict, 503 retry later
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+  schemas:
+    Error: { type: object, required: [error], properties: { error: { type: string } } }
+    CallId: { type: string, pattern: "^[0-9a-f]{32}$" }
+    UnavailableLogGroups:
+      description: Groups without a reachable quorum, whose live calls may be missing
+      type: array
+      items: { type: integer }
+    CallList:
+      type: object
+      required: [calls, next_before, unavailable_log_groups]
+      properties:
+        calls: { type: array, items: { $ref: "#/components/schemas/CallListing" } }
+        next_before: { type: [string, "null"] }
+        unavailable_log_groups: { $ref: "#/components/schemas/UnavailableLogGroups" }
+    CallListing:
+      type: object
+      required: [id, started_at, duration_ms, state, caller, labels, turn_count, has_parked_action, close_reason]
+      properties:
+        id: { $ref: "#/components/schemas/CallId" }
+        started_at: { type: string, format: date-time }
+        duration_ms: { type: integer }
+        state: { enum: [live, archived, erased] }
+        caller: { type: string }
+        labels: { type: object, additionalProperties: { type: string } }
+        turn_count: { type: integer }
+        has_parked_action: { type: boolean }
+        close_reason: { enum: [caller_hung_up, agent_hung_up, transferred, platform_failure, lost, null] }
+    Call:
+      allOf: [{ $ref: "#/components/schemas/CallListing" }]
+      required: [has_recording, transcript, attempts, events, actions, records]
+      properties:
+        has_recording: { type: boolean }
+        transcript:
+          type: array
+          items:
+            type: object
+            required: [speaker, kind, start_ms, end_ms, text, unplayed_text]
+            properties:
+              speaker: { enum: [caller, agent] }
+              kind: { enum: [speech, backchannel, keypad, noise, reply, prompt] }
+              start_ms: { type: integer }
+              end_ms: { type: integer }
+              text: { type: string }
+              unplayed_text: { type: string, description: The rest of a reply whose playout stopped early }
+        attempts:
+          type: array
+          items:
+            type: object
+            required: [epoch, turn, transcript, outcome, reply, start_ms, end_ms, stages]
+            properties:
+              epoch: { type: object, properties: { term: { type: integer }, attempt: { type: integer } } }
+              turn: { type: [integer, "null"] }
+              transcript: { type: string }
+              outcome: { type: string, description: "`committed`, or the cause of the cancellation" }
+              reply: { type: [string, "null"] }
+              start_ms: { type: integer }
+              end_ms: { type: integer }
+              stages:
+                type: array
+                items:
+                  type: object
+                  required: [stage, start_ms, end_ms]
+                  properties: { stage: { enum: [reasoning, tts] }, start_ms: { type: integer }, end_ms: { type: integer } }
+        events:
+          type: array
+          items:
+            type: object
+            required: [at_ms, kind, description]
+            properties:
+              at_ms: { type: integer }
+              kind: { enum: [takeover, new_leg, gap, transfer_failed, closed] }
+              description: { type: string }
+        actions: { type: array, items: { $ref: "#/components/schemas/Action" } }
+        records:
+          description: The `Record` messages of `record.proto` except `carrier_state`, with enums as numbers
+          type: array
+          items: { type: object }
+    ActionList:
+      type: object
+      required: [actions, is_truncated, unavailable_log_groups]
+      properties:
+        actions: { type: array, items: { $ref: "#/components/schemas/Action" } }
+        is_truncated: { type: boolean }
+        unavailable_log_groups: { $ref: "#/components/schemas/UnavailableLogGroups" }
+    Action:
+      type: object
+      required: [id, call_id, call_started_at, tool, arguments, idempotency_key, state, result, committed_ms, released_ms, finished_ms, evidence, park_reason, audit]
+      properties:
+        id: { type: string, description: CALL-TURN-STEP-INDEX }
+        call_id: { $ref: "#/components/schemas/CallId" }
+        call_started_at: { type: string, format: date-time }
+        tool: { type: string }
+        arguments: { type: string, description: JSON text }
+        idempotency_key: { type: string }
+        state: { enum: [held, running, succeeded, rejected, withdrawn, parked, dismissed] }
+        result: { type: [string, "null"], description: JSON text }
+        committed_ms: { type: integer }
+        released_ms: { type: [integer, "null"] }
+        finished_ms: { type: [integer, "null"] }
+        park_reason: { enum: [hold_incomplete, not_reapproved, outcome_unknown, null] }
+        evidence:
+          description: Present for an action with a hold
+          type: [object, "null"]
+          required: [offers, approval, speech_in_hold]
+          properties:
+            offers:
+              type: array
+              items:
+                type: object
+                required: [played_text, unplayed_text]
+                properties: { played_text: { type: string }, unplayed_text: { type: string } }
+            approval: { type: string }
+            speech_in_hold: { type: array, items: { type: string } }
+        audit:
+          type: array
+          items:
+            type: object
+            required: [event, at, operator, note, is_verified_unapplied, result]
+            properties:
+              event: { enum: [execution_requested, dismissed, succeeded, rejected] }
+              at: { type: string, format: date-time }
+              operator: { type: string }
+              note: { type: string }
+              is_verified_unapplied: { type: boolean }
+              result: { type: [string, "null"] }
+    ErasureReport:
+      type: object
+      required: [erased_calls, live_calls, unavailable_log_groups]
+      properties:
+        erased_calls: { type: array, items: { $ref: "#/components/schemas/CallId" } }
+        live_calls: { type: array, items: { $ref: "#/components/schemas/CallId" } }
+        unavailable_log_groups: { $ref: "#/components/schemas/UnavailableLogGroups" }
+    Overview:
+      type: object
+      required: [call_capacity, history, nodes, pools]
+      properties:
+        call_capacity: { type: integer }
+        history:
+          description: Oldest first. Rates and latencies cover the 10 s before each sample.
+          type: array
+          items:
+            type: object
+            required: [at, active_calls, latency_p50_ms, latency_p90_ms, turns_per_s, aborts_per_s, refusals_per_s, takeovers_per_s]
+            properties:
+              at: { type: string, format: date-time }
+              active_calls: { type: number }
+              latency_p50_ms: { type: [number, "null"] }
+              latency_p90_ms: { type: [number, "null"] }
+              turns_per_s: { type: number }
+              aborts_per_s: { type: number }
+              refusals_per_s: { type: number }
+              takeovers_per_s: { type: number }
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [name, role, zone, state, gauges]
+            properties:
+              name: { type: string }
+              role: { enum: [gateway, controller, log] }
+              zone: { type: integer }
+              state: { enum: [ready, not_ready, draining, down] }
+              gauges: { type: object, additionalProperties: { type: [number, "null"] } }
+        pools:
+          description: The workers of each stage in each zone
+          type: array
+          items:
+            type: object
+            required: [stage, zone, worker_count, ready_count, slot_count, busy_count]
+            properties:
+              stage: { enum: [asr, turn_detector, reasoning, tts, tool] }
+              zone: { type: integer }
+              worker_count: { type: integer }
+              ready_count: { type: integer }
+              slot_count: { type: integer }
+              busy_count: { type: integer }
