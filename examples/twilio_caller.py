@@ -22,20 +22,19 @@ from websockets.asyncio.client import ClientConnection, connect
 from websockets.exceptions import ConnectionClosed
 
 CALLER_NUMBER = "+15550100142"
+# The agent's word that each turn waits for, and what the caller then says.
 TURNS = [
-    "it's four eight two one nine three zero seven seven five",
-    "a pipe burst and flooded my kitchen",
-    "can i get a payout today",
-    "yes i approve",
-    "thank you goodbye",
+    ("number?", "it's four eight two one nine three zero seven seven five"),
+    ("happened.", "a pipe burst and flooded my kitchen"),
+    ("else?", "can i get a payout today"),
+    ("approve?", "yes i approve"),
+    ("else?", "thank you goodbye"),
 ]
 SYNC = b"\x4b\x1d\xa2"
 SILENCE = b"\xff" * 160
 FRAME_SECONDS = 0.02
 FRAMES_PER_WORD = 14
-# The caller speaks this long after a question, or after a longer silence.
 ANSWER_DELAY_SECONDS = 0.5
-SILENCE_TIMEOUT_SECONDS = 5.0
 
 
 def encode_turn(text: str) -> list[bytes]:
@@ -97,20 +96,18 @@ class Call:
         frames: deque[bytes] = deque()
         started_at = self.read_clock()
         for index in count():
-            if turns and not frames and self.has_agent_finished():
+            if turns and not frames and self.has_agent_finished(turns[0][0]):
+                _, text = turns.popleft()
                 self.print_heard_words()
-                print("Caller:", turns[0])
-                frames.extend(encode_turn(turns.popleft()))
+                print("Caller:", text)
+                frames.extend(encode_turn(text))
             payload = base64.b64encode(frames.popleft() if frames else SILENCE).decode()
             await self.send_event("media", {"timestamp": str(index * 20), "payload": payload})
             await asyncio.sleep(started_at + (index + 1) * FRAME_SECONDS - self.read_clock())
 
-    def has_agent_finished(self) -> bool:
-        if not self.heard_words:
-            return False
-        is_question = self.heard_words[-1].endswith("?")
-        delay = ANSWER_DELAY_SECONDS if is_question else SILENCE_TIMEOUT_SECONDS
-        return self.read_clock() - self.last_heard_at > delay
+    def has_agent_finished(self, expected_word: str) -> bool:
+        silence_seconds = self.read_clock() - self.last_heard_at
+        return expected_word in self.heard_words and silence_seconds > ANSWER_DELAY_SECONDS
 
     def print_heard_words(self) -> None:
         print("Agent: ", " ".join(self.heard_words))
