@@ -152,13 +152,17 @@ impl Cluster {
         if !WRITERS.contains(&node) && self.replicas[node].is_some() {
             self.disks[node].crash(self.rng.random());
             self.replicas[node] = None;
-            self.cancel_archive_responses(node);
+            self.fail_archive_requests(node);
         }
     }
 
-    pub fn cancel_archive_responses(&mut self, node: usize) {
-        for (slot, ..) in &mut self.archive_operations {
-            slot.take_if(|slot| *slot == node);
+    pub fn fail_archive_requests(&mut self, node: usize) {
+        for (slot, request_id, _) in &mut self.archive_operations {
+            if slot.take_if(|slot| *slot == node).is_some()
+                && let Some(replica) = &mut self.replicas[node]
+            {
+                replica.handle_archive_response(*request_id, None, self.now);
+            }
         }
     }
 

@@ -168,7 +168,7 @@ impl Scenario {
             16..18 => {
                 let slot = *self.bad_disk.get_or_insert(slot);
                 cluster.reset_connections(slot, delivers_sent);
-                cluster.cancel_archive_responses(slot);
+                cluster.fail_archive_requests(slot);
                 let (replica, disk) = &mut self.replaced_machines[slot];
                 std::mem::swap(replica, &mut cluster.replicas[slot]);
                 std::mem::swap(disk, &mut cluster.disks[slot]);
