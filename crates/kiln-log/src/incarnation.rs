@@ -77,6 +77,10 @@ impl Origin {
         Self::read_from_bytes(bytes).map_err(|_| ProtocolError::Malformed("origin"))
     }
 
+    pub fn list_incarnations(&self) -> [u64; REPLICA_COUNT] {
+        self.replicas.map(|replica| replica.incarnation)
+    }
+
     pub fn encode(&self) -> bytes::Bytes {
         bytes::Bytes::copy_from_slice(self.as_bytes())
     }

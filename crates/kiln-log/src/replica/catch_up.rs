@@ -192,7 +192,7 @@ impl Replica {
             .transpose()?;
         if let Some(origin) = origin {
             // The call's initial replica in this slot may be a process that is still voting.
-            self.merge_incarnations(&origin.replicas.map(|replica| replica.incarnation));
+            self.merge_incarnations(&origin.list_incarnations());
         }
         let Some(peer_index) = self.identify_peer(connection, reply.incarnation) else {
             return Ok(());

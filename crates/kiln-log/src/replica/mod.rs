@@ -86,6 +86,9 @@ impl Replica {
         let incarnation = build_incarnation(id.slot, incarnation);
         let mut incarnations = IncarnationSet::default();
         incarnations.merge(&[incarnation]);
+        for (log, _) in replay.logs.values() {
+            incarnations.merge(&log.origin.list_incarnations());
+        }
         Self {
             id,
             settings,
@@ -218,6 +221,11 @@ impl Replica {
     /// The number of calls on which the replica cannot vote yet.
     pub fn unrecovered_call_count(&self) -> usize {
         self.unrecovered_calls.len()
+    }
+
+    /// The current incarnation id.
+    pub fn incarnation(&self) -> u64 {
+        self.incarnation
     }
 
     /// The journal.

@@ -199,6 +199,18 @@ impl Group {
         }
     }
 
+    /// Whether a quorum needs a replica that is close to its in-flight limit. Entries then wait in
+    /// their calls: an overflow would add retransmissions to the load of an overloaded disk.
+    #[inline]
+    pub fn is_congested(&self, outbox: &Outbox) -> bool {
+        let links = || self.links.iter().flatten();
+        let has_capacity = |link: &&Link| {
+            !link.has_overflowed && link.in_flight_bytes < outbox.max_in_flight_bytes / 4
+        };
+        links().filter(has_capacity).count() <= REPLICA_COUNT / 2
+            && links().count() > REPLICA_COUNT / 2
+    }
+
     pub fn flush_batch(&mut self, outbox: &mut Outbox, now: Timestamp) {
         outbox.send_batch(&mut self.batch, &mut self.links, false, now);
     }

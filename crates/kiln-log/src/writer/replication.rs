@@ -72,17 +72,24 @@ impl Call {
 
 impl Writer {
     pub(super) fn flush_calls(&mut self, now: Timestamp) {
+        let urgent_count = self.urgent_calls.len();
         if now >= self.linger_deadline && !self.lingering_calls.is_empty() {
             self.linger_deadline = now + Duration::from_millis(self.settings.linger_ms);
             self.urgent_calls.append(&mut self.lingering_calls);
         }
-        for key in self.urgent_calls.drain(..) {
+        for (index, key) in self.urgent_calls.drain(..).enumerate() {
             let Some(call) = find_call(&mut self.calls, key) else {
                 continue;
             };
-            call.is_lingering = false;
+            call.is_lingering &= index < urgent_count;
             if let Some(tail) = call.tail.as_mut().filter(|tail| tail.has_unsent_entries()) {
                 let group = &mut self.groups[usize::from(call.group_index)];
+                if tail.sent_count.is_some() && group.is_congested(&self.outbox) {
+                    if !std::mem::replace(&mut call.is_lingering, true) {
+                        self.lingering_calls.push(key);
+                    }
+                    continue;
+                }
                 tail.encode_unsent(key, &mut group.batch, now);
                 if group.batch.is_full() {
                     group.flush_batch(&mut self.outbox, now);
@@ -107,14 +114,14 @@ impl Writer {
             let group = &mut self.groups[group_index];
             self.outbox.statistics.retransmissions +=
                 call.retransmit_if_stalled(group, &mut retransmissions[group_index], now);
-            if let Some(tail) = call.tail.as_mut().filter(|tail| !tail.has_unsent_entries()) {
+            if let Some(tail) = call.tail.as_mut().filter(|tail| tail.sent_count.is_some()) {
                 let delay = if tail.has_unannounced_commit() {
                     COMMIT_NOTICE_DELAY
                 } else {
                     KEEPALIVE_INTERVAL
                 };
                 if now >= tail.sent_at + delay {
-                    tail.encode_unsent(call.key, &mut group.batch, now);
+                    tail.encode_keepalive(call.key, &mut group.batch, now);
                 }
             }
             if call.takeover.is_some() {

@@ -109,6 +109,22 @@ impl Tail {
     #[inline]
     pub fn encode_unsent(&mut self, key: CallKey, batch: &mut BatchBuilder, now: Timestamp) {
         let start = self.sent_count.replace(self.end_count);
+        self.encode_for_group(start, key, batch, now);
+    }
+
+    /// Adds a run that carries only the committed count. The start of the term must have been sent.
+    pub fn encode_keepalive(&mut self, key: CallKey, batch: &mut BatchBuilder, now: Timestamp) {
+        self.encode_for_group(self.sent_count, key, batch, now);
+    }
+
+    #[inline]
+    fn encode_for_group(
+        &mut self,
+        start: Option<u32>,
+        key: CallKey,
+        batch: &mut BatchBuilder,
+        now: Timestamp,
+    ) {
         self.encode_sent_after(start, key, batch);
         self.announced_count = self.committed_count().unwrap_or(0);
         self.sent_at = now;

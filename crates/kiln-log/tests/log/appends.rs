@@ -79,3 +79,16 @@ fn closed_call_refuses_appends() {
         Err(AppendError::Closed)
     );
 }
+
+#[test]
+fn stalled_disks_cause_backpressure_instead_of_retransmissions() {
+    let mut cluster = Cluster::start(6);
+    let (owner, _) = cluster.start_call(100);
+    cluster.sync_probabilities = [0.0; 3];
+    cluster.stream_entries(&[owner], 5000);
+    assert!(cluster.get_replica(0).journal().usage().backlog_bytes < 32 << 10);
+    cluster.sync_probabilities = [1.0; 3];
+    cluster.finish_call(owner);
+    assert_eq!(cluster.writers[&owner.0].statistics().retransmissions, 0);
+    assert_eq!(cluster.orphans, []);
+}

@@ -17,8 +17,9 @@ struct Scenario {
     snapshots: [DiskSnapshot; 3],
     /// At most one replica has lost synced data and not yet recovered it.
     bad_disk: Option<usize>,
-    /// The replica in `bad_disk` is a replaced process that has not yet learned of its successor.
-    has_stale_readiness: bool,
+    /// The incarnation of the replaced process that returned last. It reports itself ready until it
+    /// learns of its successor, but its disk is old.
+    returned_incarnation: Option<u64>,
     /// The processes that were replaced while they were only cut off, with their disks.
     replaced_machines: [(Option<Replica>, MemoryDisk); 3],
     takeover_probability: f64,
@@ -118,14 +119,11 @@ impl Scenario {
 
     fn inject_fault(&mut self) {
         let cluster = &mut self.cluster;
-        if let Some(slot) = self.bad_disk {
-            let is_ready = cluster.replicas[slot]
-                .as_ref()
-                .is_some_and(Replica::is_ready);
-            self.has_stale_readiness &= is_ready;
-            self.bad_disk
-                .take_if(|_| is_ready && !self.has_stale_readiness);
-        }
+        let has_recovered = |replica: &Replica| {
+            replica.is_ready() && Some(replica.incarnation()) != self.returned_incarnation
+        };
+        self.bad_disk
+            .take_if(|slot| cluster.replicas[*slot].as_ref().is_some_and(has_recovered));
         let node = cluster.rng.random_range(0..NODE_COUNT);
         let slot = node % 3;
         let delivers_sent = cluster.rng.random();
@@ -172,7 +170,8 @@ impl Scenario {
                 let (replica, disk) = &mut self.replaced_machines[slot];
                 std::mem::swap(replica, &mut cluster.replicas[slot]);
                 std::mem::swap(disk, &mut cluster.disks[slot]);
-                self.has_stale_readiness = cluster.replicas[slot].is_some();
+                self.returned_incarnation =
+                    cluster.replicas[slot].as_ref().map(Replica::incarnation);
                 cluster.start_node(slot);
             }
             18 => self.heal_node(node),
@@ -209,7 +208,7 @@ fn run_seed(seed: u64) -> usize {
         cluster,
         clients: BTreeMap::new(),
         bad_disk: None,
-        has_stale_readiness: false,
+        returned_incarnation: None,
         replaced_machines: [(); 3].map(|()| (None, create_disk())),
     };
     for _ in 0..1000 {
