@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::ledger::CallFacts;
 
 /// Explanations kept for each key. Counts are never truncated.
-const MAX_EXAMPLES_PER_KEY: usize = 10;
+pub(crate) const MAX_EXAMPLES_PER_KEY: usize = 10;
 
 /// A kind of broken promise.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -214,4 +214,6 @@ pub struct Report {
     pub checked: CheckedCounts,
     /// The payouts.
     pub payouts: PayoutCounts,
+    /// What followed the first few approvals that were not paid.
+    pub unpaid_examples: Vec<String>,
 }

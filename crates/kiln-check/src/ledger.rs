@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::findings::ViolationKey::{
     ActionsDuplicated, ActionsMissing, ActionsUncommitted, WrongReplies,
 };
-use crate::findings::{Findings, PayoutCounts, Report, Violations};
+use crate::findings::{Findings, MAX_EXAMPLES_PER_KEY, PayoutCounts, Report, Violations};
 
 /// What the ledger check needs to know about one call.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub(crate) struct CallFacts {
     pub(crate) actions: Vec<ActionFacts>,
     /// Whether her last decision about the payout was an approval.
     pub(crate) last_decision: Option<bool>,
+    /// What followed her last approval, unless the log shows a payment.
+    pub(crate) unpaid_approval: Option<String>,
 }
 
 /// Something that the caller heard about her claim.
@@ -135,6 +137,12 @@ impl Findings {
             violations,
             checked,
             payouts: index.count_payouts(&calls),
+            unpaid_examples: calls
+                .iter()
+                .filter(|call| !index.payments.contains_key(call.caller_number.as_str()))
+                .filter_map(|call| call.unpaid_approval.clone())
+                .take(MAX_EXAMPLES_PER_KEY)
+                .collect(),
         }
     }
 }

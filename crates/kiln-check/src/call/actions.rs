@@ -93,6 +93,42 @@ impl CallCheck<'_> {
             .map(|decision| decision.is_approval)
     }
 
+    pub(super) fn describe_unpaid_approval(&self) -> Option<String> {
+        let approval = self
+            .observation
+            .decisions
+            .last()
+            .filter(|decision| decision.is_approval)?;
+        let frame = self.find_first_delivered(approval)?;
+        let mut description = format!(
+            "call {}: approval at frame {frame} of {}",
+            self.call_name,
+            self.observation.digests.len()
+        );
+        for record in self
+            .log
+            .records
+            .iter()
+            .filter(|record| record.frame_count >= frame)
+        {
+            description += &match &record.kind {
+                Some(Kind::StepCommitted(step)) => {
+                    format!("; {:?} -> {:?}", step.input.transcript, step.reply)
+                }
+                Some(Kind::ActionFinished(result))
+                    if result.tool == Operation::PayOffer.tool_name() =>
+                {
+                    match result.status() {
+                        ActionStatus::Succeeded => return None,
+                        status => format!("; payout {status:?} at frame {}", record.frame_count),
+                    }
+                }
+                _ => continue,
+            };
+        }
+        Some(description)
+    }
+
     /// Explains why the payout `action` of `step` must not be paid.
     fn find_approval_problem(
         &self,

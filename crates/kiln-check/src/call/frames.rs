@@ -3,12 +3,18 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use kiln_protocol::record::CloseReason;
+use kiln_protocol::record::record::Kind;
+
 use super::{CallCheck, GATEWAY_RECOVERY_TIME};
 use crate::findings::ViolationKey::FramesLost;
 use crate::observation::{NO_AUDIO, Transport};
 
 /// The age of the oldest frame that a gateway may have in flight when it fails.
 const MAX_IN_FLIGHT_TIME: Duration = Duration::from_millis(500);
+
+/// The frames that a carrier may send to a closed leg before the agent's hang-up reaches it.
+const MAX_FRAMES_AFTER_HANG_UP: usize = 5;
 
 /// The index in the log of each frame that the caller sent.
 pub(super) struct LogIndexes(Vec<Option<u32>>);
@@ -112,9 +118,17 @@ impl CallCheck<'_> {
             log_indexes[next_frame + skipped_count] = Some(index);
             (next_frame, next_index) = (next_frame + skipped_count + 1, index + 1);
         }
-        // A call that its gateway's failure ended has no next leg to log the gap.
-        self.check_missing_frames(next_frame..sent.len(), true);
+        if sent.len() - next_frame > MAX_FRAMES_AFTER_HANG_UP || !self.has_agent_ended_call() {
+            // A call that its gateway's failure ended has no next leg to log the gap.
+            self.check_missing_frames(next_frame..sent.len(), true);
+        }
         log_indexes
+    }
+
+    fn has_agent_ended_call(&self) -> bool {
+        self.iter_record_kinds().any(|kind| {
+            matches!(kind, Kind::LineClosed(closed) if matches!(closed.reason(), CloseReason::AgentHungUp | CloseReason::Transferred))
+        })
     }
 
     fn check_missing_frames(&mut self, frames: Range<usize>, has_logged_gap: bool) {

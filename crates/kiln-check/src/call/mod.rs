@@ -52,6 +52,7 @@ impl Findings {
             caller_number: observation.caller_number.clone(),
             statements: check.check_replies(),
             actions: check.collect_actions(&word_steps),
+            unpaid_approval: check.describe_unpaid_approval(),
             last_decision: check.find_last_decision(),
         };
         self.checked.calls += 1;

@@ -6,6 +6,7 @@ use kiln_claims::api::LedgerEvent;
 use kiln_protocol::CallId;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::record::Kind;
+use kiln_protocol::record::{CloseReason, LineClosed};
 
 use crate::history::*;
 
@@ -114,6 +115,22 @@ fn gateway_gap_is_exempt_only_if_logged_and_caused_by_a_fault() {
             for (index, frame) in (0..).zip(&mut history.logged_frames[800..]) {
                 (frame.leg, frame.sequence) = (leg, if leg == 0 { 800 + index } else { index });
             }
+        });
+    }
+}
+
+#[test]
+fn frames_that_cross_the_agents_hang_up_are_exempt() {
+    for (reason, missing_count, expected) in [
+        (CloseReason::AgentHungUp, 5, None),
+        (CloseReason::AgentHungUp, 6, Some(FramesLost)),
+        (CloseReason::CallerHungUp, 1, Some(FramesLost)),
+    ] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history.logged_frames.truncate(1000 - missing_count);
+            history.records.last_mut().unwrap().kind = Some(Kind::LineClosed(LineClosed {
+                reason: reason.into(),
+            }));
         });
     }
 }

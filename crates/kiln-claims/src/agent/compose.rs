@@ -84,7 +84,7 @@ impl Step<'_> {
             {
                 return (
                     format!(
-                        "To settle your claim in full, our offer is {} pounds. Do you approve?",
+                        "Our settlement offer is {} pounds. Do you approve?",
                         claim.offer.amount
                     ),
                     YesNo,
@@ -103,16 +103,14 @@ impl Step<'_> {
                 ("Could you say that again?", Description)
             }
             _ if self.asks_to_repeat => ("Could you say that again?", Open),
-            Phase::VerifyingPolicy => ("One moment while I find that policy.", Open),
-            Phase::AwaitingDescription => ("Please tell me what happened.", Description),
-            Phase::OpeningClaim => ("One moment while I open your claim.", Open),
+            Phase::VerifyingPolicy => ("One moment, finding that policy.", Open),
+            Phase::AwaitingDescription => ("What happened?", Description),
+            Phase::OpeningClaim => ("One moment, opening your claim.", Open),
             Phase::ClaimOpen(_) if state.payout == Payout::Committed => {
-                ("Thank you. One moment while I arrange that payment.", Open)
+                ("One moment, arranging your payment.", Open)
             }
-            Phase::ClaimOpen(_) if !state.topics.is_empty() => {
-                ("One moment while I check that.", Open)
-            }
-            Phase::ClaimOpen(_) => ("Can I help with anything else?", Open),
+            Phase::ClaimOpen(_) if !state.topics.is_empty() => ("One moment while I check.", Open),
+            Phase::ClaimOpen(_) => ("Is there anything else?", Open),
         };
         (sentence.into(), answer_kind)
     }

@@ -10,9 +10,11 @@ impl Step<'_> {
     /// Adds to the reply each result that the caller did not hear in full.
     pub(super) fn restate_unheard_notices(&mut self) {
         for &notice in &self.state.stated_notices {
-            if notice
-                .build_sentence(self.state)
-                .is_some_and(|sentence| !self.input.has_heard(&sentence))
+            // Talking over the read-back accepts it; the number is hers, not news.
+            if notice != Notice::PolicyVerified
+                && notice
+                    .build_sentence(self.state)
+                    .is_some_and(|sentence| !self.input.has_heard(&sentence))
             {
                 self.notices.push(notice);
             }

@@ -109,15 +109,13 @@ impl Notice {
                 "I am sorry, that policy is not registered to this phone.".into()
             }
             (Self::PolicyVerified, Phase::AwaitingDescription | Phase::OpeningClaim) => {
-                format!("I found policy {}.", spell_digits(&state.policy_number))
+                format!("I found {}.", spell_digits(&state.policy_number))
             }
-            (Self::ClaimOpened, Phase::ClaimOpen(_)) => "I am so sorry. Your claim is open.".into(),
-            (Self::Status, Phase::ClaimOpen(_)) => {
-                "Your claim has been assessed and accepted for settlement.".into()
-            }
+            (Self::ClaimOpened, Phase::ClaimOpen(_)) => "Your claim is now open.".into(),
+            (Self::Status, Phase::ClaimOpen(_)) => "Your claim has been accepted.".into(),
             (Self::Cover, Phase::ClaimOpen(Claim { cover, .. })) => {
                 format!(
-                    "You are covered up to {} pounds, with a {} pound excess.",
+                    "Your cover is {} pounds, with {} pounds excess.",
                     cover.cover_limit, cover.excess
                 )
             }

@@ -197,7 +197,7 @@ impl Step<'_> {
             Phase::OpeningClaim | Phase::ClaimOpen(_) => {
                 self.remark = match self.state.payout {
                     Payout::Offered | Payout::Interrupted => "I need a clear yes or no.",
-                    _ => "Thank you, I have made a note of that.",
+                    _ => "Thank you, I have made a note of those details.",
                 }
                 .into();
             }

@@ -41,20 +41,16 @@ fn call_runs_from_greeting_to_goodbye() {
         (Ending::HangUp, 1)
     );
 
-    // The reference profile's `tts` load assumes 14 words a reply. This mean leaves out the
-    // acknowledgements, which add to it.
-    call.replies
-        .retain(|reply| !classify_reply(reply).is_awaiting_result);
-    let word_count: usize = call
+    // The reference profile's `tts` load assumes 14 words for each turn, over all its segments.
+    for segments in call
         .replies
-        .iter()
-        .map(|reply| reply.split(' ').count())
-        .sum();
-    assert!(
-        (14..17).contains(&(word_count / call.replies.len())),
-        "{:#?}",
-        call.replies
-    );
+        .split_inclusive(|reply| !classify_reply(reply).is_awaiting_result)
+    {
+        assert!(
+            (14..=20).contains(&segments.join(" ").split(' ').count()),
+            "{segments:?}"
+        );
+    }
 }
 
 #[test]
