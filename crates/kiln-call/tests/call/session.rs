@@ -51,7 +51,7 @@ fn build_constant_profile() -> Profile {
     ] {
         *probability = Probability::try_from(0.0).unwrap();
     }
-    profile.common.slow_spell_factor = 1.0.try_into().unwrap();
+    profile.common.slow_spell_factor = 1.0;
     profile
 }
 
