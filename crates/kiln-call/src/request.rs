@@ -1,5 +1,7 @@
 //! Requests to the worker stages.
 
+use std::time::Duration;
+
 use kiln_protocol::dialogue::StepInput;
 use kiln_protocol::node::Stage;
 use kiln_protocol::worker::{
@@ -26,6 +28,8 @@ pub struct StageRequest {
     pub priority: Priority,
     /// The estimated probability that the result will be used.
     pub confidence: f32,
+    /// For `tts`, the audio that is queued ahead of this clause. Otherwise zero.
+    pub slack: Duration,
     /// The stage and its input.
     pub body: RequestBody,
 }
@@ -101,7 +105,7 @@ impl Requester {
 
     /// Starts a request whose input is final.
     pub fn start_request(&mut self, body: RequestBody, context: &mut Context) -> RequestId {
-        self.start_with_confidence(body, None, context)
+        self.start_with_confidence(body, None, Duration::ZERO, context)
     }
 
     /// Starts a request, which is speculative if it has a `confidence`.
@@ -109,6 +113,7 @@ impl Requester {
         &mut self,
         body: RequestBody,
         confidence: Option<f32>,
+        slack: Duration,
         context: &mut Context,
     ) -> RequestId {
         self.request_count += 1;
@@ -119,6 +124,7 @@ impl Requester {
             turn: self.turn,
             priority: confidence.map_or(Priority::Committed, |_| Priority::Speculative),
             confidence: confidence.unwrap_or(1.0),
+            slack,
             body,
         })));
         id

@@ -1,5 +1,7 @@
 //! Starts, cancels and commits attempts at a dialogue step.
 
+use std::time::Duration;
+
 use kiln_protocol::Timestamp;
 use kiln_protocol::dialogue::{Plan, StepInput};
 use kiln_protocol::record::{AttemptTiming, EpochCause, StepCommitted, record::Kind};
@@ -157,10 +159,12 @@ impl Call {
         self.attempt = Some(Box::new(Attempt {
             id,
             input,
-            request: Some(
-                self.requester
-                    .start_with_confidence(body, confidence, context),
-            ),
+            request: Some(self.requester.start_with_confidence(
+                body,
+                confidence,
+                Duration::ZERO,
+                context,
+            )),
             confidence,
             timeout_at,
             reply: String::new(),

@@ -141,9 +141,8 @@ impl Call {
             self.playout.clips.push_back(clip);
         }
         let confidence = self.attempt.as_ref().and_then(|attempt| attempt.confidence);
-        for clip in &mut self.playout.clips {
-            clip.drive_synthesis(confidence, &mut self.requester, &mut self.wakeup, context);
-        }
+        self.playout
+            .drive_synthesis(confidence, &mut self.requester, &mut self.wakeup, context);
     }
 
     fn cut_speculative_clause(&mut self, turn: &OpenTurn, context: &Context) -> Option<Clip> {

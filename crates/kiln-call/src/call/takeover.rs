@@ -119,7 +119,7 @@ impl Call {
     /// has appended `LegStarted`. Speech since the last frame never reached the log.
     pub fn handle_new_leg(&mut self, context: &mut Context) {
         let frame_count = self.line.frame_count;
-        self.recognizer.end_utterance(&mut self.requester, context);
+        // The current utterance goes on, because a short gap may fall inside a word.
         // The previous gateway can no longer report a loss in its suppressed frames.
         self.log_gap(self.line.verified_frame_count..frame_count, context);
         self.silence.note_gap(frame_count);

@@ -140,16 +140,19 @@ impl Call {
             .line
             .get_open_gap()
             .or_else(|| self.history.gaps.last().cloned());
-        let wait = match last_gap.filter(|gap| gap.end >= word_end_frame) {
-            Some(gap) => Wait {
-                start_frame: gap.end,
-                duration_ms: decision.wait_ms.max(MIN_WAIT_AFTER_GAP_MS),
-            },
-            None => Wait {
-                start_frame: word_end_frame,
-                duration_ms: decision.wait_ms,
-            },
+        let word_wait = Wait {
+            start_frame: word_end_frame,
+            duration_ms: decision.wait_ms,
         };
+        let wait = last_gap
+            .map(|gap| Wait {
+                start_frame: gap.end,
+                duration_ms: MIN_WAIT_AFTER_GAP_MS,
+            })
+            .filter(|gap_wait| {
+                self.estimate_wait_end(*gap_wait) > self.estimate_wait_end(word_wait)
+            })
+            .unwrap_or(word_wait);
         Some(OpenTurn {
             input,
             continues_previous_turn: self.history.is_continuation(&text),

@@ -1,6 +1,7 @@
 //! A fixed prompt or one clause of a reply, and the `tts` request that fills it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kiln_protocol::worker::{AudioChunk, TtsRequest};
 use kiln_protocol::{Audio, Timestamp};
@@ -120,6 +121,7 @@ impl Clip {
     pub fn drive_synthesis(
         &mut self,
         confidence: Option<f32>,
+        slack: Duration,
         requester: &mut Requester,
         wakeup: &mut Wakeup,
         context: &mut Context,
@@ -143,7 +145,7 @@ impl Clip {
             } else {
                 let body = RequestBody::Tts(synthesis.body.clone());
                 synthesis.request =
-                    Some(requester.start_with_confidence(body, confidence, context));
+                    Some(requester.start_with_confidence(body, confidence, slack, context));
                 synthesis.is_speculative = confidence.is_some();
                 synthesis.received_frame_count = 0;
                 synthesis.deadline = context.now + to_duration(context.settings.stage_timeout_ms);

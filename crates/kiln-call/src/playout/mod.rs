@@ -15,6 +15,7 @@ use kiln_protocol::{Epoch, FRAME_DURATION, Timestamp};
 pub(crate) use self::clip::Clip;
 use crate::Context;
 use crate::commit::DurableStep;
+use crate::request::Requester;
 use crate::timing::Wakeup;
 
 /// Playout that is further behind than this continues from now instead of catching up in a burst.
@@ -115,6 +116,21 @@ impl Playout {
             .is_some_and(|clip| {
                 clip.is_authorized(proof) && clip.count_frames_from(played_count) > 0
             })
+    }
+
+    /// Sends, promotes or times out the `tts` request of each clip.
+    pub fn drive_synthesis(
+        &mut self,
+        confidence: Option<f32>,
+        requester: &mut Requester,
+        wakeup: &mut Wakeup,
+        context: &mut Context,
+    ) {
+        let mut slack = Duration::ZERO;
+        for clip in &mut self.clips {
+            clip.drive_synthesis(confidence, slack, requester, wakeup, context);
+            slack += FRAME_DURATION * clip.count_frames_from(self.next_index);
+        }
     }
 
     /// Drops the clips that the client has played in full.

@@ -8,12 +8,13 @@ use kiln_models::script::ScriptFrame::Silence;
 use kiln_protocol::dialogue::{ActionStatus, Trigger};
 use kiln_protocol::frame::CallerFrame;
 
+use crate::host::Host;
 use crate::host::stages::get_prompt_text;
 use crate::session::{Session, assert_contains};
 
-fn replace_gateway(session: &mut Session) {
-    session.host.take_over(true, false);
-    session.host.call.handle_new_leg(&mut session.host.context);
+fn replace_gateway(host: &mut Host) {
+    host.take_over(true, false);
+    host.call.handle_new_leg(&mut host.context);
 }
 
 #[test]
@@ -83,15 +84,45 @@ fn carrier_hold_pauses_the_reply_and_the_prompts() {
 fn new_leg_inside_a_turn_marks_it_as_a_fragment() {
     let mut session = Session::start_after_offer();
     session.say_words("yes", 0.98, WordKind::Speech);
-    replace_gateway(&mut session);
+    replace_gateway(&mut session.host);
     assert_contains(&session.listen_to_reply(), "line broke up");
     assert_eq!(session.finish_call(), 0);
 }
 
 #[test]
+fn new_leg_inside_a_word_does_not_split_it() {
+    for gap_index in 1..40 {
+        let mut session = Session::start_with_open_claim();
+        let mut indexes = 0..;
+        session.before_frame = Box::new(move |host| {
+            if indexes.next() == Some(gap_index) {
+                replace_gateway(host);
+            }
+            0
+        });
+        session.take_turn("the floor is ruined");
+        assert_eq!(
+            session.get_last_turn().input.transcript,
+            "the floor is ruined"
+        );
+        session.finish_call();
+    }
+}
+
+#[test]
+fn new_leg_does_not_restart_a_long_wait() {
+    let mut session = Session::start_after_greeting();
+    session.say_words("four one five", 0.1, WordKind::InsideNumber);
+    session.send_silence(2_900);
+    replace_gateway(&mut session.host);
+    assert!((1_100..1_400).contains(&session.wait_for_agent()));
+    session.finish_call();
+}
+
+#[test]
 fn new_leg_during_her_silence_asks_again() {
     let mut session = Session::start_after_offer();
-    replace_gateway(&mut session);
+    replace_gateway(&mut session.host);
     assert!(session.wait_for_agent() < 1_000);
     assert_eq!(
         session.listen_to_reply(),
@@ -106,7 +137,7 @@ fn new_leg_during_her_silence_asks_again() {
 fn new_leg_in_the_hold_needs_a_new_approval() {
     let mut session = Session::start_at_approval();
     session.send_silence(2_000);
-    replace_gateway(&mut session);
+    replace_gateway(&mut session.host);
     session.wait_for_words("Do you approve?");
     session.finish_call();
     assert_eq!(

@@ -14,9 +14,10 @@ use kiln_protocol::record::{CloseReason, StepCommitted, record::Kind};
 use kiln_protocol::worker::response;
 use kiln_protocol::{FRAME_DURATION, Timestamp};
 
-use crate::host::{CALLER_NUMBER, Delivery, Host, START_TIME};
+use crate::host::{CALLER_NUMBER, Delivery, Host};
 
-pub const WORD_FRAMES: u8 = 17;
+const START_TIME: Timestamp = Timestamp::from_millis(100_000);
+const WORD_FRAMES: u8 = 17;
 pub const POLICY_NUMBER: &str = "four one five two six three seven eight nine zero";
 
 /// Runs before each caller frame and returns the frame's flags.
@@ -62,7 +63,7 @@ impl Session {
             payout_latency_ms: [900.0; 2],
             ..Default::default()
         };
-        let host = Host::new(settings, profile, claims, seed);
+        let host = Host::new(settings, profile, claims, seed, START_TIME);
         let observation = CallObservation::new(
             Transport::Ingest,
             CALLER_NUMBER,

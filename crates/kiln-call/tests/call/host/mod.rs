@@ -21,7 +21,6 @@ use kiln_protocol::{Audio, CallId, Epoch, Timestamp};
 use self::stages::{MODEL_STAGES, Stages, ToolProgress};
 
 pub const CALLER_NUMBER: &str = "+15550100";
-pub const START_TIME: Timestamp = Timestamp::from_millis(100_000);
 const MAX_STAMP_AGE_US: u64 = 80_000;
 /// Set in the wire id of a request's second copy.
 const HEDGE_BIT: u64 = 1 << 63;
@@ -79,10 +78,16 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn new(settings: Settings, profile: Profile, claims: Behavior, seed: u64) -> Self {
+    pub fn new(
+        settings: Settings,
+        profile: Profile,
+        claims: Behavior,
+        seed: u64,
+        now: Timestamp,
+    ) -> Self {
         let call_id = CallId::new(1, 0, seed.wrapping_mul(0x9E37_79B9_7F4A_7C15));
         let mut context = Context {
-            now: START_TIME,
+            now,
             settings,
             prompts: stages::synthesize_prompts(),
             ..Default::default()
@@ -103,7 +108,7 @@ impl Host {
             is_uplink_stalled: false,
             frames: Vec::new(),
             records: vec![(
-                START_TIME,
+                now,
                 Record {
                     kind: Some(opened),
                     ..Default::default()
@@ -127,17 +132,21 @@ impl Host {
         );
     }
 
+    pub fn get_deadline(&self) -> Timestamp {
+        let next_event = self
+            .events
+            .keys()
+            .next()
+            .map_or(Timestamp::MAX, |key| key.0);
+        next_event
+            .min(self.call.get_deadline())
+            .min(self.stages.get_deadline())
+    }
+
     pub fn run_until(&mut self, end: Timestamp) {
         for _ in 0..100_000 {
             self.drain_outputs();
-            let next_event = self
-                .events
-                .keys()
-                .next()
-                .map_or(Timestamp::MAX, |key| key.0);
-            let next = next_event
-                .min(self.call.get_deadline())
-                .min(self.stages.get_deadline());
+            let next = self.get_deadline();
             self.context.now = self.context.now.max(next.min(end));
             if self.call.get_frame_count() as usize == self.frames.len() && !self.is_uplink_stalled
             {
@@ -145,8 +154,12 @@ impl Host {
             }
             if next > end {
                 return;
-            } else if next == next_event {
-                let (_, event) = self.events.pop_first().unwrap();
+            } else if let Some(entry) = self
+                .events
+                .first_entry()
+                .filter(|entry| entry.key().0 == next)
+            {
+                let event = entry.remove();
                 self.handle_event(event);
             } else {
                 self.call.handle_timeout(&mut self.context);
@@ -182,7 +195,7 @@ impl Host {
         let log = RestoredLog {
             call_id: self.call_id,
             term,
-            age: now - START_TIME,
+            age: now - self.records[0].0,
             records: &records,
             first_frame,
             frames,
