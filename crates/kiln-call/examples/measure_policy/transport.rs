@@ -1,0 +1,152 @@
+//! Connects the benchmark's callers to one [`Host`] each.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kiln_bench::transport::{
+    CallKey, Disconnection, Transport, TransportEvent, TransportEventKind,
+};
+use kiln_call::Settings;
+use kiln_claims::system::Behavior;
+use kiln_models::Profile;
+use kiln_models::script::{ScriptEncoder, ScriptFrame};
+use kiln_protocol::frame::{CallerFrame, SILENCE};
+use kiln_protocol::{Audio, Timestamp};
+
+use crate::host::Host;
+
+/// By stage: the 85th percentiles of the reference profile, at which a controller hedges.
+const HEDGE_DELAYS_MS: [Option<u64>; 5] = [None, Some(41), Some(250), Some(160), None];
+
+/// Slot time by stage, and the part of it that was dead work.
+#[derive(Clone, Copy, Default)]
+pub struct SlotTime {
+    pub busy_us: [u64; 4],
+    pub dead_us: u64,
+}
+
+pub struct VirtualTransport {
+    pub now: Timestamp,
+    pub slot_time: SlotTime,
+    settings: Settings,
+    profile: Profile,
+    next_seed: u64,
+    encoder: ScriptEncoder,
+    hosts: BTreeMap<usize, (Timestamp, Box<Host>)>,
+    events: VecDeque<TransportEvent>,
+}
+
+impl VirtualTransport {
+    pub fn new(settings: Settings, profile: Profile, seed: u64, now: Timestamp) -> Self {
+        Self {
+            now,
+            slot_time: SlotTime::default(),
+            settings,
+            profile,
+            next_seed: seed << 16,
+            encoder: ScriptEncoder::new(seed),
+            hosts: BTreeMap::new(),
+            events: VecDeque::new(),
+        }
+    }
+
+    /// Advances to the next deadline of a host, or to `limit` if that is earlier.
+    pub fn advance_clock(&mut self, limit: Timestamp) {
+        if !self.events.is_empty() {
+            return;
+        }
+        let time = self
+            .hosts
+            .values()
+            .fold(limit, |time, (deadline, _)| time.min(*deadline))
+            .max(self.now);
+        self.now = time;
+        for (key, (deadline, host)) in self
+            .hosts
+            .iter_mut()
+            .filter(|(_, (deadline, _))| *deadline <= time)
+        {
+            host.run_until(time);
+            *deadline = host.get_deadline();
+            let frames = host
+                .played_frames
+                .drain(..)
+                .map(|frame| TransportEventKind::AgentFrame {
+                    audio: self.encoder.encode_frame(&ScriptFrame::Agent(frame.word)),
+                    position: Some((frame.position.epoch, frame.position.frame_count - 1)),
+                });
+            let endings = host.end_requests.drain(..);
+            let kinds =
+                frames.chain(endings.map(|(_, reason)| {
+                    TransportEventKind::AgentDisconnected(format!("{reason:?}"))
+                }));
+            self.events.extend(kinds.map(|kind| TransportEvent {
+                call: CallKey(*key),
+                time,
+                kind,
+            }));
+        }
+    }
+
+    fn push_event(&mut self, call: CallKey, kind: TransportEventKind) {
+        self.events.push_back(TransportEvent {
+            call,
+            time: self.now,
+            kind,
+        });
+    }
+}
+
+impl Transport for VirtualTransport {
+    fn read_clock(&self) -> Timestamp {
+        self.now
+    }
+
+    fn has_acknowledgements(&self) -> bool {
+        false
+    }
+
+    fn dial(&mut self, call: CallKey, _caller_number: &str, _zone: u32) {
+        self.next_seed += 1;
+        let claims = Behavior {
+            seed: self.next_seed,
+            ..Default::default()
+        };
+        let mut host = Host::new(
+            self.settings.clone(),
+            self.profile.clone(),
+            claims,
+            self.next_seed,
+            self.now,
+        );
+        host.hedge_delays = HEDGE_DELAYS_MS.map(|delay_ms| delay_ms.map(Duration::from_millis));
+        self.push_event(call, TransportEventKind::Answered(host.call_id));
+        self.hosts.insert(call.0, (self.now, Box::new(host)));
+    }
+
+    fn send_frame(&mut self, now: Timestamp, call: CallKey, audio: Option<&Audio>) -> bool {
+        let (deadline, host) = self.hosts.get_mut(&call.0).expect("the call is answered");
+        let flags = if audio.is_some() {
+            0
+        } else {
+            CallerFrame::LOST
+        };
+        host.submit_frame(now, *audio.unwrap_or(&SILENCE), flags, 0);
+        *deadline = now;
+        true
+    }
+
+    fn disconnect(&mut self, call: CallKey, _disconnection: Disconnection) {
+        let (_, host) = self.hosts.remove(&call.0).expect("the call is answered");
+        for (worker, busy_us) in host.stages.workers.iter().zip(&mut self.slot_time.busy_us) {
+            let load = worker.report_load();
+            *busy_us += load.total_busy_us;
+            self.slot_time.dead_us += load.total_dead_us;
+        }
+        self.push_event(call, TransportEventKind::Released("closed".into()));
+    }
+
+    fn poll_event(&mut self) -> Option<TransportEvent> {
+        self.events.pop_front()
+    }
+}
