@@ -1,0 +1,8 @@
+#!/usr/bin/env bash
+# Runs a fixed range of simulation seeds, and checks that the planted bugs still apply.
+set -euo pipefail
+
+"$KILN_BIN" simulate --seeds 400
+for patch in crates/kiln-sim/planted-bugs/*.patch; do
+  git apply --check --unidiff-zero "$patch"
+done
