@@ -6,7 +6,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::Bytes;
 use kiln_archive::{AudioPart, Manifest, PackPart, Request, Response};
 use kiln_protocol::{CallId, ConnectionId, FRAME_DURATION, Timestamp};
 use rustc_hash::FxHashMap;
@@ -103,9 +102,8 @@ impl Replica {
             (ArchiveJob::Read(connection, reply), Some(Response::Frames(frames))) => {
                 self.finish_read(connection, *reply, frames)
             }
-            (ArchiveJob::Read(connection, reply), _) => {
-                self.finish_read(connection, *reply, Bytes::new())
-            }
+            // The writer's timeout repeats the read.
+            (ArchiveJob::Read(..), _) => {}
         }
     }
 

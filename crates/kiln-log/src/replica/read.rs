@@ -91,7 +91,7 @@ impl Replica {
         }
     }
 
-    /// Sends `reply` with the frames from the archive that precede its own, if they could be read.
+    /// Sends `reply` with the frames from the archive that precede its own.
     pub(super) fn finish_read(
         &mut self,
         connection: ConnectionId,

@@ -179,8 +179,8 @@ pub enum WriterEvent {
     FramesRead {
         /// The call.
         handle: CallHandle,
-        /// The index of the first returned frame. It is later than requested if earlier frames
-        /// could not be read from the archive or the range was longer than five minutes.
+        /// The index of the first returned frame. It is later than requested only if the range was
+        /// longer than five minutes.
         first_frame: u32,
         /// Packed caller frames, up to the length of the adopted log.
         frames: Bytes,

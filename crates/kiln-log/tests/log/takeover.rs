@@ -138,3 +138,24 @@ fn orphan_is_adopted_and_can_still_be_resumed() {
         .unwrap();
     cluster.finish_call(owner);
 }
+
+#[test]
+fn frame_read_waits_for_an_unavailable_archive() {
+    let mut cluster = Cluster::start(8);
+    let (_, call_id) = cluster.start_call(6000);
+    cluster.archive.is_unavailable = true;
+    let owner = cluster
+        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
+        .unwrap();
+    cluster
+        .writers
+        .get_mut(&owner.0)
+        .unwrap()
+        .read_frames(owner.1, 0, cluster.now);
+    cluster.run_for(2000);
+    assert_eq!(cluster.owners[&owner].first_frame_read, None);
+    cluster.archive.is_unavailable = false;
+    cluster.wait_until(1000, |cluster| {
+        cluster.owners[&owner].first_frame_read == Some(0)
+    });
+}
