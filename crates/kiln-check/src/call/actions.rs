@@ -41,7 +41,11 @@ impl CallCheck<'_> {
                         step: step.step,
                         index,
                     };
-                    let is_payout = action.tool == Operation::PayOffer.tool_name();
+                    // Another agent's tools leave nothing in the claims ledger.
+                    let Some(operation) = Operation::from_tool_name(&action.tool) else {
+                        continue;
+                    };
+                    let is_payout = operation == Operation::PayOffer;
                     let facts = ActionFacts {
                         key: action.build_idempotency_key(self.log.call_id, id),
                         request_hash: hash_request(&action.tool, &action.arguments),

@@ -56,15 +56,13 @@ impl CallCheck<'_> {
 
     pub(super) fn check_stale_audio(&mut self, log_indexes: &LogIndexes) {
         let offsets = self.estimate_clock_offsets(log_indexes);
-        // Each entry cancels every epoch below it. The log orders them by epoch.
+        // Each entry cancels every epoch below it. The log orders them by epoch. A new owner has
+        // no client clock to echo until the client attaches, which is when it logs the new epoch.
         let mut cancellations: Vec<(Epoch, Timestamp)> = Vec::new();
         for record in &self.log.records {
-            let epoch = match &record.kind {
-                Some(Kind::EpochRaised(raised)) => raised.epoch,
-                Some(Kind::TermStarted(started)) if started.term > 1 => Epoch::new(started.term, 0),
-                _ => continue,
-            };
-            cancellations.push((epoch, self.map_record_time(record, &offsets)));
+            if let Some(Kind::EpochRaised(raised)) = &record.kind {
+                cancellations.push((raised.epoch, self.map_record_time(record, &offsets)));
+            }
         }
         self.findings.checked.cancellations += cancellations.len() as u64;
 

@@ -22,7 +22,7 @@ fn call_runs_from_greeting_to_goodbye() {
     assert!(call.plan.labels["claim"].starts_with("claim-"));
     for (question, expected) in [
         ("am i covered", "excess"),
-        ("what is the status", "assessed"),
+        ("what is the status", "accepted"),
     ] {
         assert!(call.say_turn(question).is_awaiting_result);
         call.finish_action();
