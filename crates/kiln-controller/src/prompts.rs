@@ -1,5 +1,7 @@
 //! Synthesizes the fixed prompts when the controller starts.
 
+use std::time::Duration;
+
 use kiln_call::{Prompt, PromptKind, Prompts};
 use kiln_protocol::frame::parse_packed;
 use kiln_protocol::worker::{Request, Response, TtsRequest, request, response};
@@ -99,6 +101,6 @@ impl PromptSynthesis {
             kind: Some(request::Kind::Tts(tts)),
             ..Default::default()
         };
-        scheduler.start_request(PROMPT_CALL_INDEX, request, now);
+        scheduler.start_request(PROMPT_CALL_INDEX, request, Duration::ZERO, now);
     }
 }

@@ -34,7 +34,7 @@ impl Default for AdmissionSettings {
     fn default() -> Self {
         Self {
             rated_call_count: 100,
-            max_utilization: 0.92,
+            max_utilization: 0.95,
         }
     }
 }
@@ -71,7 +71,9 @@ pub struct SchedulerSettings {
     pub hedge_quantile: f64,
     /// Hedging stops at this utilization.
     pub hedge_max_utilization: f64,
-    /// Above this utilization, speculation needs more and more confidence.
+    /// At this utilization, requests whose result is not needed yet wait in the controller.
+    pub deferral_utilization: f64,
+    /// Above this `reasoning` utilization, speculation needs more and more confidence.
     pub speculation_max_utilization: f64,
     /// Prefer other workers over one whose recent latencies are twice its pool's median.
     pub steering: bool,
@@ -93,7 +95,8 @@ impl Default for SchedulerSettings {
             worker_choice: WorkerChoice::LeastLoaded,
             hedge_budget: 0.2,
             hedge_quantile: 0.85,
-            hedge_max_utilization: 0.8,
+            hedge_max_utilization: 0.9,
+            deferral_utilization: 0.85,
             speculation_max_utilization: 0.85,
             steering: true,
             priorities: true,

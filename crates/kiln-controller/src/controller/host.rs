@@ -114,10 +114,11 @@ impl Controller {
                 self.send_control(index, Control::Fence(epoch));
             }
             Output::Start(request) => {
-                let request_id = request.id.0.into();
+                let (request_id, slack) = (request.id.0.into(), request.slack);
                 self.scheduler.start_request(
                     index,
                     request.into_message(self.calls[index].call_id, request_id),
+                    slack,
                     now,
                 );
             }

@@ -47,10 +47,13 @@ pub(super) struct Job {
     /// The call has received a response, so the only dispatch cannot be replaced.
     has_response: bool,
     is_waiting: bool,
+    /// When the call needs the first response.
+    needed_at: Timestamp,
+    deferred_until: Option<Timestamp>,
 }
 
 impl Job {
-    pub fn new(call_index: usize, request: Request, now: Timestamp) -> Self {
+    pub fn new(call_index: usize, request: Request, slack: Duration, now: Timestamp) -> Self {
         let stage = match request.kind.as_ref().expect("a call sets the request kind") {
             request::Kind::Asr(_) => Stage::Asr,
             request::Kind::TurnDetector(_) => Stage::TurnDetector,
@@ -69,6 +72,8 @@ impl Job {
             resend_at: Timestamp::MAX,
             has_response: false,
             is_waiting: false,
+            needed_at: now + slack,
+            deferred_until: None,
         }
     }
 
@@ -92,9 +97,39 @@ impl Job {
     }
 }
 
+fn compute_resend_delay(hedge_delay: Option<Duration>) -> Duration {
+    hedge_delay.map_or(INITIAL_RESEND_DELAY, |delay| {
+        delay.mul_f64(RESEND_DELAY_FACTOR).max(MIN_RESEND_DELAY)
+    })
+}
+
 impl Scheduler {
+    /// Starts a new job. In a busy pool, one with slack is deferred, which leaves the free slots to urgent jobs.
+    pub(super) fn submit_job(&mut self, job_index: usize, now: Timestamp) {
+        let job = &mut self.jobs[job_index];
+        let pool = &mut self.pools[job.stage as usize];
+        // This leaves time for the request and a hedge.
+        let latest_start = job.needed_at - compute_resend_delay(pool.latency.get_hedge_delay());
+        if latest_start <= now
+            || pool.deferred_jobs.is_empty() && pool.is_below(self.settings.deferral_utilization)
+        {
+            return self.start_job(job_index, now);
+        }
+        job.deferred_until = Some(latest_start);
+        pool.deferred_jobs.insert((latest_start, job_index));
+        pool.metrics.deferral_count += 1;
+        self.set_job_deadline(job_index, latest_start);
+    }
+
     /// Dispatches a job that is on no worker, or makes it wait for one.
-    pub(super) fn start_job(&mut self, job_index: usize, now: Timestamp) {
+    fn start_job(&mut self, job_index: usize, now: Timestamp) {
+        let job = &mut self.jobs[job_index];
+        if let Some(latest_start) = job.deferred_until.take() {
+            self.pools[job.stage as usize]
+                .deferred_jobs
+                .remove(&(latest_start, job_index));
+            job.started_at = now;
+        }
         if self.dispatch_job(job_index, false, now) {
             return;
         }
@@ -121,6 +156,11 @@ impl Scheduler {
         {
             self.pools[stage as usize].waiting_jobs.remove(position);
             self.jobs[job_index].is_waiting = false;
+        }
+        while let Some(&(_, job_index)) = self.pools[stage as usize].deferred_jobs.first()
+            && self.pools[stage as usize].is_below(self.settings.deferral_utilization)
+        {
+            self.start_job(job_index, now);
         }
     }
 
@@ -176,17 +216,15 @@ impl Scheduler {
         pool.add_in_flight(worker_index, 1);
 
         if job.is_pure() && !is_hedge {
-            let hedge_delay = pool
-                .latency
-                .quantiles
-                .map(|quantiles| quantiles.hedge_delay);
-            job.resend_at = now
-                + hedge_delay.map_or(INITIAL_RESEND_DELAY, |delay| {
-                    delay.mul_f64(RESEND_DELAY_FACTOR).max(MIN_RESEND_DELAY)
-                });
-            let deadline = hedge_delay
-                .filter(|_| !is_duplicate)
-                .map_or(job.resend_at, |delay| now + delay);
+            let hedge_delay = pool.latency.get_hedge_delay();
+            job.resend_at = now + compute_resend_delay(hedge_delay);
+            let deadline = match hedge_delay {
+                // A job with slack is hedged only once a hedge would just be in time.
+                Some(delay) if !is_duplicate => {
+                    (now + delay).max(job.needed_at - delay).min(job.resend_at)
+                }
+                _ => job.resend_at,
+            };
             self.set_job_deadline(job_index, deadline);
         }
         true
@@ -219,7 +257,7 @@ impl Scheduler {
         if job.has_response || !job.is_pure() || now >= self.get_expiry(job) {
             self.fail_job(job_index, now);
         } else if job.dispatches.is_empty() {
-            self.pools[pool_index].metrics.resend_count += 1;
+            self.pools[pool_index].metrics.resend_count += u64::from(job.deferred_until.is_none());
             self.start_job(job_index, now);
         } else if now < resend_at {
             if self.pools[pool_index].can_hedge(&self.settings)
@@ -362,6 +400,9 @@ impl Scheduler {
         let pool = &mut self.pools[job.stage as usize];
         for dispatch in &job.dispatches {
             pool.add_in_flight(dispatch.worker_index, -1);
+        }
+        if let Some(latest_start) = job.deferred_until {
+            pool.deferred_jobs.remove(&(latest_start, job_index));
         }
         if job.is_waiting {
             pool.waiting_jobs.retain(|index| *index != job_index);

@@ -21,6 +21,10 @@ pub(super) struct LatencyWindow {
 }
 
 impl LatencyWindow {
+    pub fn get_hedge_delay(&self) -> Option<Duration> {
+        self.quantiles.map(|quantiles| quantiles.hedge_delay)
+    }
+
     pub fn record_sample(&mut self, latency: Duration, hedge_quantile: f64) {
         match self.samples.get_mut(self.sample_count % WINDOW_SIZE) {
             Some(sample) => *sample = latency,

@@ -7,7 +7,7 @@ use super::Scheduler;
 
 /// Utilization range over which the confidence needed to speculate rises from 0 to 1.
 const SPECULATION_RAMP: f64 = 0.15;
-const TTS_SATURATED_UTILIZATION: f64 = 0.97;
+const TTS_SATURATED_UTILIZATION: f64 = 1.02;
 
 impl Scheduler {
     pub fn has_every_stage(&self) -> bool {
@@ -27,7 +27,7 @@ impl Scheduler {
     pub fn compute_load_hint(&self) -> LoadHint {
         let [reasoning, tts] = [Stage::Reasoning, Stage::Tts]
             .map(|stage| self.pools[stage as usize].recent_utilization);
-        let excess = reasoning.max(tts) - self.settings.speculation_max_utilization;
+        let excess = reasoning - self.settings.speculation_max_utilization;
         LoadHint {
             min_speculation_confidence: (excess / SPECULATION_RAMP).max(0.0) as f32,
             is_tts_saturated: tts >= TTS_SATURATED_UTILIZATION,
@@ -41,6 +41,7 @@ impl Scheduler {
             let counters = [
                 ("requests", metrics.request_count),
                 ("hedges", metrics.hedge_count),
+                ("deferrals", metrics.deferral_count),
                 ("resends", metrics.resend_count),
                 ("duplicate_wins", metrics.duplicate_win_count),
                 ("request_failures", metrics.failure_count),

@@ -87,9 +87,16 @@ impl Scheduler {
         }
     }
 
-    pub fn start_request(&mut self, call_index: usize, request: Request, now: Timestamp) {
+    /// `slack` is the time until the call needs the first response.
+    pub fn start_request(
+        &mut self,
+        call_index: usize,
+        request: Request,
+        slack: Duration,
+        now: Timestamp,
+    ) {
         let request_id = request.request_id;
-        let job = Job::new(call_index, request, now);
+        let job = Job::new(call_index, request, slack, now);
         let pool = &mut self.pools[job.stage as usize];
         pool.metrics.request_count += 1;
         pool.add_hedge_tokens(self.settings.hedge_budget);
@@ -98,7 +105,7 @@ impl Scheduler {
             .entry(call_index)
             .or_default()
             .push((request_id, job_index));
-        self.start_job(job_index, now);
+        self.submit_job(job_index, now);
     }
 
     /// Forwards audio to an `asr` stream.

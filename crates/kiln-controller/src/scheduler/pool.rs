@@ -27,6 +27,7 @@ const MAX_HEDGE_TOKENS: f64 = 20.0;
 pub(super) struct PoolMetrics {
     pub request_count: u64,
     pub hedge_count: u64,
+    pub deferral_count: u64,
     pub resend_count: u64,
     /// Requests that a hedge or a resent copy answered first.
     pub duplicate_win_count: u64,
@@ -47,8 +48,13 @@ pub(super) struct Pool {
     unflushed: Vec<usize>,
     /// Indexes of the jobs that wait for a worker.
     pub waiting_jobs: Vec<usize>,
+    /// `(latest start, index)` of the jobs that wait for the load to fall.
+    pub deferred_jobs: BTreeSet<(Timestamp, usize)>,
     pub latency: LatencyWindow,
     hedge_tokens: f64,
+    /// Requests of all controllers at the last check, plus this controller's changes since.
+    request_count: f64,
+    slot_count: f64,
     /// Requests of all controllers per slot, averaged over `RECENT_TIME_CONSTANT`. Above 1, requests queue.
     pub recent_utilization: f64,
     /// The same, averaged over `SUSTAINED_TIME_CONSTANT`.
@@ -61,16 +67,18 @@ impl Pool {
         self.ranking.len()
     }
 
+    /// Returns whether the requests on the workers use less than `utilization` of the slots now.
+    pub fn is_below(&self, utilization: f64) -> bool {
+        self.request_count < self.slot_count * utilization
+    }
+
     /// Applies `update` to a worker and ranks it again.
     pub fn update_worker(&mut self, index: usize, update: impl FnOnce(&mut Worker)) {
         let worker = &mut self.workers[index];
         update(worker);
-        let rank = worker.is_available().then(|| {
-            (
-                (worker.get_share_usage() * 1024.0) as u32,
-                worker.use_serial,
-            )
-        });
+        let rank = worker
+            .is_available()
+            .then(|| ((worker.compute_cost() * 1024.0) as u32, worker.use_serial));
         if rank != worker.rank {
             if let Some(old_rank) = std::mem::replace(&mut worker.rank, rank) {
                 self.ranking.remove(&(old_rank, index));
@@ -81,6 +89,7 @@ impl Pool {
 
     /// Changes a worker's request count. It ranks last among equals, which lets an aborted request vacate its slot.
     pub fn add_in_flight(&mut self, index: usize, delta: i32) {
+        self.request_count += f64::from(delta);
         self.next_use_serial += 1;
         let use_serial = self.next_use_serial;
         self.update_worker(index, |worker| {
@@ -160,7 +169,7 @@ impl Pool {
     }
 
     pub fn can_hedge(&self, settings: &SchedulerSettings) -> bool {
-        self.hedge_tokens >= 1.0 && self.recent_utilization < settings.hedge_max_utilization
+        self.hedge_tokens >= 1.0 && self.is_below(settings.hedge_max_utilization)
     }
 
     /// Penalizes a worker if `latency` and its earlier samples are far above the pool's median.
@@ -180,7 +189,7 @@ impl Pool {
     /// Returns the workers whose probe has just timed out.
     pub fn check_workers(&mut self, settings: &SchedulerSettings, now: Timestamp) -> Vec<usize> {
         let probe_timeout = Duration::from_millis(settings.probe_timeout_ms);
-        let (mut request_count, mut slot_count) = (self.waiting_jobs.len() as f64, 0.0);
+        let (mut request_count, mut slot_count) = (0.0, 0.0);
         let (mut silent, mut unresponsive, mut penalty_expired) =
             (Vec::new(), Vec::new(), Vec::new());
         for (index, worker) in &self.workers {
@@ -211,6 +220,7 @@ impl Pool {
             self.workers[index].probed_at = Some(now);
             self.get_batch(index, now).requests_load = true;
         }
+        (self.request_count, self.slot_count) = (request_count, slot_count);
         let utilization = if slot_count > 0.0 {
             request_count / slot_count
         } else {

@@ -107,7 +107,8 @@ impl Fixture {
             kind: Some(kind),
             ..Default::default()
         };
-        self.scheduler.start_request(CALL_INDEX, request, self.now);
+        self.scheduler
+            .start_request(CALL_INDEX, request, Duration::ZERO, self.now);
         self.run_iteration();
     }
 
@@ -403,4 +404,32 @@ fn load_from_other_controllers_limits_speculation_until_a_probe_refreshes_the_re
     );
     fixture.advance_time(2000);
     assert_eq!(fixture.scheduler.compute_load_hint(), Default::default());
+}
+
+#[test]
+fn request_with_slack_waits_in_a_full_pool_until_a_slot_is_free_or_its_slack_ends() {
+    let mut fixture = Fixture::with_history(1);
+    let running = [1, 2, 3].map(|request_id| fixture.dispatch_request(request_id));
+    for (request_id, slack_ms) in [(4, 1500), (5, 1000)] {
+        let request = Request {
+            request_id,
+            turn: request_id as u32,
+            kind: Some(request::Kind::Tts(Default::default())),
+            ..Default::default()
+        };
+        fixture.scheduler.start_request(
+            CALL_INDEX,
+            request,
+            Duration::from_millis(slack_ms),
+            fixture.now,
+        );
+    }
+    fixture.advance_time(100);
+    assert!(fixture.requests.is_empty());
+    fixture.send_response(&running[0], build_chunk(true));
+    assert_eq!(fixture.take_request().request.turn, 5);
+    fixture.advance_time(1100);
+    assert!(fixture.requests.is_empty());
+    fixture.advance_time(100);
+    assert_eq!(fixture.take_request().request.turn, 4);
 }

@@ -66,10 +66,22 @@ impl Worker {
         !self.is_unresponsive && !self.load.is_draining && self.load.slot_count > 0
     }
 
-    /// The used fraction of this controller's share of the slots. A penalty counts as a whole share.
-    pub fn get_share_usage(&self) -> f64 {
-        let share = f64::from(self.load.slot_count) / f64::from(self.load.controller_count.max(1));
-        f64::from(self.in_flight_count) / share + f64::from(self.penalized_until.is_some())
+    /// The pool prefers the worker with the lowest cost.
+    ///
+    /// This controller's requests count once per connected controller, because the others act on
+    /// the same reports and make the same choices. An idle connection's report is too old to use.
+    pub fn compute_cost(&self) -> f64 {
+        let own_count = f64::from(self.in_flight_count);
+        let foreign_count = if own_count > 0.0 {
+            f64::from(self.foreign_count)
+        } else {
+            0.0
+        };
+        let slot_count = f64::from(self.load.slot_count);
+        let is_full = own_count + foreign_count >= slot_count;
+        (own_count * f64::from(self.load.controller_count.max(1)) + foreign_count) / slot_count
+            + f64::from(self.penalized_until.is_some())
+            + 2.0 * f64::from(is_full)
     }
 
     /// Records a latency as a multiple of the pool's median, and returns whether the worker is slow.
