@@ -1,0 +1,204 @@
+use kiln_admin::detail::{ActionState, Speaker};
+use kiln_models::script::{ScriptFrame, decode_frame};
+use kiln_protocol::record::record::Kind;
+
+use crate::sample_call::{APPROVAL, FRAME_COUNT};
+use crate::*;
+
+#[test]
+fn search_combines_filters_and_pages_newest_first() {
+    let calls: Vec<_> = (0..20)
+        .map(|index| make_call(index, index, ActionStatus::Succeeded))
+        .collect();
+    let (_fixture, admin) = create_admin(&calls);
+    let check_search = |query, indexes: &[usize]| {
+        assert_eq!(
+            search_ids(&admin, query),
+            indexes
+                .iter()
+                .map(|&index| calls[index].id)
+                .collect::<Vec<_>>()
+        );
+    };
+    let get_start =
+        |index: usize| jiff::Timestamp::from_millisecond(calls[index].id.unix_ms() as i64).ok();
+    let by_policy = || CallQuery {
+        labels: vec![("policy".into(), "busy".into())],
+        ..CallQuery::default()
+    };
+    check_search(by_policy(), &[0, 7, 14]);
+    check_search(
+        CallQuery {
+            caller: Some(calls[7].caller.clone()),
+            ..by_policy()
+        },
+        &[7],
+    );
+    check_search(
+        CallQuery {
+            caller: Some(calls[8].caller.clone()),
+            ..by_policy()
+        },
+        &[],
+    );
+    check_search(
+        CallQuery {
+            caller: Some("' OR 1 --".into()),
+            ..CallQuery::default()
+        },
+        &[],
+    );
+    check_search(
+        CallQuery {
+            since: get_start(5),
+            until: get_start(2),
+            ..CallQuery::default()
+        },
+        &[3, 4, 5],
+    );
+
+    let before = admin
+        .search_calls(&CallQuery {
+            limit: 2,
+            ..by_policy()
+        })
+        .unwrap()
+        .next_before;
+    check_search(
+        CallQuery {
+            before,
+            ..by_policy()
+        },
+        &[14],
+    );
+    assert_eq!(
+        admin
+            .search_calls(&CallQuery {
+                limit: 3,
+                ..by_policy()
+            })
+            .unwrap()
+            .next_before,
+        None
+    );
+}
+
+#[test]
+fn manifest_that_is_late_or_corrupt_is_indexed_once_it_is_valid() {
+    let calls = [
+        make_call(1, 1, ActionStatus::Succeeded),
+        make_call(2, 2, ActionStatus::Succeeded),
+    ];
+    let (fixture, admin) = create_admin(&calls[..1]);
+    let path = &list_files(&fixture.root.path().join("archive/calls"))[0];
+    let content = fs::read(path).unwrap();
+    fs::remove_file(path).unwrap();
+    assert_eq!(search_ids(&admin, CallQuery::default()), []);
+
+    fs::write(path, &content[1..]).unwrap();
+    fixture.archive_calls(&calls[1..]);
+    assert_eq!(search_ids(&admin, CallQuery::default()), [calls[1].id]);
+
+    fs::write(path, content).unwrap();
+    assert_eq!(
+        search_ids(&admin, CallQuery::default()),
+        calls.map(|call| call.id)
+    );
+}
+
+#[test]
+fn detail_shows_what_was_heard_and_the_payout_evidence() {
+    let calls = [make_call(1, 0, ActionStatus::Succeeded)];
+    let (_fixture, admin) = create_admin(&calls);
+    let detail = admin.read_call(calls[0].id).unwrap();
+
+    let transcript: Vec<_> = detail
+        .transcript
+        .iter()
+        .map(|item| {
+            (
+                item.speaker,
+                item.start_ms..item.end_ms,
+                &*item.text,
+                &*item.unplayed_text,
+            )
+        })
+        .collect();
+    assert_eq!(
+        transcript,
+        [
+            (
+                Speaker::Agent,
+                200..900,
+                "offering 900 pounds",
+                "for everything"
+            ),
+            (Speaker::Caller, 840..1700, APPROVAL, "")
+        ]
+    );
+    let attempts: Vec<_> = detail
+        .attempts
+        .iter()
+        .map(|attempt| (attempt.epoch.attempt, attempt.turn, &*attempt.outcome))
+        .collect();
+    assert_eq!(
+        attempts,
+        [
+            (0, Some(0), "committed"),
+            (1, Some(1), "revision"),
+            (2, Some(1), "committed")
+        ]
+    );
+
+    let payout = &detail.actions[1];
+    let evidence = payout.evidence.as_ref().unwrap();
+    assert_eq!(
+        (payout.state, payout.released_ms),
+        (ActionState::Succeeded, Some(4700))
+    );
+    assert_eq!(
+        (&*evidence.offers[0].played_text, &*evidence.approval),
+        ("offering 900 pounds", APPROVAL)
+    );
+    assert!(
+        !detail
+            .records
+            .iter()
+            .any(|record| matches!(record.kind, Some(Kind::CarrierState(_))))
+    );
+}
+
+#[test]
+fn recording_has_the_logged_audio_and_only_the_played_agent_frames() {
+    let calls = [make_call(1, 0, ActionStatus::Succeeded)];
+    let (_fixture, admin) = create_admin(&calls);
+    let channels =
+        kiln_audio::wav::decode_wav(&admin.export_recording(calls[0].id).unwrap()).unwrap();
+    let caller_frames = channels[0]
+        .chunks(160)
+        .filter(|frame| frame.starts_with(calls[0].caller.as_bytes()));
+    assert_eq!(caller_frames.count(), FRAME_COUNT as usize);
+    let agent_frames = (0..)
+        .zip(channels[1].as_chunks().0)
+        .filter_map(|(index, frame)| match decode_frame(frame) {
+            ScriptFrame::Agent(word) => Some((index, word.word_index)),
+            _ => None,
+        });
+    assert!(agent_frames.eq((0..35).map(|index| (index + 10, index / 10))));
+}
+
+#[test]
+fn call_is_readable_after_its_pack_is_deleted() {
+    let calls = [make_call(1, 0, ActionStatus::Succeeded)];
+    let (fixture, admin) = create_admin(&calls);
+    fixture
+        .archive
+        .delete_pack(fixture.archive.list_packs(0..=u64::MAX).unwrap()[0])
+        .unwrap();
+    let detail = admin.read_call(calls[0].id).unwrap();
+    assert_eq!((detail.has_recording, detail.transcript.len()), (false, 1));
+    assert!(matches!(
+        admin.export_recording(calls[0].id),
+        Err(kiln_admin::Error::NotFound(_))
+    ));
+}

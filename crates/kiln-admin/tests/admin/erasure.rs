@@ -1,0 +1,118 @@
+use kiln_admin::CallState;
+use kiln_admin::detail::ActionState;
+
+use crate::sample_call::{APPROVAL, RESUME_TOKEN};
+use crate::*;
+
+fn count_files_containing(fixture: &Fixture, text: &str) -> usize {
+    let has_text =
+        |path: &&PathBuf| String::from_utf8_lossy(&fs::read(path).unwrap()).contains(text);
+    list_files(fixture.root.path())
+        .iter()
+        .filter(has_text)
+        .count()
+}
+
+#[test]
+fn erasure_leaves_no_trace_of_the_caller_in_any_file() {
+    let mut calls = [1, 2, 3].map(|index| make_call(index, 0, ActionStatus::Succeeded));
+    calls[1].caller = calls[0].caller.clone();
+    let (fixture, admin) = create_admin(&calls);
+    let other_admin = fixture.open_admin("other-index", Settings::default());
+    let by_caller = || CallQuery {
+        caller: Some(calls[0].caller.clone()),
+        ..CallQuery::default()
+    };
+    assert_eq!(
+        [&admin, &other_admin].map(|admin| search_ids(admin, by_caller()).len()),
+        [2, 2]
+    );
+    assert_eq!(
+        count_files_containing(&fixture, &calls[0].caller),
+        5,
+        "one pack, two manifests and two indexes"
+    );
+
+    assert_eq!(
+        admin
+            .erase_caller(&calls[0].caller)
+            .unwrap()
+            .erased_calls
+            .len(),
+        2
+    );
+    admin.erase_call(calls[0].id).unwrap();
+    assert_eq!(search_ids(&other_admin, by_caller()), []);
+    for text in [&calls[0].caller, &calls[0].policy, &calls[1].claim] {
+        assert_eq!(count_files_containing(&fixture, text), 0, "{text}");
+    }
+    for text in [APPROVAL, RESUME_TOKEN, "yes play", "offering"] {
+        assert_eq!(
+            count_files_containing(&fixture, text),
+            1,
+            "only the third manifest may hold {text:?}"
+        );
+    }
+
+    let erased = admin.read_call(calls[0].id).unwrap();
+    let actions: Vec<_> = erased
+        .actions
+        .iter()
+        .map(|action| (action.id.clone(), &*action.arguments, action.state))
+        .collect();
+    assert_eq!(
+        actions,
+        [(
+            format!("{}-1-0-1", calls[0].id),
+            r#"{"amount":900}"#,
+            ActionState::Succeeded
+        )]
+    );
+    assert_eq!(erased.listing.state, CallState::Erased);
+    assert!(fixture.archive.has_manifest(calls[0].id).unwrap());
+    assert!(admin.read_call(calls[2].id).unwrap().has_recording);
+}
+
+#[test]
+fn retention_erases_only_expired_data_and_is_off_by_default() {
+    let calls = [
+        make_call(1, 47, ActionStatus::Succeeded),
+        make_call(2, 49, ActionStatus::Parked),
+    ];
+    let (fixture, default_admin) = create_admin(&calls);
+    let pack_name = calls[1].id.to_string();
+    let old_pack = fixture
+        .root
+        .path()
+        .join("archive/packs")
+        .join(&pack_name[..7])
+        .join(&pack_name);
+    fs::create_dir(old_pack.parent().unwrap()).unwrap();
+    fs::write(&old_pack, "expired audio").unwrap();
+    assert_eq!(
+        (
+            default_admin.enforce_retention().unwrap(),
+            old_pack.exists()
+        ),
+        (0, true)
+    );
+
+    let admin = fixture.open_admin(
+        "index",
+        Settings {
+            retention_days: 2.try_into().ok(),
+            ..Settings::default()
+        },
+    );
+    assert_eq!(
+        (admin.enforce_retention().unwrap(), old_pack.exists()),
+        (1, false)
+    );
+    assert_eq!(admin.enforce_retention().unwrap(), 0);
+    assert!(admin.read_call(calls[0].id).unwrap().has_recording);
+    assert_eq!(admin.read_call(calls[1].id).unwrap().transcript, []);
+    assert_eq!(
+        admin.list_parked_actions(false, 10).unwrap().actions.len(),
+        1
+    );
+}
