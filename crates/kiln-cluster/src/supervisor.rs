@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -264,7 +264,10 @@ impl Process {
         let _ = std::fs::remove_file(get_pid_path(config, &self.node.name));
         let status = child.wait()?;
         self.child = None;
-        if status.success() || self.start_at.is_none() {
+        if status.success()
+            || status.signal() == Some(Signal::TERM.as_raw())
+            || self.start_at.is_none()
+        {
             return Ok(());
         }
         let output = std::fs::read_to_string(self.get_output_path(config)).unwrap_or_default();

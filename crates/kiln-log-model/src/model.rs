@@ -466,21 +466,6 @@ mod tests {
     use super::*;
 
     #[test]
-    fn protocol_keeps_every_acknowledged_entry() {
-        let model = LogModel {
-            max_term: 2,
-            max_restart_count: 1,
-            defect: None,
-        };
-        model
-            .checker()
-            .threads(2)
-            .spawn_bfs()
-            .join()
-            .assert_properties();
-    }
-
-    #[test]
     fn each_omitted_rule_violates_a_property() {
         for (defect, max_restart_count) in [
             (Defect::NoFence, 0),
@@ -497,7 +482,7 @@ mod tests {
                 .checker()
                 .threads(2)
                 .finish_when(HasDiscoveries::AnyFailures)
-                .spawn_bfs()
+                .spawn_dfs()
                 .join();
             let violated = model.properties().into_iter().find(|property| {
                 property.expectation.discovery_is_failure()

@@ -1,0 +1,4 @@
+#!/usr/bin/env bash
+# Checks the call log's model exhaustively for two terms and one replica restart.
+set -euo pipefail
+cargo run --release --package kiln-log-model -- 2 1 2>&1 | tail -n 60
