@@ -70,7 +70,9 @@ pub(crate) struct Call {
 impl Call {
     pub fn new(now: Timestamp, identity: Identity) -> Self {
         Self {
-            state: State::Backoff { retry_at: now },
+            state: State::Backoff {
+                retry_at: Timestamp::MAX,
+            },
             leg: matches!(identity, Identity::New { .. }).then_some(0),
             identity,
             next_sequence: 0,

@@ -60,18 +60,34 @@ impl<Id: Copy + Eq> Client<Id> {
 
     /// Opens a call, on a controller in `zone` if one has room. `Opened` or `Ended` follows.
     pub fn open_call(&mut self, now: Timestamp, caller_number: &str, zone: u32) -> CallHandle {
-        self.insert_call(
+        let handle = self.insert_call(
             now,
             Identity::New {
                 caller_number: caller_number.to_owned(),
                 zone,
             },
-        )
+        );
+        self.start_attempt(now, handle);
+        handle
     }
 
     /// Continues another client's call as a new leg. `Adopted` or `Ended` follows.
     pub fn adopt_call(&mut self, now: Timestamp, credentials: CallCredentials) -> CallHandle {
+        let handle = self.prepare_adoption(now, credentials);
+        self.start_adoption(now, handle);
+        handle
+    }
+
+    /// The first half of [`Self::adopt_call`]: frames are retained, and the old leg continues.
+    pub fn prepare_adoption(&mut self, now: Timestamp, credentials: CallCredentials) -> CallHandle {
         self.insert_call(now, Identity::Admitted(credentials))
+    }
+
+    /// The second half of [`Self::adopt_call`], which fences the old leg.
+    pub fn start_adoption(&mut self, now: Timestamp, handle: CallHandle) {
+        if let Some(State::Backoff { .. }) = self.calls.get(handle.index()).map(|call| call.state) {
+            self.start_attempt(now, handle);
+        }
     }
 
     /// Sends the call's next 20 ms. Frames may be sent before the call is admitted.
@@ -239,9 +255,7 @@ impl<Id: Copy + Eq> Client<Id> {
         if self.calls.is_empty() {
             self.last_scan_at = now;
         }
-        let handle = CallHandle(self.calls.insert(Call::new(now, identity)) as u32);
-        self.start_attempt(now, handle);
-        handle
+        CallHandle(self.calls.insert(Call::new(now, identity)) as u32)
     }
 
     fn send_control(&mut self, now: Timestamp, handle: CallHandle, kind: client_control::Kind) {

@@ -10,13 +10,10 @@ use kiln_protocol::record::CloseReason;
 use kiln_protocol::{Audio, FRAME_DURATION, Timestamp};
 use tokio::sync::mpsc;
 
-use crate::leg::{LegEvent, LegId, LegOutcome, StartedCall};
+use crate::leg::{Command, LegEvent, LegId, LegOutcome, StartedCall};
 use crate::media::{Media, MediaEnd};
 use crate::metrics::Metrics;
 use crate::timeline::Timeline;
-
-/// How long the caller must have been silent for a handover that is unlikely to lose speech.
-const HANDOVER_SILENCE: Duration = Duration::from_millis(300);
 
 /// What all calls share.
 pub(crate) struct Context {
@@ -52,6 +49,8 @@ pub(crate) struct Call {
     handle: CallHandle,
     phase: Phase,
     events: mpsc::Sender<LegEvent>,
+    /// A controller has admitted the call or granted this leg.
+    has_started: bool,
     is_ringing_transfer_target: bool,
     sent_frame_count: u32,
     acknowledged_frame_count: u32,
@@ -77,6 +76,7 @@ impl Call {
             handle,
             phase: Phase::Active,
             events,
+            has_started: false,
             is_ringing_transfer_target: false,
             sent_frame_count: 0,
             acknowledged_frame_count: 0,
@@ -171,7 +171,25 @@ impl Call {
         }
     }
 
-    pub fn save_state(&mut self, now: Timestamp, context: &mut Context, state: Bytes) {
+    pub fn handle_command(&mut self, now: Timestamp, context: &mut Context, command: Command) {
+        match command {
+            Command::SaveState(state) => self.save_state(now, context, state),
+            Command::StartTransfer => self.start_transfer(now),
+            Command::FailTransfer => self.fail_transfer(now, context),
+            Command::Close(reason) => self.close(now, context, reason),
+            Command::Redirect => drop(self.start_handover(now, context)),
+            Command::CompleteHandover if !self.has_started => {
+                context.driver.client.start_adoption(now, self.handle)
+            }
+            Command::CancelHandover if !self.has_started => {
+                context.driver.client.abandon_call(self.handle)
+            }
+            // The event loop handles the commands that need its sockets.
+            _ => {}
+        }
+    }
+
+    fn save_state(&mut self, now: Timestamp, context: &mut Context, state: Bytes) {
         if self.is_open() {
             context
                 .driver
@@ -182,12 +200,12 @@ impl Call {
         }
     }
 
-    pub fn start_transfer(&mut self, now: Timestamp) {
+    fn start_transfer(&mut self, now: Timestamp) {
         self.is_ringing_transfer_target = true;
         self.update_hold(now);
     }
 
-    pub fn fail_transfer(&mut self, now: Timestamp, context: &mut Context) {
+    fn fail_transfer(&mut self, now: Timestamp, context: &mut Context) {
         self.is_ringing_transfer_target = false;
         self.update_hold(now);
         if self.phase == Phase::Transferring(CloseReason::PlatformFailure) {
@@ -207,7 +225,7 @@ impl Call {
             .set_hold(now, is_held_by_caller || self.is_ringing_transfer_target);
     }
 
-    pub fn close(&mut self, now: Timestamp, context: &mut Context, reason: CloseReason) {
+    fn close(&mut self, now: Timestamp, context: &mut Context, reason: CloseReason) {
         if !self.is_open() {
             return;
         }
@@ -220,9 +238,9 @@ impl Call {
         context.driver.client.close_call(now, self.handle, reason);
     }
 
-    /// Returns whether the agent is speaking and the caller is not.
-    pub fn is_caller_listening(&self, now: Timestamp) -> bool {
-        now - self.last_caller_speech_at >= HANDOVER_SILENCE
+    /// Returns whether the agent is speaking and the caller has not for `min_silence`.
+    pub fn is_caller_listening(&self, now: Timestamp, min_silence: Duration) -> bool {
+        now - self.last_caller_speech_at >= min_silence
             && now - self.last_agent_frame_at <= 2 * FRAME_DURATION
     }
 
@@ -321,7 +339,7 @@ impl Call {
             }
             (_, Phase::Closing(CloseReason::PlatformFailure)) => LegOutcome::Aborted,
             (_, Phase::Closing(_)) => LegOutcome::Completed,
-            _ if has_media => {
+            _ if has_media && self.has_started => {
                 context.metrics.failed_count += 1;
                 self.phase = Phase::Apologizing {
                     next_index: 0,
@@ -341,7 +359,8 @@ impl Call {
         let _ = self.events.try_send(LegEvent::Ended(outcome));
     }
 
-    fn notify_started(&self, leg_number: u16, carrier_state: Bytes) {
+    fn notify_started(&mut self, leg_number: u16, carrier_state: Bytes) {
+        self.has_started = true;
         if let Some(credentials) = self.credentials.clone() {
             self.notify_leg(LegEvent::Started(StartedCall {
                 credentials,

@@ -6,7 +6,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use kiln_client::{CallCredentials, ClientDriver, ClientEvent, ClientSettings};
-use kiln_net::{Event, Node, read_clock};
+use kiln_net::{ConnectionId, Event, Node, read_clock};
 use kiln_protocol::ingest::Adopt;
 use kiln_protocol::node::{NodeStatus, Service};
 
@@ -43,6 +43,8 @@ pub(crate) struct Gateway {
     ports: PortPool,
     /// Sockets that reached their read limit for one iteration.
     unfinished_sockets: Vec<Token>,
+    /// A draining gateway connects to every other gateway.
+    draining_peers: Vec<ConnectionId>,
     max_calls: usize,
     max_calls_per_second: u32,
     /// The start of the current second, and the new calls in it.
@@ -76,6 +78,7 @@ impl Gateway {
             indexes_by_handle: Vec::new(),
             ports: PortPool::new(rtp_ip, settings.sip.rtp_ports),
             unfinished_sockets: Vec::new(),
+            draining_peers: Vec::new(),
             max_calls: settings.max_calls,
             max_calls_per_second: settings.max_calls_per_second,
             rate_window: (Timestamp::ZERO, 0),
@@ -140,6 +143,16 @@ impl Gateway {
             Some(Event::Socket {
                 token, is_closed, ..
             }) => self.read_socket(now, token, is_closed),
+            Some(Event::Accepted { connection, hello }) if hello.service() == Service::Admin => {
+                self.draining_peers.push(connection);
+                self.signalling.link.set_peer_draining(true);
+            }
+            Some(Event::Disconnected { connection, .. }) => {
+                self.draining_peers.retain(|peer| *peer != connection);
+                self.signalling
+                    .link
+                    .set_peer_draining(!self.draining_peers.is_empty());
+            }
             // A draining gateway offers its SIP calls directly.
             Some(Event::Message {
                 connection,
@@ -150,7 +163,7 @@ impl Gateway {
                     call_id,
                     resume_token,
                     carrier_state,
-                    ..
+                    handover_attempt,
                 }) => {
                     self.handle_adoption_request(
                         CallCredentials {
@@ -158,6 +171,7 @@ impl Gateway {
                             resume_token,
                         },
                         &carrier_state,
+                        handover_attempt,
                     );
                 }
                 Err(_) => self.node.close(connection),
@@ -221,22 +235,8 @@ impl Gateway {
                     Err(error) => tracing::warn!(%error, "cannot allocate an RTP port"),
                 }
             }
-            (Command::SaveState(state), Some(index)) => {
-                self.update_call(now, index, |call, context| {
-                    call.save_state(now, context, state)
-                })
-            }
-            (Command::StartTransfer, Some(index)) => {
-                self.update_call(now, index, |call, _| call.start_transfer(now))
-            }
-            (Command::FailTransfer, Some(index)) => {
-                self.update_call(now, index, |call, context| call.fail_transfer(now, context))
-            }
-            (Command::Close(reason), Some(index)) => {
-                self.update_call(now, index, |call, context| call.close(now, context, reason))
-            }
-            (Command::Redirect, Some(index)) => self.update_call(now, index, |call, context| {
-                drop(call.start_handover(now, context))
+            (command, Some(index)) => self.update_call(now, index, |call, context| {
+                call.handle_command(now, context, command)
             }),
         }
     }
@@ -259,6 +259,13 @@ impl Gateway {
                     .client
                     .open_call(now, &caller_number, self.node.member().zone),
                 None,
+            ),
+            CallSource::Handover(credentials) => (
+                self.context
+                    .driver
+                    .client
+                    .prepare_adoption(now, credentials.clone()),
+                Some(credentials),
             ),
             CallSource::Adopted(credentials) => (
                 self.context
@@ -320,7 +327,7 @@ impl Gateway {
                 Some(ClientEvent::AdoptionRequested {
                     credentials,
                     carrier_state,
-                }) => self.handle_adoption_request(credentials, &carrier_state),
+                }) => self.handle_adoption_request(credentials, &carrier_state, None),
                 Some(event) => {
                     if let Some(handle) = event.call() {
                         let index = self.indexes_by_handle[handle.index()];
@@ -334,11 +341,17 @@ impl Gateway {
     }
 
     /// Adopts a SIP call. Twilio brings its calls back itself, by redirect.
-    fn handle_adoption_request(&self, credentials: CallCredentials, carrier_state: &[u8]) {
+    fn handle_adoption_request(
+        &self,
+        credentials: CallCredentials,
+        carrier_state: &[u8],
+        handover_attempt: Option<u32>,
+    ) {
         if let Some(CarrierState::Sip(state)) = CarrierState::decode(carrier_state)
             && !self.node.is_draining()
         {
-            self.signalling.adopt_sip_call(credentials, *state);
+            self.signalling
+                .adopt_sip_call(credentials, *state, handover_attempt);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use kiln_client::CallCredentials;
@@ -17,6 +18,9 @@ use crate::twilio::TwilioStream;
 const COMMAND_QUEUE_LENGTH: usize = 4096;
 /// One slot is reserved for `Ended`; each other kind of event is outstanding at most twice.
 const EVENT_QUEUE_LENGTH: usize = 8;
+
+/// The time that a draining gateway gets to log its last frames before its leg is fenced.
+pub(crate) const HANDOVER_DELAY: Duration = Duration::from_millis(150);
 
 pub(crate) type LegId = u64;
 
@@ -38,8 +42,12 @@ impl CarrierState {
 }
 
 pub(crate) enum CallSource {
-    New { caller_number: String },
+    New {
+        caller_number: String,
+    },
     Adopted(CallCredentials),
+    /// A call that another gateway still serves. It is adopted at `CompleteHandover`.
+    Handover(CallCredentials),
 }
 
 pub(crate) enum Command {
@@ -52,6 +60,8 @@ pub(crate) enum Command {
     StartTransfer,
     FailTransfer,
     Close(CloseReason),
+    CompleteHandover,
+    CancelHandover,
     /// Closes a Twilio stream and leaves the call open, so that Twilio follows the redirect.
     Redirect,
 }
@@ -91,6 +101,7 @@ pub(crate) struct MediaLink {
     node: NodeHandle,
     next_leg_id: Arc<AtomicU64>,
     has_capacity: Arc<AtomicBool>,
+    is_peer_draining: Arc<AtomicBool>,
 }
 
 impl MediaLink {
@@ -102,6 +113,7 @@ impl MediaLink {
                 node,
                 next_leg_id: Arc::default(),
                 has_capacity: Arc::default(),
+                is_peer_draining: Arc::default(),
             },
             receiver,
         )
@@ -125,6 +137,14 @@ impl MediaLink {
     /// Returns whether a new call would probably be admitted.
     pub fn has_capacity(&self) -> bool {
         self.has_capacity.load(Ordering::Relaxed) && !self.is_draining()
+    }
+
+    pub fn is_peer_draining(&self) -> bool {
+        self.is_peer_draining.load(Ordering::Relaxed)
+    }
+
+    pub fn set_peer_draining(&self, is_draining: bool) {
+        self.is_peer_draining.store(is_draining, Ordering::Relaxed);
     }
 
     pub fn set_capacity(&self, has_capacity: bool) {

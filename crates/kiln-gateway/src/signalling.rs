@@ -61,10 +61,18 @@ impl Signalling {
         })
     }
 
-    pub fn adopt_sip_call(&self, credentials: CallCredentials, state: SessionState) {
+    pub fn adopt_sip_call(
+        &self,
+        credentials: CallCredentials,
+        state: SessionState,
+        handover_attempt: Option<u32>,
+    ) {
         if let Some(server) = &self.sip_server {
-            self.runtime
-                .spawn(server.clone().adopt_call(credentials, state));
+            self.runtime.spawn(
+                server
+                    .clone()
+                    .adopt_call(credentials, state, handover_attempt),
+            );
         }
     }
 

@@ -192,7 +192,7 @@ impl<Id: Copy + Eq> Client<Id> {
             for frame in &mut call.unacknowledged_frames {
                 frame.leg = leg;
             }
-            let carrier_state = resumed.carrier_state.clone().unwrap_or_default();
+            let carrier_state = Bytes::copy_from_slice(resumed.carrier_state());
             self.push_event(ClientEvent::Adopted {
                 call: handle,
                 leg,

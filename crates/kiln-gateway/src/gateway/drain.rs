@@ -11,17 +11,23 @@ use rustc_hash::FxHashMap;
 use super::Gateway;
 use crate::leg::LegId;
 
+/// Until this time, a caller must also have been silent for longer than a payout's hold, because a
+/// new leg in the hold makes the agent ask for the approval again.
+const LONG_SILENCE_PERIOD: Duration = Duration::from_secs(10);
+const LONG_SILENCE: Duration = Duration::from_millis(3500);
+const SHORT_SILENCE: Duration = Duration::from_millis(300);
 /// Until this time, a call moves only while its caller is listening.
 const PREFERRED_HANDOVER_PERIOD: Duration = Duration::from_secs(15);
 /// At this time the gateway exits, and the remaining calls fail over as after a crash.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
-const RETRY_INTERVAL: Duration = Duration::from_millis(1500);
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) struct Drain {
     started_at: Timestamp,
     peers: Vec<ConnectionId>,
     reconnect_at: Timestamp,
-    retry_times: FxHashMap<LegId, Timestamp>,
+    /// Each call's number of attempts, and the earliest time of its next one.
+    attempts: FxHashMap<LegId, (u32, Timestamp)>,
 }
 
 impl Drain {
@@ -30,7 +36,7 @@ impl Drain {
             started_at: now,
             peers: Vec::new(),
             reconnect_at: now,
-            retry_times: FxHashMap::default(),
+            attempts: FxHashMap::default(),
         }
     }
 }
@@ -46,16 +52,22 @@ impl Gateway {
             drain.reconnect_at = now + RETRY_INTERVAL;
             self.reconnect_peers(drain);
         }
+        let min_silence = if elapsed < LONG_SILENCE_PERIOD {
+            LONG_SILENCE
+        } else {
+            SHORT_SILENCE
+        };
         let indexes: Vec<usize> = self
             .calls
             .iter()
             .filter(|(_, call)| {
                 call.is_active()
-                    && (call.is_caller_listening(now) || elapsed >= PREFERRED_HANDOVER_PERIOD)
+                    && (call.is_caller_listening(now, min_silence)
+                        || elapsed >= PREFERRED_HANDOVER_PERIOD)
                     && drain
-                        .retry_times
+                        .attempts
                         .get(&call.leg_id)
-                        .is_none_or(|retry_at| *retry_at <= now)
+                        .is_none_or(|(_, retry_at)| *retry_at <= now)
             })
             .map(|(index, _)| index)
             .collect();
@@ -64,14 +76,16 @@ impl Gateway {
             let Some(peer) = drain.peers.choose(&mut rand::rng()) else {
                 break;
             };
-            drain
-                .retry_times
-                .insert(self.calls[index].leg_id, now + RETRY_INTERVAL);
+            let (attempt_count, retry_at) =
+                drain.attempts.entry(self.calls[index].leg_id).or_default();
+            *attempt_count += 1;
+            *retry_at = now + RETRY_INTERVAL;
             let mut request = None;
             self.update_call(now, index, |call, context| {
                 request = call.start_handover(now, context)
             });
-            if let Some(request) = request {
+            if let Some(mut request) = request {
+                request.handover_attempt = Some(*attempt_count);
                 self.node.send(*peer, Lane::Bulk, &request);
             }
         }

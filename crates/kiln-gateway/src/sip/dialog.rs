@@ -32,7 +32,7 @@ pub(super) struct Dialog {
     remote_target: String,
     route_set: Vec<String>,
     remote_sequence: u32,
-    #[serde(skip)]
+
     local_sequence: u32,
 }
 
@@ -60,6 +60,11 @@ impl Dialog {
     /// gateway that has lost the call, whatever that gateway sent after its last saved state.
     pub fn start_leg(&mut self, leg_number: u16) {
         self.local_sequence = u32::from(leg_number) << 15;
+    }
+
+    /// Skips the CSeq numbers that the draining gateway and earlier attempts may have used.
+    pub fn start_handover(&mut self, attempt: u32) {
+        self.local_sequence += 100 * attempt;
     }
 
     /// Records the CSeq of `request`. Returns false if the request is out of order.

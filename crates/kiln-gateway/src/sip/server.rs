@@ -68,9 +68,19 @@ impl SipServer {
     }
 
     /// Continues another gateway's call, unless this gateway already has its dialog.
-    pub async fn adopt_call(self: Arc<Self>, credentials: CallCredentials, state: SessionState) {
+    pub async fn adopt_call(
+        self: Arc<Self>,
+        credentials: CallCredentials,
+        state: SessionState,
+        handover_attempt: Option<u32>,
+    ) {
         if let Some(queue) = self.register_dialog(&state.dialog.key) {
-            session::adopt_call(self, queue, credentials, state).await;
+            match handover_attempt {
+                Some(attempt) => {
+                    session::receive_handover(self, queue, credentials, state, attempt).await
+                }
+                None => session::adopt_call(self, queue, credentials, state).await,
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 //! One dialog's task. `session/invite.rs` has the offers and answers, `session/transfer.rs` REFER.
 
+mod adoption;
 mod invite;
 #[cfg(test)]
 mod tests;
@@ -7,7 +8,6 @@ mod transfer;
 
 use std::sync::Arc;
 
-use kiln_client::CallCredentials;
 use kiln_protocol::CallId;
 use kiln_protocol::record::CloseReason;
 use rsipstack::sip::{Header, Method, Request, Response, SipMessage, StatusCode, StatusCodeKind};
@@ -16,6 +16,7 @@ use rsipstack::transport::SipConnection;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
+pub(super) use self::adoption::{adopt_call, receive_handover};
 use super::address::parse_caller_number;
 use super::build_header;
 use super::dialog::Dialog;
@@ -23,7 +24,7 @@ use super::sdp::Negotiation;
 use super::server::{DialogQueue, SipServer, send_capabilities, send_reply, wait_for_request};
 use super::session_timer::SessionTimer;
 use super::transport::Protocol;
-use crate::leg::{CallSource, CarrierState, Command, Leg, LegEvent, LegOutcome};
+use crate::leg::{CallSource, Command, Leg, LegEvent, LegOutcome};
 
 /// What a replacement gateway needs to continue the dialog.
 #[derive(Clone, Deserialize, Serialize)]
@@ -118,35 +119,6 @@ pub(super) async fn answer_call(server: Arc<SipServer>, mut transaction: Box<Tra
             }
         }
     }
-}
-
-/// Takes over another gateway's call as a new leg, and moves the carrier here with a re-INVITE.
-pub(super) async fn adopt_call(
-    server: Arc<SipServer>,
-    queue: DialogQueue,
-    credentials: CallCredentials,
-    mut state: SessionState,
-) {
-    let mut leg = server
-        .link
-        .start_leg(CallSource::Adopted(credentials))
-        .await;
-    let Ok(call) = leg.wait_until_started().await else {
-        return;
-    };
-    // The state read after the fence may be newer than the one in the adoption request.
-    if let Some(CarrierState::Sip(logged_state)) = CarrierState::decode(&call.carrier_state) {
-        state = *logged_state;
-    }
-    state.dialog.start_leg(call.leg_number);
-    state.negotiation.update_local_key();
-    let mut session = Session::new(server, queue, leg, call.credentials.call_id, state);
-
-    session.is_adopted = true;
-    if session.configure_media().await {
-        session.send_reinvite().await;
-    }
-    session.run().await;
 }
 
 impl Session {

@@ -368,7 +368,7 @@ fn lost_call_gets_the_apology_a_transfer_attempt_and_a_bye_with_a_reason() {
 fn draining_gateway_hands_its_call_to_another_gateway() {
     let mut cluster = Cluster::start();
     let gateways = [(); 2].map(|()| cluster.start_gateway());
-    let (mut carrier, _) = start_call(&cluster, &gateways[1]);
+    let (mut carrier, answer) = start_call(&cluster, &gateways[1]);
     gateways[1].node.request_drain();
     let response = Carrier::new(gateways[1].sip_address).send_request("OPTIONS", "", "");
     assert!(
@@ -377,8 +377,13 @@ fn draining_gateway_hands_its_call_to_another_gateway() {
     );
     wait_until(|| {
         cluster.lock_controller().play_frame([9; 160]);
-        gateways[1].thread.is_finished()
+        gateways[0].node.get_status().gauges["carrier_calls"] == 1.0
     });
-    carrier.answer_request("INVITE", "200 OK", &carrier.build_sdp("sendrecv"));
-    assert_eq!(carrier.gateway_address, gateways[0].sip_address);
+    // The re-INVITE is unanswered, so the old leg must still be logging.
+    carrier.send_audio(parse_media_address(&answer), 1, 2);
+    cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (0, 2)]);
+    let reinvite = carrier.answer_request("INVITE", "200 OK", &carrier.build_sdp("sendrecv"));
+    carrier.send_audio(parse_media_address(&reinvite), 2, 3);
+    cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (0, 2), (1, 3)]);
+    wait_until(|| gateways[1].thread.is_finished());
 }
