@@ -385,7 +385,7 @@ fn pull_gives_a_freed_slot_to_committed_work_first() {
 
 #[test]
 fn load_from_other_controllers_limits_speculation_until_a_probe_refreshes_the_report() {
-    let mut fixture = Fixture::new(Stage::Tts, 1, SchedulerSettings::default());
+    let mut fixture = Fixture::new(Stage::Reasoning, 1, SchedulerSettings::default());
     assert_eq!(fixture.scheduler.compute_load_hint(), Default::default());
     fixture.send_message(
         0,
@@ -399,7 +399,7 @@ fn load_from_other_controllers_limits_speculation_until_a_probe_refreshes_the_re
     fixture.advance_time(1500);
     let hint = fixture.scheduler.compute_load_hint();
     assert!(
-        hint.is_tts_saturated && hint.min_speculation_confidence > 1.0,
+        !hint.is_tts_saturated && hint.min_speculation_confidence > 1.0,
         "{hint:?}"
     );
     fixture.advance_time(2000);
