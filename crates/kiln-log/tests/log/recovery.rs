@@ -114,3 +114,55 @@ fn rolling_replacement_keeps_the_owner() {
     }
     cluster.finish_call(owner);
 }
+
+#[test]
+fn writer_discards_the_votes_of_a_closed_connection() {
+    let mut cluster = Cluster::start(6);
+    let (owner, call_id) = cluster.start_call(200);
+    cluster
+        .network
+        .blocked_routes
+        .extend([(owner.0, 1), (owner.0, 2)]);
+    cluster.append_entry(owner, EntryKind::Record).unwrap();
+    cluster.run_for(40);
+    cluster.kill_node(0, false);
+    cluster.disks[0].wipe();
+    cluster.start_node(0);
+    cluster.wait_until_ready();
+    // Replica 0 can now get the record only from the writer.
+    cluster.network.blocked_routes = [(1, 0), (1, 2), (owner.0, 2)].into();
+    cluster.wait_until_durable(owner);
+    cluster.kill_node(owner.0, false);
+    cluster.kill_node(1, false);
+    let owner = cluster
+        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
+        .unwrap();
+    cluster.finish_call(owner);
+}
+
+#[test]
+fn wiped_replica_recovers_a_promise_whose_term_has_not_started() {
+    let mut cluster = Cluster::start(7);
+    let (old_owner, call_id) = cluster.start_call(200);
+    cluster.is_paused[old_owner.0] = true;
+    cluster
+        .network
+        .blocked_routes
+        .extend([(WRITERS[1], 2), (old_owner.0, 1)]);
+    cluster.start_takeover(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1));
+    cluster.wait_until(100, |cluster| {
+        (0..2).all(|slot| cluster.get_replica(slot).statistics().granted_fences == 1)
+    });
+    cluster.is_paused[WRITERS[1]] = true;
+    cluster.run_for(40);
+    cluster.kill_node(0, true);
+    cluster.disks[0].wipe();
+    cluster.start_node(0);
+    cluster.wait_until_ready();
+    cluster.is_paused[old_owner.0] = false;
+    cluster.append_entry(old_owner, EntryKind::Record).unwrap();
+    cluster.wait_until(3000, |cluster| {
+        cluster.owners[&old_owner].state == OwnerState::Fenced
+    });
+    assert_eq!(cluster.count_pending_entries(old_owner), 1);
+}
