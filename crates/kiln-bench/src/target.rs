@@ -2,12 +2,13 @@
 
 use std::net::ToSocketAddrs;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use kiln_archive::Archive;
 use kiln_claims::ClaimsClient;
 use kiln_claims::api::LedgerEntry;
 use kiln_cluster::{Cluster, NodeKind, Port};
 use kiln_log::LogReader;
+use kiln_protocol::node::Role;
 use serde::{Deserialize, Serialize};
 
 use crate::transport::{Endpoints, GatewayAddress, TwilioCredentials};
@@ -23,6 +24,20 @@ pub enum TransportKind {
     Twilio,
     /// SIP and RTP over UDP, through the gateways
     Sip,
+}
+
+/// Fails unless a controller of `cluster` is ready.
+pub fn check_running(cluster: &Cluster) -> Result<()> {
+    let status = cluster.fetch_status()?;
+    ensure!(
+        status
+            .members
+            .values()
+            .any(|node| node.member.role() == Role::Controller && node.is_ready),
+        "the cluster of {} has no ready controller; see `kiln cluster status`",
+        cluster.config.path.display()
+    );
+    Ok(())
 }
 
 /// Finds the addresses and credentials of `transport` in the cluster file.

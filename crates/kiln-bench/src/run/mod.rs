@@ -30,7 +30,7 @@ use crate::generator::GeneratorSettings;
 use crate::metrics::Merge;
 use crate::report::{Measurements, RunDescription};
 use crate::schedule::Schedule;
-use crate::target::{TransportKind, find_endpoints, open_log_reader, read_ledger};
+use crate::target::{TransportKind, check_running, find_endpoints, open_log_reader, read_ledger};
 use crate::transport::Endpoints;
 use crate::workload::Workload;
 
@@ -47,7 +47,9 @@ pub fn run_benchmark(options: &RunOptions) -> Result<Measurements> {
             .with_context(|| format!("cannot create {}", directory.display()))?;
     }
     if let Some(path) = &options.cluster {
-        return Run::new(options, &workload, &Cluster::load(path)?, None)?.execute();
+        let cluster = Cluster::load(path)?;
+        check_running(&cluster)?;
+        return Run::new(options, &workload, &cluster, None)?.execute();
     }
     eprintln!("Starting a local cluster for {} calls", options.calls);
     let local_cluster = LocalCluster::start(&LocalOptions {

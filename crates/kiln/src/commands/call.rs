@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use kiln_bench::FinishedCall;
 use kiln_bench::script::{LiveTranscript, Script, play_script};
-use kiln_bench::target::{TransportKind, find_endpoints, open_log_reader};
+use kiln_bench::target::{TransportKind, check_running, find_endpoints, open_log_reader};
 use kiln_cluster::Cluster;
 
 #[derive(clap::Args)]
@@ -35,12 +35,9 @@ pub(super) struct CallOptions {
 
 pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
     let script = Script::load(&arguments.script)?;
-    let call = place_call(
-        &arguments.config.load_cluster()?,
-        &script,
-        &arguments.options,
-        arguments.trace,
-    )?;
+    let cluster = arguments.config.load_cluster()?;
+    check_running(&cluster)?;
+    let call = place_call(&cluster, &script, &arguments.options, arguments.trace)?;
     Ok(if call.end_reason.is_platform_failure() {
         ExitCode::FAILURE
     } else {
