@@ -123,7 +123,10 @@ impl Listener {
 
     /// Returns whether the agent has asked a question or ended the conversation, and is silent.
     pub fn is_reply_complete(&self) -> bool {
-        !self.is_agent_speaking() && (self.reply.question.is_some() || self.reply.is_call_ending)
+        !self.is_agent_speaking()
+            && (self.reply.question.is_some()
+                || self.reply.is_call_ending
+                || self.text.ends_with("? "))
     }
 
     pub fn is_prompted(&self) -> bool {

@@ -50,6 +50,7 @@ impl Report {
             "checked": self.totals.checked,
             "violations": self.totals.violations,
             "violation_examples": self.violation_examples,
+            "unpaid_examples": self.unpaid_examples,
             "example_calls": self.totals.examples,
             "node_counters": cluster.counters,
         });

@@ -24,6 +24,7 @@ pub struct Measurements {
     pub(crate) totals: Totals,
     pub(crate) series: Vec<UsageSample>,
     pub(crate) violation_examples: Vec<Violation>,
+    pub(crate) unpaid_examples: Vec<String>,
     /// Reasons why the run is invalid.
     pub(crate) problems: Vec<String>,
 }
@@ -101,6 +102,7 @@ impl Measurements {
             totals: Totals::default(),
             series: Vec::new(),
             violation_examples: Vec::new(),
+            unpaid_examples: Vec::new(),
             problems: Vec::new(),
         }
     }
@@ -118,6 +120,7 @@ impl Measurements {
             }
         }
         self.violation_examples = check.violations.examples;
+        self.unpaid_examples = check.unpaid_examples;
         Ok(())
     }
 }

@@ -43,6 +43,7 @@ pub struct Report {
     /// All runs pooled.
     totals: Totals,
     violation_examples: Vec<Violation>,
+    unpaid_examples: Vec<String>,
     problems: Vec<String>,
 }
 
@@ -65,6 +66,7 @@ impl Report {
             runs: Vec::new(),
             totals: Totals::default(),
             violation_examples: Vec::new(),
+            unpaid_examples: Vec::new(),
             problems: Vec::new(),
         };
         parts.sort_by_key(|part| (part.start_unix_s, part.seed, part.shard));
@@ -105,6 +107,8 @@ impl Report {
             run.totals.merge(&part.totals);
             self.violation_examples
                 .extend_from_slice(&part.violation_examples);
+            self.unpaid_examples
+                .extend_from_slice(&part.unpaid_examples);
             self.problems.extend(part.list_problems());
         }
         for part in &shards[1..] {

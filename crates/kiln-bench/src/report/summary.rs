@@ -20,7 +20,7 @@ const LATENCY_ROWS: [(&str, &str); 12] = [
     ("Refusal", "refusal_ms"),
     ("Generator lateness", "generator_lateness_ms"),
 ];
-const EXAMPLES_PER_VIOLATION_KEY: usize = 2;
+const EXAMPLES_PER_KEY: usize = 2;
 
 impl Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
@@ -158,7 +158,7 @@ impl Report {
                 .violation_examples
                 .iter()
                 .filter(|violation| violation.key.to_string() == *key);
-            for violation in examples.take(EXAMPLES_PER_VIOLATION_KEY) {
+            for violation in examples.take(EXAMPLES_PER_KEY) {
                 writeln!(
                     formatter,
                     "  call {}: {}",
@@ -175,6 +175,9 @@ impl Report {
             {
                 writeln!(formatter, "Example of {key}: call {call_id}")?;
             }
+        }
+        for example in self.unpaid_examples.iter().take(EXAMPLES_PER_KEY) {
+            writeln!(formatter, "Example of unpaid: {example}")?;
         }
         for failure in self.list_progress_failures() {
             writeln!(formatter, "Insufficient progress: {failure}")?;

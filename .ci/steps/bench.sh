@@ -1,0 +1,41 @@
+#!/usr/bin/env bash
+# Runs the demo, and a two-shard benchmark on each transport against one running cluster.
+set -euo pipefail
+
+work_directory=$(mktemp -d)
+cd "$work_directory"
+trap '"$KILN_BIN" cluster down; rm -rf "$work_directory"' EXIT
+
+"$KILN_BIN" demo --record demo.wav
+"$KILN_BIN" wav decode demo.wav > demo.txt
+grep 'has been paid' demo.txt
+
+"$KILN_BIN" cluster up --calls 60
+start=$(($(date +%s) + 5))
+process_ids=()
+for transport in ingest twilio sip; do
+  # Runs with different start times use different caller numbers.
+  start=$((start + 1))
+  for index in 0 1; do
+    "$KILN_BIN" bench --cluster .kiln/cluster.toml --calls 10 --duration-scale 0.6 \
+      --transport "$transport" --start-at "$start" --shard "$index/2" \
+      --measurements "$transport-$index.json" &
+    process_ids+=($!)
+  done
+done
+for process_id in "${process_ids[@]}"; do
+  wait "$process_id"
+done
+
+for transport in ingest twilio sip; do
+  "$KILN_BIN" bench --merge "$transport"-?.json --report report.json
+  python3 - <<'PYTHON'
+import json
+from pathlib import Path
+
+report = json.loads(Path("report.json").read_text())
+assert report["calls"]["dropped"] == 0 and report["calls"]["mean_concurrent"] > 9.5, report["calls"]
+assert report["turns"]["count"] > 10 and report["turns"]["unanswered_rate"] == 0, report["turns"]
+assert report["checked"]["caller_frames"] > 25_000, report["checked"]
+PYTHON
+done
