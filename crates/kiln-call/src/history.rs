@@ -128,6 +128,13 @@ impl History {
                 let pause_frames = first_word.first_frame.saturating_sub(self.word_end_frame);
                 self.pauses.add_pause(pause_frames.saturating_mul(FRAME_MS));
             }
+            if !utterance.is_keypad {
+                let speech_frames = last_word.end_frame.saturating_sub(first_word.first_frame);
+                self.pauses.add_words(
+                    utterance.words.len(),
+                    speech_frames.saturating_mul(FRAME_MS),
+                );
+            }
             self.word_end_frame = self.word_end_frame.max(last_word.end_frame);
         }
         self.utterances.push(utterance.clone());

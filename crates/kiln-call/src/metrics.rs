@@ -30,6 +30,8 @@ define_metrics! {
     speculation_attempts,
     /// Attempts that were cancelled before their commit.
     speculation_misses,
+    /// Replies that started over 20 ms after their turn's wait ended.
+    late_replies,
     /// Replies and prompts that the caller's words cancelled.
     barge_ins,
     /// Fillers played.

@@ -228,6 +228,8 @@ impl Call {
             if !segment.is_fixed_prompt {
                 self.silence.note_reply();
                 if let Some(wait) = self.committed_wait.take() {
+                    context.metrics.late_replies +=
+                        u64::from(context.now > self.estimate_wait_end(wait) + FRAME_DURATION);
                     context
                         .metrics
                         .reply_latency

@@ -19,7 +19,7 @@ const MAX_BACKCHANNEL_FRAMES: u32 = to_frame_count(400);
 /// The shortest wait after a gap, in which the caller may have been in the middle of a sentence.
 const MIN_WAIT_AFTER_GAP_MS: u32 = 1_200;
 /// Speculation assumes this score until the detector answers.
-const ASSUMED_SCORE: f32 = 0.6;
+const ASSUMED_SCORE: f32 = 0.95;
 
 /// Silence that must follow a caller frame before the agent speaks.
 #[derive(Clone, Copy, Debug)]

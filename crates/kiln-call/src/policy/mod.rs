@@ -5,12 +5,14 @@
 //! as they fall.
 
 pub(crate) mod lexicon;
+mod pauses;
 
 use kiln_protocol::UNKNOWN_WORD;
 use kiln_protocol::dialogue::{AnswerKind, Expectation};
 use serde::{Deserialize, Serialize};
 
 use self::lexicon::{WordClass, classify_word, count_digits, is_polar_answer};
+pub use self::pauses::PauseStatistics;
 use crate::settings::{SettingsError, check_range};
 
 /// The wait inside a number or after a word that cannot end a sentence. No wait is longer.
@@ -21,6 +23,10 @@ const NEUTRAL_SCORE: f32 = 0.3;
 
 /// A score that outweighs the evidence of a short run of digits.
 const CONCLUSIVE_SCORE: f32 = 0.97;
+
+/// A caller whose pauses are over this many times the typical length gets a longer base wait.
+/// Smaller estimates are mostly sampling error.
+const MAX_UNSCALED_PAUSE: f32 = 1.5;
 
 /// A named balance between latency and interruptions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,32 +95,6 @@ pub struct Decision {
     pub confidence: f32,
 }
 
-/// The pauses after which one caller has gone on speaking.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct PauseStatistics {
-    count: u32,
-    log_ratio_sum: f32,
-}
-
-impl PauseStatistics {
-    /// The geometric mean of conversational pauses that are long enough to end an utterance.
-    const TYPICAL_PAUSE_MS: f32 = 500.0;
-    /// The weight of the typical pause, in observations.
-    const PRIOR_COUNT: f32 = 4.0;
-
-    /// Adds a pause of `duration_ms`.
-    pub fn add_pause(&mut self, duration_ms: u32) {
-        self.count += 1;
-        self.log_ratio_sum +=
-            (duration_ms.clamp(100, MAX_WAIT_MS) as f32 / Self::TYPICAL_PAUSE_MS).ln();
-    }
-
-    /// Estimates how many times longer than typical this caller's pauses are.
-    fn estimate_scale(self) -> f32 {
-        (self.log_ratio_sum / (self.count as f32 + Self::PRIOR_COUNT)).exp()
-    }
-}
-
 impl TurnSettings {
     pub(crate) fn validate(&self) -> Result<(), SettingsError> {
         let (base_wait_ms, min_confidence) = self.resolve_preset();
@@ -148,14 +128,19 @@ impl TurnSettings {
                 confidence: 0.5,
             };
         }
-        let odds = self.estimate_odds(pause);
         let scale = statistics.estimate_scale();
-        // Below 1.5, the scale is mostly sampling error.
-        let base_wait = base_wait_ms as f32 * if scale > 1.5 { scale } else { 1.0 };
+        // The share of a caller's pauses that outlast the base wait grows faster than their length.
+        let odds = self.estimate_odds(pause) / scale.min(MAX_UNSCALED_PAUSE).powi(2);
+        let base_wait = base_wait_ms as f32
+            * if scale > MAX_UNSCALED_PAUSE {
+                scale
+            } else {
+                1.0
+            };
         let shortfall = to_odds(min_confidence) / odds;
         // A reply just past the base wait already misses the latency goal, so the wait steps up.
         let extra_wait = if shortfall > 1.0 {
-            (700.0 + 500.0 * shortfall.ln()) * scale
+            (1_100.0 + 450.0 * shortfall.ln()) * scale
         } else {
             0.0
         };
