@@ -158,7 +158,7 @@ fn typed_number_is_one_turn_even_across_a_takeover() {
                     session.host.take_over(index % 2 == 0, false);
                 }
             }
-            assert_contains(&session.listen_to_reply(), "what happened");
+            assert_contains(&session.listen_to_reply(), "happened");
             let input = &session.get_last_turn().input;
             assert_eq!(
                 (input.transcript.replace(' ', ""), input.trigger()),

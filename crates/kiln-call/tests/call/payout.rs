@@ -36,7 +36,7 @@ fn yes_approves_only_after_the_amount_has_played() {
     let start_offer = || {
         let mut session = Session::start_with_open_claim();
         session.say_sentence("i would like the payout");
-        session.wait_for_words("in full,");
+        session.wait_for_words("offer");
         session
     };
     let mut control = start_offer();

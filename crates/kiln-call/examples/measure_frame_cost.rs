@@ -1,0 +1,82 @@
+//! Measures the time that a call takes per caller frame, with enough calls to defeat the caches.
+
+use std::time::Instant;
+
+use kiln_call::{Call, Context, Prompt, PromptKind};
+use kiln_protocol::frame::{CallerFrame, SILENCE};
+use kiln_protocol::{Audio, CallId, Epoch, FRAME_DURATION, Timestamp};
+
+const CALL_COUNT: u64 = 10_000;
+/// Below `reprompt_delay_ms`, so that a silent call stays silent.
+const FRAME_COUNT: u32 = 140;
+const SPEECH: Audio = [0x20; 160];
+
+fn main() {
+    println!("size of a call: {} bytes", size_of::<Call>());
+    for (state, audio, is_playing) in [
+        ("silence", SILENCE, false),
+        ("agent speaks", SILENCE, true),
+        ("caller speaks", SPEECH, false),
+    ] {
+        let costs_ns = [(); 5].map(|()| measure_frame_ns(audio, is_playing));
+        println!("{state}: {costs_ns:?} ns per frame");
+    }
+}
+
+fn measure_frame_ns(audio: Audio, is_playing: bool) -> u64 {
+    let mut context = Context {
+        now: Timestamp::from_millis(100_000),
+        ..Default::default()
+    };
+    let open_call = |index| {
+        Box::new(Call::open(
+            CallId::new(1, 0, index),
+            1,
+            String::new(),
+            &mut context,
+        ))
+    };
+    let mut calls: Vec<_> = (0..CALL_COUNT).map(open_call).collect();
+    let mut frame = CallerFrame {
+        sequence: 0,
+        leg: 0,
+        flags: 0,
+        keypad: 0,
+        client_clock_us: 0,
+        played_epoch: Epoch::new(1, 0),
+        played_frame_count: 0,
+        audio,
+    };
+    for call in &mut calls {
+        // Each call gets its own copy of the greeting, as it would of a reply.
+        let audio = vec![
+            SPEECH;
+            if is_playing {
+                FRAME_COUNT as usize + 2
+            } else {
+                0
+            }
+        ]
+        .into();
+        context.prompts.set_prompt(
+            PromptKind::Greeting,
+            Prompt {
+                audio,
+                ..Default::default()
+            },
+        );
+        call.handle_frames([&frame], &mut context);
+    }
+    context.frames.clear();
+    let start = Instant::now();
+    for _ in 0..FRAME_COUNT {
+        context.now += FRAME_DURATION;
+        frame.played_frame_count += u32::from(is_playing);
+        for call in &mut calls {
+            call.handle_frames([std::hint::black_box(&frame)], &mut context);
+            assert_eq!(context.frames.drain(..).count(), usize::from(is_playing));
+            context.outputs.clear();
+        }
+    }
+    start.elapsed().as_nanos() as u64 / (CALL_COUNT * u64::from(FRAME_COUNT))
+}
