@@ -1,0 +1,35 @@
+# Baseline
+
+The tag `baseline` is commit `c186934f8c95d5f159f064c94a5e7aaab23d9277`. Later work is measured
+against it.
+
+```sh
+cargo build --release
+target/release/kiln bench --workload peak --calls 1000 --transport ingest
+target/release/kiln bench --workload peak --calls 1000 --transport twilio
+```
+
+One run each, with the workload's own seed, built without link-time optimization. Each ran on its
+own 8-core AMD EPYC virtual machine. The two machines differ in speed, so the CPU columns do not
+compare the transports.
+
+| | `ingest` | `twilio` |
+|---|---|---|
+| Violations | 0 | 0 |
+| Frames read back | 5,243,583 | 5,243,174 |
+| Mean concurrent calls; refused; dropped | 1,000; 0; 0 | 1,000; 0; 0 |
+| Unanswered turns | 0 of 7,706 | 0 of 7,705 |
+| Payouts paid of approved | 381 of 386 | 379 of 384 |
+| Voice-to-voice p50 / p90 / p99, ms | 677 / 738 / 3,113 | 679 / 729 / 3,115 |
+| p90 of the worst 10 s window, ms | 856 | 945 |
+| Cut-offs | 0.51% | 0.51% |
+| Early starts | 2.56% | 2.50% |
+| Barge-in to silence p90, ms | 33 | 35 |
+| Frame acknowledgement p50 / p99, ms | 30 / 51 | 35 / 75 |
+| Dead work | 0.82% | 0.82% |
+| CPU cores: gateway, controller, log, worker | 0, 0.60, 0.39, 0.49 | 0.76, 0.41, 0.27, 0.35 |
+
+The baseline misses the 700 ms goal. It is not a naive first version: batching on every hop, packed
+frames and one event loop per process were in the first design (see `topology.md`), and takeover,
+recovery and SIP had already been written. So the gains measured against it are those of later
+tuning alone.
