@@ -38,6 +38,8 @@ struct Arguments {
     duration_s: u64,
     #[arg(long, default_value_t = WriterSettings::default().linger_ms)]
     linger_ms: u64,
+    #[arg(long, default_value_t = WriterSettings::default().flush_interval_ms)]
+    flush_interval_ms: u64,
     /// Stop the writers and replicas of zone 0 at this multiple of 5 s; its replicas restart 5 s later
     #[arg(long)]
     kill_zone_at_s: Option<u64>,
@@ -195,6 +197,7 @@ fn run_writer(index: u64, shared: Arc<Shared>) -> Result<()> {
     let mut node = Node::start(NodeOptions::for_client("writer", 0, shared.cluster.clone()))?;
     let settings = WriterSettings {
         linger_ms: shared.arguments.linger_ms,
+        flush_interval_ms: shared.arguments.flush_interval_ms,
         ..Default::default()
     };
     let mut generator = LoadGenerator {

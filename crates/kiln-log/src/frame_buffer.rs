@@ -1,21 +1,29 @@
 //! The frames of one call that a replica holds in memory.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
 use crate::{FRAME_SIZE, count_frames};
 
-/// Blocks have one size, so the allocator reuses them without fragmentation.
 const BLOCK_FRAMES: u32 = 32;
 const BLOCK_BYTES: usize = BLOCK_FRAMES as usize * FRAME_SIZE;
+
+/// About half a second of frames at 20,000 calls.
+const MAX_FREE_BLOCKS: usize = 1 << 14;
+
+thread_local! {
+    /// Archived blocks are reused, which is cheaper than the allocator's merging of cold memory.
+    static FREE_BLOCKS: RefCell<Vec<BytesMut>> = const { RefCell::new(Vec::new()) };
+}
 
 /// Consecutive packed frames. Full blocks are shared with the archive thread without a copy.
 #[derive(Default)]
 pub(crate) struct FrameBuffer {
     range: Range<u32>,
-    open_block: Vec<u8>,
+    open_block: BytesMut,
     full_blocks: VecDeque<Bytes>,
 }
 
@@ -42,7 +50,11 @@ impl FrameBuffer {
         while !packed_frames.is_empty() {
             let free_bytes = BLOCK_BYTES - self.open_block.len();
             let (chunk, rest) = packed_frames.split_at(free_bytes.min(packed_frames.len()));
-            self.open_block.reserve_exact(free_bytes);
+            if self.open_block.capacity() == 0 {
+                self.open_block = FREE_BLOCKS
+                    .with_borrow_mut(Vec::pop)
+                    .unwrap_or_else(|| BytesMut::with_capacity(BLOCK_BYTES));
+            }
             self.open_block.extend_from_slice(chunk);
             if self.open_block.len() == BLOCK_BYTES {
                 self.full_blocks
@@ -50,6 +62,12 @@ impl FrameBuffer {
             }
             packed_frames = rest;
         }
+    }
+
+    /// Loads the memory that the next frame is written next to.
+    #[inline]
+    pub fn prefetch_end(&self) {
+        std::hint::black_box(self.open_block.last().copied());
     }
 
     /// Drops the frames from `end` on. `end` must be within the buffer.
@@ -64,8 +82,18 @@ impl FrameBuffer {
 
     /// Drops the full blocks that end at or before `frame`.
     pub fn drop_blocks_before(&mut self, frame: u32) {
-        while self.range.start + BLOCK_FRAMES <= frame && self.full_blocks.pop_front().is_some() {
+        while self.range.start + BLOCK_FRAMES <= frame
+            && let Some(block) = self.full_blocks.pop_front()
+        {
             self.range.start += BLOCK_FRAMES;
+            FREE_BLOCKS.with_borrow_mut(|free_blocks| {
+                if free_blocks.len() < MAX_FREE_BLOCKS
+                    && let Ok(mut block) = block.try_into_mut()
+                {
+                    block.clear();
+                    free_blocks.push(block);
+                }
+            });
         }
     }
 

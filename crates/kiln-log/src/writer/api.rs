@@ -13,6 +13,9 @@ use crate::{LogLength, LoggedRecord};
 pub struct WriterSettings {
     /// The longest time that a frame waits for others of its call, to share a run header.
     pub linger_ms: u64,
+    /// The shortest time between two flushes of immediate records. Each flush costs every replica a
+    /// wake-up, a sync and a reply.
+    pub flush_interval_ms: u64,
     /// The limit on a call's entries that are not yet durable.
     pub max_pending_bytes: usize,
     /// The limit on unacknowledged batches for each replica. A replica that exceeds it gets no
@@ -26,6 +29,7 @@ impl Default for WriterSettings {
     fn default() -> Self {
         Self {
             linger_ms: 40,
+            flush_interval_ms: 4,
             max_pending_bytes: 1 << 20,
             max_in_flight_bytes: 32 << 20,
             takeover_timeout_ms: 5000,
@@ -72,7 +76,7 @@ pub enum OpenError {
 /// When a record is sent to the replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flush {
-    /// At the next `handle_timeout`, with the frames that precede it.
+    /// Within `flush_interval_ms`, with the frames that precede it.
     Immediate,
     /// With the call's frames, within `linger_ms`.
     Deferred,

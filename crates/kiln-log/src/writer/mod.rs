@@ -96,12 +96,13 @@ pub struct Writer {
     outbox: Outbox,
     events: VecDeque<(CallKey, QueuedEvent)>,
     orphans: VecDeque<CallId>,
-    /// Calls to send at the next `handle_timeout`.
+    /// Calls to send at `flush_deadline`.
     urgent_calls: Vec<CallKey>,
     /// Calls to send at `linger_deadline`.
     lingering_calls: Vec<CallKey>,
-    /// Calls whose read request is sent at the next `handle_timeout`.
+    /// Calls whose read request is sent at `flush_deadline`.
     due_reads: Vec<CallKey>,
+    flush_deadline: Timestamp,
     linger_deadline: Timestamp,
     tick_deadline: Timestamp,
 }
@@ -124,6 +125,7 @@ impl Writer {
             urgent_calls: Vec::new(),
             lingering_calls: Vec::new(),
             due_reads: Vec::new(),
+            flush_deadline: Timestamp::ZERO,
             linger_deadline: Timestamp::ZERO,
             tick_deadline: Timestamp::ZERO,
         }
@@ -214,14 +216,16 @@ impl Writer {
         if now >= self.tick_deadline {
             self.tick_deadline = now + TICK_INTERVAL;
             self.handle_tick(now);
+            self.flush_calls(now);
+        } else if self.poll_timeout().is_some_and(|deadline| now >= deadline) {
+            self.flush_calls(now);
         }
-        self.flush_calls(now);
     }
 
     /// Returns the time at which [`Self::handle_timeout`] is next needed.
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         if !self.urgent_calls.is_empty() || !self.due_reads.is_empty() {
-            Some(Timestamp::ZERO)
+            Some(self.flush_deadline)
         } else if !self.lingering_calls.is_empty() {
             Some(self.linger_deadline.min(self.tick_deadline))
         } else {

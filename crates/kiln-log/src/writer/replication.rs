@@ -72,6 +72,7 @@ impl Call {
 
 impl Writer {
     pub(super) fn flush_calls(&mut self, now: Timestamp) {
+        self.flush_deadline = now + Duration::from_millis(self.settings.flush_interval_ms);
         let urgent_count = self.urgent_calls.len();
         if now >= self.linger_deadline && !self.lingering_calls.is_empty() {
             self.linger_deadline = now + Duration::from_millis(self.settings.linger_ms);
