@@ -64,12 +64,6 @@ impl FrameBuffer {
         }
     }
 
-    /// Loads the memory that the next frame is written next to.
-    #[inline]
-    pub fn prefetch_end(&self) {
-        std::hint::black_box(self.open_block.last().copied());
-    }
-
     /// Drops the frames from `end` on. `end` must be within the buffer.
     pub fn truncate(&mut self, end: u32) {
         let byte_count = (end - self.range.start) as usize * FRAME_SIZE;

@@ -10,8 +10,6 @@ use crate::run::{Payload, Run};
 use crate::stored_log::Rejection;
 use crate::wire::{AppendReply, BatchHeader, Body};
 
-const PREFETCH_RUN_COUNT: usize = 32;
-
 impl Replica {
     pub(super) fn handle_append(
         &mut self,
@@ -56,9 +54,6 @@ impl Replica {
         let mut remaining = runs;
         let mut span_start = 0;
         for index in 0.. {
-            if index % PREFETCH_RUN_COUNT as u32 == 0 {
-                self.prefetch_calls(remaining);
-            }
             let run_start = runs.len() - remaining.len();
             let run = match Run::parse(&mut remaining) {
                 Ok(run) => run,
@@ -86,17 +81,6 @@ impl Replica {
             }
         }
         Ok(())
-    }
-
-    /// Loads the calls of the next runs in short loops, so that their cache and TLB misses overlap.
-    fn prefetch_calls(&self, mut runs: &[u8]) {
-        let call_ids =
-            [(); PREFETCH_RUN_COUNT].map(|()| Run::parse(&mut runs).ok().map(|run| run.call_id));
-        let calls = call_ids.map(|call_id| self.calls.get(&call_id?));
-        calls
-            .iter()
-            .flatten()
-            .for_each(|call| call.log.frames.prefetch_end());
     }
 
     #[inline]

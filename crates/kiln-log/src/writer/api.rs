@@ -28,7 +28,7 @@ pub struct WriterSettings {
 impl Default for WriterSettings {
     fn default() -> Self {
         Self {
-            linger_ms: 40,
+            linger_ms: 60,
             flush_interval_ms: 4,
             max_pending_bytes: 1 << 20,
             max_in_flight_bytes: 32 << 20,
