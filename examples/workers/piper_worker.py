@@ -1,0 +1,65 @@
+"""A `tts` worker that runs a Piper voice on the CPU."""
+
+import asyncio
+import itertools
+from collections.abc import AsyncIterator
+from concurrent.futures import ThreadPoolExecutor
+
+import g711
+import node_pb2
+import soxr
+from huggingface_hub import hf_hub_download
+from kiln_worker import FRAME_BYTES, SAMPLE_RATE, Job, build_argument_parser, run_worker
+from piper_tts import PiperVoice
+from worker_pb2 import AudioChunk, Response
+
+
+def locate_voice(voice: str) -> str:
+    """Returns the path of `voice`, which is an .onnx file or the name of a voice to download."""
+    if voice.endswith(".onnx"):
+        return voice
+    locale, speaker, quality = voice.split("-")
+    path = f"{locale.split('_')[0]}/{locale}/{speaker}/{quality}/{voice}.onnx"
+    hf_hub_download("rhasspy/piper-voices", f"{path}.json")
+    return str(hf_hub_download("rhasspy/piper-voices", path))
+
+
+def estimate_word_frame_counts(text: str, frame_count: int) -> list[int]:
+    """Divides `frame_count` among the words by length. A digit is spoken as about six letters."""
+    weights = [len(word) + 5 * sum(map(str.isdigit, word)) + 1 for word in text.split()]
+    ends = [frame_count * total // sum(weights) for total in itertools.accumulate(weights)]
+    return [end - start for start, end in itertools.pairwise([0, *ends])]
+
+
+class Synthesizer:
+    def __init__(self, voice: str) -> None:
+        self.voice = PiperVoice.load(locate_voice(voice))
+        self.executor = ThreadPoolExecutor(max_workers=1)
+
+    def synthesize_frames(self, text: str) -> bytes:
+        """Returns whole mu-law frames."""
+        audio = b"".join(
+            # Piper normalizes to full scale, which resampling would exceed.
+            g711.encode_ulaw(
+                soxr.resample(chunk.audio_float_array * 0.8, chunk.sample_rate, SAMPLE_RATE)
+            )
+            for chunk in self.voice.synthesize(text)
+        )
+        return audio + b"\xff" * (-len(audio) % FRAME_BYTES)
+
+    async def synthesize_clause(self, job: Job) -> AsyncIterator[Response]:
+        text = job.request.tts.text
+        audio = await asyncio.wrap_future(self.executor.submit(self.synthesize_frames, text))
+        counts = estimate_word_frame_counts(text, len(audio) // FRAME_BYTES)
+        yield Response(chunk=AudioChunk(audio=audio, word_frame_counts=counts, is_last=True))
+
+
+def main() -> None:
+    parser = build_argument_parser(__doc__)
+    parser.add_argument("--voice", default="en_US-john-medium", help="voice name or .onnx file")
+    arguments = parser.parse_args()
+    run_worker(arguments, node_pb2.STAGE_TTS, Synthesizer(arguments.voice).synthesize_clause)
+
+
+if __name__ == "__main__":
+    main()
