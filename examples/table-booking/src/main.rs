@@ -22,9 +22,7 @@ impl Agent for BookingAgent {
         let status = input.results.last().map(|result| result.status());
         let is_approval = input.transcript == "yes" && !input.has_gap;
         match (status, named_day, offered_day.take()) {
-            (Some(ActionStatus::Succeeded), ..) => {
-                Reply::new("Your table is booked. Goodbye.").with_ending(Ending::HangUp)
-            }
+            (Some(ActionStatus::Succeeded), ..) => Reply::new("Your table is booked. All set?"),
             (Some(_), ..) => Reply::new("I cannot confirm your booking yet."),
             (None, Some(day), _) => {
                 *offered_day = Some(day.into());
@@ -36,6 +34,9 @@ impl Agent for BookingAgent {
                 let action = Action::new("book_table", serde_json::json!({ "day": day }));
                 Reply::new("Thank you, I am booking it now.")
                     .with_action(action.with_business_key(format!("{day}-{digits}")))
+            }
+            _ if input.transcript == "goodbye" => {
+                Reply::new("Goodbye.").with_ending(Ending::HangUp)
             }
             _ => Reply::new("Which day would you like, Friday or Saturday?"),
         }
