@@ -27,8 +27,8 @@ const BULK_RUN_FRAMES: u32 = 48;
 const SOFT_MAX_UTTERANCE_FRAMES: u32 = to_frame_count(20_000);
 /// An utterance this long ends even inside a word. This bounds its memory.
 const MAX_UTTERANCE_FRAMES: u32 = to_frame_count(90_000);
-/// Lost frames do not count as silence, but this long without sound ends an utterance.
-const MAX_SOUNDLESS_FRAMES: u32 = to_frame_count(1_200);
+/// Loss and stalls do not count as silence, but this long without sound ends an utterance.
+const MAX_SOUNDLESS_FRAMES: u32 = to_frame_count(2_000);
 /// Scores are kept for this many utterances.
 const MAX_SCORES: usize = 4;
 
@@ -47,6 +47,13 @@ pub(crate) struct Recognizer {
     ended: VecDeque<Utterance>,
     scores: VecDeque<PauseScore>,
     last_onset: Timestamp,
+}
+
+/// Returns whether `frame` stands for missing packets that the carrier has not declared silent.
+/// Directly after sound that is a stall: silence suppression begins with quiet frames or comfort noise.
+#[inline]
+fn may_be_stall(frame: &CallerFrame) -> bool {
+    frame.has_flag(CallerFrame::SUPPRESSED) && !frame.has_flag(CallerFrame::CONFIRMS_SILENCE)
 }
 
 impl Recognizer {
@@ -107,7 +114,7 @@ impl Recognizer {
             utterance.silent_frame_count = 0;
         } else if frame.has_flag(CallerFrame::LOST) {
             utterance.lost_frames.push(utterance.end_frame - 1);
-        } else {
+        } else if utterance.silent_frame_count > 0 || !may_be_stall(frame) {
             utterance.silent_frame_count += 1;
         }
 

@@ -65,6 +65,29 @@ fn stall_delays_a_reply_without_leaving_a_hole() {
 }
 
 #[test]
+fn missing_packets_are_silence_only_after_a_quiet_frame_or_comfort_noise() {
+    for (first_flags, expected_ms) in [
+        (0, 600..700),
+        (
+            CallerFrame::SUPPRESSED | CallerFrame::CONFIRMS_SILENCE,
+            600..700,
+        ),
+        (CallerFrame::SUPPRESSED, 2_000..2_500),
+    ] {
+        let mut session = Session::start_with_open_claim();
+        session.say_sentence("the floor is ruined");
+        session.send_frame(Silence, first_flags, 0);
+        session.before_frame = Box::new(|_| CallerFrame::SUPPRESSED);
+        let latency_ms = session.wait_for_agent();
+        assert!(
+            expected_ms.contains(&latency_ms),
+            "flags {first_flags}: {latency_ms}"
+        );
+        session.finish_call();
+    }
+}
+
+#[test]
 fn carrier_hold_pauses_the_reply_and_the_prompts() {
     let expected = Session::start_with_open_claim().take_turn("the floor is ruined");
     let mut session = Session::start_with_open_claim();

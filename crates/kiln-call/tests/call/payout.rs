@@ -130,6 +130,7 @@ fn suppressed_silence_counts_only_once_the_carrier_confirms_it() {
     ] {
         let mut session = Session::start_at_approval();
         let start = session.get_time();
+        session.send_silence(20);
         session.send_frames(Silence, CallerFrame::SUPPRESSED, 5_000);
         assert_contains(&session.get_heard_text(start), "payment");
         assert!(!session.is_payout_released());
