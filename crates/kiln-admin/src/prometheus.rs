@@ -101,6 +101,7 @@ pub(crate) fn encode_status(status: &NodeStatus) -> String {
     }
     for (metric, histogram) in &status.histograms {
         let (name, labels) = split_labels(metric);
+        let name = name.trim_end_matches("_ms");
         families.add_histogram(&format!("{name}_seconds"), labels, histogram);
     }
     families

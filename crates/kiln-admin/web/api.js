@@ -9,7 +9,10 @@ export class UnauthorizedError extends Error {}
 export async function sendRequest(path, body) {
   const response = await fetch(`api/${path}`, {
     method: body ? "POST" : "GET",
-    headers: { authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`, "content-type": "application/json" },
+    headers: {
+      authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`,
+      "content-type": "application/json",
+    },
     body: body && JSON.stringify(body),
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });

@@ -2,14 +2,22 @@
 
 const SVG_TAGS = new Set(["svg", "path", "line"]);
 const STATE_TONES = {
-  ready: "good", live: "good", succeeded: "good",
-  parked: "warning", draining: "warning", not_ready: "warning", held: "warning",
-  down: "bad", rejected: "bad",
+  ready: "good",
+  live: "good",
+  succeeded: "good",
+  parked: "warning",
+  draining: "warning",
+  not_ready: "warning",
+  held: "warning",
+  down: "bad",
+  rejected: "bad",
 };
 
 /** Creates an element. Attributes named `on…` are listeners, and `style` is an object. */
 export function createElement(tag, attributes = {}, ...children) {
-  const element = SVG_TAGS.has(tag) ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
+  const element = SVG_TAGS.has(tag)
+    ? document.createElementNS("http://www.w3.org/2000/svg", tag)
+    : document.createElement(tag);
   for (const [name, value] of Object.entries(attributes)) {
     if (name.startsWith("on")) element.addEventListener(name.slice(2), value);
     else if (name === "style") Object.assign(element.style, value);
@@ -24,7 +32,12 @@ export function createBadge(state) {
 }
 
 export function createCard(title, ...children) {
-  return createElement("section", { class: "card" }, title && createElement("h2", {}, title), children);
+  return createElement(
+    "section",
+    { class: "card" },
+    title && createElement("h2", {}, title),
+    children,
+  );
 }
 
 export function createMutedText(...children) {
@@ -37,12 +50,21 @@ export function createField(label, attributes) {
 
 /** Creates a description list of the `[name, value]` rows that have a value. */
 export function createDescriptionList(rows, className) {
-  const createRow = ([name, value]) => createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value));
-  return createElement("dl", { class: className }, rows.filter(([, value]) => value).map(createRow));
+  const createRow = ([name, value]) =>
+    createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value));
+  return createElement(
+    "dl",
+    { class: className },
+    rows.filter(([, value]) => value).map(createRow),
+  );
 }
 
 export function createHeardText(playedText, unplayedText) {
-  return [playedText, " ", unplayedText && createElement("del", { title: "Not heard" }, unplayedText)];
+  return [
+    playedText,
+    " ",
+    unplayedText && createElement("del", { title: "Not heard" }, unplayedText),
+  ];
 }
 
 export function createQuorumNotice(groups) {
@@ -52,7 +74,8 @@ export function createQuorumNotice(groups) {
 
 export const formatName = (name) => name.replaceAll("_", " ");
 
-export const formatTime = (time) => new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "medium" });
+export const formatTime = (time) =>
+  new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "medium" });
 
 export function formatNumber(value) {
   return value?.toLocaleString([], { maximumFractionDigits: value < 10 ? 1 : 0 }) ?? "–";

@@ -28,9 +28,21 @@ function createSignInForm() {
     sessionStorage.setItem(TOKEN_KEY, event.target.token.value.trim());
     renderRoute();
   };
-  return createElement("form", { class: "sign-in", onsubmit }, createCard("Sign in",
-    createField("Token (console.token in the cluster file)", { name: "token", type: "password", pattern: "[ -~]+", required: true, autofocus: true }),
-    createElement("button", { class: "primary" }, "Sign in")));
+  return createElement(
+    "form",
+    { class: "sign-in", onsubmit },
+    createCard(
+      "Sign in",
+      createField("Token (console.token in the cluster file)", {
+        name: "token",
+        type: "password",
+        pattern: "[ -~]+",
+        required: true,
+        autofocus: true,
+      }),
+      createElement("button", { class: "primary" }, "Sign in"),
+    ),
+  );
 }
 
 /** Runs `update` now and then at `intervalMs` while the tab is visible, until `signal` aborts. */
@@ -38,7 +50,10 @@ async function pollUntilAborted(signal, intervalMs, update) {
   let hasFailed = false;
   while (!signal.aborted) {
     if (!document.hidden) {
-      const error = await update().then(() => null, (error) => error);
+      const error = await update().then(
+        () => null,
+        (error) => error,
+      );
       if (!signal.aborted && (error || hasFailed)) showError(error);
       hasFailed = Boolean(error);
     }
@@ -61,10 +76,19 @@ async function renderRoute() {
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.hash === `#/${section}` ? "page" : null;
   }
-  const pages = new Map([["calls", id ? renderCall : renderCalls], ["actions", renderActions]]);
+  const pages = new Map([
+    ["calls", id ? renderCall : renderCalls],
+    ["actions", renderActions],
+  ]);
   const render = pages.get(section) ?? renderOverview;
   const startPolling = pollUntilAborted.bind(null, signal);
-  const content = await render({ id, parameters: new URLSearchParams(query), signal, startPolling, reloadPage: renderRoute }).catch((error) => {
+  const content = await render({
+    id,
+    parameters: new URLSearchParams(query),
+    signal,
+    startPolling,
+    reloadPage: renderRoute,
+  }).catch((error) => {
     if (!signal.aborted) showError(error);
   });
   if (signal.aborted) return;

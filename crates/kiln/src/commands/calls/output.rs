@@ -160,7 +160,7 @@ pub(crate) fn format_action(action: &ActionDetail) -> String {
     if let Some(evidence) = &action.evidence {
         rows.extend(evidence.offers.iter().map(|offer| {
             (
-                "offer played",
+                "caller heard",
                 format_heard_text(&offer.played_text, &offer.unplayed_text),
             )
         }));

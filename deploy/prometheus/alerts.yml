@@ -1,0 +1,51 @@
+# Example Prometheus rules for a scrape job named `kiln`. docs/monitoring.md has the response to each.
+groups:
+  - name: kiln
+    rules:
+      - alert: KilnNodeDown
+        expr: up{job="kiln"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} does not answer" }
+      - alert: KilnNodeNotReady
+        expr: kiln_ready == 0 and kiln_draining == 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.role }} {{ $labels.instance }} is not ready" }
+      - alert: KilnReplyLatencyHigh
+        expr: histogram_quantile(0.9, sum by (le) (rate(kiln_reply_latency_seconds_bucket[2m]))) > 0.7
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "p90 reply latency is {{ $value | humanizeDuration }}" }
+      - alert: KilnCapacityLow
+        expr: sum(kiln_calls_active) / sum(kiln_call_capacity) > 0.9
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value | humanizePercentage }} of the call capacity is in use" }
+      - alert: KilnCallsRefused
+        expr: sum(rate(kiln_carrier_calls_refused_total[2m])) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Gateways refuse {{ $value | humanize }} calls a second" }
+      - alert: KilnWorkerPoolSaturated
+        expr: avg by (stage) (kiln_utilization) > 0.9
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The {{ $labels.stage }} pool is {{ $value | humanizePercentage }} busy" }
+      - alert: KilnCallsFailing
+        expr: sum(increase(kiln_platform_failures_total[5m])) > 0
+        labels: { severity: page }
+        annotations: { summary: "Kiln ended or transferred calls because it could not continue" }
+      - alert: KilnActionsParked
+        expr: sum(increase(kiln_actions_parked_total[15m])) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "Actions were parked for an operator" }
+      - alert: KilnArchiveFailing
+        expr: rate(kiln_log_archive_errors_total[1m]) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} cannot use the archive" }
+      - alert: KilnLogDiskFilling
+        expr: kiln_log_disk_used_bytes / kiln_log_disk_quota_bytes > 0.5 or kiln_log_disk_full == 1
+        labels: { severity: page }
+        annotations: { summary: "The journal of {{ $labels.instance }} is running out of space" }
