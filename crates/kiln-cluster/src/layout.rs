@@ -21,7 +21,8 @@ const MAX_LOCAL_CALLS: u32 = 200_000;
 const CALLS_PER_CONTROLLER: u32 = 3_400;
 const CALLS_PER_GATEWAY: u32 = 1_000;
 const CALLS_PER_LOG_GROUP: u32 = 20_000;
-const FIRST_PORT: u16 = 10_000;
+/// Below the RTP and ephemeral ports, so that no other socket takes a restarting node's port.
+const PORT_RANGE: std::ops::Range<u16> = 2_000..10_000;
 
 /// What to start on this machine.
 #[derive(Clone, Debug, Default)]
@@ -86,15 +87,7 @@ impl PortReservation {
     }
 
     fn reserve_block(&mut self) -> Result<u16> {
-        // Outside the ephemeral range, no outgoing connection takes a restarting node's port.
-        let ephemeral_range = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range")?;
-        let ephemeral_start: u16 = ephemeral_range
-            .split_whitespace()
-            .next()
-            .unwrap_or_default()
-            .parse()?;
-        let ports = FIRST_PORT..ephemeral_start.max(FIRST_PORT + 5000) - PORTS_PER_HOST;
-        let mut candidates: Vec<u16> = ports.clone().step_by(PORTS_PER_HOST.into()).collect();
+        let mut candidates: Vec<u16> = PORT_RANGE.step_by(PORTS_PER_HOST.into()).collect();
         candidates.shuffle(&mut rand::rng());
         let is_free = |port| {
             TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()
@@ -112,7 +105,7 @@ impl PortReservation {
                 .into_iter()
                 .find_map(try_block)
                 .with_context(|| {
-                    format!("no {PORTS_PER_HOST} consecutive ports are free in {ports:?}")
+                    format!("no {PORTS_PER_HOST} consecutive ports are free in {PORT_RANGE:?}")
                 })?;
         self.0.push(listener);
         Ok(first_port)
