@@ -39,6 +39,8 @@ pub struct Client<Id> {
     metrics: ClientMetrics,
     rng: SmallRng,
     last_scan_at: Timestamp,
+    /// How many more calls may leave live controllers before the next scan.
+    move_allowance: usize,
     /// The end of the last interval in which this process did not run.
     unpaused_at: Timestamp,
 }
@@ -54,6 +56,7 @@ impl<Id: Copy + Eq> Client<Id> {
             metrics: ClientMetrics::default(),
             rng: SmallRng::seed_from_u64(seed),
             last_scan_at: Timestamp::ZERO,
+            move_allowance: 0,
             unpaused_at: Timestamp::ZERO,
         }
     }

@@ -20,6 +20,8 @@ pub struct ClientSettings {
     /// The same wait for a controller that still sends heartbeats. It is longer because the usual
     /// cause is a slow log, which a takeover would load further.
     pub live_controller_timeout: Duration,
+    /// The wait for a live controller to answer a resume. Leaving earlier discards its work.
+    pub takeover_timeout: Duration,
     /// The time after which an open that no controller has answered counts as refused.
     pub open_timeout: Duration,
     /// See [`RESUME_TIMEOUT`].
@@ -33,6 +35,7 @@ impl Default for ClientSettings {
             playout_lead: Duration::ZERO,
             silent_controller_timeout: Duration::from_millis(250),
             live_controller_timeout: Duration::from_millis(1200),
+            takeover_timeout: Duration::from_secs(3),
             open_timeout: Duration::from_secs(2),
             resume_timeout: RESUME_TIMEOUT,
         }

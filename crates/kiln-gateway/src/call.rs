@@ -303,7 +303,7 @@ impl Call {
     fn send_frames(&mut self, now: Timestamp, context: &mut Context) {
         let is_open = self.is_open();
         for frame in self.timeline.drain_frames().filter(|_| is_open) {
-            if kiln_audio::vad::is_speech(&frame.audio) {
+            if frame.is_speech {
                 self.last_caller_speech_at = now;
             }
             self.sent_frame_count += 1;

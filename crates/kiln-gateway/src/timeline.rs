@@ -17,6 +17,7 @@ pub(crate) struct LineFrame {
     pub audio: Audio,
     pub flags: u8,
     pub keypad: u8,
+    pub is_speech: bool,
 }
 
 /// Assembles one call's frames. Received audio is never discarded, except on hold.
@@ -30,6 +31,7 @@ pub(crate) struct Timeline {
     pending_flags: u8,
     keys: VecDeque<u8>,
     has_unconfirmed_silence: bool,
+    is_in_speech: bool,
     /// On hold, when the next frame is due.
     next_hold_frame_at: Option<Timestamp>,
 }
@@ -104,6 +106,11 @@ impl Timeline {
         }
     }
 
+    /// Returns whether the last frame was speech.
+    pub fn is_in_speech(&self) -> bool {
+        self.is_in_speech
+    }
+
     pub fn is_on_hold(&self) -> bool {
         self.next_hold_frame_at.is_some()
     }
@@ -149,8 +156,10 @@ impl Timeline {
     }
 
     fn complete_frame(&mut self, audio: Audio, flags: u8) {
+        self.is_in_speech = kiln_audio::vad::is_speech(&audio);
         self.frames.push(LineFrame {
             audio,
+            is_speech: self.is_in_speech,
             flags: flags | std::mem::take(&mut self.pending_flags),
             keypad: self.keys.pop_front().unwrap_or(0),
         });

@@ -20,6 +20,9 @@ const SUSPICION_DURATION: Duration = Duration::from_secs(1);
 const REFUSAL_DEADLINE: Duration = Duration::from_millis(35);
 /// Capacity reports can be stale, so this many controllers are asked whatever they reported.
 const MIN_OPEN_ATTEMPT_COUNT: usize = 2;
+/// The share of the calls that may leave live controllers in one second. Under a general overload
+/// every controller is slow, and each takeover adds to the load.
+const MAX_MOVE_RATE: f64 = 0.2;
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(400);
 
@@ -51,6 +54,8 @@ impl<Id: Copy + Eq> Client<Id> {
                 call.stalled_since = now.min(call.stalled_since + (elapsed - SCAN_INTERVAL));
             }
         }
+        let move_count = self.calls.len() as f64 * MAX_MOVE_RATE * SCAN_INTERVAL.as_secs_f64();
+        self.move_allowance = move_count.ceil() as usize;
         let shortest_timeout = self.settings.silent_controller_timeout;
         let candidates: Vec<CallHandle> = self
             .calls
@@ -86,6 +91,8 @@ impl<Id: Copy + Eq> Client<Id> {
             State::Requested(route) | State::Attached(route) => {
                 let timeout = if self.connections[route.connection_index].is_silent(now) {
                     self.settings.silent_controller_timeout
+                } else if call.state == State::Requested(route) && call.is_admitted() {
+                    self.settings.takeover_timeout
                 } else {
                     self.settings.live_controller_timeout
                 };
@@ -97,8 +104,15 @@ impl<Id: Copy + Eq> Client<Id> {
         }
     }
 
-    /// Moves the call away from a controller that is connected but does not serve it.
+    /// Moves the call away from a controller that is connected but does not serve it, unless the
+    /// controller is live and [`MAX_MOVE_RATE`] has been reached.
     pub(super) fn leave_controller(&mut self, now: Timestamp, handle: CallHandle, route: Route) {
+        if !self.connections[route.connection_index].is_silent(now) {
+            let Some(allowance) = self.move_allowance.checked_sub(1) else {
+                return;
+            };
+            self.move_allowance = allowance;
+        }
         self.connections[route.connection_index].suspect_until = now + SUSPICION_DURATION;
         self.detach_stream(route);
         self.clear_route(now, handle);

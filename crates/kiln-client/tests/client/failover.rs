@@ -56,6 +56,17 @@ fn slow_log_moves_a_call_only_after_the_longer_timeout() {
 }
 
 #[test]
+fn general_overload_moves_calls_at_a_limited_rate() {
+    let mut harness = Harness::new(3, 1000);
+    let calls = harness.open_calls(1000);
+    for controller in &mut harness.controllers {
+        controller.is_log_unavailable = true;
+    }
+    harness.send_audio(&calls, 110);
+    assert!((150..=220).contains(&harness.client.metrics().failover_count));
+}
+
+#[test]
 fn released_call_moves_at_once() {
     let mut harness = Harness::new(2, 10);
     let calls = harness.open_calls(1);

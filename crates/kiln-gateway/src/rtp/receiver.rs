@@ -15,6 +15,9 @@ const JITTER_ALLOWANCE: Duration = Duration::from_millis(60);
 /// The same for the first frame of a silence that no comfort noise or event packet announced.
 /// The agent needs 200 ms of silence to end a turn, so this wait does not delay a reply.
 const UNANNOUNCED_SILENCE_DELAY: Duration = Duration::from_millis(200);
+/// The same directly after speech. A sender's detector keeps sending for a while after speech, so
+/// this is far more likely a stall of the network, in which the agent must not take the turn.
+const INTERRUPTED_SPEECH_DELAY: Duration = Duration::from_secs(2);
 /// If the logged silence exceeds the sender's own by this many samples (200 ms), its packets were
 /// delayed. That silence is then reported as a gap, so that it cannot release a payout.
 const MAX_EXCESS_SILENCE: u32 = 1600;
@@ -133,6 +136,7 @@ struct Depacketizer {
     /// The samples logged as suppressed or lost since the last audio packet.
     filled_sample_count: u32,
     is_silence_announced: bool,
+    is_in_speech: bool,
     last_event: Option<TelephoneEvent>,
     counts: PacketCounts,
 }
@@ -224,6 +228,7 @@ impl Depacketizer {
         self.next_audio_at = Some(now + SAMPLE_DURATION * payload.len() as u32);
         self.filled_sample_count = 0;
         self.is_silence_announced = false;
+        self.is_in_speech = timeline.is_in_speech();
     }
 
     /// All packets of one press have the same timestamp, whatever their marker and end bits.
@@ -269,7 +274,12 @@ impl Depacketizer {
         match self.next_audio_at {
             None => Timestamp::MAX,
             Some(due_at) if self.filled_sample_count == 0 && !self.is_silence_announced => {
-                due_at + UNANNOUNCED_SILENCE_DELAY
+                due_at
+                    + if self.is_in_speech {
+                        INTERRUPTED_SPEECH_DELAY
+                    } else {
+                        UNANNOUNCED_SILENCE_DELAY
+                    }
             }
             Some(due_at) => due_at + JITTER_ALLOWANCE + SAMPLE_DURATION * self.filled_sample_count,
         }

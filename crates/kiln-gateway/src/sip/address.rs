@@ -58,6 +58,10 @@ pub(super) fn parse_caller_number(invite: &Request) -> Option<String> {
 }
 
 /// Returns the host, port and transport of `uri`.
+#[allow(
+    clippy::result_large_err,
+    reason = "`TargetLocator` requires this error type"
+)]
 pub(super) fn parse_next_hop(uri: &Uri) -> rsipstack::Result<SipAddr> {
     let text = uri.to_string();
     match text.split_once('@') {

@@ -43,14 +43,11 @@ impl Line {
             .unwrap();
     }
 
-    /// Sends 20 ms of the byte `label` as frame `frame_index`, then waits 20 ms.
+    /// Sends 20 ms of quiet audio that starts with `label` as frame `frame_index`, then waits 20 ms.
     fn send_audio(&mut self, sequence: u16, frame_index: u32, label: char) {
-        self.send_packet(
-            PCMU,
-            sequence,
-            frame_index.wrapping_mul(160),
-            &[label as u8; 160],
-        );
+        let mut samples = [0xFE; 160];
+        samples[0] = label as u8;
+        self.send_packet(PCMU, sequence, frame_index.wrapping_mul(160), &samples);
         self.advance_ms(20);
     }
 
@@ -180,6 +177,18 @@ fn delayed_audio_is_kept_and_the_silence_before_it_is_not_confirmed() {
     line.advance_ms(3000);
     line.send_audio(1, 1, 'b');
     assert!(line.take_summary().ends_with("..!b"));
+}
+
+#[test]
+fn stall_in_speech_inserts_no_silence_for_two_seconds() {
+    let mut line = Line::new();
+    for sequence in 0..2 {
+        line.send_packet(PCMU, sequence, u32::from(sequence) * 160, &[b'0'; 160]);
+        line.advance_ms(2000);
+    }
+    assert_eq!(line.take_summary(), "00");
+    line.advance_ms(20);
+    assert!(line.take_summary().starts_with("..."));
 }
 
 #[test]
