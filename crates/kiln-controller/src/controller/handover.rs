@@ -72,31 +72,43 @@ impl Controller {
     }
 
     /// Starts an adoption request for each call that is due one.
-    ///
-    /// The first waits for one scan: a gateway that has only lost its connection resumes the call
-    /// in that time, which fences the append that precedes the request.
     pub(super) fn advance_adoptions(&mut self) {
         let now = self.context.now;
-        for index in self
-            .calls
-            .find_indexes(|hosted| hosted.adoption_due_at.is_some() || self.needs_adoption(hosted))
+        let silent_clients = self
+            .clients
+            .iter()
+            .filter(|(_, client)| !client.is_live(now));
+        for index in silent_clients
+            .flat_map(|(_, client)| client.list_call_indexes())
+            .collect::<Vec<_>>()
         {
-            let needs_adoption = self.needs_adoption(&self.calls[index]);
-            let due_at = &mut self.calls[index].adoption_due_at;
-            match *due_at {
-                _ if !needs_adoption => *due_at = None,
-                None => *due_at = Some(now + SCAN_INTERVAL),
-                Some(time) if time <= now => {
-                    *due_at = Some(now + ADOPTION_RETRY_INTERVAL);
-                    let is_pending = |(_, continuation): &_| {
-                        matches!(continuation, &Continuation::RequestAdoption)
-                    };
-                    if !self.calls[index].continuations.iter().any(is_pending) {
-                        _ = self.append_carrier_state(index, Some(Continuation::RequestAdoption));
-                    }
-                }
-                Some(_) => {}
+            self.schedule_adoption(index);
+        }
+        for (index, _) in self
+            .adoption_deadlines
+            .extract_if(.., |_, deadline| *deadline <= now)
+            .collect::<Vec<_>>()
+        {
+            if !self.needs_adoption(&self.calls[index]) {
+                continue;
             }
+            self.adoption_deadlines
+                .insert(index, now + ADOPTION_RETRY_INTERVAL);
+            let is_pending =
+                |(_, continuation): &_| matches!(continuation, &Continuation::RequestAdoption);
+            if !self.calls[index].continuations.iter().any(is_pending) {
+                _ = self.append_carrier_state(index, Some(Continuation::RequestAdoption));
+            }
+        }
+    }
+
+    /// The first request waits for one scan: a gateway that has only lost its connection resumes
+    /// the call in that time, which fences the append that precedes the request.
+    pub(super) fn schedule_adoption(&mut self, index: usize) {
+        if self.needs_adoption(&self.calls[index]) {
+            self.adoption_deadlines
+                .entry(index)
+                .or_insert(self.context.now + SCAN_INTERVAL);
         }
     }
 

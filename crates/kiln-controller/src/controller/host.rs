@@ -30,6 +30,7 @@ impl Controller {
     pub(super) fn release_stream(&mut self, index: usize, terminal: Control) {
         let hosted = &mut self.calls[index];
         self.admission.reserved_count -= u32::from(std::mem::take(&mut hosted.has_reservation));
+        hosted.accepts_frames = false;
         if let Some(route) = hosted.route.take() {
             let client = &mut self.clients[route.client_index as usize];
             hosted.detached_clock_us = client.clock_us;
@@ -41,6 +42,7 @@ impl Controller {
     /// Stops hosting a call. Its client resumes it elsewhere; without one, an unclosed call becomes an orphan.
     pub(super) fn remove_call(&mut self, index: usize) -> Removed {
         self.release_stream(index, Control::Released(Released { is_closed: false }));
+        self.adoption_deadlines.remove(&index);
         self.scheduler.remove_call(index, self.context.now);
         self.writer.release_call(self.calls.remove(index).handle);
         Removed
@@ -225,7 +227,7 @@ impl Controller {
         let hosted = &self.calls[index];
         if let Some(route) = hosted.route
             && length.frame_count > hosted.leg_first_frame
-            && hosted.takeover.is_none()
+            && hosted.accepts_frames
         {
             let ack = FrameAck {
                 stream: route.stream,

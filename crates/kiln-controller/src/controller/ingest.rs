@@ -215,6 +215,7 @@ impl Controller {
             Some(Continuation::ConfirmOpen),
         )?;
         self.append_term_start(index, opened.term)?;
+        self.calls[index].accepts_frames = true;
         self.calls[index].call = Some(Call::open(
             opened.call_id,
             opened.term,
@@ -253,7 +254,7 @@ impl Controller {
             .take_while(|frame| frame.sequence < hosted.next_sequence)
             .count();
         let frames = &frames[repeated_count..];
-        if frames.is_empty() || hosted.call.as_ref().is_none_or(Call::is_line_closed) {
+        if frames.is_empty() || !hosted.accepts_frames {
             return Ok(());
         }
         for (expected, frame) in (hosted.next_sequence..).zip(frames) {

@@ -7,6 +7,7 @@ mod status;
 mod table;
 mod takeover;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -52,6 +53,8 @@ pub struct Controller {
     scheduler: Scheduler,
     prompts: PromptSynthesis,
     admission: Admission,
+    /// For each call whose gateway is presumed to have failed, when to ask another to adopt it.
+    adoption_deadlines: BTreeMap<usize, Timestamp>,
     drain: Option<Drain>,
     drain_timeout: Duration,
     next_scan_at: Timestamp,
@@ -89,6 +92,7 @@ impl Controller {
             prompts: PromptSynthesis::start(prompts, &mut scheduler, now),
             scheduler,
             admission: Admission::new(settings.admission),
+            adoption_deadlines: BTreeMap::new(),
             drain: None,
             drain_timeout: Duration::from_millis(settings.process.drain_timeout_ms),
             next_scan_at: now,
@@ -172,6 +176,7 @@ impl Controller {
         service: Service,
         now: Timestamp,
     ) {
+        self.context.now = now;
         match service {
             Service::Ingest => {
                 let Some(client_index) = self.client_indexes.remove(&connection) else {
@@ -181,6 +186,7 @@ impl Controller {
                 for index in client.list_call_indexes() {
                     let hosted = &mut self.calls[index];
                     (hosted.route, hosted.detached_clock_us) = (None, client.clock_us);
+                    self.schedule_adoption(index);
                 }
             }
             Service::Worker => self.scheduler.handle_disconnected(connection, now),

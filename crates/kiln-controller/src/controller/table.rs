@@ -24,10 +24,14 @@ pub(super) enum Continuation {
     RequestAdoption,
 }
 
+// The fields that each frame touches come first.
+#[repr(C, align(64))]
 pub(super) struct HostedCall {
     pub handle: CallHandle,
     /// `None` without a client.
     pub route: Option<Route>,
+    /// True from the open or the end of the takeover until the stream is released.
+    pub accepts_frames: bool,
     pub leg: u32,
     /// The sequence number of the leg's next frame.
     pub next_sequence: u32,
@@ -48,8 +52,6 @@ pub(super) struct HostedCall {
     pub resume_token: Bytes,
     /// The latest dialog state of a call that another gateway can adopt.
     pub carrier_state: Option<Bytes>,
-    /// When to start the next adoption request, while the call's gateway is presumed to have failed.
-    pub adoption_due_at: Option<Timestamp>,
 }
 
 impl HostedCall {
@@ -62,6 +64,7 @@ impl HostedCall {
         Self {
             handle,
             route,
+            accepts_frames: false,
             leg: 0,
             next_sequence: 0,
             leg_first_frame: 0,
@@ -74,7 +77,6 @@ impl HostedCall {
             detached_clock_us: 0,
             resume_token,
             carrier_state: None,
-            adoption_due_at: None,
         }
     }
 }

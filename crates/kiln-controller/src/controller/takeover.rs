@@ -144,6 +144,7 @@ impl Controller {
             .takeover
             .as_mut()
             .expect("the writer reports each takeover once");
+        tracing::debug!(call_id = %hosted.call_id, elapsed = ?(self.context.now - takeover.started_at), record_count = records.len(), "term started");
         (takeover.term, takeover.records) = (log.term, records);
         if first_frame >= log.length.frame_count {
             return self.restore_call(index, log.length.frame_count, &[]);
@@ -193,6 +194,7 @@ impl Controller {
         if summary.is_line_closed {
             self.release_stream(index, build_refusal(RefusalReason::CallClosed));
         } else {
+            self.calls[index].accepts_frames = true;
             self.send_control(index, controller_control::Kind::Resumed(resumed));
         }
         if starts_leg {
@@ -212,6 +214,7 @@ impl Controller {
                 None,
             )?;
         }
+        tracing::debug!(%call_id, elapsed = ?(self.context.now - takeover.started_at), frame_count = frames.len(), "call restored");
         self.metrics.takeovers += 1;
         self.metrics.orphans_adopted += u64::from(takeover.played.is_none());
         self.metrics
@@ -228,6 +231,7 @@ impl Controller {
         };
         self.select_call(index);
         self.calls[index].call = Some(Call::restore(log, takeover.played, &mut self.context));
+        self.schedule_adoption(index);
         self.drive_call(index, |call, context| {
             if starts_leg {
                 call.handle_new_leg(context);
