@@ -17,6 +17,17 @@ pub(crate) fn clean_up_on_interrupt(
     let mut clusters = CLUSTERS.lock().unwrap_or_else(PoisonError::into_inner);
     if clusters.is_empty() {
         let mut signals = signal_hook::iterator::Signals::new([SIGINT, SIGTERM, SIGHUP])?;
+        // A release build aborts on a panic, without running destructors. The nodes end with it.
+        if cfg!(panic = "abort") {
+            let next_hook = std::panic::take_hook();
+            std::panic::set_hook(Box::new(move |panic| {
+                CLUSTERS
+                    .try_lock()
+                    .iter()
+                    .for_each(|clusters| remove_directories(clusters));
+                next_hook(panic);
+            }));
+        }
         std::thread::spawn(move || {
             let signal = signals.forever().next().unwrap_or(SIGTERM);
             let clusters = CLUSTERS.lock().unwrap_or_else(PoisonError::into_inner);
@@ -32,12 +43,16 @@ pub(crate) fn clean_up_on_interrupt(
                 .iter()
                 .map(|supervisor| supervisor.lock_state())
                 .collect();
-            for (_, directory) in clusters.iter() {
-                let _ = std::fs::remove_dir_all(directory);
-            }
+            remove_directories(&clusters);
             std::process::exit(128 + signal);
         });
     }
     clusters.push((supervisor, directory));
     Ok(())
+}
+
+fn remove_directories(clusters: &[(Weak<Supervisor>, PathBuf)]) {
+    for (_, directory) in clusters {
+        let _ = std::fs::remove_dir_all(directory);
+    }
 }

@@ -16,6 +16,17 @@ pub(crate) fn set_up_process() -> Result<()> {
             "supervisor {supervisor_pid} has exited"
         );
     }
+    let default_hook = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        // `println!` panics once a reader such as `head` has closed the pipe.
+        if panic
+            .payload_as_str()
+            .is_some_and(|message| message.starts_with("failed printing to stdout: Broken pipe"))
+        {
+            std::process::exit(128 + Signal::PIPE.as_raw());
+        }
+        default_hook(panic);
+    }));
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
     rustix::process::setrlimit(
         Resource::Nofile,

@@ -263,7 +263,8 @@ fn supervise_nodes(cluster: &Cluster, host: Option<&str>) -> Result<()> {
             SIGHUP => match load_checked_cluster(&cluster.config.path, host)
                 .and_then(|cluster| list_share(&cluster, host))
             {
-                Ok(nodes) => supervisor.set_nodes(nodes, HOST_DRAIN_TIMEOUT),
+                // A removed node bounds its own drain, which for a log group lasts as long as its calls.
+                Ok(nodes) => supervisor.set_nodes(nodes, Duration::MAX),
                 Err(error) => tracing::error!("cannot reload: {error:#}"),
             },
             SIGQUIT => break,
