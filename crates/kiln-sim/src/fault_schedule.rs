@@ -88,9 +88,17 @@ fn draw_overlapping_faults(
         .filter(|_| rng.random())
         .collect();
     actions.extend(vec![Action::BlockLink; rng.random_range(1..6)]);
-    let mut starts: Vec<_> = (0..rng.random_range(fault_count))
-        .map(|_| (Trigger::Start, rng.random_range(FIRST_FAULT_TIME..period)))
-        .collect();
+    let mut starts = Vec::new();
+    let mut delay = FIRST_FAULT_TIME;
+    for _ in 0..rng.random_range(fault_count) {
+        // Most faults come in bursts, so that they hit the recovery from the previous one.
+        delay = if rng.random_bool(0.6) {
+            delay + draw_duration(rng, 1..500)
+        } else {
+            rng.random_range(FIRST_FAULT_TIME..period)
+        };
+        starts.push((Trigger::Start, delay));
+    }
     for (trigger, max_delay_ms) in [
         (Trigger::PayoutPlanned, 4000),
         (Trigger::PayoutRequested, 2000),
@@ -105,6 +113,9 @@ fn draw_overlapping_faults(
         }));
     }
     let draw_fault = |(trigger, delay)| {
+        if trigger == Trigger::PayoutPlanned && rng.random() {
+            return draw_hold_stall(rng);
+        }
         let action = choose_item(rng, &actions);
         let target = draw_target(rng, action, includes_workers);
         Fault {
@@ -116,6 +127,17 @@ fn draw_overlapping_faults(
         }
     };
     starts.into_iter().map(draw_fault).collect()
+}
+
+/// Stalls the caller's audio from about a payout's commit until after its hold would have ended.
+fn draw_hold_stall(rng: &mut SimulationRng) -> Fault {
+    Fault {
+        trigger: Trigger::PayoutPlanned,
+        delay: draw_duration(rng, 100..800),
+        duration: draw_duration(rng, 2500..6000),
+        action: choose_item(rng, &[Action::PartitionOutbound, Action::Pause]),
+        target: Target::Nodes(vec![NodeKind::Client]),
+    }
 }
 
 fn draw_target(rng: &mut SimulationRng, action: Action, includes_workers: bool) -> Target {
