@@ -56,7 +56,7 @@ impl Stream {
             context.fail_job();
             return ControlFlow::Break(());
         }
-        utterance.push_audio(audio.first_frame, &audio.audio, |word_end_frame| {
+        utterance.push_audio(audio, |word_end_frame| {
             let key = self.build_input_key(word_end_frame, "revision");
             let delay_ms = context
                 .latency

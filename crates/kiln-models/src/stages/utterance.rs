@@ -2,7 +2,7 @@
 
 use kiln_audio::FRAME_BYTES;
 use kiln_protocol::UNKNOWN_WORD;
-use kiln_protocol::worker::{Transcript, Word};
+use kiln_protocol::worker::{StreamAudio, Transcript, Word};
 
 use crate::script::{CallerWordFrame, ScriptFrame, StreamDecoder};
 
@@ -11,11 +11,13 @@ pub(super) struct Utterance {
     pub(super) end_frame: u32,
     decoder: StreamDecoder,
     words: Vec<DecodedWord>,
+    lost_frames: Vec<u32>,
 }
 
 struct DecodedWord {
     /// The latest frame received of the word.
     frame: CallerWordFrame,
+    first_frame: u32,
     end_frame: u32,
     received_frame_count: u8,
     /// Partials that end at or after this frame show the right text.
@@ -29,23 +31,26 @@ impl Utterance {
             end_frame: first_frame,
             decoder: StreamDecoder::new(),
             words: Vec::new(),
+            lost_frames: Vec::new(),
         }
     }
 
-    /// Decodes `audio`, which starts at `first_frame >= self.end_frame`. For a misheard word,
+    /// Decodes `input`, which starts at or after `self.end_frame`. For a misheard word,
     /// `draw_revision_delay` maps its end frame to the frames for which the mishearing stands.
     pub(super) fn push_audio(
         &mut self,
-        first_frame: u32,
-        audio: &[u8],
+        input: &StreamAudio,
         mut draw_revision_delay: impl FnMut(u32) -> u32,
     ) {
         const FRAME_SAMPLES: u64 = FRAME_BYTES as u64;
-        if first_frame > self.end_frame {
+        if input.first_frame > self.end_frame {
             self.decoder
-                .skip_samples(u64::from(first_frame - self.end_frame) * FRAME_SAMPLES);
+                .skip_samples(u64::from(input.first_frame - self.end_frame) * FRAME_SAMPLES);
         }
-        self.end_frame = first_frame + (audio.len() / FRAME_BYTES) as u32;
+        let frames = input.audio.chunks(FRAME_BYTES);
+        self.end_frame = input.first_frame + frames.len() as u32;
+        self.lost_frames
+            .extend(input.lost_frames.iter().take(frames.len()));
         let mut add_frame = |sample_offset: u64, content| {
             let ScriptFrame::Caller(frame) = content else {
                 return;
@@ -53,27 +58,30 @@ impl Utterance {
             let frame_index =
                 self.first_frame + ((sample_offset + FRAME_SAMPLES / 2) / FRAME_SAMPLES) as u32;
             let end_frame = frame_index + u32::from(frame.frame_count - frame.position);
-            if let Some(word) = self
-                .words
-                .last_mut()
-                .filter(|word| word.is_continued_by(&frame, end_frame))
+            if let Some(word) = self.words.last_mut()
+                && word.is_continued_by(&frame, end_frame, &self.lost_frames)
             {
                 word.frame.position = frame.position;
                 word.received_frame_count += 1;
+                word.revision_frame =
+                    end_frame.saturating_add(word.revision_frame - word.end_frame);
+                word.end_frame = end_frame;
                 return;
             }
             let revision_delay = frame
                 .mishearing
                 .map_or(0, |_| draw_revision_delay(end_frame));
-            let revision_frame = end_frame.saturating_add(revision_delay);
             self.words.push(DecodedWord {
                 frame,
+                first_frame: frame_index
+                    .saturating_sub(frame.position.into())
+                    .max(self.first_frame),
                 end_frame,
                 received_frame_count: 1,
-                revision_frame,
+                revision_frame: end_frame.saturating_add(revision_delay),
             });
         };
-        for frame in audio.chunks(FRAME_BYTES) {
+        for frame in frames {
             self.decoder.push_samples(frame, &mut add_frame);
         }
     }
@@ -102,10 +110,7 @@ impl Utterance {
                 text: word
                     .get_text(is_final || word.revision_frame <= end_frame)
                     .to_owned(),
-                first_frame: word
-                    .end_frame
-                    .saturating_sub(word.frame.frame_count.into())
-                    .max(self.first_frame),
+                first_frame: word.first_frame,
                 end_frame: word.end_frame.min(end_frame),
             });
         Transcript {
@@ -118,13 +123,26 @@ impl Utterance {
 }
 
 impl DecodedWord {
-    /// `end_frame` is where `frame` implies that its word ends. A gateway that inserts or drops a
-    /// frame shifts it slightly; a repetition of the word shifts it by the word's length.
-    fn is_continued_by(&self, frame: &CallerWordFrame, end_frame: u32) -> bool {
+    /// `end_frame` is where `frame` implies that its word ends. A repetition of the word moves it
+    /// by the word's length. So can filler frames from a gateway whose input stalled, but those
+    /// skip no position and are not among `lost_frames`.
+    fn is_continued_by(
+        &self,
+        frame: &CallerWordFrame,
+        end_frame: u32,
+        lost_frames: &[u32],
+    ) -> bool {
+        let follows_stall = || {
+            let lost_since_start = lost_frames
+                .iter()
+                .filter(|index| (self.first_frame..end_frame).contains(index));
+            frame.position == self.frame.position + 1
+                && lost_since_start.count() < frame.frame_count.into()
+        };
         frame.position > self.frame.position
-            && end_frame.abs_diff(self.end_frame) < frame.frame_count.into()
             && (frame.frame_count, frame.score) == (self.frame.frame_count, self.frame.score)
             && frame.text == self.frame.text
+            && (end_frame.abs_diff(self.end_frame) < frame.frame_count.into() || follows_stall())
     }
 
     fn get_text(&self, is_revised: bool) -> &str {

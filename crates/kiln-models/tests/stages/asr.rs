@@ -79,9 +79,24 @@ fn a_word_with_over_half_its_frames_missing_is_unknown() {
         (3..12, "<unk> five"),
         (23..32, "five <unk>"),
     ] {
-        let mut frames = build_word("five", None).repeat(2);
-        frames[lost_frames].fill(ScriptFrame::Silence);
-        assert_eq!(recognize_final_text(&encode_audio(&frames, 10)), expected);
+        let mut audio = encode_audio(&build_word("five", None).repeat(2), 10);
+        audio.as_chunks_mut().0[lost_frames].fill(kiln_audio::SILENT_FRAME);
+        assert_eq!(recognize_final_text(&audio), expected);
+    }
+}
+
+#[test]
+fn filler_frames_inside_a_word_do_not_split_it() {
+    for filler_count in 1..100 {
+        for position in [1, 8, 15] {
+            let mut frames = build_word("five", None).repeat(2);
+            frames.splice(position..position, vec![ScriptFrame::Silence; filler_count]);
+            assert_eq!(
+                recognize_final_text(&encode_audio(&frames, 10)),
+                "five five",
+                "{filler_count} frames at {position}"
+            );
+        }
     }
 }
 

@@ -84,13 +84,19 @@ impl Harness {
         });
     }
 
+    /// Sends `audio`, in which a frame of zero samples stands for a lost one.
     pub fn send_audio(&mut self, request_id: u64, first_frame: u32, audio: &[u8], finalize: bool) {
+        let frames = audio.chunks(kiln_audio::FRAME_BYTES).enumerate();
+        let lost_frames = frames
+            .filter(|(_, frame)| *frame == kiln_audio::SILENT_FRAME)
+            .map(|(offset, _)| first_frame + offset as u32)
+            .collect();
         let audio = StreamAudio {
             request_id,
             first_frame,
             audio: audio.to_vec().into(),
+            lost_frames,
             finalize,
-            ..Default::default()
         };
         self.send_message(ToWorker {
             audio: vec![audio],
