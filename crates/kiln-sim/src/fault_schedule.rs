@@ -47,6 +47,7 @@ pub(crate) fn draw_faults(
     match class {
         ScenarioClass::SingleZone => draw_sequential_faults(rng, period),
         ScenarioClass::Overlapping => draw_overlapping_faults(rng, period, 3..25, 30..18_000, true),
+        ScenarioClass::LogStress if rng.random() => draw_quorum_races(rng, period),
         ScenarioClass::LogStress => draw_overlapping_faults(rng, period, 15..70, 10..2500, false),
     }
 }
@@ -127,6 +128,45 @@ fn draw_overlapping_faults(
         }
     };
     starts.into_iter().map(draw_fault).collect()
+}
+
+/// Draws rounds in which a controller's links to and from the replicas stall at different times
+/// while one replica loses data, so that votes arrive late, or from an incarnation that is gone.
+fn draw_quorum_races(rng: &mut SimulationRng, period: Duration) -> Vec<Fault> {
+    let mut faults = Vec::new();
+    let mut round_start = FIRST_FAULT_TIME;
+    while round_start < period {
+        let mut add_fault = |rng: &mut SimulationRng, delay_ms, duration_ms, action, nodes| {
+            let delay = round_start + draw_duration(rng, delay_ms);
+            let duration = draw_duration(rng, duration_ms);
+            faults.push(Fault {
+                trigger: Trigger::Start,
+                delay,
+                duration,
+                action,
+                target: Target::Nodes(nodes),
+            });
+        };
+        for controller in (0..ZONE_COUNT).map(NodeKind::Controller) {
+            for replica in (0..ZONE_COUNT).map(NodeKind::Log) {
+                for (probability, link) in
+                    [(0.8, [controller, replica]), (0.3, [replica, controller])]
+                {
+                    if rng.random_bool(probability) {
+                        add_fault(rng, 10..200, 200..1200, Action::BlockLink, link.to_vec());
+                    }
+                }
+            }
+            if rng.random_bool(0.2) {
+                add_fault(rng, 100..1000, 10..500, Action::Kill, vec![controller]);
+            }
+        }
+        let action = choose_item(rng, &[Action::Kill, Action::WipeDisk, Action::RollbackDisk]);
+        let replica = NodeKind::Log(rng.random_range(0..ZONE_COUNT));
+        add_fault(rng, 80..300, 5..100, action, vec![replica]);
+        round_start += draw_duration(rng, 700..2500);
+    }
+    faults
 }
 
 /// Stalls the caller's audio from about a payout's commit until after its hold would have ended.

@@ -15,8 +15,8 @@ use crate::{NodeKind, Outcome, TraceEvent};
 
 struct TermHistory {
     owner: NodeKind,
-    /// The records that the owner took over from earlier terms.
-    adopted_record_count: u32,
+    /// The prefix that the owner took over from earlier terms.
+    adopted: LogLength,
     /// The longest prefix that the owner regarded as durable.
     durable: LogLength,
 }
@@ -24,6 +24,8 @@ struct TermHistory {
 #[derive(Default)]
 struct CallHistory {
     terms: BTreeMap<u32, TermHistory>,
+    /// The fewest entries that any replica had while its last term was the key.
+    shortest_entry_counts: BTreeMap<u32, u32>,
     /// The records that the trace shows as durable.
     traced_record_count: u32,
     /// The records on each replica.
@@ -54,7 +56,11 @@ impl LogInvariant {
             let history = self.calls.entry(call_id).or_default();
             let first_state = TermHistory {
                 owner: kind,
-                adopted_record_count: length.record_count,
+                adopted: if term == 1 {
+                    LogLength::default()
+                } else {
+                    length
+                },
                 durable: length,
             };
             let TermHistory { owner, durable, .. } =
@@ -84,6 +90,11 @@ impl LogInvariant {
                 let Some(head) = replica.get_log_head(call_id) else {
                     continue;
                 };
+                let shortest = history
+                    .shortest_entry_counts
+                    .entry(head.0)
+                    .or_insert(u32::MAX);
+                *shortest = head.1.entry_count().min(*shortest);
                 if std::mem::replace(
                     &mut history.stored_record_counts[zone as usize],
                     head.1.record_count,
@@ -126,11 +137,22 @@ impl LogInvariant {
             &term,
             TermHistory {
                 owner,
-                adopted_record_count,
+                adopted,
                 durable,
             },
         ) in &history.terms
         {
+            // Such a log would win a later takeover over one that has every durable entry.
+            if let Some(entry_count) = history
+                .shortest_entry_counts
+                .get(&term)
+                .filter(|count| **count < adopted.entry_count())
+            {
+                let evidence = format!(
+                    "call {call_id}: a replica had {entry_count} entries in term {term}, which adopted {adopted:?}"
+                );
+                outcome.add_failure("log_incomplete_term", evidence);
+            }
             let whole_log = LogLength {
                 frame_count,
                 record_count: records.len() as u32,
@@ -139,7 +161,7 @@ impl LogInvariant {
                 .clone()
                 .find(|start| start.0 > term)
                 .map_or(whole_log, |start| start.1);
-            let has_own_record = durable.record_count > *adopted_record_count;
+            let has_own_record = durable.record_count > adopted.record_count;
             let has_term = term == 1 || term_starts.clone().any(|start| start.0 == term);
             if (has_own_record && !has_term)
                 || kept.frame_count < durable.frame_count
