@@ -116,3 +116,40 @@ fn retention_erases_only_expired_data_and_is_off_by_default() {
         1
     );
 }
+
+/// B-tree rebalancing can leave copies of a row in a page's free space, which needs many rows.
+#[test]
+fn erasure_leaves_no_trace_in_a_large_index() {
+    let fixture = Fixture {
+        archive: Archive::in_memory(),
+        ..Fixture::new()
+    };
+    let calls: Vec<_> = (0..3000)
+        .map(|index| make_call(index, 0, ActionStatus::Succeeded))
+        .collect();
+    calls.iter().for_each(|call| {
+        fixture
+            .archive
+            .put_manifest(&call.build_manifest())
+            .unwrap()
+    });
+    let admin = fixture.open_admin("index", Settings::default());
+    admin.rebuild_index().unwrap();
+
+    let content = fs::read(&list_files(&fixture.root.path().join("index"))[0]).unwrap();
+    let mut claims: Vec<_> = content
+        .windows(calls[0].claim.len())
+        .filter(|bytes| bytes.starts_with(b"claim-"))
+        .collect();
+    claims.sort_unstable();
+    let most_copied = claims
+        .chunk_by(PartialEq::eq)
+        .max_by_key(|copies| copies.len())
+        .unwrap()[0];
+    let call = calls
+        .iter()
+        .find(|call| call.claim.as_bytes() == most_copied)
+        .unwrap();
+    admin.erase_call(call.id).unwrap();
+    assert_eq!(count_files_containing(&fixture, &call.claim), 0);
+}
