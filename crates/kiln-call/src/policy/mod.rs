@@ -11,7 +11,7 @@ use kiln_protocol::UNKNOWN_WORD;
 use kiln_protocol::dialogue::{AnswerKind, Expectation};
 use serde::{Deserialize, Serialize};
 
-use self::lexicon::{WordClass, classify_word, count_digits, is_polar_answer};
+use self::lexicon::{count_digits, is_polar_answer, weigh_ending};
 pub use self::pauses::PauseStatistics;
 use crate::settings::{SettingsError, check_range};
 
@@ -105,7 +105,7 @@ impl TurnSettings {
 
     fn resolve_preset(&self) -> (u32, f32) {
         let (base_wait_ms, min_confidence) = match self.preset {
-            Preset::Fast => (580, 0.15),
+            Preset::Fast => (605, 0.12),
             Preset::Balanced => (670, 0.34),
             Preset::Conservative => (1_150, 0.55),
             Preset::SilenceTimer => (600, 0.5),
@@ -130,7 +130,7 @@ impl TurnSettings {
         }
         let scale = statistics.estimate_scale();
         // The share of a caller's pauses that outlast the base wait grows faster than their length.
-        let odds = self.estimate_odds(pause) / scale.min(MAX_UNSCALED_PAUSE).powi(2);
+        let odds = self.estimate_odds(pause) / scale.min(MAX_UNSCALED_PAUSE).powi(3);
         let base_wait = base_wait_ms as f32
             * if scale > MAX_UNSCALED_PAUSE {
                 scale
@@ -171,15 +171,9 @@ impl TurnSettings {
     fn estimate_odds(&self, pause: &Pause) -> f32 {
         let score = pause.score.unwrap_or(NEUTRAL_SCORE);
         let expected_kind = pause.expectation.kind();
-        let last_word = pause.transcript.rsplit(' ').next().unwrap_or_default();
         let digit_count = count_trailing_digits(pause.transcript);
         let word_factor = if digit_count == 0 {
-            match classify_word(last_word) {
-                WordClass::Continuation => 0.0,
-                WordClass::RarelyFinal => 0.01,
-                WordClass::SometimesFinal => 0.25,
-                WordClass::Content => 1.0,
-            }
+            weigh_ending(pause.transcript)
         } else if digit_count.is_multiple_of(self.number_length) && !pause.has_gap {
             30.0
         } else {
