@@ -7,7 +7,7 @@ use kiln_protocol::node::Stage;
 use kiln_protocol::worker::{
     AsrRequest, Priority, Request, TtsRequest, TurnDetectorRequest, request,
 };
-use kiln_protocol::{CallId, Epoch};
+use kiln_protocol::{CallId, Epoch, Timestamp};
 
 use crate::{CommittedAction, Context, Output};
 
@@ -30,6 +30,8 @@ pub struct StageRequest {
     pub confidence: f32,
     /// For `tts`, the audio that is queued ahead of this clause. Otherwise zero.
     pub slack: Duration,
+    /// For `reasoning`, when the reply should start to play. Otherwise [`Timestamp::MAX`].
+    pub reply_due: Timestamp,
     /// The stage and its input.
     pub body: RequestBody,
 }
@@ -85,6 +87,23 @@ impl StageRequest {
     }
 }
 
+/// How a request should be scheduled. The fields are those of [`StageRequest`].
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Urgency {
+    /// `Some` makes the request speculative.
+    pub confidence: Option<f32>,
+    pub slack: Duration,
+    pub reply_due: Timestamp,
+}
+
+impl Urgency {
+    pub const COMMITTED: Self = Self {
+        confidence: None,
+        slack: Duration::ZERO,
+        reply_due: Timestamp::MAX,
+    };
+}
+
 /// Tags each request of a call with a new id, the live epoch and the turn.
 #[derive(Debug)]
 pub(crate) struct Requester {
@@ -105,15 +124,17 @@ impl Requester {
 
     /// Starts a request whose input is final.
     pub fn start_request(&mut self, body: RequestBody, context: &mut Context) -> RequestId {
-        self.start_with_confidence(body, None, Duration::ZERO, context)
+        self.start_with_urgency(body, Urgency::COMMITTED, context)
     }
 
-    /// Starts a request, which is speculative if it has a `confidence`.
-    pub fn start_with_confidence(
+    pub fn start_with_urgency(
         &mut self,
         body: RequestBody,
-        confidence: Option<f32>,
-        slack: Duration,
+        Urgency {
+            confidence,
+            slack,
+            reply_due,
+        }: Urgency,
         context: &mut Context,
     ) -> RequestId {
         self.request_count += 1;
@@ -125,6 +146,7 @@ impl Requester {
             priority: confidence.map_or(Priority::Committed, |_| Priority::Speculative),
             confidence: confidence.unwrap_or(1.0),
             slack,
+            reply_due,
             body,
         })));
         id

@@ -1,7 +1,5 @@
 //! Starts, cancels and commits attempts at a dialogue step.
 
-use std::time::Duration;
-
 use kiln_protocol::Timestamp;
 use kiln_protocol::dialogue::{Plan, StepInput};
 use kiln_protocol::record::{AttemptTiming, EpochCause, StepCommitted, record::Kind};
@@ -10,6 +8,7 @@ use kiln_protocol::worker::ReplyWords;
 use super::Call;
 use super::turn::OpenTurn;
 use crate::commit::StepId;
+use crate::request::Urgency;
 use crate::timing::{compute_stage_backoff, to_duration};
 use crate::{Context, Output, RequestBody, RequestId, SpeculationMode};
 
@@ -82,12 +81,12 @@ impl Call {
             && (turn.is_final || may_speculate)
             && self.wakeup.has_passed(start_at, context.now)
         {
-            self.start_attempt(
-                id,
-                turn.input.clone(),
-                (!turn.is_final).then_some(turn.confidence),
-                context,
-            );
+            let urgency = Urgency {
+                confidence: (!turn.is_final).then_some(turn.confidence),
+                reply_due: self.estimate_wait_end(turn.wait),
+                ..Urgency::COMMITTED
+            };
+            self.start_attempt(id, turn.input.clone(), urgency, context);
         }
 
         let Some(attempt) = self.attempt.as_mut().filter(|_| turn.is_final) else {
@@ -127,7 +126,7 @@ impl Call {
                 self.start_attempt(
                     id,
                     self.history.build_result_input(self.playout.played),
-                    None,
+                    Urgency::COMMITTED,
                     context,
                 );
             }
@@ -143,7 +142,7 @@ impl Call {
         &mut self,
         id: StepId,
         input: StepInput,
-        confidence: Option<f32>,
+        urgency: Urgency,
         context: &mut Context,
     ) {
         if !self
@@ -159,13 +158,8 @@ impl Call {
         self.attempt = Some(Box::new(Attempt {
             id,
             input,
-            request: Some(self.requester.start_with_confidence(
-                body,
-                confidence,
-                Duration::ZERO,
-                context,
-            )),
-            confidence,
+            request: Some(self.requester.start_with_urgency(body, urgency, context)),
+            confidence: urgency.confidence,
             timeout_at,
             reply: String::new(),
             plan: None,

@@ -7,7 +7,7 @@ use kiln_protocol::worker::{AudioChunk, TtsRequest};
 use kiln_protocol::{Audio, Timestamp};
 
 use crate::commit::{DurableStep, StepId};
-use crate::request::Requester;
+use crate::request::{Requester, Urgency};
 use crate::timing::{Wakeup, compute_stage_backoff, to_duration, to_frame_count};
 use crate::{Context, Output, Prompt, RequestBody, RequestId};
 
@@ -143,9 +143,13 @@ impl Clip {
                 // Speculation that a worker has shed waits for the final transcript.
                 return;
             } else {
+                let urgency = Urgency {
+                    confidence,
+                    slack,
+                    ..Urgency::COMMITTED
+                };
                 let body = RequestBody::Tts(synthesis.body.clone());
-                synthesis.request =
-                    Some(requester.start_with_confidence(body, confidence, slack, context));
+                synthesis.request = Some(requester.start_with_urgency(body, urgency, context));
                 synthesis.is_speculative = confidence.is_some();
                 synthesis.received_frame_count = 0;
                 synthesis.deadline = context.now + to_duration(context.settings.stage_timeout_ms);
