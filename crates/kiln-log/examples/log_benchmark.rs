@@ -13,7 +13,9 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use clap::Parser;
 use hdrhistogram::Histogram;
-use kiln_log::{CallHandle, Claim, Flush, ReplicaId, Writer, WriterEvent, WriterSettings};
+use kiln_log::{
+    CallHandle, Claim, Flush, ReplicaId, ReplicaSettings, Writer, WriterEvent, WriterSettings,
+};
 use kiln_net::{ClusterAccess, Event, Lane, Node, NodeHandle, NodeOptions, read_clock};
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::node::{Member, Role, Service};
@@ -40,6 +42,10 @@ struct Arguments {
     linger_ms: u64,
     #[arg(long, default_value_t = WriterSettings::default().flush_interval_ms)]
     flush_interval_ms: u64,
+    #[arg(long, default_value_t = ReplicaSettings::default().part_interval_ms)]
+    part_interval_ms: u64,
+    #[arg(long, default_value_t = ReplicaSettings::default().checkpoint_interval_ms)]
+    checkpoint_interval_ms: u64,
     /// Stop the writers and replicas of zone 0 at this multiple of 5 s; its replicas restart 5 s later
     #[arg(long)]
     kill_zone_at_s: Option<u64>,
@@ -290,6 +296,7 @@ fn start_replica(
     member: &Member,
     cluster: &ClusterAccess,
     directory: &Path,
+    replica: &ReplicaSettings,
 ) -> Result<(NodeHandle, JoinHandle<()>)> {
     let node = Node::start(NodeOptions {
         member: member.clone(),
@@ -299,6 +306,7 @@ fn start_replica(
     let handle = node.handle();
     let mut settings = kiln_log::Settings {
         drain_timeout_ms: 0,
+        replica: replica.clone(),
         ..Default::default()
     };
     settings.store.directory = directory.join(&member.name);
@@ -348,10 +356,15 @@ fn main() -> Result<()> {
         });
     }
     let cluster = ClusterAccess { seeds, tls: None };
+    let settings = ReplicaSettings {
+        part_interval_ms: arguments.part_interval_ms,
+        checkpoint_interval_ms: arguments.checkpoint_interval_ms,
+        ..Default::default()
+    };
     let mut replicas = cluster
         .seeds
         .iter()
-        .map(|member| start_replica(member, &cluster, directory.path()))
+        .map(|member| start_replica(member, &cluster, directory.path(), &settings))
         .collect::<Result<Vec<_>>>()?;
     let shared = Arc::new(Shared {
         arguments,
@@ -428,7 +441,7 @@ fn main() -> Result<()> {
             {
                 Some(0) => replica.0.request_drain(),
                 Some(REPORT_INTERVAL_S) => {
-                    *replica = start_replica(member, &shared.cluster, directory.path())?
+                    *replica = start_replica(member, &shared.cluster, directory.path(), &settings)?
                 }
                 _ => {}
             }
