@@ -18,6 +18,8 @@ const MIN_DRAIN_DURATION: Duration = Duration::from_millis(300);
 const ARCHIVE_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// Twice the writers' keepalive interval.
 const MIN_ORPHAN_TIMEOUT_MS: u64 = 1000;
+/// Twice the writers' heartbeat interval.
+const MIN_WRITER_TIMEOUT_MS: u64 = 500;
 
 /// Configuration of a log replica process.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,6 +118,11 @@ impl Settings {
     pub fn validate(&self) -> Result<(), RunError> {
         let settings = &self.replica;
         let limits = [
+            (
+                "writer_timeout_ms",
+                settings.writer_timeout_ms,
+                MIN_WRITER_TIMEOUT_MS,
+            ),
             ("part_interval_ms", settings.part_interval_ms, 100),
             (
                 "checkpoint_interval_ms",

@@ -5,6 +5,7 @@ use zerocopy::IntoBytes;
 
 use super::Replica;
 use super::catch_up::Priority;
+use super::orphans::Activity;
 use crate::ProtocolError;
 use crate::run::{Payload, Run};
 use crate::stored_log::Rejection;
@@ -23,7 +24,7 @@ impl Replica {
             ..Default::default()
         };
         let can_catch_up = !self.journal.usage().is_over_limit();
-        self.append_runs(runs, now, |replica, rejected| {
+        self.append_runs(Some(connection), runs, now, |replica, rejected| {
             reply.rejected_runs.push(rejected.index);
             if rejected.rejection == Rejection::Fenced {
                 reply.fenced_runs.push(rejected.index);
@@ -44,8 +45,10 @@ impl Replica {
     }
 
     /// Applies `runs`, and writes each span of accepted runs to the journal as one blob.
+    /// `connection` is `None` for runs that were buffered.
     pub(super) fn append_runs(
         &mut self,
+        connection: Option<ConnectionId>,
         runs: &[u8],
         now: Timestamp,
         mut handle_rejection: impl FnMut(&mut Self, RejectedRun<'_>),
@@ -66,7 +69,7 @@ impl Replica {
                     };
                 }
             };
-            if let Err(rejection) = self.apply_run(&run, has_capacity, now) {
+            if let Err(rejection) = self.apply_run(connection, &run, has_capacity, now) {
                 self.write_runs(&runs[span_start..run_start]);
                 span_start = runs.len() - remaining.len();
                 handle_rejection(
@@ -86,6 +89,7 @@ impl Replica {
     #[inline]
     fn apply_run(
         &mut self,
+        connection: Option<ConnectionId>,
         run: &Run<'_>,
         has_capacity: bool,
         now: Timestamp,
@@ -98,7 +102,9 @@ impl Replica {
             None if !self.archived_calls.contains(run.call_id) => return Err(Rejection::Gap),
             _ => return Err(Rejection::Fenced),
         };
-        call.active_at = now;
+        if connection.is_some() {
+            call.activity = Activity::new(connection, now);
+        }
         if !call.is_trusted || !has_capacity {
             return Err(Rejection::Gap);
         }

@@ -123,8 +123,8 @@ impl Replica {
             let log = &call.log;
             let rank = ranks[call_id.to_u128() as u32 as usize % REPLICA_COUNT];
             let part_delay = part_interval * (rank + 1);
-            let is_closing =
-                log.is_close_committed() && now >= call.active_at + CLOSED_CALL_DELAY * rank;
+            let is_closing = log.is_close_committed()
+                && now >= call.activity.requested_at + CLOSED_CALL_DELAY * rank;
             let is_due = is_closing || now >= call.archived_at + part_delay;
             // A recovered call can hold a whole part although its timer has just started.
             if !is_due && FRAME_DURATION * (log.frames.end() - log.frames.start()) < part_delay {

@@ -8,6 +8,7 @@ use kiln_protocol::{CallId, Timestamp};
 use kiln_store::Location;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::orphans::Activity;
 use crate::ProtocolError;
 use crate::incarnation::Origin;
 use crate::run::{Payload, Run};
@@ -28,9 +29,7 @@ pub(super) struct Call {
     pub checkpointed_at: Timestamp,
     /// When the last part was archived.
     pub archived_at: Timestamp,
-    /// When a writer last appended or was granted a term.
-    pub active_at: Timestamp,
-    pub orphan_reported_at: Timestamp,
+    pub activity: Activity,
     /// The encoded summary of the first `summarized_record_count` records.
     pub summary: Bytes,
     pub summarized_record_count: usize,
@@ -45,8 +44,7 @@ impl Call {
             first_segment,
             checkpointed_at: now,
             archived_at: now,
-            active_at: now,
-            orphan_reported_at: now,
+            activity: Activity::new(None, now),
             summary: Bytes::new(),
             summarized_record_count: 0,
         }

@@ -1,11 +1,10 @@
 //! Probes and fences: granting a call's term.
 
-use std::time::Duration;
-
 use kiln_protocol::{ConnectionId, Timestamp};
 
 use super::Replica;
 use super::catch_up::Priority;
+use super::orphans::Activity;
 use crate::ProtocolError;
 use crate::incarnation::Origin;
 use crate::wire::{Body, Fence, FenceOutcome, FenceReply, encode_control};
@@ -24,9 +23,13 @@ impl Replica {
         let mut reply = FenceReply {
             request_id: fence.request_id,
             incarnation_digest: self.incarnations.digest(),
+            has_active_writer: self
+                .calls
+                .get(&fence.call_id)
+                .is_some_and(|call| self.is_active(&call.activity, now)),
             ..Default::default()
         };
-        let outcome = self.decide_fence(fence, &mut reply, now);
+        let outcome = self.decide_fence(connection, fence, &mut reply, now);
         reply.set_outcome(outcome);
         if !is_probe && matches!(outcome, FenceOutcome::Unknown | FenceOutcome::Recovering) {
             self.request_catch_up(fence.call_id, Priority::Urgent, &[], now);
@@ -42,6 +45,7 @@ impl Replica {
     /// Fills `reply` with the state before the fence, and promises the term if it qualifies.
     fn decide_fence(
         &mut self,
+        connection: ConnectionId,
         fence: &Fence,
         reply: &mut FenceReply,
         now: Timestamp,
@@ -56,8 +60,7 @@ impl Replica {
         reply.promised_term = log.promised_term;
         reply.claim = log.claim;
         reply.version = log.version();
-        reply.has_active_writer =
-            now < call.active_at + Duration::from_millis(self.settings.orphan_timeout_ms);
+
         if log.is_close_committed() {
             return FenceOutcome::Closed;
         }
@@ -74,7 +77,7 @@ impl Replica {
         }
         log.promised_term = fence.term;
         log.claim = fence.claim.unwrap_or(log.claim);
-        call.active_at = now;
+        call.activity = Activity::from_grant(connection, now);
         let promise = encode_control(Body::State(log.build_promise(fence.call_id)));
         self.append_to_journal(&[&promise]);
         self.statistics.granted_fences += 1;

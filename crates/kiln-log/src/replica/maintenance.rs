@@ -1,4 +1,4 @@
-//! Periodic work: orphan reports, checkpoints and the deletion of segments.
+//! Periodic work: checkpoints and the deletion of segments.
 
 use std::time::Duration;
 
@@ -6,11 +6,8 @@ use kiln_protocol::{CallId, Timestamp};
 
 use super::Replica;
 use super::catch_up::Priority;
-use crate::wire::{Body, CallIds, CallState, encode_control};
+use crate::wire::{Body, CallState, encode_control};
 
-const ORPHAN_REPORT_INTERVAL: Duration = Duration::from_secs(3);
-/// Each slot reports later than the one before, so that usually only one controller adopts.
-const ORPHAN_SLOT_DELAY: Duration = Duration::from_millis(700);
 /// The longest time that archived data stays in the active segment of a journal with little traffic.
 const SEAL_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -75,45 +72,6 @@ impl Replica {
             interval_ms = interval_ms.min(self.settings.part_interval_ms / 2);
         }
         Duration::from_millis(interval_ms)
-    }
-
-    fn report_orphans(&mut self, now: Timestamp) {
-        let timeout = Duration::from_millis(self.settings.orphan_timeout_ms)
-            + ORPHAN_SLOT_DELAY * (u32::from(self.id.slot) + 1);
-        let mut orphans = Vec::new();
-        for (&call_id, call) in &mut self.calls {
-            if now >= call.active_at + timeout
-                && now >= call.orphan_reported_at + ORPHAN_REPORT_INTERVAL
-                && call.is_trusted
-                && !call.log.is_close_committed()
-            {
-                call.orphan_reported_at = now;
-                orphans.push(call_id);
-            }
-        }
-        for &call_id in &orphans {
-            // This replica may have missed the end of the call.
-            self.request_catch_up(call_id, Priority::Idle, &[], now);
-        }
-        if orphans.is_empty() || self.writers.is_empty() {
-            return;
-        }
-        // Varying the first writer makes a repeated report reach another one.
-        let first_writer =
-            xxhash_rust::xxh3::xxh3_64(&now.as_micros().to_le_bytes()) as u32 as usize;
-        for (offset, call_ids) in orphans
-            .chunks(orphans.len().div_ceil(self.writers.len()))
-            .enumerate()
-        {
-            let writer = self.writers[(first_writer + offset) % self.writers.len()];
-            self.send_control(
-                writer,
-                Body::Orphans(CallIds {
-                    call_ids: call_ids.to_vec(),
-                }),
-            );
-        }
-        self.statistics.orphan_reports += orphans.len() as u64;
     }
 
     fn reclaim_segments(&mut self, now: Timestamp) {

@@ -8,6 +8,7 @@ mod calls;
 mod catch_up;
 mod fence;
 mod maintenance;
+mod orphans;
 mod peers;
 mod read;
 mod settings;
@@ -26,6 +27,7 @@ pub use settings::{ReplicaSettings, ReplicaStatistics};
 use self::archiving::ArchiveQueue;
 use self::calls::{ArchivedCalls, Call};
 use self::catch_up::CatchUp;
+use self::orphans::WriterLink;
 use self::peers::Peer;
 use crate::incarnation::{IncarnationSet, Origin, build_incarnation};
 use crate::stored_log::StoredLog;
@@ -55,7 +57,7 @@ pub struct Replica {
     recovered_position: Position,
     archived_calls: ArchivedCalls,
     peers: [Peer; PEER_COUNT],
-    writers: Vec<ConnectionId>,
+    writers: Vec<WriterLink>,
     /// The status that the writers were last sent.
     announced_status: ReplicaStatus,
     catch_up: CatchUp,
@@ -123,7 +125,9 @@ impl Replica {
 
     /// Handles the end of any connection, dialled or accepted.
     pub fn handle_disconnected(&mut self, connection: ConnectionId) {
-        self.writers.retain(|writer| *writer != connection);
+        if let Some(writer) = self.find_writer(connection) {
+            writer.is_closed = true;
+        }
         for peer in &mut self.peers {
             peer.connection.take_if(|current| *current == connection);
         }
@@ -137,6 +141,9 @@ impl Replica {
         message: Bytes,
         now: Timestamp,
     ) -> Result<(), ProtocolError> {
+        if let Some(writer) = self.find_writer(connection) {
+            writer.heard_at = now;
+        }
         let byte_count = message.len();
         let body = match decode_message(message)? {
             Message::Append(header, runs) => {
@@ -145,7 +152,7 @@ impl Replica {
             Message::Control(body) => body,
         };
         match body {
-            Body::WriterHello(hello) => self.handle_writer_hello(connection, &hello.incarnations),
+            Body::WriterHello(hello) => self.handle_writer_hello(connection, &hello, now),
             Body::Fence(fence) => self.handle_fence(connection, &fence, now)?,
             Body::Read(read) => self.handle_read(connection, read),
             Body::Status(status) => self.handle_peer_status(&status, now)?,
@@ -254,6 +261,12 @@ impl Replica {
         if !self.calls.contains_key(&call_id) && self.is_initial_replica(call_id, origin) {
             self.insert_trusted_call(call_id, StoredLog::new(*origin), now);
         }
+    }
+
+    fn find_writer(&mut self, connection: ConnectionId) -> Option<&mut WriterLink> {
+        self.writers
+            .iter_mut()
+            .find(|writer| writer.connection == connection)
     }
 
     fn insert_trusted_call(&mut self, call_id: CallId, log: StoredLog, now: Timestamp) {

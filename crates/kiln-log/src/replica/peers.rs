@@ -5,8 +5,11 @@ use std::time::Duration;
 use kiln_protocol::{ConnectionId, Timestamp};
 
 use super::Replica;
+use super::orphans::WriterLink;
 use crate::incarnation::build_incarnation;
-use crate::wire::{Body, CallList, FenceOutcome, ListCalls, ReplicaStatus, encode_control};
+use crate::wire::{
+    Body, CallList, FenceOutcome, ListCalls, ReplicaStatus, WriterHello, encode_control,
+};
 use crate::{ProtocolError, ReplicaId};
 
 /// A peer is not asked for data after this long without a heartbeat.
@@ -104,11 +107,21 @@ impl Replica {
         Ok(())
     }
 
-    pub(super) fn handle_writer_hello(&mut self, connection: ConnectionId, incarnations: &[u64]) {
-        self.merge_incarnations(incarnations);
-        if !self.writers.contains(&connection) {
+    pub(super) fn handle_writer_hello(
+        &mut self,
+        connection: ConnectionId,
+        hello: &WriterHello,
+        now: Timestamp,
+    ) {
+        self.merge_incarnations(&hello.incarnations);
+        if self.find_writer(connection).is_none() {
             self.announce_status();
-            self.writers.push(connection);
+            self.writers.push(WriterLink {
+                connection,
+                writer_id: hello.writer_id,
+                heard_at: now,
+                is_closed: false,
+            });
             self.send_control(connection, Body::Status(self.announced_status.clone()));
         }
     }
@@ -180,8 +193,12 @@ impl Replica {
         let status = self.build_status();
         if status != self.announced_status {
             let message = encode_control(Body::Status(status.clone()));
-            self.outgoing
-                .extend(self.writers.iter().map(|&writer| (writer, message.clone())));
+            self.outgoing.extend(
+                self.writers
+                    .iter()
+                    .filter(|writer| !writer.is_closed)
+                    .map(|writer| (writer.connection, message.clone())),
+            );
             self.announced_status = status;
         }
     }

@@ -11,7 +11,9 @@ pub struct ReplicaSettings {
     /// The shortest time between two checkpoints of a call. A checkpoint writes all the call's
     /// records again, so that older segments can be deleted. Disk use grows with it.
     pub checkpoint_interval_ms: u64,
-    /// An unfinished call without a writer for this long is reported as an orphan. At least 1000.
+    /// The calls of a writer that has sent nothing for this long are orphans. At least 500.
+    pub writer_timeout_ms: u64,
+    /// A call that its writer has not used for this long is an orphan. At least 1000.
     pub orphan_timeout_ms: u64,
     /// The limit on the data copied from peers for calls that have a quorum without this replica.
     pub catch_up_bytes_per_s: u64,
@@ -22,6 +24,7 @@ impl Default for ReplicaSettings {
         Self {
             part_interval_ms: 10_000,
             checkpoint_interval_ms: 15_000,
+            writer_timeout_ms: 700,
             orphan_timeout_ms: 5000,
             catch_up_bytes_per_s: 128 << 20,
         }

@@ -111,15 +111,17 @@ impl Link {
 pub(super) struct Outbox {
     pub messages: VecDeque<(ConnectionId, Bytes)>,
     pub statistics: WriterStatistics,
+    writer_id: u64,
     next_sequence: u64,
     max_in_flight_bytes: usize,
 }
 
 impl Outbox {
-    pub fn new(max_in_flight_bytes: usize) -> Self {
+    pub fn new(writer_id: u64, max_in_flight_bytes: usize) -> Self {
         Self {
             messages: VecDeque::new(),
             statistics: WriterStatistics::default(),
+            writer_id,
             next_sequence: 0,
             max_in_flight_bytes,
         }
@@ -128,6 +130,14 @@ impl Outbox {
     pub fn send_control(&mut self, link: &Link, body: Body) {
         self.messages
             .push_back((link.connection, encode_control(body)));
+    }
+
+    pub fn send_hello(&mut self, link: &Link, incarnations: &[u64]) {
+        let hello = WriterHello {
+            incarnations: incarnations.to_vec(),
+            writer_id: self.writer_id,
+        };
+        self.send_control(link, Body::WriterHello(hello));
     }
 
     /// Empties `batch` into one message for each of `links` that has not overflowed.
@@ -193,8 +203,7 @@ impl Group {
                 .incarnation_digest
                 .is_some_and(|digest| digest != self.incarnations.digest())
             {
-                let incarnations = self.incarnations.ids().to_vec();
-                outbox.send_control(link, Body::WriterHello(WriterHello { incarnations }));
+                outbox.send_hello(link, self.incarnations.ids());
             }
         }
     }

@@ -27,11 +27,12 @@ use self::tail::Tail;
 use self::takeover::Takeover;
 use crate::incarnation::{Origin, hash_token};
 use crate::run::TermStart;
-use crate::wire::{Body, Message, WriterHello, decode_message};
+use crate::wire::{Body, Message, decode_message};
 use crate::{LogLength, ProtocolError, ReplicaId};
 
 /// The period of retransmissions, keepalives and takeover timeouts.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 const FIRST_TERM: u32 = 1;
 
 /// Names one round of requests for one call, so that a late reply is ignored.
@@ -105,16 +106,18 @@ pub struct Writer {
     flush_deadline: Timestamp,
     linger_deadline: Timestamp,
     tick_deadline: Timestamp,
+    heartbeat_deadline: Timestamp,
 }
 
 impl Writer {
     /// Creates a writer. `seed` determines call ids and resume tokens, so outside a simulation it
     /// must come from the operating system.
     pub fn new(settings: WriterSettings, seed: [u8; 32]) -> Self {
+        let mut rng = StdRng::from_seed(seed);
         Self {
-            outbox: Outbox::new(settings.max_in_flight_bytes),
+            outbox: Outbox::new(rng.random(), settings.max_in_flight_bytes),
             settings,
-            rng: StdRng::from_seed(seed),
+            rng,
             calls: Slab::new(),
             next_generation: 0,
             groups: Vec::new(),
@@ -128,6 +131,7 @@ impl Writer {
             flush_deadline: Timestamp::ZERO,
             linger_deadline: Timestamp::ZERO,
             tick_deadline: Timestamp::ZERO,
+            heartbeat_deadline: Timestamp::ZERO,
         }
     }
 
@@ -145,8 +149,7 @@ impl Writer {
         }
         self.replicas.insert(connection, replica);
         let link = self.groups[group_index].links[slot].insert(Link::new(connection));
-        self.outbox
-            .send_control(link, Body::WriterHello(WriterHello::default()));
+        self.outbox.send_hello(link, &[]);
     }
 
     /// Drops a connection and its votes, because the next one may reach another incarnation.
@@ -213,6 +216,16 @@ impl Writer {
 
     /// Sends the entries that are due and runs the timers. It is cheap when nothing is due.
     pub fn handle_timeout(&mut self, now: Timestamp) {
+        if now >= self.heartbeat_deadline {
+            self.heartbeat_deadline = now + HEARTBEAT_INTERVAL;
+            for link in self
+                .groups
+                .iter()
+                .flat_map(|group| group.links.iter().flatten())
+            {
+                self.outbox.send_hello(link, &[]);
+            }
+        }
         if now >= self.tick_deadline {
             self.tick_deadline = now + TICK_INTERVAL;
             self.handle_tick(now);
@@ -228,8 +241,10 @@ impl Writer {
             Some(self.flush_deadline)
         } else if !self.lingering_calls.is_empty() {
             Some(self.linger_deadline.min(self.tick_deadline))
+        } else if !self.calls.is_empty() {
+            Some(self.tick_deadline)
         } else {
-            (!self.calls.is_empty()).then_some(self.tick_deadline)
+            (!self.replicas.is_empty()).then_some(self.heartbeat_deadline)
         }
     }
 

@@ -241,8 +241,9 @@ impl Writer {
                 self.fail_takeover(key, TakeoverError::NotFound);
             }
             (Phase::Probe, Some(_)) => {
-                let awaits_all =
-                    matches!(takeover.claim, Claim::Orphan) && now < takeover.phase_deadline;
+                let awaits_all = matches!(takeover.claim, Claim::Orphan)
+                    && replies.contains(&Reply::Awaited)
+                    && now < takeover.phase_deadline;
                 if probe_count == REPLICA_COUNT || (probe_count > REPLICA_COUNT / 2 && !awaits_all)
                 {
                     let phase = takeover.build_fence_phase();

@@ -128,8 +128,12 @@ fn orphan_is_adopted_and_can_still_be_resumed() {
         "an idle call with a live writer is not an orphan"
     );
     cluster.kill_node(WRITERS[0], false);
-    cluster.wait_until(5000, |cluster| !cluster.orphans.is_empty());
-    assert_eq!(cluster.orphans[0].1, call_id);
+    cluster.wait_until(1000, |cluster| cluster.orphans.len() == 3);
+    assert_eq!(
+        cluster.orphans,
+        [(cluster.orphans[0].0, call_id); 3],
+        "the replicas must choose the same writer"
+    );
     cluster
         .take_over(WRITERS[1], call_id, Claim::Orphan)
         .unwrap();

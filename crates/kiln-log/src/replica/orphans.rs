@@ -1,0 +1,129 @@
+//! Detecting and reporting calls that have no writer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kiln_protocol::{CallId, ConnectionId, Timestamp};
+
+use super::Replica;
+use super::catch_up::Priority;
+use crate::wire::{Body, CallIds};
+
+/// How long a granted fence counts as activity if its term does not start.
+const GRANT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Doubles with each report of a call, up to `MAX_REPORT_INTERVAL`.
+const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(400);
+const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(3);
+
+/// The latest request of a call's writer.
+pub(super) struct Activity {
+    pub requested_at: Timestamp,
+    /// `None` until a writer has used the call in this process.
+    connection: Option<ConnectionId>,
+    is_grant: bool,
+    report_count: u32,
+    next_report_at: Timestamp,
+}
+
+impl Activity {
+    #[inline]
+    pub fn new(connection: Option<ConnectionId>, now: Timestamp) -> Self {
+        Self {
+            requested_at: now,
+            connection,
+            is_grant: false,
+            report_count: 0,
+            next_report_at: now,
+        }
+    }
+
+    pub fn from_grant(connection: ConnectionId, now: Timestamp) -> Self {
+        Self {
+            is_grant: true,
+            ..Self::new(Some(connection), now)
+        }
+    }
+}
+
+/// The connection of a writer.
+pub(super) struct WriterLink {
+    pub connection: ConnectionId,
+    pub writer_id: u64,
+    pub heard_at: Timestamp,
+    /// A closed link is kept for `writer_timeout_ms`, in which the writer may reconnect.
+    pub is_closed: bool,
+}
+
+impl Replica {
+    /// Whether a call's writer is alive and still uses the call.
+    pub(super) fn is_active(&self, activity: &Activity, now: Timestamp) -> bool {
+        let timeout = if activity.is_grant {
+            GRANT_TIMEOUT
+        } else {
+            Duration::from_millis(self.settings.orphan_timeout_ms)
+        };
+        let is_alive = |connection| {
+            self.iter_live_writers(now)
+                .any(|writer| writer.connection == connection)
+        };
+        now < activity.requested_at + timeout && activity.connection.is_none_or(is_alive)
+    }
+
+    pub(super) fn report_orphans(&mut self, now: Timestamp) {
+        let writer_timeout = Duration::from_millis(self.settings.writer_timeout_ms);
+        self.writers
+            .retain(|writer| !writer.is_closed || now < writer.heard_at + writer_timeout);
+        let orphans = self.calls.iter().filter(|(_, call)| {
+            now >= call.activity.next_report_at
+                && !self.is_active(&call.activity, now)
+                && call.is_trusted
+                && !call.log.is_close_committed()
+        });
+        let mut reports: BTreeMap<ConnectionId, Vec<CallId>> = BTreeMap::new();
+        for call_id in orphans.map(|(&call_id, _)| call_id).collect::<Vec<_>>() {
+            let Some(activity) = self.calls.get_mut(&call_id).map(|call| &mut call.activity) else {
+                continue;
+            };
+            let report_count = activity.report_count;
+            activity.report_count += 1;
+            activity.next_report_at =
+                now + MAX_REPORT_INTERVAL.min(MIN_REPORT_INTERVAL * (1 << report_count.min(8)));
+            if now >= activity.requested_at + Duration::from_millis(self.settings.orphan_timeout_ms)
+            {
+                // This replica may have missed the end of the call.
+                self.request_catch_up(call_id, Priority::Idle, &[], now);
+            }
+            if let Some(connection) = self.choose_adopter(call_id, report_count, now) {
+                reports.entry(connection).or_default().push(call_id);
+                self.statistics.orphan_reports += 1;
+            }
+        }
+        for (connection, call_ids) in reports {
+            self.send_control(connection, Body::Orphans(CallIds { call_ids }));
+        }
+    }
+
+    /// Rendezvous hashing makes the replicas choose the same writer, so that adoptions do not
+    /// compete, and usually another writer for the next report.
+    fn choose_adopter(
+        &self,
+        call_id: CallId,
+        report_count: u32,
+        now: Timestamp,
+    ) -> Option<ConnectionId> {
+        let key = (call_id.to_u128() ^ u128::from(report_count)).to_le_bytes();
+        let writers = self
+            .iter_live_writers(now)
+            .filter(|writer| !writer.is_closed);
+        let adopter = writers
+            .max_by_key(|writer| xxhash_rust::xxh3::xxh3_64_with_seed(&key, writer.writer_id))?;
+        Some(adopter.connection)
+    }
+
+    fn iter_live_writers(&self, now: Timestamp) -> impl Iterator<Item = &WriterLink> {
+        let oldest = now - Duration::from_millis(self.settings.writer_timeout_ms);
+        self.writers
+            .iter()
+            .filter(move |writer| writer.heard_at >= oldest)
+    }
+}
