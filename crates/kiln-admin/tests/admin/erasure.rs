@@ -124,32 +124,36 @@ fn erasure_leaves_no_trace_in_a_large_index() {
         archive: Archive::in_memory(),
         ..Fixture::new()
     };
-    let calls: Vec<_> = (0..3000)
-        .map(|index| make_call(index, 0, ActionStatus::Succeeded))
+    let calls: Vec<_> = (1..=6000)
+        .map(|index| SampleCall::new(index, 0, ActionStatus::Succeeded))
         .collect();
-    calls.iter().for_each(|call| {
-        fixture
-            .archive
-            .put_manifest(&call.build_manifest())
-            .unwrap()
-    });
+    let manifests: Vec<_> = calls.iter().map(SampleCall::build_manifest).collect();
+    manifests
+        .iter()
+        .for_each(|manifest| fixture.archive.put_manifest(manifest).unwrap());
     let admin = fixture.open_admin("index", Settings::default());
     admin.rebuild_index().unwrap();
 
+    fixture
+        .archive
+        .erase_manifests(&manifests[..2000], 1, |_| Vec::new())
+        .unwrap();
+    // An in-memory archive's change lists have time 0, so only a rebuild reads a new one.
+    admin.rebuild_index().unwrap();
+
     let content = fs::read(&list_files(&fixture.root.path().join("index"))[0]).unwrap();
-    let mut claims: Vec<_> = content
+    let claims: std::collections::HashSet<_> = content
         .windows(calls[0].claim.len())
         .filter(|bytes| bytes.starts_with(b"claim-"))
         .collect();
-    claims.sort_unstable();
-    let most_copied = claims
-        .chunk_by(PartialEq::eq)
-        .max_by_key(|copies| copies.len())
-        .unwrap()[0];
-    let call = calls
-        .iter()
-        .find(|call| call.claim.as_bytes() == most_copied)
-        .unwrap();
-    admin.erase_call(call.id).unwrap();
-    assert_eq!(count_files_containing(&fixture, &call.claim), 0);
+    let count_present = |calls: &[SampleCall]| {
+        calls
+            .iter()
+            .filter(|call| claims.contains(call.claim.as_bytes()))
+            .count()
+    };
+    assert_eq!(
+        (count_present(&calls[..2000]), count_present(&calls[2000..])),
+        (0, 4000)
+    );
 }
