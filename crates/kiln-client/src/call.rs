@@ -60,6 +60,8 @@ pub(crate) struct Call {
     pub stalled_since: Timestamp,
     /// The time of the first late agent frame since one was last played.
     pub late_since: Option<Timestamp>,
+    /// The rewinds sent since `late_since`.
+    pub rewind_count: u32,
     /// Connections that failed since the last backoff.
     pub tried_connections: SmallVec<[usize; 2]>,
     pub resume_counter: u32,
@@ -83,6 +85,7 @@ impl Call {
             waiting_since: now,
             stalled_since: now,
             late_since: None,
+            rewind_count: 0,
             tried_connections: SmallVec::new(),
             resume_counter: 0,
             is_failing_over: false,

@@ -43,6 +43,9 @@ pub struct Client<Id> {
     move_allowance: usize,
     /// The end of the last interval in which this process did not run.
     unpaused_at: Timestamp,
+    /// The last time that no controller was live. The fault was then probably in this client's
+    /// network, so the controllers' timeouts start again.
+    isolated_at: Timestamp,
 }
 
 impl<Id: Copy + Eq> Client<Id> {
@@ -58,6 +61,7 @@ impl<Id: Copy + Eq> Client<Id> {
             last_scan_at: Timestamp::ZERO,
             move_allowance: 0,
             unpaused_at: Timestamp::ZERO,
+            isolated_at: Timestamp::ZERO,
         }
     }
 

@@ -15,8 +15,8 @@ use crate::CallHandle;
 /// The heartbeat interval with streams. It adds to the age of the controller's stamps.
 const ACTIVE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
 const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-/// Three of the controller's 50 ms heartbeats, and a margin.
-const SILENCE_THRESHOLD: Duration = Duration::from_millis(180);
+/// Longer than one TCP retransmission, which takes at least 200 ms on Linux.
+const SILENCE_THRESHOLD: Duration = Duration::from_millis(270);
 /// The size at which a batch is completed and another is started.
 const BATCH_BYTES: usize = 256 * 1024;
 const BATCH_CONTROL_COUNT: usize = 256;

@@ -11,7 +11,7 @@ use kiln_protocol::{Message, Timestamp};
 
 use crate::{Client, ClientSettings};
 
-const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 
 struct Controller {
     zone: u32,

@@ -33,7 +33,7 @@ impl Default for ClientSettings {
         Self {
             batch_interval: Duration::from_millis(4),
             playout_lead: Duration::ZERO,
-            silent_controller_timeout: Duration::from_millis(250),
+            silent_controller_timeout: Duration::from_millis(300),
             live_controller_timeout: Duration::from_millis(1200),
             takeover_timeout: Duration::from_secs(3),
             open_timeout: Duration::from_secs(2),

@@ -6,7 +6,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use kiln_client::{CallCredentials, ClientDriver, ClientEvent, ClientSettings};
-use kiln_net::{ConnectionId, Event, Node, read_clock};
+use kiln_net::{Event, Node, read_clock};
 use kiln_protocol::ingest::Adopt;
 use kiln_protocol::node::{NodeStatus, Service};
 
@@ -43,8 +43,6 @@ pub(crate) struct Gateway {
     ports: PortPool,
     /// Sockets that reached their read limit for one iteration.
     unfinished_sockets: Vec<Token>,
-    /// A draining gateway connects to every other gateway.
-    draining_peers: Vec<ConnectionId>,
     max_calls: usize,
     max_calls_per_second: u32,
     /// The start of the current second, and the new calls in it.
@@ -78,7 +76,6 @@ impl Gateway {
             indexes_by_handle: Vec::new(),
             ports: PortPool::new(rtp_ip, settings.sip.rtp_ports),
             unfinished_sockets: Vec::new(),
-            draining_peers: Vec::new(),
             max_calls: settings.max_calls,
             max_calls_per_second: settings.max_calls_per_second,
             rate_window: (Timestamp::ZERO, 0),
@@ -143,16 +140,6 @@ impl Gateway {
             Some(Event::Socket {
                 token, is_closed, ..
             }) => self.read_socket(now, token, is_closed),
-            Some(Event::Accepted { connection, hello }) if hello.service() == Service::Admin => {
-                self.draining_peers.push(connection);
-                self.signalling.link.set_peer_draining(true);
-            }
-            Some(Event::Disconnected { connection, .. }) => {
-                self.draining_peers.retain(|peer| *peer != connection);
-                self.signalling
-                    .link
-                    .set_peer_draining(!self.draining_peers.is_empty());
-            }
             // A draining gateway offers its SIP calls directly.
             Some(Event::Message {
                 connection,

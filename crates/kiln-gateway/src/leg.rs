@@ -19,7 +19,7 @@ const COMMAND_QUEUE_LENGTH: usize = 4096;
 /// One slot is reserved for `Ended`; each other kind of event is outstanding at most twice.
 const EVENT_QUEUE_LENGTH: usize = 8;
 
-/// The time that a draining gateway gets to log its last frames before its leg is fenced.
+/// The time that a call's previous gateway gets to log its last frames before its leg is fenced.
 pub(crate) const HANDOVER_DELAY: Duration = Duration::from_millis(150);
 
 pub(crate) type LegId = u64;
@@ -101,7 +101,6 @@ pub(crate) struct MediaLink {
     node: NodeHandle,
     next_leg_id: Arc<AtomicU64>,
     has_capacity: Arc<AtomicBool>,
-    is_peer_draining: Arc<AtomicBool>,
 }
 
 impl MediaLink {
@@ -113,7 +112,6 @@ impl MediaLink {
                 node,
                 next_leg_id: Arc::default(),
                 has_capacity: Arc::default(),
-                is_peer_draining: Arc::default(),
             },
             receiver,
         )
@@ -137,14 +135,6 @@ impl MediaLink {
     /// Returns whether a new call would probably be admitted.
     pub fn has_capacity(&self) -> bool {
         self.has_capacity.load(Ordering::Relaxed) && !self.is_draining()
-    }
-
-    pub fn is_peer_draining(&self) -> bool {
-        self.is_peer_draining.load(Ordering::Relaxed)
-    }
-
-    pub fn set_peer_draining(&self, is_draining: bool) {
-        self.is_peer_draining.store(is_draining, Ordering::Relaxed);
     }
 
     pub fn set_capacity(&self, has_capacity: bool) {

@@ -80,6 +80,11 @@ impl Timeline {
         }
     }
 
+    /// Marks the next frame as the start of a silence that the sender announced, not of a stall.
+    pub fn announce_silence(&mut self) {
+        self.has_unconfirmed_silence = true;
+    }
+
     /// Attaches a key press to the next frame that has none.
     pub fn push_key(&mut self, key: u8) {
         if !self.is_on_hold() && self.keys.len() < MAX_QUEUED_KEY_COUNT {

@@ -17,6 +17,9 @@ use crate::{CallCredentials, CallHandle, CallOutcome, ClientEvent, MAX_STAMP_AGE
 /// resume of the call, up to eight times, because the cause may be common to all controllers.
 const LATE_AUDIO_TIMEOUT: Duration = Duration::from_millis(400);
 
+/// One or two delay spikes are not a reason to move, however far apart they are.
+const MIN_REWIND_COUNT: u32 = 3;
+
 impl<Id: Copy + Eq> Client<Id> {
     /// Handles a batch from a controller. On an error, close the connection.
     pub fn handle_downlink(
@@ -99,6 +102,8 @@ impl<Id: Copy + Eq> Client<Id> {
             }
             Verdict::Drop => {}
             Verdict::Rewind(rewind) => {
+                call.rewind_count = call.late_since.map_or(1, |_| call.rewind_count + 1);
+                let is_repeated = call.rewind_count >= MIN_REWIND_COUNT;
                 let late_since = *call.late_since.get_or_insert(now);
                 let timeout = LATE_AUDIO_TIMEOUT * (1 << call.resume_counter.min(3));
                 self.metrics.rewind_count += 1;
@@ -106,7 +111,7 @@ impl<Id: Copy + Eq> Client<Id> {
                     .push_control(route.stream, client_control::Kind::Rewind(rewind));
                 if !self.has_run_since(now, late_since) {
                     self.calls[handle.index()].late_since = None;
-                } else if now - late_since >= timeout {
+                } else if now - late_since >= timeout && is_repeated {
                     self.leave_controller(now, handle, route);
                 }
             }

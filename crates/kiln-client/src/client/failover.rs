@@ -13,7 +13,7 @@ use crate::{CallHandle, CallOutcome, ClientEvent, routing};
 /// The interval at which all calls' timeouts are checked. There is no timer per call.
 pub(super) const SCAN_INTERVAL: Duration = Duration::from_millis(25);
 /// A longer interval between scans means that this process was not running.
-const PAUSE_THRESHOLD: Duration = Duration::from_millis(150);
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(80);
 /// How long other controllers are preferred over one on which a call timed out.
 const SUSPICION_DURATION: Duration = Duration::from_secs(1);
 /// The time from the open after which a refusal is final.
@@ -24,7 +24,7 @@ const MIN_OPEN_ATTEMPT_COUNT: usize = 2;
 /// every controller is slow, and each takeover adds to the load.
 const MAX_MOVE_RATE: f64 = 0.2;
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
-const MAX_BACKOFF: Duration = Duration::from_millis(400);
+const MAX_BACKOFF: Duration = Duration::from_millis(300);
 
 impl<Id: Copy + Eq> Client<Id> {
     /// Removes a closed connection and moves its calls to other controllers.
@@ -53,6 +53,9 @@ impl<Id: Copy + Eq> Client<Id> {
                 call.waiting_since = now.min(call.waiting_since + (elapsed - SCAN_INTERVAL));
                 call.stalled_since = now.min(call.stalled_since + (elapsed - SCAN_INTERVAL));
             }
+        }
+        if self.count_live_controllers(now) == 0 {
+            self.isolated_at = now;
         }
         let move_count = self.calls.len() as f64 * MAX_MOVE_RATE * SCAN_INTERVAL.as_secs_f64();
         self.move_allowance = move_count.ceil() as usize;
@@ -96,7 +99,7 @@ impl<Id: Copy + Eq> Client<Id> {
                 } else {
                     self.settings.live_controller_timeout
                 };
-                if now - call.waiting_since >= timeout {
+                if now - call.waiting_since.max(self.isolated_at) >= timeout {
                     self.leave_controller(now, handle, route);
                 }
             }

@@ -31,12 +31,12 @@ fn silent_zone_costs_one_timeout_and_no_frame() {
     for index in [0, 3] {
         harness.controllers[index].is_silent = true;
     }
-    harness.send_audio(&calls, 15);
+    harness.send_audio(&calls, 17);
     assert!(
         harness
             .logs
             .iter()
-            .all(|log| log.frames.len() == 17 && log.resume_counters == [1])
+            .all(|log| log.frames.len() == 19 && log.resume_counters == [1])
     );
     assert!(
         harness.largest_batch_bytes < 300_000,
@@ -64,6 +64,22 @@ fn general_overload_moves_calls_at_a_limited_rate() {
     }
     harness.send_audio(&calls, 110);
     assert!((150..=220).contains(&harness.client.metrics().failover_count));
+}
+
+#[test]
+fn one_retransmission_or_a_stall_of_every_connection_moves_no_call() {
+    for (silent_count, frame_count) in [(1, 12), (3, 100)] {
+        let mut harness = Harness::new(3, 10);
+        let calls = harness.open_calls(1);
+        for index in 0..silent_count {
+            harness.controllers[index].is_silent = true;
+        }
+        harness.send_audio(&calls, frame_count);
+        // Another connection recovers before that of the call.
+        harness.controllers[2].is_silent = false;
+        harness.send_audio(&calls, 2);
+        assert_eq!(harness.client.metrics().failover_count, 0);
+    }
 }
 
 #[test]

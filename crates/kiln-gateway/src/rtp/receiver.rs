@@ -173,6 +173,9 @@ impl Depacketizer {
             _ => 0,
         };
         if lost_count > 0 || is_event || packet.payload_type() == COMFORT_NOISE {
+            if lost_count == 0 {
+                timeline.announce_silence();
+            }
             timeline.resolve_silence(
                 lost_count > 0
                     || self.is_delayed(packet.timestamp().wrapping_add(event_duration.into())),

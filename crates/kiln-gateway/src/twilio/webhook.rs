@@ -78,9 +78,8 @@ impl Webhooks {
         form: &Form,
         stream_url: &str,
     ) -> String {
-        if self.link.is_peer_draining() {
-            tokio::time::sleep(HANDOVER_DELAY).await;
-        }
+        // The previous gateway may be alive, with frames in flight.
+        tokio::time::sleep(HANDOVER_DELAY).await;
         let mut leg = self
             .link
             .start_leg(CallSource::Adopted(credentials.clone()))

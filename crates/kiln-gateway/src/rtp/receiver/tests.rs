@@ -155,7 +155,7 @@ fn suppressed_silence_is_logged_in_real_time_and_confirmed_by_the_next_packet() 
     line.send_audio(0, 0, 'a');
     line.send_packet(COMFORT_NOISE, 1, 160, &[60]);
     line.advance_ms(100);
-    assert_eq!(line.take_summary(), "a...");
+    assert_eq!(line.take_summary(), "a+...");
     line.send_audio(2, 6, 'b');
     assert_eq!(line.take_summary(), "..+b");
 }
