@@ -19,6 +19,7 @@ struct RunHeader {
     term: u32,
     first_index: u32,
     committed_count: u32,
+    replay_start: u32,
     /// The kind in the upper 2 bits and the payload length in the others.
     kind_and_length: u32,
 }
@@ -52,6 +53,8 @@ pub(crate) struct Run<'a> {
     pub first_index: u32,
     /// The number of entries that the writer knows to be on a quorum.
     pub committed_count: u32,
+    /// The first frame that a new owner needs, given the committed entries.
+    pub replay_start: u32,
     pub payload: Payload<'a>,
 }
 
@@ -83,6 +86,7 @@ impl<'a> Run<'a> {
             term: header.term,
             first_index: header.first_index,
             committed_count: header.committed_count,
+            replay_start: header.replay_start,
             payload,
         })
     }
@@ -99,6 +103,7 @@ impl<'a> Run<'a> {
             term: self.term,
             first_index: self.first_index,
             committed_count: self.committed_count,
+            replay_start: self.replay_start,
             kind_and_length: kind << KIND_SHIFT | body.len() as u32,
         };
         buffer.extend_from_slice(header.as_bytes());

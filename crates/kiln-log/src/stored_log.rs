@@ -11,6 +11,9 @@ use crate::run::{Payload, Run};
 use crate::wire::{CallState, ClientClaim, LogSuffix, LogVersion};
 use crate::{FRAME_SIZE, LogLength, LoggedRecord};
 
+/// A replay of up to 30 s is kept in memory even if it is archived.
+const MAX_REPLAY_FRAMES: u32 = 1500;
+
 /// Why a run was not appended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Rejection {
@@ -26,6 +29,8 @@ pub(crate) struct StoredLog {
     last_term: u32,
     /// A lower bound on the committed entries. No later term changes them.
     committed_count: u32,
+    /// The first frame that a new owner needs; 0 if the writer has not declared one.
+    pub replay_start: u32,
     is_closed: bool,
     pub frames: FrameBuffer,
     pub records: Vec<LoggedRecord>,
@@ -42,6 +47,7 @@ impl StoredLog {
             promised_term: 0,
             last_term: 0,
             committed_count: 0,
+            replay_start: 0,
             is_closed: false,
             frames: FrameBuffer::default(),
             records: Vec::new(),
@@ -116,6 +122,7 @@ impl StoredLog {
             Payload::Record { .. } | Payload::TermStart(_) => {}
         }
         self.raise_committed_count(run.committed_count);
+        self.replay_start = self.replay_start.max(run.replay_start);
         Ok(())
     }
 
@@ -140,8 +147,12 @@ impl StoredLog {
             .promised_term
             .max(state.promised_term)
             .max(self.last_term);
-        self.frames
-            .drop_blocks_before(self.find_first_retained_frame());
+        self.replay_start = self.replay_start.max(state.replay_start);
+        let mut first_frame = self.find_first_retained_frame();
+        if self.replay_start > self.frames.end().saturating_sub(MAX_REPLAY_FRAMES) {
+            first_frame = first_frame.min(self.replay_start);
+        }
+        self.frames.drop_blocks_before(first_frame);
     }
 
     /// Builds the state that records only the promised term and the claim.
@@ -175,6 +186,7 @@ impl StoredLog {
         CallState {
             version: self.version(),
             committed_count: self.committed_count,
+            replay_start: self.replay_start,
             parts: self.parts.clone(),
             suffix,
             ..self.build_promise(call_id)

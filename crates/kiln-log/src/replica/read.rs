@@ -66,9 +66,14 @@ impl Replica {
             .range
             .map_or(u32::MAX, |range| range.end)
             .min(log.frames.end());
-        let start = request
-            .range
-            .map_or(end.saturating_sub(1), |range| range.start.min(end));
+        let start = match request.range {
+            Some(range) => range.start.min(end),
+            None if log.replay_start >= log.frames.start() => {
+                log.replay_start.min(end.saturating_sub(1))
+            }
+            None => end.saturating_sub(1),
+        };
+        reply.replay_start = log.replay_start;
         reply.is_current = true;
         reply.is_closed = log.is_closed();
         reply.first_frame = log.frames.start().clamp(start, end);

@@ -64,6 +64,8 @@ struct Call {
     takeover: Option<Box<Takeover>>,
     read: Option<Box<PendingRead>>,
     adopted_frame_count: u32,
+    /// The last frames of the adopted log, until they are read or the call appends.
+    adopted_frames: Bytes,
     stall: Stall,
     is_lingering: bool,
 }
@@ -337,6 +339,29 @@ impl Writer {
         Ok(tail.end_length())
     }
 
+    /// Declares that a new owner needs no frame before `frame`, given the entries appended so far.
+    /// The replicas keep up to 30 s of later frames in memory and return them with a takeover.
+    #[inline]
+    pub fn set_replay_start(&mut self, handle: CallHandle, frame: u32) {
+        if let Some(Call {
+            tail: Some(tail),
+            takeover: None,
+            ..
+        }) = self.calls.get_mut(handle.index())
+        {
+            tail.set_replay_start(frame);
+        }
+    }
+
+    /// Returns a frame that was passed to [`Self::set_replay_start`] for a durable prefix, or 0.
+    pub fn get_replay_start(&self, handle: CallHandle) -> u32 {
+        let tail = self
+            .calls
+            .get(handle.index())
+            .and_then(|call| call.tail.as_ref());
+        tail.map_or(0, |tail| tail.replay_start)
+    }
+
     /// Appends a control record. Returns the new length.
     pub fn append_record(
         &mut self,
@@ -402,7 +427,8 @@ impl Writer {
         if tail.pending_bytes() >= max_pending_bytes {
             return Err(AppendError::BufferFull);
         }
-        if flush == Flush::Immediate {
+        // The first entries of a term are the frames that the client is waiting to have acknowledged.
+        if flush == Flush::Immediate || std::mem::take(&mut tail.is_new) {
             self.urgent_calls.push(*key);
         } else if !std::mem::replace(is_lingering, true) {
             self.lingering_calls.push(*key);
@@ -451,6 +477,7 @@ impl Writer {
             takeover: None,
             read: None,
             adopted_frame_count: 0,
+            adopted_frames: Bytes::new(),
             stall: Stall::default(),
             is_lingering: false,
         })

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use kiln_protocol::Timestamp;
 
 use super::{Call, CallHandle, CallKey, Writer, WriterEvent, find_call};
@@ -14,7 +13,7 @@ const READ_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_READ_FRAMES: u32 = 15_000;
 
 pub(super) struct PendingRead {
-    /// `None` reads the records and the last frame.
+    /// `None` reads the records and the last frames.
     range: Option<FrameRange>,
     /// The replica to try next.
     slot: usize,
@@ -31,14 +30,18 @@ impl Writer {
         };
         let (key, end) = (call.key, call.adopted_frame_count);
         let start = first_frame.clamp(end.saturating_sub(MAX_READ_FRAMES), end);
-        if start == end {
+        let adopted_frames = std::mem::take(&mut call.adopted_frames);
+        if let Some(offset) = adopted_frames
+            .len()
+            .checked_sub((end - start) as usize * FRAME_SIZE)
+        {
             call.read = None;
             self.emit_event(
                 key,
                 WriterEvent::FramesRead {
                     handle,
-                    first_frame: end,
-                    frames: Bytes::new(),
+                    first_frame: start,
+                    frames: adopted_frames.slice(offset..),
                 },
             );
         } else {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use kiln_protocol::Timestamp;
 
 use super::group::{BatchBuilder, Group};
@@ -200,6 +201,9 @@ impl Writer {
         }
         if call.takeover.is_some() {
             return self.finish_takeover(key);
+        }
+        if !call.adopted_frames.is_empty() {
+            call.adopted_frames = Bytes::new();
         }
         let length = tail.base_length();
         match self.events.back_mut() {

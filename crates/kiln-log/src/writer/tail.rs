@@ -33,6 +33,12 @@ pub(super) struct Tail {
     /// Each record with its entry index.
     records: VecDeque<(u32, Bytes)>,
     record_bytes: usize,
+    /// The replay start of a committed prefix.
+    pub replay_start: u32,
+    /// The oldest and the newest uncommitted replay start, each with the entry count that it needs.
+    pending_replay_starts: [(u32, u32); 2],
+    /// No deferred entry has been appended in this term.
+    pub is_new: bool,
     pub is_closed: bool,
     pub sent_at: Timestamp,
 }
@@ -52,6 +58,9 @@ impl Tail {
             frames: Vec::new(),
             records: VecDeque::new(),
             record_bytes: 0,
+            replay_start: 0,
+            pending_replay_starts: [(0, 0); 2],
+            is_new: true,
             is_closed: false,
             sent_at: Timestamp::ZERO,
         }
@@ -99,6 +108,11 @@ impl Tail {
         self.end_count += count_frames(packed_frames);
     }
 
+    #[inline]
+    pub fn set_replay_start(&mut self, frame: u32) {
+        self.pending_replay_starts[1] = (frame, self.end_count);
+    }
+
     pub fn push_record(&mut self, body: Bytes) {
         self.record_bytes += body.len();
         self.records.push_back((self.end_count, body));
@@ -144,6 +158,7 @@ impl Tail {
                     term,
                     first_index,
                     committed_count,
+                    replay_start: self.replay_start,
                     payload,
                 },
             );
@@ -196,6 +211,12 @@ impl Tail {
         self.frames.drain(..frame_count * FRAME_SIZE);
         if self.frames.len() <= RETAINED_CAPACITY / 4 {
             self.frames.shrink_to(RETAINED_CAPACITY);
+        }
+        for (frame, entry_count) in self.pending_replay_starts {
+            if entry_count <= count {
+                self.replay_start = self.replay_start.max(frame);
+                self.pending_replay_starts[0] = self.pending_replay_starts[1];
+            }
         }
         self.base_count = count;
         self.term_start = None;

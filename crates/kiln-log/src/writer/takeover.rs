@@ -296,6 +296,7 @@ impl Writer {
         else {
             return;
         };
+        tail.replay_start = log.replay_start;
         tail.base_record_count = log.records.len() as u32;
 
         let (handle, length) = (key.handle, tail.base_length());
@@ -326,6 +327,7 @@ impl Writer {
             }
         };
         call.adopted_frame_count = length.frame_count;
+        call.adopted_frames = log.frames;
         call.takeover = None;
         self.emit_event(key, event);
     }

@@ -75,6 +75,7 @@ pub struct Cluster {
     /// The probability that a disk completes a write in one step.
     pub sync_probabilities: [f64; 3],
     pub max_delay_ms: u64,
+    pub declares_replay_starts: bool,
     /// If present, collects every delivered message.
     pub captured_messages: Option<Vec<bytes::Bytes>>,
     /// Each with its slot, which is `None` once that incarnation is dead, and its request id.
@@ -98,6 +99,7 @@ impl Cluster {
             is_paused: [false; NODE_COUNT],
             sync_probabilities: [1.0; 3],
             max_delay_ms: 0,
+            declares_replay_starts: false,
             captured_messages: None,
             archive_operations: Vec::new(),
         };
@@ -255,6 +257,9 @@ impl Cluster {
             EntryKind::Record => writer.append_record(owner.1, entry.to_record(), Flush::Immediate),
             EntryKind::Close => writer.close_call(owner.1, entry.to_record()),
         }?;
+        if self.declares_replay_starts && length.frame_count % 70 == 0 {
+            writer.set_replay_start(owner.1, length.frame_count);
+        }
         history.push_entry(entry, length);
         ownership.appended_count = length.entry_count();
         ownership.is_closed = kind == EntryKind::Close;

@@ -1,7 +1,7 @@
 use kiln_log::{AppendError, Claim, TakeoverError};
 use kiln_protocol::CallId;
 
-use crate::cluster::{Cluster, EntryKind, OwnerState, WRITERS};
+use crate::cluster::{Cluster, EntryKind, OwnerState, STEP_MS, WRITERS};
 
 #[test]
 fn paused_owner_is_fenced_when_it_wakes() {
@@ -162,4 +162,36 @@ fn frame_read_waits_for_an_unavailable_archive() {
     cluster.wait_until(1000, |cluster| {
         cluster.owners[&owner].first_frame_read == Some(0)
     });
+}
+
+#[test]
+fn frames_after_the_replay_start_need_no_archive() {
+    let mut cluster = Cluster::start(9);
+    let (owner, call_id) = cluster.start_call(2000);
+    cluster
+        .writers
+        .get_mut(&owner.0)
+        .unwrap()
+        .set_replay_start(owner.1, 90);
+    cluster.stream_entries(&[owner], 6000);
+    cluster.archive.is_unavailable = true;
+    // This value depends on a record that never becomes durable.
+    cluster.sync_probabilities = [0.0; 3];
+    cluster.append_entry(owner, EntryKind::Record).unwrap();
+    cluster
+        .writers
+        .get_mut(&owner.0)
+        .unwrap()
+        .set_replay_start(owner.1, 399);
+    cluster.stream_entries(&[owner], 200);
+    cluster.kill_node(owner.0, false);
+    cluster.sync_probabilities = [1.0; 3];
+    let owner = cluster
+        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
+        .unwrap();
+    let writer = cluster.writers.get_mut(&owner.0).unwrap();
+    assert_eq!(writer.get_replay_start(owner.1), 90);
+    writer.read_frames(owner.1, 95, cluster.now);
+    cluster.run_for(STEP_MS);
+    assert_eq!(cluster.owners[&owner].first_frame_read, Some(95));
 }
