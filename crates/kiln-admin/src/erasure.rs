@@ -46,7 +46,6 @@ impl Admin {
             .iter()
             .try_for_each(|call| self.erase_if_archived(call.id, &mut report))?;
         self.index.refresh()?;
-        self.index.vacuum_erased_rows(0)?;
         Ok(report)
     }
 
@@ -56,7 +55,6 @@ impl Admin {
         let mut report = ErasureReport::default();
         self.erase_if_archived(call_id, &mut report)?;
         self.index.refresh()?;
-        self.index.vacuum_erased_rows(0)?;
         Ok(report)
     }
 

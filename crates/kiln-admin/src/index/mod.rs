@@ -29,10 +29,6 @@ const SCHEMA: &str = "
         unix_ms INTEGER, id TEXT, PRIMARY KEY (unix_ms, id)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS cursors (name TEXT PRIMARY KEY, value INTEGER);
 ";
-/// The number of rows ever erased, and its value and the time at the last vacuum.
-const ERASURE_CURSOR: &str = "erasures";
-const VACUUMED_ERASURE_CURSOR: &str = "vacuumed_erasures";
-const VACUUM_TIME_CURSOR: &str = "vacuum_time";
 /// The largest time that a call id can hold.
 pub(crate) const MAX_UNIX_MS: u64 = (1 << 48) - 1;
 
@@ -186,21 +182,6 @@ impl SearchIndex {
         Ok(())
     }
 
-    /// Rewrites the file if rows were erased and the last rewrite is at least `min_interval_ms`
-    /// old. `secure_delete` misses the copies that B-tree rebalancing leaves in free space.
-    pub fn vacuum_erased_rows(&self, min_interval_ms: u64) -> Result<(), Error> {
-        let unix_ms = crate::read_unix_ms() as i64;
-        let erasure_count = self.get_cursor(ERASURE_CURSOR)?;
-        if erasure_count > self.get_cursor(VACUUMED_ERASURE_CURSOR)?
-            && unix_ms.abs_diff(self.get_cursor(VACUUM_TIME_CURSOR)?) >= min_interval_ms
-        {
-            self.connection.lock().execute_batch("VACUUM")?;
-            self.set_cursor(VACUUMED_ERASURE_CURSOR, erasure_count)?;
-            self.set_cursor(VACUUM_TIME_CURSOR, unix_ms)?;
-        }
-        Ok(())
-    }
-
     fn run_transaction(
         &self,
         operation: impl FnOnce(&Connection) -> rusqlite::Result<()>,
@@ -241,11 +222,6 @@ fn store_entry(connection: &Connection, entry: &Entry) -> rusqlite::Result<()> {
         .optional()?
     {
         Some((false, summary)) if entry.is_erased => {
-            connection
-                .prepare_cached(
-                    "INSERT INTO cursors VALUES (?, 1) ON CONFLICT DO UPDATE SET value = value + 1",
-                )?
-                .execute([ERASURE_CURSOR])?;
             list_terms(&summary, false)
                 .try_for_each(|term| delete_term(connection, term, entry.call_id))?;
         }

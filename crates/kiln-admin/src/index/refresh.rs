@@ -13,8 +13,6 @@ use crate::{Error, read_unix_ms};
 const CHANGE_CURSOR: &str = "changes";
 /// The cursor advances in steps, so that most refreshes of an idle archive write nothing.
 const CURSOR_STEP_MS: u64 = 60_000;
-/// A vacuum blocks searches, and retention erases rows all the time.
-const VACUUM_INTERVAL_MS: u64 = 24 * 60 * 60 * 1000;
 const CHANGE_LISTS_PER_TRANSACTION: usize = 2000;
 const CALLS_PER_TRANSACTION: u32 = 20_000;
 
@@ -28,7 +26,7 @@ impl SearchIndex {
         while let Some(after_id) = last_id {
             last_id = self.index_pending_calls(after_id, settled_unix_ms)?;
         }
-        self.vacuum_erased_rows(VACUUM_INTERVAL_MS)
+        Ok(())
     }
 
     /// Makes the next refresh read all change lists again.
