@@ -1,4 +1,4 @@
-# Example Prometheus rules for a scrape job named `kiln`. docs/monitoring.md has the response to each.
+# Example Prometheus rules for a scrape job named `kiln`. docs/deployment.md has the response to each.
 groups:
   - name: kiln
     rules:
