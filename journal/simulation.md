@@ -1,0 +1,57 @@
+# What the simulator checks, and which faults it draws
+
+## Problem
+
+The bugs that lose a word or pay twice need several faults within milliseconds of each other. Runs
+of real processes reach few such orders and cannot repeat one. A simulator can, but passing seeds prove
+little until it is shown to fail on wrong code.
+
+## Design
+
+The whole controller, client, replica and worker run, and exchange their encoded messages. Simulating
+only the log would be faster, but the first real bug lay between the log, the archive and the call.
+A seed costs about 0.2 s of CPU. Connections deliver in order or close, because the protocols rely on
+TCP; loss is a retransmission delay, and reordering happens between connections and lanes.
+
+## What the first 600 seeds found
+
+| Seeds | Symptom | Cause |
+|---|---|---|
+| 7 | `words_lost` | A real bug. In an archive outage, a replica answered a new owner's read with only the frames in its memory, so the open turn lost acknowledged words. The read is now retried |
+| 8 | `stale_audio` | The checker timed a takeover without a client by the last logged frame's clock, which was before audio that had played legitimately |
+| 2 | A dropped call | A simulated caller's response delay exceeded the agent's prompt interval, so she never spoke |
+
+## Planted bugs against three versions of the schedule
+
+Failing seeds for each bug. The product changed a little between the runs too.
+
+| Bug | A: of 600 | B: of 600 | C: of 400 |
+|---|---|---|---|
+| Acknowledging before the sync | 11 | 9 | 3 |
+| Reading without fencing | 24 | 29 | 10 |
+| "Absent" after a restart | 21 | 12 | 45 |
+| Copied records take the new term | 3 | 0 | 12 |
+| A dead incarnation's vote | 3 | 0 | 26 |
+| Incarnation sets ignored | not run | 0 | 4 |
+| Term in the idempotency key | 551 | 544 | 363 |
+| Hold timed by the clock | 0 | 16 | 13 |
+| No stamp check in the client | 17 | 12 | 4 |
+
+- **A:** uniform fault times, a random subset of fault kinds for each seed, and faults triggered by
+  payouts, takeovers and restarts. 10,000 seeds passed, yet it missed the hold bug, which needs the
+  caller's audio to stall between the commit and her "wait".
+- **B:** adds that stall, which caught it, and bursts of faults. The guess was that bursts would find
+  log bugs sooner. They did not: two bugs went from 3 seeds to none.
+- **C (kept):** half of the log seeds stall each link between controllers and replicas at a different
+  time while one replica loses its disk. It also adds the `log_incomplete_term` check, which accounts
+  for 8 of the 12 seeds of its bug. The cost is fewer whole-cluster power losses, which the first bug needs.
+
+## Internal invariants
+
+The promises are defined at the edge, but the client's resends and the third replica hide most log
+bugs from it. In run C, the history checker alone caught the missing fence in 1 seed instead of 10, and
+missed the early acknowledgement and both incarnation bugs. So the simulator also compares, after each
+step, what a writer regards as durable with what the replicas hold.
+
+The weakest detection is the client's stamp. `stale_audio` fired in 2 of 600 seeds in A and B, and in none
+of C's 400; `talk_overs` catches it instead.
