@@ -1,13 +1,11 @@
 //! Synthesizes the fixed prompts when the controller starts.
 
-use std::time::Duration;
-
 use kiln_call::{Prompt, PromptKind, Prompts};
 use kiln_protocol::frame::parse_packed;
 use kiln_protocol::worker::{Request, Response, TtsRequest, request, response};
 use kiln_protocol::{Audio, Timestamp};
 
-use crate::scheduler::Scheduler;
+use crate::scheduler::{Scheduler, Urgency};
 
 /// The call index under which the scheduler runs prompt requests. A request's id is its index in `PromptKind::ALL`.
 pub(crate) const PROMPT_CALL_INDEX: usize = usize::MAX;
@@ -101,6 +99,6 @@ impl PromptSynthesis {
             kind: Some(request::Kind::Tts(tts)),
             ..Default::default()
         };
-        scheduler.start_request(PROMPT_CALL_INDEX, request, Duration::ZERO, now);
+        scheduler.start_request(PROMPT_CALL_INDEX, request, Urgency::Unknown, now);
     }
 }

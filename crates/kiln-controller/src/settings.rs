@@ -69,6 +69,8 @@ pub struct SchedulerSettings {
     pub hedge_budget: f64,
     /// A request is hedged once it has waited for this quantile of its pool's recent latencies.
     pub hedge_quantile: f64,
+    /// Time a `reasoning` hedge by the reply's deadline: at once if it is near, late if it is far.
+    pub deadline_hedging: bool,
     /// Hedging stops at this utilization.
     pub hedge_max_utilization: f64,
     /// At this utilization, requests whose result is not needed yet wait in the controller.
@@ -93,8 +95,9 @@ impl Default for SchedulerSettings {
     fn default() -> Self {
         Self {
             worker_choice: WorkerChoice::LeastLoaded,
-            hedge_budget: 0.2,
+            hedge_budget: 0.5,
             hedge_quantile: 0.85,
+            deadline_hedging: true,
             hedge_max_utilization: 0.9,
             deferral_utilization: 0.85,
             speculation_max_utilization: 0.85,

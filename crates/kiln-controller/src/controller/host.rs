@@ -1,16 +1,17 @@
 //! Passes input to one call and carries out its outputs.
 
 use kiln_call::{Call, Context, Output};
-use kiln_log::{Flush, LogLength};
-use kiln_protocol::Message;
+use kiln_log::{AppendError, Flush, LogLength};
 use kiln_protocol::frame::FrameAck;
 use kiln_protocol::ingest::controller_control::Kind as Control;
 use kiln_protocol::ingest::{EndCall, Opened, Released};
-use kiln_protocol::record::{Record, record};
+use kiln_protocol::record::{EpochCause, Record, record};
 use kiln_protocol::worker::StreamAudio;
+use kiln_protocol::{Message, Timestamp};
 
 use super::Controller;
 use super::table::{Continuation, HostedCall};
+use crate::scheduler::Urgency;
 
 /// The call is no longer hosted, so its index must not be used.
 pub(super) struct Removed;
@@ -116,11 +117,18 @@ impl Controller {
                 self.send_control(index, Control::Fence(epoch));
             }
             Output::Start(request) => {
-                let (request_id, slack) = (request.id.0.into(), request.slack);
+                let request_id = request.id.0.into();
+                let urgency = if request.reply_due != Timestamp::MAX {
+                    Urgency::ReplyDue(request.reply_due)
+                } else if request.slack.is_zero() {
+                    Urgency::Unknown
+                } else {
+                    Urgency::ResponseDue(now + request.slack)
+                };
                 self.scheduler.start_request(
                     index,
                     request.into_message(self.calls[index].call_id, request_id),
-                    slack,
+                    urgency,
                     now,
                 );
             }
@@ -196,6 +204,13 @@ impl Controller {
         let body = record.encode_to_vec().into();
         let result = match (&record.kind, &continuation) {
             (Some(record::Kind::CallClosed(_)), _) => self.writer.close_call(hosted.handle, body),
+            // This follows the frames that a resumed client has been waiting to have acknowledged.
+            (Some(record::Kind::EpochRaised(raised)), _)
+                if raised.cause() == EpochCause::Takeover =>
+            {
+                self.writer
+                    .append_record(hosted.handle, body, Flush::Immediate)
+            }
             (_, Some(_)) => self
                 .writer
                 .append_record(hosted.handle, body, Flush::Immediate),
@@ -203,17 +218,19 @@ impl Controller {
                 .writer
                 .append_record(hosted.handle, body, Flush::Deferred),
         };
-        let Ok(length) = result else {
-            return Err(self.handle_append_failure(index));
-        };
-        hosted
+        let length = result.map_err(|error| self.handle_append_failure(index, error))?;
+        self.calls[index]
             .continuations
             .extend(continuation.map(|continuation| (length.record_count, continuation)));
         Ok(())
     }
 
-    pub(super) fn handle_append_failure(&mut self, index: usize) -> Removed {
-        self.metrics.append_failures += 1;
+    pub(super) fn handle_append_failure(&mut self, index: usize, error: AppendError) -> Removed {
+        match error {
+            // The writer's `Fenced` event is still queued.
+            AppendError::NotOwner => self.metrics.calls_fenced += 1,
+            _ => self.metrics.append_failures += 1,
+        }
         self.remove_call(index)
     }
 

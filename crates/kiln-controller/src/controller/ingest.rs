@@ -16,6 +16,8 @@ use crate::clients::Route;
 use crate::error::ProtocolError;
 
 const MAX_CALLER_NUMBER_BYTES: usize = 256;
+/// Frames between updates of the point from which a new owner reads the call's audio.
+const REPLAY_START_INTERVAL: u32 = 8;
 const MAX_RESUME_TOKEN_BYTES: usize = 256;
 const MAX_CARRIER_STATE_BYTES: usize = 64 << 10;
 const NO_POSITION: u32 = u32::MAX;
@@ -266,18 +268,33 @@ impl Controller {
                 return Err(ProtocolError::FrameGap { expected, actual });
             }
         }
-        if self.writer.append_frames(hosted.handle, frames).is_err() {
-            self.handle_append_failure(index);
+        if let Err(error) = self.writer.append_frames(hosted.handle, frames) {
+            self.handle_append_failure(index, error);
             return Ok(());
         }
         hosted.next_sequence += frames.len() as u32;
         self.metrics.caller_frames += frames.len() as u64;
         let is_closing = hosted.pending_close.is_some();
+        let updates_replay_start =
+            hosted.next_sequence % REPLAY_START_INTERVAL < frames.len() as u32;
         if self
             .drive_call(index, |call, context| call.handle_frames(frames, context))
-            .is_ok()
-            && is_closing
+            .is_err()
         {
+            return Ok(());
+        }
+        // After the call's records are appended, because the replay start depends on them.
+        if updates_replay_start
+            && let HostedCall {
+                handle,
+                call: Some(call),
+                ..
+            } = &self.calls[index]
+        {
+            self.writer
+                .set_replay_start(*handle, call.get_replay_start());
+        }
+        if is_closing {
             _ = self.close_if_complete(index);
         }
         Ok(())

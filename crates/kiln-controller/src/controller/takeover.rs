@@ -139,7 +139,8 @@ impl Controller {
             .map_or(0, |frame| frame.sequence + 1);
         hosted.leg_first_frame = log.length.frame_count - hosted.next_sequence;
         hosted.detached_clock_us = log.last_frame.map_or(0, |frame| frame.client_clock_us);
-        let first_frame = Call::find_replay_start(&records);
+        let first_frame =
+            Call::find_replay_start(&records).max(self.writer.get_replay_start(hosted.handle));
         let takeover = hosted
             .takeover
             .as_mut()

@@ -48,12 +48,17 @@ pub(super) struct Job {
     has_response: bool,
     is_waiting: bool,
     /// When the call needs the first response.
-    needed_at: Timestamp,
+    needed_at: Option<Timestamp>,
     deferred_until: Option<Timestamp>,
 }
 
 impl Job {
-    pub fn new(call_index: usize, request: Request, slack: Duration, now: Timestamp) -> Self {
+    pub fn new(
+        call_index: usize,
+        request: Request,
+        needed_at: Option<Timestamp>,
+        now: Timestamp,
+    ) -> Self {
         let stage = match request.kind.as_ref().expect("a call sets the request kind") {
             request::Kind::Asr(_) => Stage::Asr,
             request::Kind::TurnDetector(_) => Stage::TurnDetector,
@@ -72,7 +77,7 @@ impl Job {
             resend_at: Timestamp::MAX,
             has_response: false,
             is_waiting: false,
-            needed_at: now + slack,
+            needed_at,
             deferred_until: None,
         }
     }
@@ -109,7 +114,8 @@ impl Scheduler {
         let job = &mut self.jobs[job_index];
         let pool = &mut self.pools[job.stage as usize];
         // This leaves time for the request and a hedge.
-        let latest_start = job.needed_at - compute_resend_delay(pool.latency.get_hedge_delay());
+        let latest_start =
+            job.needed_at.unwrap_or(now) - compute_resend_delay(pool.latency.get_hedge_delay());
         if latest_start <= now
             || pool.deferred_jobs.is_empty() && pool.is_below(self.settings.deferral_utilization)
         {
@@ -218,12 +224,13 @@ impl Scheduler {
         if job.is_pure() && !is_hedge {
             let hedge_delay = pool.latency.get_hedge_delay();
             job.resend_at = now + compute_resend_delay(hedge_delay);
-            let deadline = match hedge_delay {
-                // A job with slack is hedged only once a hedge would just be in time.
-                Some(delay) if !is_duplicate => {
-                    (now + delay).max(job.needed_at - delay).min(job.resend_at)
+            let deadline = match (hedge_delay.filter(|_| !is_duplicate), job.needed_at) {
+                // The last moment at which a hedge would probably respond in time.
+                (Some(delay), Some(needed_at)) if needed_at > now => {
+                    (needed_at - delay).clamp(now, job.resend_at)
                 }
-                _ => job.resend_at,
+                (Some(delay), _) => now + delay,
+                (None, _) => job.resend_at,
             };
             self.set_job_deadline(job_index, deadline);
         }

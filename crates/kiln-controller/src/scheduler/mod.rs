@@ -41,6 +41,17 @@ pub(crate) struct StageResponse {
     pub response: Response,
 }
 
+/// When a call needs a request's first response.
+#[derive(Clone, Copy)]
+pub(crate) enum Urgency {
+    /// As soon as possible.
+    Unknown,
+    /// At this time.
+    ResponseDue(Timestamp),
+    /// Early enough for `tts` to deliver its first audio at this time.
+    ReplyDue(Timestamp),
+}
+
 enum WorkerConnection {
     /// The worker has not reported its stage yet.
     Accepted {
@@ -87,16 +98,23 @@ impl Scheduler {
         }
     }
 
-    /// `slack` is the time until the call needs the first response.
     pub fn start_request(
         &mut self,
         call_index: usize,
         request: Request,
-        slack: Duration,
+        urgency: Urgency,
         now: Timestamp,
     ) {
         let request_id = request.request_id;
-        let job = Job::new(call_index, request, slack, now);
+        let needed_at = match urgency {
+            Urgency::ReplyDue(time) if self.settings.deadline_hedging => {
+                let synthesis = self.pools[Stage::Tts as usize].latency.quantiles;
+                synthesis.map(|quantiles| time - quantiles.hedge_delay)
+            }
+            Urgency::ResponseDue(time) => Some(time),
+            _ => None,
+        };
+        let job = Job::new(call_index, request, needed_at, now);
         let pool = &mut self.pools[job.stage as usize];
         pool.metrics.request_count += 1;
         pool.add_hedge_tokens(self.settings.hedge_budget);

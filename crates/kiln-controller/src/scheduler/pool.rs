@@ -21,7 +21,7 @@ pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_REPORT_AGE: Duration = Duration::from_secs(2);
 const RECENT_TIME_CONSTANT: Duration = Duration::from_millis(400);
 const SUSTAINED_TIME_CONSTANT: Duration = Duration::from_secs(3);
-const MAX_HEDGE_TOKENS: f64 = 20.0;
+pub(super) const MAX_HEDGE_TOKENS: f64 = 20.0;
 
 #[derive(Default)]
 pub(super) struct PoolMetrics {

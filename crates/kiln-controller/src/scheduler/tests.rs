@@ -108,7 +108,7 @@ impl Fixture {
             ..Default::default()
         };
         self.scheduler
-            .start_request(CALL_INDEX, request, Duration::ZERO, self.now);
+            .start_request(CALL_INDEX, request, Urgency::Unknown, self.now);
         self.run_iteration();
     }
 
@@ -246,12 +246,31 @@ fn hedges_stay_within_the_budget_when_every_request_is_slow() {
     let mut fixture = Fixture::with_history(100);
     (0..100).for_each(|request_id| _ = fixture.dispatch_request(request_id));
     fixture.advance_time(200);
-    let expected = (132.0 * SchedulerSettings::default().hedge_budget) as usize;
-    assert!(
-        (10..=expected).contains(&fixture.requests.len()),
-        "{}",
-        fixture.requests.len()
-    );
+    assert_eq!(fixture.requests.len(), pool::MAX_HEDGE_TOKENS as usize);
+}
+
+#[test]
+fn hedge_is_sent_one_hedge_delay_before_the_deadline() {
+    for (due_ms, expected_delay_ms) in [(60, 0), (300, 200)] {
+        let mut fixture = Fixture::with_history(3);
+        let request = Request {
+            kind: Some(request::Kind::Tts(Default::default())),
+            ..Default::default()
+        };
+        let started_at = fixture.now;
+        let urgency = Urgency::ResponseDue(started_at + Duration::from_millis(due_ms));
+        fixture
+            .scheduler
+            .start_request(CALL_INDEX, request, urgency, started_at);
+        fixture.run_iteration();
+        while fixture.requests.len() < 2 {
+            fixture.advance_time(1);
+        }
+        assert_eq!(
+            fixture.now - started_at,
+            Duration::from_millis(expected_delay_ms)
+        );
+    }
 }
 
 #[test]
@@ -420,7 +439,7 @@ fn request_with_slack_waits_in_a_full_pool_until_a_slot_is_free_or_its_slack_end
         fixture.scheduler.start_request(
             CALL_INDEX,
             request,
-            Duration::from_millis(slack_ms),
+            Urgency::ResponseDue(fixture.now + Duration::from_millis(slack_ms)),
             fixture.now,
         );
     }
