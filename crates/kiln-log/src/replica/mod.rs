@@ -208,7 +208,7 @@ impl Replica {
         self.outgoing.pop_front()
     }
 
-    /// Asks writers to open new calls in other groups.
+    /// Makes writers prefer other groups. A group with two draining replicas gets no new calls.
     pub fn start_drain(&mut self) {
         self.is_draining = true;
     }

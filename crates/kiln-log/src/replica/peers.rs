@@ -215,7 +215,8 @@ impl Replica {
             incarnation: self.incarnation,
             incarnations: self.incarnations.ids().to_vec(),
             archived_count: self.archived_calls.total_count(),
-            has_capacity: !usage.is_over_limit()
+            has_capacity: !self.is_draining
+                && !usage.is_over_limit()
                 && usage.used_bytes.max(reserved_bytes) < usage.quota_bytes / 4 * 3,
             is_degraded: self.is_draining || usage.is_over_limit() || !self.is_ready(),
         }

@@ -22,8 +22,8 @@ pub struct ReplicaSettings {
 impl Default for ReplicaSettings {
     fn default() -> Self {
         Self {
-            part_interval_ms: 10_000,
-            checkpoint_interval_ms: 15_000,
+            part_interval_ms: 5000,
+            checkpoint_interval_ms: 8000,
             writer_timeout_ms: 700,
             orphan_timeout_ms: 5000,
             catch_up_bytes_per_s: 128 << 20,

@@ -68,7 +68,7 @@ pub enum OpenError {
     /// No group has two responsive replicas.
     #[error("no log group has a quorum")]
     NoQuorum,
-    /// Every group with a quorum is short of disk space.
+    /// Every group with a quorum is short of disk space or draining.
     #[error("no log group has disk capacity for a new call")]
     DiskFull,
 }

@@ -92,3 +92,15 @@ fn stalled_disks_cause_backpressure_instead_of_retransmissions() {
     assert_eq!(cluster.writers[&owner.0].statistics().retransmissions, 0);
     assert_eq!(cluster.orphans, []);
 }
+
+#[test]
+fn group_with_two_draining_replicas_finishes_calls_but_opens_none() {
+    let mut cluster = Cluster::start(7);
+    let (owner, _) = cluster.start_call(100);
+    for (slot, can_open) in [(0, true), (1, false)] {
+        cluster.replicas[slot].as_mut().unwrap().start_drain();
+        cluster.run_for(200);
+        assert_eq!(cluster.writers[&owner.0].can_open(cluster.now), can_open);
+    }
+    cluster.finish_call(owner);
+}
