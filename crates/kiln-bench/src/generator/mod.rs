@@ -1,6 +1,7 @@
 //! Plays one shard of a workload over a [`Transport`]. It has no clock, thread or socket of its own.
 
 mod population;
+mod prefetch;
 mod wheel;
 
 use std::collections::VecDeque;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use slab::Slab;
 
 use self::population::{Identity, Population};
+use self::prefetch::prefetch_value;
 use self::wheel::TimerWheel;
 use crate::caller::Persona;
 use crate::metrics::{Metrics, TurnLabels};
@@ -22,6 +24,9 @@ use crate::session::{ClosingSession, FinishedCall, Session, SessionSettings};
 use crate::timeline::EndReason;
 use crate::transport::{CallKey, Transport, TransportEvent, TransportEventKind};
 use crate::workload::Workload;
+
+/// Calls whose sessions are prefetched together, so that their cache misses overlap.
+const BATCH_SIZE: usize = 8;
 
 /// One of `count` equal shares of a workload's callers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -119,6 +124,7 @@ pub struct Generator {
     /// Each active call's next frame. The id tells a stale timer from one for a reused key.
     frame_timers: TimerWheel<(CallKey, CallId)>,
     expired_timers: Vec<(CallKey, CallId)>,
+    event_batch: Vec<TransportEvent>,
     outputs: VecDeque<GeneratorOutput>,
     metrics: Metrics,
 }
@@ -137,6 +143,7 @@ impl Generator {
             active_count: 0,
             frame_timers: TimerWheel::new(),
             expired_timers: Vec::new(),
+            event_batch: Vec::new(),
             outputs: VecDeque::new(),
             metrics: Metrics::default(),
         }
@@ -144,9 +151,7 @@ impl Generator {
 
     /// Handles the transport's events, then dials and sends whatever is due.
     pub fn advance(&mut self, transport: &mut (impl Transport + ?Sized)) {
-        while let Some(event) = transport.poll_event() {
-            self.handle_event(&event, transport);
-        }
+        self.handle_events(transport);
         let clock = transport.read_clock();
         if clock < self.start {
             return;
@@ -157,9 +162,15 @@ impl Generator {
         }
         let mut expired_timers = std::mem::take(&mut self.expired_timers);
         self.frame_timers.collect_expired(now, &mut expired_timers);
-        for (key, call_id) in expired_timers.drain(..) {
-            self.send_frames(key, call_id, transport);
+        for batch in expired_timers.chunks(BATCH_SIZE) {
+            batch
+                .iter()
+                .for_each(|(key, _)| self.prefetch_session(*key));
+            for &(key, call_id) in batch {
+                self.send_frames(key, call_id, transport);
+            }
         }
+        expired_timers.clear();
         self.expired_timers = expired_timers;
     }
 
@@ -196,6 +207,30 @@ impl Generator {
     /// Returns the measurements so far.
     pub fn get_metrics(&self) -> &Metrics {
         &self.metrics
+    }
+
+    fn handle_events(&mut self, transport: &mut (impl Transport + ?Sized)) {
+        let mut batch = std::mem::take(&mut self.event_batch);
+        loop {
+            batch.clear();
+            batch.extend(std::iter::from_fn(|| transport.poll_event()).take(BATCH_SIZE));
+            if batch.is_empty() {
+                break;
+            }
+            batch
+                .iter()
+                .for_each(|event| self.prefetch_session(event.call));
+            batch
+                .iter()
+                .for_each(|event| self.handle_event(event, transport));
+        }
+        self.event_batch = batch;
+    }
+
+    fn prefetch_session(&self, key: CallKey) {
+        if let Some(CallState::Active { session, .. }) = self.calls.get(key.0) {
+            prefetch_value(session.as_ref());
+        }
     }
 
     fn dial(

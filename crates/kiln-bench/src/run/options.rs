@@ -14,9 +14,11 @@ use crate::schedule::Schedule;
 use crate::target::TransportKind;
 use crate::workload::{Workload, check_range};
 
-/// Calls that one generator thread carries at about a third of a core.
-const INGEST_CALLS_PER_THREAD: u32 = 4000;
-const CARRIER_CALLS_PER_THREAD: u32 = 700;
+/// Calls that one generator thread carries at about half a core.
+const INGEST_CALLS_PER_THREAD: u32 = 3000;
+const CARRIER_CALLS_PER_THREAD: u32 = 600;
+/// Up to this many threads carry half as many calls each. More threads mean smaller batches for the controllers.
+const LIGHT_THREAD_COUNT: u32 = 6;
 
 /// What [`super::run_benchmark`] does.
 #[derive(Clone, Debug, clap::Args)]
@@ -123,9 +125,11 @@ impl RunOptions {
             TransportKind::Twilio | TransportKind::Sip => CARRIER_CALLS_PER_THREAD,
         };
         let core_count = std::thread::available_parallelism().map_or(1, |count| count.get() as u32);
-        let default_count = self
-            .calls
-            .div_ceil(self.get_shard().count * calls_per_thread)
+        let calls = self.calls.div_ceil(self.get_shard().count);
+        let light_count = calls.div_ceil(calls_per_thread / 2).min(LIGHT_THREAD_COUNT);
+        let default_count = calls
+            .div_ceil(calls_per_thread)
+            .max(light_count)
             .min(core_count);
         self.threads
             .map_or(default_count, |count| count.get().into())
