@@ -20,7 +20,8 @@ use crate::segments::Device;
 use crate::{IoMode, Settings};
 
 /// An unused spare is unlinked after this long, which frees its space and removes old content.
-pub(crate) const SPARE_LIFETIME: Duration = Duration::from_secs(30);
+const SPARE_LIFETIME: Duration = Duration::from_secs(30);
+const RESERVED_BYTES: u64 = 512 << 20;
 const LIVE_EXTENSION: &str = "segment";
 const SPARE_EXTENSION: &str = "spare";
 
@@ -64,6 +65,20 @@ impl FileDevice {
                 tracing::warn!(path = %path.display(), %error, "cannot remove a spare segment file");
             }
         }
+    }
+
+    /// Returns the size to which the journal can grow and leave [`RESERVED_BYTES`] free, but at
+    /// least one segment.
+    pub fn measure_capacity(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.directory)?;
+        let available_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+        let segment_bytes = u64::from(self.settings.segment_bytes);
+        let live_count = self.files.lock().len();
+        let allocated_bytes = (live_count + self.spares.lock().len()) as u64 * segment_bytes;
+        Ok(available_bytes
+            .saturating_add(allocated_bytes)
+            .saturating_sub(RESERVED_BYTES)
+            .max(segment_bytes))
     }
 
     fn open_existing_files(&self) -> io::Result<()> {

@@ -4,18 +4,20 @@ use std::fs::{self, TryLockError};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use crate::aligned_buffer::{AlignedBuffer, PAGE_BYTES};
-use crate::file_device::{FileDevice, SPARE_LIFETIME};
+use crate::file_device::FileDevice;
 use crate::format::Batch;
 use crate::journal::{Completion, MAX_BATCH_BYTES, Queues};
 use crate::scan::scan_device;
 use crate::segments::Segments;
 use crate::{Journal, Location, OpenError, ScanReport, Settings};
 
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Journal {
@@ -46,6 +48,10 @@ impl Journal {
             },
         ) = Self::new(limits, segments, report.end);
 
+        let capacity_bytes = Arc::new(AtomicU64::new(
+            device.measure_capacity().map_err(wrap_error)?,
+        ));
+        journal.capacity_bytes = capacity_bytes.clone();
         let write_executor = Executor {
             segments,
             completions,
@@ -59,7 +65,7 @@ impl Journal {
             .map_err(wrap_error)?;
         let delete_thread = thread::Builder::new()
             .name("journal-delete".to_owned())
-            .spawn(move || delete_executor.delete_segments(deletions, &device))
+            .spawn(move || delete_executor.delete_segments(deletions, &device, &capacity_bytes))
             .map_err(wrap_error)?;
         journal.executor_guard = Some(Box::new(JoinGuard(vec![write_thread, delete_thread])));
         Ok((journal, report))
@@ -119,10 +125,15 @@ impl Executor {
         }
     }
 
-    fn delete_segments(&self, deletions: Receiver<u32>, device: &FileDevice) {
+    fn delete_segments(
+        &self,
+        deletions: Receiver<u32>,
+        device: &FileDevice,
+        capacity_bytes: &AtomicU64,
+    ) {
         loop {
             match deletions
-                .recv_timeout(SPARE_LIFETIME)
+                .recv_timeout(MAINTENANCE_INTERVAL)
                 .map(|end| self.segments.delete_before(end))
             {
                 Ok(Err(error)) => _ = self.send_completion(Completion::Failed(error)),
@@ -130,6 +141,10 @@ impl Executor {
                 Err(RecvTimeoutError::Disconnected) => return,
             }
             device.remove_expired_spares();
+            match device.measure_capacity() {
+                Ok(bytes) => capacity_bytes.store(bytes, Ordering::Relaxed),
+                Err(error) => tracing::warn!(%error, "cannot measure free disk space"),
+            }
         }
     }
 

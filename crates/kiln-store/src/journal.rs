@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use crate::aligned_buffer::AlignedBuffer;
@@ -33,7 +34,8 @@ pub enum Event {
 pub struct Usage {
     /// The number of live segments times `segment_bytes`, segments not yet written included.
     pub used_bytes: u64,
-    /// The limit on `used_bytes`.
+    /// The limit on `used_bytes`: the setting, or less if that would leave under 512 MiB of the
+    /// file system free. The reserve is for the appends that let the caller delete segments.
     pub quota_bytes: u64,
     /// Data that is appended but not yet synced.
     pub backlog_bytes: u64,
@@ -87,6 +89,8 @@ pub struct Journal {
     synced: Position,
     backlog_bytes: u64,
     is_disk_full: bool,
+    /// The size to which the file system lets the journal grow. Updated by the executor.
+    pub(crate) capacity_bytes: Arc<AtomicU64>,
     /// Declared last: its destructor joins threads that end when the senders above are dropped.
     pub(crate) executor_guard: Option<Box<dyn Send>>,
 }
@@ -119,6 +123,7 @@ impl Journal {
             synced: end,
             backlog_bytes: 0,
             is_disk_full: false,
+            capacity_bytes: Arc::new(u64::MAX.into()),
             executor_guard: None,
         };
         (
@@ -231,7 +236,10 @@ impl Journal {
     pub fn usage(&self) -> Usage {
         Usage {
             used_bytes: self.live_segments.len() as u64 * u64::from(self.limits.segment_bytes),
-            quota_bytes: self.limits.quota_bytes,
+            quota_bytes: self
+                .limits
+                .quota_bytes
+                .min(self.capacity_bytes.load(Ordering::Relaxed)),
             backlog_bytes: self.backlog_bytes,
             max_backlog_bytes: self.limits.max_backlog_bytes,
             is_disk_full: self.is_disk_full,

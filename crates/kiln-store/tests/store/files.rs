@@ -216,3 +216,21 @@ fn sync_delay_file_takes_effect_while_open() {
     append_synced(&mut journal, b"blob");
     assert!(start.elapsed() >= Duration::from_millis(300));
 }
+
+#[test]
+fn quota_is_limited_by_the_file_system() {
+    let (root, settings) = create_settings();
+    let read_quota = |quota_bytes| {
+        open_journal(&Settings {
+            quota_bytes,
+            ..settings.clone()
+        })
+        .unwrap()
+        .0
+        .usage()
+        .quota_bytes
+    };
+    let statistics = rustix::fs::statvfs(root.path()).unwrap();
+    assert!(read_quota(u64::MAX) < statistics.f_blocks * statistics.f_frsize);
+    assert!(read_quota(32768) <= 32768);
+}
