@@ -106,7 +106,7 @@ impl TurnSettings {
     fn resolve_preset(&self) -> (u32, f32) {
         let (base_wait_ms, min_confidence) = match self.preset {
             Preset::Fast => (605, 0.14),
-            Preset::Balanced => (670, 0.35),
+            Preset::Balanced => (660, 0.34),
             Preset::Conservative => (1_150, 0.55),
             Preset::SilenceTimer => (600, 0.5),
         };
