@@ -22,13 +22,13 @@ from websockets.asyncio.client import ClientConnection, connect
 from websockets.exceptions import ConnectionClosed
 
 CALLER_NUMBER = "+15550100142"
-# The agent's word that each turn waits for, and what the caller then says.
+# The caller's answers to the agent's questions.
 TURNS = [
-    ("number?", "it's four eight two one nine three zero seven seven five"),
-    ("happened.", "a pipe burst and flooded my kitchen"),
-    ("else?", "can i get a payout today"),
-    ("approve?", "yes i approve"),
-    ("else?", "thank you goodbye"),
+    "it's four eight two one nine three zero seven seven five",
+    "a pipe burst and flooded my kitchen",
+    "can i get a payout today",
+    "yes i approve",
+    "thank you goodbye",
 ]
 SYNC = b"\x4b\x1d\xa2"
 SILENCE = b"\xff" * 160
@@ -96,8 +96,8 @@ class Call:
         frames: deque[bytes] = deque()
         started_at = self.read_clock()
         for index in count():
-            if turns and not frames and self.has_agent_finished(turns[0][0]):
-                _, text = turns.popleft()
+            if turns and not frames and self.has_agent_finished():
+                text = turns.popleft()
                 self.print_heard_words()
                 print("Caller:", text)
                 frames.extend(encode_turn(text))
@@ -105,9 +105,10 @@ class Call:
             await self.send_event("media", {"timestamp": str(index * 20), "payload": payload})
             await asyncio.sleep(started_at + (index + 1) * FRAME_SECONDS - self.read_clock())
 
-    def has_agent_finished(self, expected_word: str) -> bool:
+    def has_agent_finished(self) -> bool:
+        has_asked = bool(self.heard_words) and self.heard_words[-1].endswith("?")
         silence_seconds = self.read_clock() - self.last_heard_at
-        return expected_word in self.heard_words and silence_seconds > ANSWER_DELAY_SECONDS
+        return has_asked and silence_seconds > ANSWER_DELAY_SECONDS
 
     def print_heard_words(self) -> None:
         print("Agent: ", " ".join(self.heard_words))

@@ -16,7 +16,7 @@ use crate::CallHandle;
 const ACTIVE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
 const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Longer than one TCP retransmission, which takes at least 200 ms on Linux.
-const SILENCE_THRESHOLD: Duration = Duration::from_millis(270);
+const SILENCE_THRESHOLD: Duration = Duration::from_millis(220);
 /// The size at which a batch is completed and another is started.
 const BATCH_BYTES: usize = 256 * 1024;
 const BATCH_CONTROL_COUNT: usize = 256;

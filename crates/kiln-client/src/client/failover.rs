@@ -11,7 +11,7 @@ use crate::call::{Identity, Route, State};
 use crate::{CallHandle, CallOutcome, ClientEvent, routing};
 
 /// The interval at which all calls' timeouts are checked. There is no timer per call.
-pub(super) const SCAN_INTERVAL: Duration = Duration::from_millis(25);
+pub(super) const SCAN_INTERVAL: Duration = Duration::from_millis(15);
 /// A longer interval between scans means that this process was not running.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(80);
 /// How long other controllers are preferred over one on which a call timed out.
@@ -94,7 +94,9 @@ impl<Id: Copy + Eq> Client<Id> {
             State::Requested(route) | State::Attached(route) => {
                 let timeout = if self.connections[route.connection_index].is_silent(now) {
                     self.settings.silent_controller_timeout
-                } else if call.state == State::Requested(route) && call.is_admitted() {
+                } else if !call.is_admitted() {
+                    self.settings.open_timeout / 2
+                } else if call.state == State::Requested(route) {
                     self.settings.takeover_timeout
                 } else {
                     self.settings.live_controller_timeout

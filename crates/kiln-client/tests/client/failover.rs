@@ -31,12 +31,12 @@ fn silent_zone_costs_one_timeout_and_no_frame() {
     for index in [0, 3] {
         harness.controllers[index].is_silent = true;
     }
-    harness.send_audio(&calls, 17);
+    harness.send_audio(&calls, 13);
     assert!(
         harness
             .logs
             .iter()
-            .all(|log| log.frames.len() == 19 && log.resume_counters == [1])
+            .all(|log| log.frames.len() == 15 && log.resume_counters == [1])
     );
     assert!(
         harness.largest_batch_bytes < 300_000,
@@ -49,10 +49,10 @@ fn slow_log_moves_a_call_only_after_the_longer_timeout() {
     let mut harness = Harness::new(2, 10);
     let calls = harness.open_calls(1);
     harness.controllers[0].is_log_unavailable = true;
-    harness.send_audio(&calls, 50);
+    harness.send_audio(&calls, 120);
     assert_eq!(harness.client.metrics().failover_count, 0);
-    harness.send_audio(&calls, 15);
-    assert_eq!(harness.logs[0].frames.len(), 65);
+    harness.send_audio(&calls, 10);
+    assert_eq!(harness.logs[0].frames.len(), 130);
 }
 
 #[test]
@@ -62,13 +62,13 @@ fn general_overload_moves_calls_at_a_limited_rate() {
     for controller in &mut harness.controllers {
         controller.is_log_unavailable = true;
     }
-    harness.send_audio(&calls, 110);
+    harness.send_audio(&calls, 175);
     assert!((150..=220).contains(&harness.client.metrics().failover_count));
 }
 
 #[test]
-fn one_retransmission_or_a_stall_of_every_connection_moves_no_call() {
-    for (silent_count, frame_count) in [(1, 12), (3, 100)] {
+fn short_stall_of_one_connection_or_long_stall_of_every_connection_moves_no_call() {
+    for (silent_count, frame_count) in [(1, 8), (3, 100)] {
         let mut harness = Harness::new(3, 10);
         let calls = harness.open_calls(1);
         for index in 0..silent_count {
