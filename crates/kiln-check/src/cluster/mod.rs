@@ -65,7 +65,7 @@ impl ClusterChecker {
                 if let Err(error) = scanner.scan_packs(&scanner_state.digests, thread_count) {
                     tracing::debug!(%error, "cannot scan the archive's packs");
                 }
-                thread::park_timeout(packs::SCAN_INTERVAL);
+                thread::park_timeout(scanner.get_scan_interval());
             }
         });
         Self {

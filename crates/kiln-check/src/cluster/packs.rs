@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use kiln_archive::{Archive, AudioPart, Error, ObjectId};
 use kiln_log::CallLog;
@@ -13,7 +13,8 @@ use rustc_hash::FxHashMap;
 use super::lock_mutex;
 use crate::LoggedFrames;
 
-pub(super) const SCAN_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(8);
 /// A takeover may read an open turn from a younger pack, and other generators must read it too.
 const MIN_DELETION_AGE_MS: u64 = 45_000;
 
@@ -82,6 +83,7 @@ pub(super) struct PackScanner {
     deletes_audio: bool,
     started_unix_ms: u64,
     digested_packs: BTreeSet<ObjectId>,
+    listing_duration: Duration,
 }
 
 impl PackScanner {
@@ -91,7 +93,13 @@ impl PackScanner {
             deletes_audio,
             started_unix_ms: read_unix_ms(),
             digested_packs: BTreeSet::new(),
+            listing_duration: Duration::ZERO,
         }
+    }
+
+    /// Keeps listing to 1% of the time, because dozens of generators may share one object store.
+    pub(super) fn get_scan_interval(&self) -> Duration {
+        (self.listing_duration * 100).clamp(MIN_SCAN_INTERVAL, MAX_SCAN_INTERVAL)
     }
 
     /// A pack that cannot be read is tried again by the next scan, and is not deleted.
@@ -101,10 +109,12 @@ impl PackScanner {
         thread_count: usize,
     ) -> Result<(), Error> {
         let archive = &self.archive;
+        let listing_start = Instant::now();
         let (old_packs, new_packs): (Vec<_>, Vec<_>) = archive
             .list_packs(self.started_unix_ms..=u64::MAX)?
             .into_iter()
             .partition(|pack_id| self.digested_packs.contains(pack_id));
+        self.listing_duration = listing_start.elapsed();
         for batch in new_packs.chunks(thread_count) {
             std::thread::scope(|scope| {
                 let threads: Vec<_> = batch
