@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use kiln_protocol::dialogue::{ActionResult, Ending, Expectation, StepInput, Trigger};
+use kiln_protocol::dialogue::{ActionResult, AnswerKind, Ending, Expectation, StepInput, Trigger};
 use kiln_protocol::hash_transcript;
 use kiln_protocol::record::{
     PlayoutPosition, Record, StepCommitted, UtteranceFinalized, record::Kind,
@@ -128,13 +128,6 @@ impl History {
                 let pause_frames = first_word.first_frame.saturating_sub(self.word_end_frame);
                 self.pauses.add_pause(pause_frames.saturating_mul(FRAME_MS));
             }
-            if !utterance.is_keypad {
-                let speech_frames = last_word.end_frame.saturating_sub(first_word.first_frame);
-                self.pauses.add_words(
-                    utterance.words.len(),
-                    speech_frames.saturating_mul(FRAME_MS),
-                );
-            }
             self.word_end_frame = self.word_end_frame.max(last_word.end_frame);
         }
         self.utterances.push(utterance.clone());
@@ -197,6 +190,11 @@ impl History {
 
     pub fn is_continuation(&self, text: &TurnText) -> bool {
         self.find_continued_turn(text.played).is_some()
+    }
+
+    /// Returns whether the last reply asked for yes or no.
+    pub fn expects_yes_or_no(&self) -> bool {
+        self.expectation.kind() == AnswerKind::YesNo
     }
 
     /// Returns the kind of answer that `text` was asked for.

@@ -16,6 +16,8 @@ use crate::{Context, Output, PromptKind};
 const APOLOGY_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long the client may take to report a hang-up or the result of a transfer.
 const END_CALL_TIMEOUT: Duration = Duration::from_secs(90);
+/// How long the commit of an answer may take after the hang-up.
+const LAST_ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the caller may keep the call on hold.
 const CARRIER_HOLD_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
@@ -168,12 +170,40 @@ impl Call {
         context.outputs.push(Output::EndCall(reason));
     }
 
+    /// Commits the answer to a yes/no question after which the caller hung up at once, so that
+    /// her decision takes effect. Returns whether that is still in progress.
+    fn commit_last_answer(&mut self, context: &mut Context) -> bool {
+        let is_possible = self.history.expects_yes_or_no()
+            && !self
+                .wakeup
+                .has_passed(self.last_frame_at + LAST_ANSWER_TIMEOUT, context.now);
+        if is_possible && !self.recognizer.is_idle() {
+            return true;
+        }
+        // A transcript that cannot end a sentence is a fragment.
+        let Some(mut turn) = self
+            .assess_turn(context)
+            .filter(|turn| is_possible && turn.confidence > 0.0)
+        else {
+            let request = self.attempt.take().and_then(|attempt| attempt.request);
+            context.outputs.extend(request.map(Output::Abort));
+            return false;
+        };
+        turn.wait.duration_ms = 0;
+        self.requester.turn = self.history.last_step.turn + 1;
+        self.advance_attempt(Some(&turn), context);
+        self.advance_actions(context);
+        self.history.last_step.turn < self.requester.turn
+    }
+
     pub(super) fn close_if_finished(&mut self, context: &mut Context) {
         let Phase::LineClosed(reason) = self.phase else {
             return;
         };
-        if self.actions.has_held() {
-            // The hold depends on whether her last sound was a word.
+        if (reason == CloseReason::CallerHungUp && self.commit_last_answer(context))
+            || self.actions.has_held()
+        {
+            // Both depend on the transcript of her last sound.
             return self.recognizer.end_utterance(&mut self.requester, context);
         }
         self.recognizer.abort_all(context);

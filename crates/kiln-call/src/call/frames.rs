@@ -7,7 +7,7 @@ use kiln_audio::vad;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::{GapDetected, PlayoutPosition, UtteranceFinalized, record::Kind};
 
-use super::{Call, Client};
+use super::{Call, Client, Phase};
 use crate::Context;
 use crate::recognizer::Utterance;
 
@@ -85,7 +85,7 @@ impl Call {
         gap: Option<Range<u32>>,
         context: &mut Context,
     ) {
-        if self.phase.is_line_closed() {
+        if self.phase == Phase::Closed {
             return;
         }
         let index = self.line.frame_count - 1;

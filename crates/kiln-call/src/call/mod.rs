@@ -301,6 +301,9 @@ impl Call {
             cancelled_transcript: missed_attempt.map(|attempt| attempt.input.transcript),
             played: Some(self.playout.played),
         };
-        self.append_record(Kind::EpochRaised(raised), context);
+        // After the line has closed there is no audio to cancel, and no client clock to echo.
+        if !self.phase.is_line_closed() {
+            self.append_record(Kind::EpochRaised(raised), context);
+        }
     }
 }

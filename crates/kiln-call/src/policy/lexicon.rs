@@ -51,9 +51,9 @@ pub(crate) fn weigh_ending(transcript: &str) -> f32 {
         (Some(Subject | Subordinator), ..) => 0.01,
         (Some(Auxiliary), ..) => 0.1,
         (Some(Preposition), ..) => 0.25,
-        // A clause that so far is only a noun phrase: "the kitchen", "and my neighbour".
+        // A clause that so far is only a noun phrase: "the train", "and my aunt".
         (_, Some(Determiner), None | Some(Connective)) => 0.1,
-        // One word into a clause, or a subject and its verb: "but water", "i think".
+        // One word into a clause, or a subject and its verb: "but people", "she wrote".
         (_, Some(Connective | Subject), _) => 0.25,
         _ => 1.0,
     }

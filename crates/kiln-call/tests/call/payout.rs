@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use kiln_check::WordKind;
-use kiln_models::script::ScriptFrame::Silence;
+use kiln_models::script::ScriptFrame::{Caller, Silence};
+use kiln_models::script::{CallerWordFrame, WordText};
 use kiln_protocol::dialogue::ActionStatus::{Delayed, Parked, Succeeded, Withdrawn};
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::CloseReason;
@@ -160,6 +161,29 @@ fn hang_up_in_the_hold_pays_unless_speech_precedes_it() {
     session.send_noise();
     session.finish_call();
     assert_eq!(session.list_payout_statuses(), [Parked]);
+}
+
+#[test]
+fn hang_up_before_the_commit_pays_only_a_complete_approval() {
+    for delay_ms in (0..800).step_by(20) {
+        let mut session = Session::start_at_approval();
+        session.send_silence(delay_ms);
+        assert_eq!(session.finish_call(), 1, "delay {delay_ms}");
+    }
+    for next_word in ["but", "wait"] {
+        let mut session = Session::start_at_approval();
+        session.say_sentence(next_word);
+        assert_eq!(session.finish_call(), 0, "{next_word}");
+    }
+    // The first frame of a word that the hang-up cuts short.
+    let mut session = Session::start_at_approval();
+    let word = CallerWordFrame {
+        text: WordText::new("no"),
+        frame_count: 17,
+        ..Default::default()
+    };
+    session.send_frame(Caller(word), 0, 0);
+    assert_eq!(session.finish_call(), 0);
 }
 
 #[test]

@@ -86,6 +86,29 @@ fn crash_inside_a_word_or_a_reply_loses_and_repeats_no_word() {
 }
 
 #[test]
+fn crash_after_a_hang_up_still_honours_her_last_words() {
+    for (pause_ms, has_objection) in [(0, false), (0, true), (1_000, false), (1_000, true)] {
+        for delay_ms in (0..600).step_by(15) {
+            let mut session = Session::start_at_approval();
+            session.send_silence(pause_ms);
+            if has_objection {
+                session.withdraw_approval();
+            }
+            let host = &mut session.host;
+            host.call
+                .handle_close(CloseReason::CallerHungUp, &mut host.context);
+            host.run_until(host.context.now + Duration::from_millis(delay_ms));
+            host.take_over(true, true);
+            assert_eq!(
+                session.finish_call(),
+                u64::from(!has_objection),
+                "pause {pause_ms}, crash at {delay_ms}"
+            );
+        }
+    }
+}
+
+#[test]
 fn greeting_is_repeated_only_if_it_was_cut_short() {
     let mut session = Session::open();
     schedule_crash(&mut session, Duration::from_secs(1), true);
