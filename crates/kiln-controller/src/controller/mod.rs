@@ -7,7 +7,7 @@ mod status;
 mod table;
 mod takeover;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -55,6 +55,8 @@ pub struct Controller {
     admission: Admission,
     /// For each call whose gateway is presumed to have failed, when to ask another to adopt it.
     adoption_deadlines: BTreeMap<usize, Timestamp>,
+    /// Indexes of the calls whose term has started and whose records are not decoded yet.
+    restoration_queue: VecDeque<usize>,
     drain: Option<Drain>,
     drain_timeout: Duration,
     next_scan_at: Timestamp,
@@ -93,6 +95,7 @@ impl Controller {
             scheduler,
             admission: Admission::new(settings.admission),
             adoption_deadlines: BTreeMap::new(),
+            restoration_queue: VecDeque::new(),
             drain: None,
             drain_timeout: Duration::from_millis(settings.process.drain_timeout_ms),
             next_scan_at: now,
@@ -216,6 +219,7 @@ impl Controller {
             self.advance_adoptions();
             self.advance_drain();
         }
+        self.advance_restorations();
         self.writer.handle_timeout(now);
         self.deliver_log_events();
         self.flush_batches(now);
@@ -224,6 +228,7 @@ impl Controller {
     /// Returns when [`Self::handle_timeout`] is next due.
     pub fn poll_timeout(&self) -> Timestamp {
         (self.clients.iter().map(|(_, client)| client.flush_at))
+            .chain(self.restoration_queue.front().map(|_| Timestamp::ZERO))
             .chain(self.writer.poll_timeout())
             .chain([
                 self.calls.get_earliest_deadline(),
@@ -261,7 +266,7 @@ impl Controller {
                     last_frame,
                     ..
                 } => {
-                    _ = self.handle_taken_over(
+                    self.handle_taken_over(
                         handle.index(),
                         AdoptedLog {
                             term,

@@ -120,6 +120,10 @@ impl CallTable {
         hosted
     }
 
+    pub fn get_mut(&mut self, index: usize) -> Option<&mut HostedCall> {
+        self.calls[index].as_mut()
+    }
+
     pub fn len(&self) -> usize {
         self.call_count
     }

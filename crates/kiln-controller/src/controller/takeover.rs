@@ -16,6 +16,12 @@ use super::ingest::build_refusal;
 use super::table::HostedCall;
 use crate::clients::Route;
 
+/// Limits the restoration in one pass of the event loop to a few milliseconds. Otherwise a burst of
+/// takeovers would delay the hosted calls' audio, and their clients would fail over too.
+const MAX_RECORDS_PER_PASS: usize = 2048;
+/// The rest of a restoration costs about as much as this many records.
+const RECORDS_PER_RESTORATION: usize = 32;
+
 #[derive(Default)]
 pub(super) struct Takeover {
     started_at: Timestamp,
@@ -23,6 +29,8 @@ pub(super) struct Takeover {
     played: Option<PlayoutPosition>,
     /// The client is a replacement gateway, which needs the carrier state.
     is_replacement: bool,
+    /// Present while the call is in `restoration_queue`.
+    adopted_log: Option<AdoptedLog>,
     term: u32,
     records: Vec<Record>,
 }
@@ -113,11 +121,33 @@ impl Controller {
         self.remove_call(index)
     }
 
-    pub(super) fn handle_taken_over(
-        &mut self,
-        index: usize,
-        log: AdoptedLog,
-    ) -> Result<(), Removed> {
+    pub(super) fn handle_taken_over(&mut self, index: usize, log: AdoptedLog) {
+        let takeover = self.calls[index]
+            .takeover
+            .as_mut()
+            .expect("the writer reports each takeover once");
+        takeover.adopted_log = Some(log);
+        self.restoration_queue.push_back(index);
+    }
+
+    pub(super) fn advance_restorations(&mut self) {
+        let mut record_count = 0;
+        while record_count < MAX_RECORDS_PER_PASS
+            && let Some(index) = self.restoration_queue.pop_front()
+        {
+            // The call may have been removed while it was queued.
+            if let Some(log) = self
+                .calls
+                .get_mut(index)
+                .and_then(|hosted| hosted.takeover.as_mut()?.adopted_log.take())
+            {
+                record_count += log.records.len() + RECORDS_PER_RESTORATION;
+                _ = self.start_restoration(index, log);
+            }
+        }
+    }
+
+    fn start_restoration(&mut self, index: usize, log: AdoptedLog) -> Result<(), Removed> {
         let hosted = &mut self.calls[index];
         // Decoding from a slice copies, so that no field keeps the receive buffer allocated.
         let records = match log

@@ -130,3 +130,35 @@ fn orphan_can_be_resumed_and_is_closed_after_the_resume_deadline() {
     cluster.advance_time(50_000);
     assert_eq!(cluster.sum_counter("calls_closed"), 1);
 }
+
+#[test]
+fn burst_of_resumes_is_restored_in_several_passes_and_skips_detached_calls() {
+    let mut cluster = Cluster::start(200);
+    let [first, second] = [0, 1].map(|controller| cluster.connect_client(controller, Role::Client));
+    let calls: Vec<_> = (0..200)
+        .map(|stream| cluster.open_call(first, stream))
+        .collect();
+    for (stream, call) in (0..).zip(&calls) {
+        cluster.send_request(second, stream, build_resume(call, Some(0), 1));
+    }
+    cluster.wait_until(|cluster| !cluster.clients[second].responses.is_empty());
+    let is_queued = |stream: &u32| {
+        cluster.clients[second]
+            .responses
+            .iter()
+            .all(|(other, _)| other != stream)
+    };
+    let detached_stream = (0..200)
+        .find(is_queued)
+        .expect("one pass restores only some calls");
+    assert_eq!(
+        cluster.run_request(second, detached_stream, Request::Detach(Detach::default())),
+        build_release(false)
+    );
+    for stream in (0..200).filter(|stream| *stream != detached_stream) {
+        assert!(matches!(
+            cluster.receive_response(second, stream),
+            Response::Resumed(_)
+        ));
+    }
+}
