@@ -150,6 +150,13 @@ pub struct CheckedCounts {
     pub frames_in_gateway_gaps: u64,
     /// Agent frames that passed a gateway's fence in time and were then held by its fault.
     pub frames_held_by_gateways: u64,
+    /// Agent frames that the log shows to have passed a gateway's fence in time, but that arrived
+    /// after a cancellation or in a burst that began over her speech.
+    pub frames_held_after_fence: u64,
+    /// Unlogged carrier frames that crossed or followed the agent's hang-up or transfer.
+    pub frames_after_close: u64,
+    /// Unlogged frames that TCP had not acknowledged when their carrier connection closed.
+    pub frames_unconfirmed: u64,
     /// Agent RTP packets that the network lost.
     pub agent_packets_lost: u64,
 }
@@ -169,6 +176,8 @@ pub struct PayoutCounts {
     pub parked: u64,
     /// Unpaid and still being retried.
     pub retrying: u64,
+    /// Unpaid, and her call ended while she was still speaking her only approval. Not in `approved`.
+    pub unfinished: u64,
 }
 
 /// The results for any number of calls, before the ledger is checked.
@@ -200,6 +209,9 @@ impl Findings {
         self.checked.cancellations += other.checked.cancellations;
         self.checked.frames_in_gateway_gaps += other.checked.frames_in_gateway_gaps;
         self.checked.frames_held_by_gateways += other.checked.frames_held_by_gateways;
+        self.checked.frames_held_after_fence += other.checked.frames_held_after_fence;
+        self.checked.frames_after_close += other.checked.frames_after_close;
+        self.checked.frames_unconfirmed += other.checked.frames_unconfirmed;
         self.checked.agent_packets_lost += other.checked.agent_packets_lost;
         self.calls.extend(other.calls);
     }

@@ -22,6 +22,8 @@ pub(crate) struct CallFacts {
     pub(crate) actions: Vec<ActionFacts>,
     /// Whether her last decision about the payout was an approval.
     pub(crate) last_decision: Option<bool>,
+    /// She spoke an approval to the end of its turn.
+    pub(crate) has_finished_approval: bool,
     /// What followed her last approval, unless the log shows a payment.
     pub(crate) unpaid_approval: Option<String>,
 }
@@ -258,10 +260,12 @@ impl<'a> LedgerIndex<'a> {
 
     /// `calls` are in order of admission.
     fn count_payouts(&self, calls: &[CallFacts]) -> PayoutCounts {
-        let mut callers: FxHashMap<&str, (Option<bool>, Option<ActionState>)> =
+        let mut callers: FxHashMap<&str, (Option<bool>, bool, Option<ActionState>)> =
             FxHashMap::default();
         for call in calls {
-            let (last_decision, last_state) = callers.entry(&call.caller_number).or_default();
+            let (last_decision, has_finished_approval, last_state) =
+                callers.entry(&call.caller_number).or_default();
+            *has_finished_approval |= call.has_finished_approval;
             *last_decision = call.last_decision.or(*last_decision);
             *last_state = call
                 .actions
@@ -271,9 +275,11 @@ impl<'a> LedgerIndex<'a> {
                 .or(*last_state);
         }
         let mut counts = PayoutCounts::default();
-        for (caller_number, (last_decision, last_state)) in callers {
+        for (caller_number, (last_decision, has_finished_approval, last_state)) in callers {
             let is_paid = self.payments.contains_key(caller_number);
-            counts.approved += u64::from(last_decision == Some(true));
+            let is_finished = has_finished_approval || is_paid;
+            counts.unfinished += u64::from(last_decision == Some(true) && !is_finished);
+            counts.approved += u64::from(last_decision == Some(true) && is_finished);
             counts.paid += u64::from(last_decision == Some(true) && is_paid);
             counts.withdrawn += u64::from(last_decision == Some(false) && !is_paid);
             counts.withdrawn_late += u64::from(last_decision == Some(false) && is_paid);

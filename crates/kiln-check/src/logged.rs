@@ -2,14 +2,15 @@
 
 use std::ops::Range;
 
-use kiln_protocol::CallId;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::Record;
+use kiln_protocol::{CallId, Epoch, FRAME_DURATION, Timestamp};
 
 use crate::observation::{NO_AUDIO, compute_digest};
 
-/// The client clock of one in this many frames is kept, to map a gateway's clock to the caller's.
-const CLOCK_SAMPLE_INTERVAL: u32 = 16;
+/// The resolution of [`FrameOffsets::clock_ticks`].
+const CLOCK_TICK_US: i64 = 250;
+const FRAME_US: u64 = FRAME_DURATION.as_micros() as u64;
 
 /// One call's log.
 #[derive(Debug, Clone, Default)]
@@ -22,22 +23,52 @@ pub struct LoggedCall {
     pub frames: LoggedFrames,
 }
 
-/// Consecutive logged frames, at about 5 bytes each.
+/// Consecutive logged frames, at about 6 bytes each.
 #[derive(Debug, Clone, Default)]
 pub struct LoggedFrames {
     pub(crate) digests: Vec<u32>,
     /// Includes every frame whose number does not follow its predecessor's.
     pub(crate) samples: Vec<FrameSample>,
+    offsets: Vec<FrameOffsets>,
 }
 
+/// The fields of one frame, to which the [`FrameOffsets`] of it and the following frames refer.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct FrameSample {
     pub(crate) index: u32,
     pub(crate) sequence: u32,
     pub(crate) leg: u16,
-    pub(crate) client_clock_us: u64,
-    /// False if `client_clock_us` is that of an earlier frame.
-    pub(crate) is_clock_exact: bool,
+    client_clock_us: u64,
+    played_epoch: Epoch,
+    played_frame_count: u32,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+struct FrameOffsets {
+    /// The frame's clock, rounded down, less the sample's clock and 20 ms for each frame since.
+    clock_ticks: i8,
+    played_frame_count: u8,
+}
+
+/// The client's state when it was given a frame.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct FrameArrival {
+    pub(crate) leg: u16,
+    pub(crate) clock: Timestamp,
+    pub(crate) played_epoch: Epoch,
+    played_frame_count: u32,
+}
+
+impl FrameArrival {
+    /// Returns a lower bound on the agent frames played since `earlier`.
+    pub(crate) fn count_played_since(&self, earlier: &Self) -> u32 {
+        if self.played_epoch == earlier.played_epoch {
+            self.played_frame_count
+                .saturating_sub(earlier.played_frame_count)
+        } else {
+            self.played_frame_count
+        }
+    }
 }
 
 impl FrameSample {
@@ -45,33 +76,62 @@ impl FrameSample {
     pub(crate) fn implies_number(&self, index: u32, leg: u16, sequence: u32) -> bool {
         self.leg == leg && self.sequence.wrapping_add(index - self.index) == sequence
     }
+
+    fn advance_to(self, index: u32) -> Self {
+        let frame_count = index - self.index;
+        Self {
+            index,
+            sequence: self.sequence.wrapping_add(frame_count),
+            client_clock_us: self
+                .client_clock_us
+                .wrapping_add(u64::from(frame_count) * FRAME_US),
+            ..self
+        }
+    }
+
+    /// Returns `None` if `frame` cannot be expressed relative to this sample.
+    fn compute_offsets(&self, frame: &Self) -> Option<FrameOffsets> {
+        if !self.implies_number(frame.index, frame.leg, frame.sequence)
+            || self.played_epoch != frame.played_epoch
+        {
+            return None;
+        }
+        let clock_offset_us = frame
+            .client_clock_us
+            .wrapping_sub(self.advance_to(frame.index).client_clock_us)
+            as i64;
+        let played_frame_count = frame
+            .played_frame_count
+            .checked_sub(self.played_frame_count)?;
+        Some(FrameOffsets {
+            clock_ticks: clock_offset_us.div_euclid(CLOCK_TICK_US).try_into().ok()?,
+            played_frame_count: played_frame_count.try_into().ok()?,
+        })
+    }
 }
 
 impl LoggedFrames {
     /// Appends the next frames of the log.
     pub fn append_frames(&mut self, frames: &[CallerFrame]) {
         self.digests.reserve(frames.len());
+        self.offsets.reserve(frames.len());
         for frame in frames {
-            let index = self.digests.len() as u32;
-            let CallerFrame {
-                sequence,
-                leg,
-                client_clock_us,
-                ..
-            } = *frame;
-            let is_implied = self.samples.last().is_some_and(|sample| {
-                index - sample.index < CLOCK_SAMPLE_INTERVAL
-                    && sample.implies_number(index, leg, sequence)
-            });
-            if !is_implied {
-                self.samples.push(FrameSample {
-                    index,
-                    sequence,
-                    leg,
-                    client_clock_us,
-                    is_clock_exact: true,
-                });
+            let sample = FrameSample {
+                index: self.len(),
+                sequence: frame.sequence,
+                leg: frame.leg,
+                client_clock_us: frame.client_clock_us,
+                played_epoch: frame.played_epoch,
+                played_frame_count: frame.played_frame_count,
+            };
+            let offsets = self
+                .samples
+                .last()
+                .and_then(|last| last.compute_offsets(&sample));
+            if offsets.is_none() {
+                self.samples.push(sample);
             }
+            self.offsets.push(offsets.unwrap_or_default());
             let has_no_audio =
                 frame.has_flag(CallerFrame::LOST | CallerFrame::SUPPRESSED | CallerFrame::ON_HOLD);
             self.digests.push(if has_no_audio {
@@ -93,16 +153,41 @@ impl LoggedFrames {
             .iter()
             .take_while(|sample| sample.index < range.end)
         {
-            let skipped_count = range.start.saturating_sub(sample.index);
+            let sample = sample.advance_to(sample.index.max(range.start));
             self.samples.push(FrameSample {
-                index: first_index + sample.index + skipped_count - range.start,
-                sequence: sample.sequence.wrapping_add(skipped_count),
-                is_clock_exact: sample.is_clock_exact && skipped_count == 0,
-                ..*sample
+                index: first_index + sample.index - range.start,
+                ..sample
             });
         }
-        self.digests
-            .extend(&other.digests[range.start as usize..range.end as usize]);
+        let range = range.start as usize..range.end as usize;
+        self.digests.extend(&other.digests[range.clone()]);
+        self.offsets.extend(&other.offsets[range]);
+    }
+
+    pub(crate) fn get_arrival(&self, index: u32) -> FrameArrival {
+        let sample_count = self.samples.partition_point(|sample| sample.index <= index);
+        let sample = self.samples[sample_count - 1].advance_to(index);
+        let offsets = self.offsets[index as usize];
+        let clock_offset_us = i64::from(offsets.clock_ticks) * CLOCK_TICK_US;
+        FrameArrival {
+            leg: sample.leg,
+            clock: Timestamp::from_micros(
+                sample
+                    .client_clock_us
+                    .saturating_add_signed(clock_offset_us),
+            ),
+            played_epoch: sample.played_epoch,
+            played_frame_count: sample.played_frame_count + u32::from(offsets.played_frame_count),
+        }
+    }
+
+    /// Iterates over the arrivals at `indexes`, each after its predecessor. Index 0 is skipped.
+    pub(crate) fn iter_arrival_pairs(
+        &self,
+        indexes: Range<u32>,
+    ) -> impl Iterator<Item = [FrameArrival; 2]> {
+        (indexes.start.max(1)..indexes.end)
+            .map(|index| [self.get_arrival(index - 1), self.get_arrival(index)])
     }
 
     pub(crate) fn len(&self) -> u32 {
@@ -120,8 +205,6 @@ impl LoggedFrames {
 
 #[cfg(test)]
 mod tests {
-    use kiln_protocol::Epoch;
-
     use super::*;
 
     #[test]
@@ -134,9 +217,9 @@ mod tests {
                     leg: 0,
                     flags: 0,
                     keypad: 0,
-                    client_clock_us: sequence.into(),
+                    client_clock_us: u64::from(sequence) * 21_000,
                     played_epoch: Epoch::default(),
-                    played_frame_count: 0,
+                    played_frame_count: sequence * 6,
                     audio: [sequence as u8; 160],
                 }]);
             }
@@ -145,11 +228,17 @@ mod tests {
         let mut joined = digest_range(0..50);
         joined.append_range(&digest_range(30..120), 20..70);
         assert_eq!(joined.digests, digest_range(0..100).digests);
-        for sample in joined.samples {
-            assert_eq!(sample.sequence, sample.index);
+        assert!(
+            joined
+                .samples
+                .iter()
+                .all(|sample| sample.sequence == sample.index)
+        );
+        for index in 0..100 {
+            let arrival = joined.get_arrival(index);
             assert_eq!(
-                sample.is_clock_exact,
-                sample.client_clock_us == u64::from(sample.index)
+                (arrival.clock.as_micros(), arrival.played_frame_count),
+                (u64::from(index) * 21_000, index * 6)
             );
         }
     }

@@ -53,6 +53,8 @@ pub struct CallObservation {
     /// Each frame's delivery time since `started_at`; non-decreasing.
     delivery_ticks: Vec<u32>,
     acknowledged_count: u32,
+    /// Frames that were in the send queue of a carrier connection when it closed.
+    pub(crate) unconfirmed_frames: Vec<Range<u32>>,
     pub(crate) spoken_words: Vec<SpokenWord>,
     pub(crate) decisions: Vec<Decision>,
     pub(crate) heard_runs: Vec<HeardRun>,
@@ -71,6 +73,8 @@ pub(crate) struct SpokenWord {
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Decision {
     pub(crate) first_frame: u32,
+    /// The end of an approval's turn, or `first_frame` if none was recorded.
+    pub(crate) end_frame: u32,
     pub(crate) is_approval: bool,
 }
 
@@ -106,6 +110,7 @@ impl CallObservation {
             } else {
                 0
             },
+            unconfirmed_frames: Vec::new(),
             spoken_words: Vec::new(),
             decisions: Vec::new(),
             heard_runs: Vec::new(),
@@ -129,6 +134,19 @@ impl CallObservation {
         self.acknowledged_count = self.acknowledged_count.max(frame_count);
     }
 
+    /// Records that a carrier connection closed before TCP had acknowledged the last `frame_count`
+    /// frames with audio. Each may or may not have reached the gateway.
+    pub fn record_unconfirmed_frames(&mut self, frame_count: u32) {
+        let end_frame = self.digests.len() as u32;
+        let first_frame = self
+            .iter_delivered(0..end_frame)
+            .rev()
+            .take(frame_count as usize)
+            .min();
+        self.unconfirmed_frames
+            .extend(first_frame.map(|first_frame| first_frame..end_frame));
+    }
+
     /// Records that the caller starts a word. Noise is not recorded.
     pub fn record_word(
         &mut self,
@@ -148,14 +166,23 @@ impl CallObservation {
     pub fn record_approval(&mut self, first_frame: u32) {
         self.decisions.push(Decision {
             first_frame,
+            end_frame: first_frame,
             is_approval: true,
         });
+    }
+
+    /// Records that the turn of the last approval ends before `end_frame`, unless she hangs up first.
+    pub fn record_approval_end(&mut self, end_frame: u32) {
+        if let Some(decision) = self.decisions.last_mut() {
+            decision.end_frame = end_frame;
+        }
     }
 
     /// Records that the word at `first_frame` begins the withdrawal of the last approval.
     pub fn record_withdrawal(&mut self, first_frame: u32) {
         self.decisions.push(Decision {
             first_frame,
+            end_frame: first_frame,
             is_approval: false,
         });
     }

@@ -97,12 +97,20 @@ impl CallCheck<'_> {
             .map(|decision| decision.is_approval)
     }
 
+    pub(super) fn has_finished_approval(&self) -> bool {
+        let frame_count = self.observation.digests.len() as u32;
+        self.observation
+            .decisions
+            .iter()
+            .any(|decision| decision.is_approval && decision.end_frame <= frame_count)
+    }
+
     pub(super) fn describe_unpaid_approval(&self) -> Option<String> {
         let approval = self
             .observation
             .decisions
             .last()
-            .filter(|decision| decision.is_approval)?;
+            .filter(|decision| decision.is_approval && self.has_finished_approval())?;
         let frame = self.find_first_delivered(approval)?;
         let mut description = format!(
             "call {}: approval at frame {frame} of {}",

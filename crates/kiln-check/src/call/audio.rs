@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use kiln_protocol::record::Record;
 use kiln_protocol::record::record::Kind;
-use kiln_protocol::{Epoch, Timestamp};
+use kiln_protocol::{Epoch, FRAME_DURATION, Timestamp};
 
 use super::CallCheck;
 use super::frames::LogIndexes;
+use super::held::count_frames;
 use crate::findings::ViolationKey::{AudioDisorder, StaleAudio};
 use crate::observation::{HeardRun, Transport};
 
@@ -56,34 +57,46 @@ impl CallCheck<'_> {
 
     pub(super) fn check_stale_audio(&mut self, log_indexes: &LogIndexes) {
         let offsets = self.estimate_clock_offsets(log_indexes);
-        // Each entry cancels every epoch below it. The log orders them by epoch. A new owner has
-        // no client clock to echo until the client attaches, which is when it logs the new epoch.
-        let mut cancellations: Vec<(Epoch, Timestamp)> = Vec::new();
+        // Each entry cancels every epoch below it. The log orders them by epoch.
+        let mut cancellations: Vec<(Epoch, Timestamp, &Record)> = Vec::new();
+        let mut previous_clock_us = 0;
         for record in &self.log.records {
-            if let Some(Kind::EpochRaised(raised)) = &record.kind {
-                cancellations.push((raised.epoch, self.map_record_time(record, &offsets)));
+            let new_epoch = match &record.kind {
+                Some(Kind::EpochRaised(raised)) => Some(raised.epoch),
+                Some(Kind::TermStarted(started))
+                    if self.echoes_resume(record, previous_clock_us) =>
+                {
+                    Some(Epoch::new(started.term, 0))
+                }
+                _ => None,
+            };
+            previous_clock_us = record.client_clock_us;
+            if let Some(new_epoch) = new_epoch {
+                let time = self.map_record_time(record, &offsets);
+                self.findings.checked.cancellations += u64::from(time.is_some());
+                cancellations.push((new_epoch, time.unwrap_or(Timestamp::MAX), record));
             }
         }
-        self.findings.checked.cancellations += cancellations.len() as u64;
 
-        let mut stale_runs: BTreeMap<(Epoch, Timestamp), Vec<&HeardRun>> = BTreeMap::new();
+        let mut stale_runs: BTreeMap<usize, Vec<&HeardRun>> = BTreeMap::new();
         for run in &self.observation.heard_runs {
             let Some(epoch) = run.get_epoch() else {
                 continue;
             };
-            if let Some(&(new_epoch, cancelled_at)) = cancellations
-                .get(cancellations.partition_point(|(new_epoch, _)| *new_epoch <= epoch))
-                && run.last_arrival > cancelled_at + MAX_STALE_TIME
+            let index = cancellations.partition_point(|(new_epoch, ..)| *new_epoch <= epoch);
+            if let Some((_, cancelled_at, _)) = cancellations.get(index)
+                && run.last_arrival - *cancelled_at > MAX_STALE_TIME
             {
-                stale_runs
-                    .entry((new_epoch, cancelled_at))
-                    .or_default()
-                    .push(run);
+                stale_runs.entry(index).or_default().push(run);
             }
         }
-        for ((new_epoch, cancelled_at), runs) in stale_runs {
-            if let Some(last) = runs.last()
-                && !self.exempt_held_audio(runs.iter().copied())
+        for (index, runs) in stale_runs {
+            let (new_epoch, cancelled_at, record) = cancellations[index];
+            if self.has_stopped_in_time(record, new_epoch, MAX_STALE_TIME) {
+                self.findings.checked.frames_held_after_fence +=
+                    u64::from(count_frames(runs.iter().copied()));
+            } else if let Some(last) = runs.last()
+                && !self.exempt_audio_held_by_gateway(runs.iter().copied())
             {
                 let explanation = format!(
                     "{} ended {} ms after the change to epoch {new_epoch} at {}",
@@ -96,53 +109,60 @@ impl CallCheck<'_> {
         }
     }
 
+    /// Returns whether a `TermStarted` record echoes the clock of the client's resume. Without a
+    /// client it repeats the last logged clock, which says nothing about the time of the takeover.
+    fn echoes_resume(&self, record: &Record, previous_clock_us: u64) -> bool {
+        let frames = &self.log.frames;
+        let clock = Timestamp::from_micros(record.client_clock_us);
+        record.client_clock_us > previous_clock_us
+            && (1..frames.len()).contains(&record.frame_count)
+            && frames.get_leg(record.frame_count - 1) == frames.get_leg(record.frame_count)
+            && clock > frames.get_arrival(record.frame_count - 1).clock + FRAME_DURATION
+    }
+
+    /// Iterates over the logged frames: each one's leg, and its delivery time less the client's clock.
+    pub(super) fn iter_clock_differences(
+        &self,
+        log_indexes: &LogIndexes,
+    ) -> impl Iterator<Item = (u16, i64)> {
+        (0..self.observation.digests.len() as u32).filter_map(|frame| {
+            let arrival = self.log.frames.get_arrival(log_indexes.get(frame)?);
+            let delivered_at_us = self.observation.get_delivery_time(frame).as_micros();
+            Some((
+                arrival.leg,
+                delivered_at_us.wrapping_sub(arrival.clock.as_micros()) as i64,
+            ))
+        })
+    }
+
     /// A gateway stamps a frame no earlier than its delivery, so the largest difference is the best
     /// estimate, and it never maps a cancellation to a later time than the true one.
     fn estimate_clock_offsets(&self, log_indexes: &LogIndexes) -> ClockOffsets {
         let mut offsets = ClockOffsets::new();
-        if self.observation.transport == Transport::Ingest {
-            return offsets;
-        }
-        let mut samples = self.log.frames.samples.iter().peekable();
-        for frame in 0..self.observation.digests.len() as u32 {
-            let Some(index) = log_indexes.get(frame) else {
-                continue;
-            };
-            while samples.next_if(|sample| sample.index < index).is_some() {}
-            if let Some(sample) =
-                samples.next_if(|sample| sample.index == index && sample.is_clock_exact)
-            {
-                let offset = self
-                    .observation
-                    .get_delivery_time(frame)
-                    .as_micros()
-                    .wrapping_sub(sample.client_clock_us) as i64;
-                let best_offset = offsets.entry(sample.leg).or_insert(offset);
+        if self.observation.transport == Transport::Carrier {
+            for (leg, offset) in self.iter_clock_differences(log_indexes) {
+                let best_offset = offsets.entry(leg).or_insert(offset);
                 *best_offset = offset.max(*best_offset);
             }
         }
         offsets
     }
 
-    /// Returns the time of `record` on the caller's clock, or [`Timestamp::MAX`] if no logged frame
-    /// relates the two clocks.
-    fn map_record_time(&self, record: &Record, offsets: &ClockOffsets) -> Timestamp {
+    /// Returns the time of `record` on the caller's clock, if a logged frame relates the two clocks.
+    fn map_record_time(&self, record: &Record, offsets: &ClockOffsets) -> Option<Timestamp> {
         if self.observation.transport == Transport::Ingest {
-            return Timestamp::from_micros(record.client_clock_us);
+            return Some(Timestamp::from_micros(record.client_clock_us));
         }
         // Between two legs, the record's clock is that of the neighbouring frame nearer in value.
-        let samples = &self.log.frames.samples;
-        let (before, after) =
-            samples.split_at(samples.partition_point(|sample| sample.index < record.frame_count));
-        before
-            .last()
-            .into_iter()
-            .chain(after.first())
-            .min_by_key(|sample| sample.client_clock_us.abs_diff(record.client_clock_us))
-            .and_then(|sample| offsets.get(&sample.leg))
-            .map_or(Timestamp::MAX, |offset| {
-                Timestamp::from_micros(record.client_clock_us.saturating_add_signed(*offset))
-            })
+        let frames = &self.log.frames;
+        let neighbour = (record.frame_count.saturating_sub(1)..frames.len())
+            .take(2)
+            .map(|index| frames.get_arrival(index))
+            .min_by_key(|arrival| arrival.clock.as_micros().abs_diff(record.client_clock_us))?;
+        let offset = *offsets.get(&neighbour.leg)?;
+        Some(Timestamp::from_micros(
+            record.client_clock_us.saturating_add_signed(offset),
+        ))
     }
 
     pub(super) fn describe_run(&self, run: &HeardRun) -> String {

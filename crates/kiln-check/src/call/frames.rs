@@ -5,16 +5,15 @@ use std::time::Duration;
 
 use kiln_protocol::record::CloseReason;
 use kiln_protocol::record::record::Kind;
+use kiln_protocol::{FRAME_DURATION, Timestamp};
 
-use super::{CallCheck, GATEWAY_RECOVERY_TIME};
+use super::CallCheck;
+use super::held::GATEWAY_RECOVERY_TIME;
 use crate::findings::ViolationKey::FramesLost;
 use crate::observation::{NO_AUDIO, Transport};
 
 /// The age of the oldest frame that a gateway may have in flight when it fails.
 const MAX_IN_FLIGHT_TIME: Duration = Duration::from_millis(500);
-
-/// The frames that a carrier may send to a closed leg before the agent's hang-up reaches it.
-const MAX_FRAMES_AFTER_HANG_UP: usize = 5;
 
 /// The index in the log of each frame that the caller sent.
 pub(super) struct LogIndexes(Vec<Option<u32>>);
@@ -39,10 +38,10 @@ impl CallCheck<'_> {
             .iter_delivered(0..self.observation.count_acknowledged_frames());
         self.findings.checked.caller_frames += acknowledged.count() as u64;
         self.check_numbering();
-        LogIndexes(match self.observation.transport {
-            Transport::Ingest => self.match_by_index(),
+        match self.observation.transport {
+            Transport::Ingest => LogIndexes(self.match_by_index()),
             Transport::Carrier => self.match_by_digest(),
-        })
+        }
     }
 
     /// Each leg's sequence numbers count from 0, and legs ascend.
@@ -87,7 +86,7 @@ impl CallCheck<'_> {
     }
 
     /// A gateway renumbers frames, so they are identified by their samples, which include noise.
-    fn match_by_digest(&mut self) -> Vec<Option<u32>> {
+    fn match_by_digest(&mut self) -> LogIndexes {
         let (sent, logged) = (&self.observation.digests, &self.log.frames);
         let mut log_indexes = vec![None; sent.len()];
         let (mut next_frame, mut next_index) = (0, 0);
@@ -112,33 +111,52 @@ impl CallCheck<'_> {
                 } else {
                     logged.get_leg(next_index - 1)
                 };
-                let has_logged_gap = index > next_index || logged.get_leg(index) > previous_leg;
+                let has_logged_gap = logged.get_leg(index) > previous_leg;
                 self.check_missing_frames(next_frame..next_frame + skipped_count, has_logged_gap);
             }
             log_indexes[next_frame + skipped_count] = Some(index);
             (next_frame, next_index) = (next_frame + skipped_count + 1, index + 1);
         }
-        if sent.len() - next_frame > MAX_FRAMES_AFTER_HANG_UP || !self.has_agent_ended_call() {
-            // A call that its gateway's failure ended has no next leg to log the gap.
-            self.check_missing_frames(next_frame..sent.len(), true);
-        }
+        let log_indexes = LogIndexes(log_indexes);
+        let end_frame = self
+            .find_first_frame_after_close(&log_indexes)
+            .map_or(sent.len(), |frame| next_frame.max(frame as usize));
+        self.findings.checked.frames_after_close += (sent.len() - end_frame) as u64;
+        // A call that its gateway's failure ended has no next leg to log the gap.
+        self.check_missing_frames(next_frame..end_frame, self.has_lost_last_leg());
         log_indexes
     }
 
-    fn has_agent_ended_call(&self) -> bool {
-        self.iter_record_kinds().any(|kind| {
-            matches!(kind, Kind::LineClosed(closed) if matches!(closed.reason(), CloseReason::AgentHungUp | CloseReason::Transferred))
-        })
+    /// If the agent ended the call, returns the first frame that can have reached the gateway after
+    /// that, had it taken one frame period longer than the slowest logged frame of its leg.
+    fn find_first_frame_after_close(&self, log_indexes: &LogIndexes) -> Option<u32> {
+        let close = self.log.records.iter().find(|record| {
+            matches!(&record.kind, Some(Kind::LineClosed(closed))
+                if !matches!(closed.reason(), CloseReason::CallerHungUp | CloseReason::Lost))
+        })?;
+        let last_leg = self.log.frames.get_leg(u32::MAX);
+        let offset = self
+            .iter_clock_differences(log_indexes)
+            .filter_map(|(leg, offset)| (leg == last_leg).then_some(offset))
+            .min()?;
+        let sent_at = Timestamp::from_micros(close.client_clock_us.saturating_add_signed(offset));
+        Some(self.observation.count_frames_by(sent_at - FRAME_DURATION))
     }
 
     fn check_missing_frames(&mut self, frames: Range<usize>, has_logged_gap: bool) {
-        let mut delivered = self
-            .observation
-            .iter_delivered(frames.start as u32..frames.end as u32);
-        let Some(first) = delivered.next() else {
+        let observation = self.observation;
+        let (unconfirmed, delivered): (Vec<_>, Vec<_>) = observation
+            .iter_delivered(frames.start as u32..frames.end as u32)
+            .partition(|frame| {
+                observation
+                    .unconfirmed_frames
+                    .iter()
+                    .any(|range| range.contains(frame))
+            });
+        self.findings.checked.frames_unconfirmed += unconfirmed.len() as u64;
+        let (Some(&first), count) = (delivered.first(), delivered.len()) else {
             return;
         };
-        let count = 1 + delivered.count();
         let delivered_at = self.observation.get_delivery_time(first);
         let starts_in_gateway_fault = self.faults.gateway_faults.iter().any(|fault| {
             (fault.start - MAX_IN_FLIGHT_TIME..fault.end + GATEWAY_RECOVERY_TIME)
@@ -153,7 +171,7 @@ impl CallCheck<'_> {
             self.observation.digests.len(),
             self.observation.format_time(delivered_at),
             if starts_in_gateway_fault {
-                "the log shows no gap"
+                "the call kept its gateway"
             } else {
                 "no gateway had failed"
             }

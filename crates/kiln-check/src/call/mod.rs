@@ -3,11 +3,10 @@
 mod actions;
 mod audio;
 mod frames;
+mod held;
 mod replies;
 mod talk_over;
 mod words;
-
-use std::time::Duration;
 
 use kiln_protocol::record::StepCommitted;
 use kiln_protocol::record::record::Kind;
@@ -15,12 +14,7 @@ use kiln_protocol::record::record::Kind;
 use crate::findings::{Findings, ViolationKey};
 use crate::ledger::CallFacts;
 use crate::logged::LoggedCall;
-use crate::observation::{CallObservation, FaultHistory, HeardRun, Transport};
-
-/// After a gateway's fault ends, TCP retransmission and the carrier's reconnection take this long.
-const GATEWAY_RECOVERY_TIME: Duration = Duration::from_secs(5);
-/// A gateway's fence admits at most 80 ms of audio after its last contact with the controller.
-const MAX_HELD_FRAMES: u32 = 5;
+use crate::observation::{CallObservation, FaultHistory};
 
 impl Findings {
     /// Checks one finished call. `log` is `None` if the call has no log.
@@ -54,6 +48,7 @@ impl Findings {
             actions: check.collect_actions(&word_steps),
             unpaid_approval: check.describe_unpaid_approval(),
             last_decision: check.find_last_decision(),
+            has_finished_approval: check.has_finished_approval(),
         };
         self.checked.calls += 1;
         self.calls.push(facts);
@@ -91,22 +86,5 @@ impl<'a> CallCheck<'a> {
             Kind::StepCommitted(step) => Some(step),
             _ => None,
         })
-    }
-
-    /// Exempts `runs`, and counts them apart, if a faulty gateway can have held them past its fence.
-    fn exempt_held_audio<'r>(&mut self, runs: impl Iterator<Item = &'r HeardRun> + Clone) -> bool {
-        let frame_count: u32 = runs.clone().map(|run| run.frame_count).sum();
-        let is_in_fault = |run: &HeardRun| {
-            self.faults.gateway_faults.iter().any(|fault| {
-                (fault.start..fault.end + GATEWAY_RECOVERY_TIME).contains(&run.last_arrival)
-            })
-        };
-        let is_held = self.observation.transport == Transport::Carrier
-            && frame_count <= MAX_HELD_FRAMES
-            && runs.into_iter().all(is_in_fault);
-        if is_held {
-            self.findings.checked.frames_held_by_gateways += u64::from(frame_count);
-        }
-        is_held
     }
 }

@@ -6,6 +6,7 @@ use kiln_protocol::{FRAME_DURATION, Timestamp};
 
 use super::CallCheck;
 use super::frames::LogIndexes;
+use super::held::count_frames;
 use crate::findings::ViolationKey::TalkOvers;
 use crate::observation::{MAX_FRAME_INTERVAL, SpokenWord, WordKind};
 
@@ -30,14 +31,27 @@ impl CallCheck<'_> {
             let problem = match words.last() {
                 None => None,
                 Some(word) if frame_count <= word.frames.end => {
-                    self.describe_ongoing_speech(words, frame_count, started_at)
+                    let first_word = words
+                        .chunk_by(|previous, next| previous.frames.end >= next.frames.start)
+                        .next_back()
+                        .map_or(word, |speech| &speech[0]);
+                    let problem = self.describe_ongoing_speech(first_word, frame_count, started_at);
+                    let frames = first_word.frames.start..frame_count;
+                    if problem.is_some()
+                        && self.has_started_in_time(frames, ONGOING_SPEECH_FRAMES, log_indexes)
+                    {
+                        self.findings.checked.frames_held_after_fence +=
+                            u64::from(count_frames(burst.iter()));
+                        continue;
+                    }
+                    problem
                 }
                 Some(word) => {
                     self.describe_protected_pause(word, frame_count, started_at, log_indexes)
                 }
             };
             if let Some(problem) = problem
-                && !self.exempt_held_audio(burst.iter())
+                && !self.exempt_audio_held_by_gateway(burst.iter())
             {
                 self.report_violation(
                     TalkOvers,
@@ -49,13 +63,10 @@ impl CallCheck<'_> {
 
     fn describe_ongoing_speech(
         &self,
-        words: &[SpokenWord],
+        first_word: &SpokenWord,
         frame_count: u32,
         started_at: Timestamp,
     ) -> Option<String> {
-        let first_word = &words
-            .chunk_by(|previous, next| previous.frames.end >= next.frames.start)
-            .next_back()?[0];
         let mut delivered = self
             .observation
             .iter_delivered(first_word.frames.start..frame_count);

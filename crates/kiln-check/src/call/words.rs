@@ -1,5 +1,7 @@
 //! `words_lost`: compares the spoken words with the committed transcripts.
 
+use std::cmp::Reverse;
+
 use kiln_protocol::UNKNOWN_WORD;
 use kiln_protocol::record::{StepCommitted, Word};
 
@@ -19,12 +21,19 @@ impl<'a> CallCheck<'a> {
             .iter()
             .map(|word| log_indexes.map_range(word.frames.clone()))
             .collect();
-        let is_match = |index: usize, word: &Word| {
-            spoken_words[index].text.as_str() == word.text
-                && log_ranges[index].as_ref().is_some_and(|range| {
-                    range.start < word.end_frame && word.first_frame < range.end
+        // A word that a gap truncated may extend over a neighbour with the same text.
+        let count_shared_frames = |index: usize, word: &Word| {
+            log_ranges[index]
+                .as_ref()
+                .filter(|_| spoken_words[index].text.as_str() == word.text)
+                .map_or(0, |range| {
+                    range
+                        .end
+                        .min(word.end_frame)
+                        .saturating_sub(range.start.max(word.first_frame))
                 })
         };
+        let is_match = |index: usize, word: &Word| count_shared_frames(index, word) > 0;
         let mut word_steps = vec![None; spoken_words.len()];
         let (mut next_index, mut committed_end_frame) = (0, 0);
         for step in self.iter_steps() {
@@ -36,8 +45,9 @@ impl<'a> CallCheck<'a> {
                 .iter()
                 .filter(|word| word.text != UNKNOWN_WORD && !is_key_press(&word.text))
             {
-                let Some(index) =
-                    (next_index..spoken_words.len()).find(|&index| is_match(index, word))
+                let Some(index) = (next_index..spoken_words.len())
+                    .filter(|&index| is_match(index, word))
+                    .min_by_key(|&index| Reverse(count_shared_frames(index, word)))
                 else {
                     let problem = if (0..next_index).any(|index| is_match(index, word)) {
                         "twice or out of order"

@@ -1,5 +1,7 @@
 //! A small, correct history of one call that ends in a payout, as editable data.
 
+use std::time::Duration;
+
 use kiln_check::{
     CallObservation, FaultHistory, Findings, LoggedCall, Report, Transport, WordKind,
 };
@@ -34,6 +36,7 @@ pub struct History {
     transport: Transport,
     pub sent_frames: Vec<Option<Audio>>,
     pub acknowledged_count: u32,
+    pub unconfirmed_count: u32,
     /// Text, first frame and kind.
     pub spoken_words: Vec<(&'static str, u32, WordKind)>,
     pub approval_frame: Option<u32>,
@@ -43,6 +46,8 @@ pub struct History {
     pub records: Vec<Record>,
     pub ledger: Vec<LedgerEntry>,
     pub faults: FaultHistory,
+    /// The time from the client's fence to an agent frame's arrival.
+    pub downlink_delay: Duration,
 }
 
 pub fn get_frame_time(frame: u32) -> Timestamp {
@@ -55,6 +60,7 @@ impl History {
             transport,
             sent_frames: Vec::new(),
             acknowledged_count: FRAME_COUNT,
+            unconfirmed_count: 0,
             spoken_words: Vec::new(),
             approval_frame: Some(APPROVAL_FRAME),
             withdrawal_frame: None,
@@ -63,6 +69,7 @@ impl History {
             records: Vec::new(),
             ledger: Vec::new(),
             faults: FaultHistory::default(),
+            downlink_delay: Duration::ZERO,
         };
         let mut encoder = ScriptEncoder::new(1);
         for sequence in 0..FRAME_COUNT {
@@ -278,14 +285,16 @@ impl History {
             observation.record_caller_frame(get_frame_time(index), audio.as_ref());
         }
         observation.record_acknowledged(self.acknowledged_count);
+        observation.record_unconfirmed_frames(self.unconfirmed_count);
         self.spoken_words
             .sort_by_key(|(_, first_frame, _)| *first_frame);
         for (text, first_frame, kind) in self.spoken_words {
             observation.record_word(text.into(), first_frame, WORD_FRAMES, kind);
         }
-        self.approval_frame
-            .into_iter()
-            .for_each(|frame| observation.record_approval(frame));
+        if let Some(frame) = self.approval_frame {
+            observation.record_approval(frame);
+            observation.record_approval_end(frame + WORD_FRAMES);
+        }
         self.withdrawal_frame
             .into_iter()
             .for_each(|frame| observation.record_withdrawal(frame));
@@ -295,6 +304,17 @@ impl History {
                 &frame.content,
                 is_ingest.then_some(frame.envelope),
             );
+        }
+        for logged in &mut self.logged_frames {
+            let time = get_frame_time(logged.sequence) + self.downlink_delay;
+            if let Some(played) = self
+                .agent_frames
+                .iter()
+                .rfind(|frame| frame.arrived_at < time)
+            {
+                logged.played_epoch = played.envelope.0;
+                logged.played_frame_count = played.envelope.1 + 1;
+            }
         }
         let mut log = LoggedCall {
             call_id: CALL_ID,

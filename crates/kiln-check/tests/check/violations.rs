@@ -1,12 +1,14 @@
 //! Corruptions for every violation key, with the boundary at which each definition applies.
 
+use std::time::Duration;
+
 use kiln_check::ViolationKey::{self, *};
 use kiln_check::{PayoutCounts, Report, Transport, WordKind};
 use kiln_claims::api::LedgerEvent;
 use kiln_protocol::CallId;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::record::Kind;
-use kiln_protocol::record::{CloseReason, LineClosed};
+use kiln_protocol::record::{CloseReason, LineClosed, Record, TermStarted};
 
 use crate::history::*;
 
@@ -119,19 +121,155 @@ fn gateway_gap_is_exempt_only_if_logged_and_caused_by_a_fault() {
     }
 }
 
+fn close_line(history: &mut History, frame: u32, reason: CloseReason) {
+    let client_clock_us = history.get_client_clock(frame);
+    let record = history.records.last_mut().unwrap();
+    record.client_clock_us = client_clock_us;
+    record.kind = Some(Kind::LineClosed(LineClosed {
+        reason: reason.into(),
+    }));
+}
+
 #[test]
-fn frames_that_cross_the_agents_hang_up_are_exempt() {
-    for (reason, missing_count, expected) in [
-        (CloseReason::AgentHungUp, 5, None),
-        (CloseReason::AgentHungUp, 6, Some(FramesLost)),
-        (CloseReason::CallerHungUp, 1, Some(FramesLost)),
+fn gateway_fault_exempts_nothing_in_a_call_that_kept_its_gateway() {
+    let add_fault = |history: &mut History| {
+        history
+            .faults
+            .gateway_faults
+            .push(get_frame_time(800)..get_frame_time(1000))
+    };
+    assert_key_on(Transport::Carrier, Some(FramesLost), |history| {
+        add_fault(history);
+        history.logged_frames[900].flags = CallerFrame::LOST;
+    });
+    for (reason, expected) in [
+        (CloseReason::CallerHungUp, Some(FramesLost)),
+        (CloseReason::Lost, None),
     ] {
         assert_key_on(Transport::Carrier, expected, |history| {
-            history.logged_frames.truncate(1000 - missing_count);
-            history.records.last_mut().unwrap().kind = Some(Kind::LineClosed(LineClosed {
-                reason: reason.into(),
-            }));
+            add_fault(history);
+            history.logged_frames.truncate(900);
+            close_line(history, 1000, reason);
         });
+    }
+}
+
+#[test]
+fn only_frames_that_cross_the_agents_hang_up_are_exempt() {
+    for (reason, close_frame, uplink_delay_us, expected) in [
+        (CloseReason::AgentHungUp, 980, 0, None),
+        (CloseReason::AgentHungUp, 982, 0, Some(FramesLost)),
+        (CloseReason::AgentHungUp, 990, 200_000, None),
+        (CloseReason::CallerHungUp, 980, 0, Some(FramesLost)),
+    ] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history.logged_frames.truncate(980);
+            history.logged_frames[979].client_clock_us += uplink_delay_us;
+            close_line(history, close_frame, reason);
+        });
+    }
+}
+
+#[test]
+fn frames_left_in_the_send_queue_need_not_be_logged() {
+    for (unconfirmed_count, expected) in [(30, None), (20, None), (19, Some(FramesLost))] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history.logged_frames.truncate(980);
+            history.unconfirmed_count = unconfirmed_count;
+        });
+    }
+}
+
+#[test]
+fn committed_word_matches_the_spoken_word_that_it_overlaps_most() {
+    assert_key(None, |history| {
+        history.spoken_words.push(("the", 10, WordKind::Speech));
+        for index in 10..18 {
+            history.sent_frames[index] = None;
+            history.logged_frames[index].flags = CallerFrame::LOST;
+        }
+        history.get_step(1).words[0].first_frame = 18;
+    });
+}
+
+#[test]
+fn takeover_is_timed_from_the_resume_that_it_echoes() {
+    // The log stalled at frame 120, and the offer plays until frame 179.
+    for (clock_frame, expected) in [(119, None), (150, Some(StaleAudio)), (175, None)] {
+        assert_key(expected, |history| {
+            remove_confirmation(history);
+            let record = Record {
+                frame_count: 120,
+                client_clock_us: history.get_client_clock(clock_frame),
+                kind: Some(Kind::TermStarted(TermStarted {
+                    term: 2,
+                    ..Default::default()
+                })),
+            };
+            history.records[3] = record;
+        });
+    }
+}
+
+#[test]
+fn stale_audio_is_reported_apart_only_if_it_passed_the_fence_in_time() {
+    // The last frame of the offer arrives 400 ms after the cancellation.
+    for (transport, delay_ms, expected) in [
+        (Transport::Carrier, 340, None),
+        (Transport::Carrier, 280, Some(StaleAudio)),
+        (Transport::Ingest, 340, Some(StaleAudio)),
+    ] {
+        let report = assert_key_on(transport, expected, |history| {
+            history.downlink_delay = Duration::from_millis(delay_ms);
+            history.records[3].frame_count = 159;
+            history.records[3].client_clock_us = history.get_client_clock(159);
+        });
+        assert_eq!(
+            report.checked.frames_held_after_fence > 0,
+            expected.is_none()
+        );
+    }
+}
+
+#[test]
+fn talk_over_is_reported_apart_only_if_it_passed_the_fence_in_time() {
+    // The reply arrives 200 ms into her word.
+    for (transport, delay_ms, expected) in [
+        (Transport::Carrier, 100, None),
+        (Transport::Carrier, 80, Some(TalkOvers)),
+        (Transport::Ingest, 100, Some(TalkOvers)),
+    ] {
+        let report = assert_key_on(transport, expected, |history| {
+            history.downlink_delay = Duration::from_millis(delay_ms);
+            history
+                .spoken_words
+                .push(("also", CONFIRMATION_FRAME - 9, WordKind::Speech));
+        });
+        assert_eq!(
+            report.checked.frames_held_after_fence > 0,
+            expected.is_none()
+        );
+    }
+}
+
+#[test]
+fn approval_counts_once_its_turn_is_finished() {
+    for (first_frame, approved) in [
+        (FRAME_COUNT - WORD_FRAMES, 1),
+        (FRAME_COUNT - WORD_FRAMES + 1, 0),
+    ] {
+        let report = assert_key(None, |history| {
+            remove_confirmation(history);
+            history.records.truncate(3);
+            history.ledger.pop();
+            history.approval_frame = Some(first_frame);
+        });
+        let expected = PayoutCounts {
+            approved,
+            unfinished: 1 - approved,
+            ..Default::default()
+        };
+        assert_eq!(report.payouts, expected);
     }
 }
 
