@@ -27,15 +27,11 @@ impl Report {
             "valid": self.problems.is_empty(),
             "invalid_reasons": self.problems,
             "progress_failures": self.list_progress_failures(),
-            "calls": callers.calls,
             "processes": self.description.processes,
             "cpu_cores": self.describe_cpu(),
             "peak_memory_mib": self.describe_memory(),
-            "voice_to_voice_ms": describe_voice_to_voice(callers),
             "voice_to_voice_fault_ms": describe_latency(&callers.fault_turns.voice_to_voice),
             "answer_ms": describe_latency(&callers.steady_turns.answer),
-            "barge_in_silence_ms": describe_latency(&callers.steady_turns.barge_in_silence),
-            "dead_air_ms": describe_latency(&callers.steady_turns.dead_air),
             "frame_ack_ms": describe_latency(frame_ack),
             "frame_ack_fault_ms": describe_latency(&callers.frame_ack_fault),
             "failover_ms": describe_latency(failover),
@@ -43,8 +39,6 @@ impl Report {
             "leg_outage_ms": describe_latency(&callers.leg_outage),
             "admission_ms": describe_latency(&callers.admission),
             "refusal_ms": describe_latency(&callers.refusal),
-            "generator_lateness_ms": describe_latency(&callers.generator_lateness),
-            "turns": describe_turns(&callers.steady_turns),
             "payouts": self.totals.payouts,
             "speculation": self.describe_speculation(),
             "checked": self.totals.checked,
@@ -54,12 +48,11 @@ impl Report {
             "example_calls": self.totals.examples,
             "node_counters": cluster.counters,
         });
-        report["calls"]["mean_concurrent"] =
-            json!(callers.calls.connected_s / self.get_measured_s());
-        // Unanswered turns count in warm-up and under faults too.
-        report["turns"]["unanswered_rate"] =
-            json!(divide_counts(all_turns.unanswered, all_turns.count));
-        report["turns"]["whole_run_count"] = json!(all_turns.count);
+        if let Value::Object(fields) = describe_callers(callers, self.get_measured_s()) {
+            fields
+                .into_iter()
+                .for_each(|(key, value)| report[key] = value);
+        }
         report["faults"] = json!({"scheduled": self.totals.faults_scheduled, "applied": self.totals.faults_applied, "declared": self.totals.faults_declared});
         let pause_count = all_turns.sentence_pauses + all_turns.mid_sentence_pauses;
         report["speech"] = json!({
@@ -127,6 +120,25 @@ impl Report {
             "dead_work_share": divide_counts(stages.dead_us, stages.busy_us),
         })
     }
+}
+
+/// Builds the part of the report that applies to any server. `measured_s` is the time after warm-up.
+pub fn describe_callers(callers: &Metrics, measured_s: f64) -> Value {
+    let all_turns = callers.get_all_turns();
+    let mut report = json!({
+        "calls": callers.calls,
+        "voice_to_voice_ms": describe_voice_to_voice(callers),
+        "dead_air_ms": describe_latency(&callers.steady_turns.dead_air),
+        "barge_in_silence_ms": describe_latency(&callers.steady_turns.barge_in_silence),
+        "generator_lateness_ms": describe_latency(&callers.generator_lateness),
+        "turns": describe_turns(&callers.steady_turns),
+    });
+    report["calls"]["mean_concurrent"] = json!(callers.calls.connected_s / measured_s);
+    // Unanswered turns count in warm-up and under faults too.
+    report["turns"]["unanswered_rate"] =
+        json!(divide_counts(all_turns.unanswered, all_turns.count));
+    report["turns"]["whole_run_count"] = json!(all_turns.count);
+    report
 }
 
 fn describe_run(run: &RunTotals) -> Value {

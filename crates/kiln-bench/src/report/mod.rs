@@ -7,6 +7,7 @@ mod summary;
 use anyhow::{Context, Result, ensure};
 use kiln_check::Violation;
 
+pub use self::json::describe_callers;
 pub use self::measurements::Measurements;
 pub(crate) use self::measurements::{
     ClusterMetrics, Examples, RoleSample, RunDescription, Totals, UsageSample,

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use kiln_protocol::{Audio, FRAME_BYTES, Timestamp};
+use kiln_protocol::{Audio, FRAME_BYTES, FRAME_DURATION, Timestamp};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use serde::Deserialize;
@@ -167,16 +167,17 @@ impl MediaStream {
             };
             let message: GatewayMessage = serde_json::from_str(&text)?;
             if let Some(media) = message.media {
-                let mut audio = [0; FRAME_BYTES];
-                let byte_count = BASE64_STANDARD.decode_slice(media.payload, &mut audio)?;
+                let samples = BASE64_STANDARD.decode(media.payload)?;
+                let (frames, remainder) = samples.as_chunks();
                 ensure!(
-                    byte_count == FRAME_BYTES,
-                    "media payload has {byte_count} bytes, expected {FRAME_BYTES}"
+                    remainder.is_empty(),
+                    "media payload has {} bytes, expected a multiple of {FRAME_BYTES}",
+                    samples.len()
                 );
-                on_event(StreamEvent::AgentFrame(
-                    socket.get_ref().receive_time,
-                    audio,
-                ));
+                for (index, audio) in (0..).zip(frames) {
+                    let play_time = socket.get_ref().receive_time + FRAME_DURATION * index;
+                    on_event(StreamEvent::AgentFrame(play_time, *audio));
+                }
             }
             if let Some(mark) = message.mark {
                 self.send_event("mark", &mark.to_string())?;
