@@ -125,6 +125,8 @@ define_mergeable! {
         pub cut_offs: u64,
         /// Turns in which agent audio started between sentences or before a self-correction.
         pub early_starts: u64,
+        /// Turns in which agent audio started during one of the caller's words.
+        pub overlaps: u64,
         /// Number of turns whose reply belongs to this set; a fault can start in between.
         pub exchange_count: u64,
         /// Those of `exchange_count` whose reply had a gap.
@@ -227,6 +229,7 @@ impl TurnMetrics {
         self.count += 1;
         self.cut_offs += u64::from(turn.is_cut_off);
         self.early_starts += u64::from(turn.is_early_start);
+        self.overlaps += u64::from(turn.has_overlap);
         self.fillers += u64::from(turn.has_filler);
         self.unanswered += u64::from(turn.reply_delay.is_none());
         self.sentence_pauses += turn.sentence_pause_count;

@@ -14,7 +14,7 @@ use crate::line::{Line, Transit};
 use crate::metrics::Metrics;
 use crate::random::{convert_ms, derive_rng, derive_seed};
 use crate::schedule::{Period, Schedule};
-use crate::speech::{Boundary, TurnKind, Utterance, phrases};
+use crate::speech::{Boundary, TurnKind, Utterance, count_frames, phrases};
 use crate::timeline::{CallEvent, EndReason, Timeline};
 use crate::transport::{CallKey, Disconnection, Transport, TransportEvent, TransportEventKind};
 use crate::workload::Trunk;
@@ -205,7 +205,10 @@ impl<B: Behavior> Session<B> {
         {
             match (utterance.kind, utterance.words[..*index].last()) {
                 (TurnKind::Approval | TurnKind::WithdrawnApproval, None) => {
-                    self.observation.record_approval(self.sequence)
+                    self.observation.record_approval(self.sequence);
+                    self.observation.record_approval_end(
+                        self.sequence + count_frames(utterance.get_duration()),
+                    );
                 }
                 (TurnKind::WithdrawnApproval, Some(previous))
                     if previous.boundary == Boundary::Correction =>
@@ -252,6 +255,9 @@ impl<B: Behavior> Session<B> {
                 self.observation.record_acknowledged(*frame_count);
                 self.acknowledgements
                     .handle_acknowledgement(time, *frame_count, metrics);
+            }
+            TransportEventKind::FramesUnconfirmed(frame_count) => {
+                self.observation.record_unconfirmed_frames(*frame_count)
             }
             TransportEventKind::Resumed => {
                 self.acknowledgements.is_hit_by_fault |=
@@ -337,7 +343,9 @@ pub(crate) struct ClosingSession {
 
 impl ClosingSession {
     pub fn handle_event(&mut self, event: &TransportEvent, metrics: &mut Metrics) {
-        if let TransportEventKind::Acknowledged(frame_count) = event.kind {
+        if let TransportEventKind::FramesUnconfirmed(frame_count) = event.kind {
+            self.call.observation.record_unconfirmed_frames(frame_count);
+        } else if let TransportEventKind::Acknowledged(frame_count) = event.kind {
             self.call.observation.record_acknowledged(frame_count);
             self.acknowledgements.handle_acknowledgement(
                 event.time - self.run_start,

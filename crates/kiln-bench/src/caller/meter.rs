@@ -34,6 +34,7 @@ pub(crate) struct TurnMeasurement {
     pub dead_air: Duration,
     pub is_cut_off: bool,
     pub is_early_start: bool,
+    pub has_overlap: bool,
     pub has_stutter: bool,
     pub has_filler: bool,
     pub has_failover: bool,
@@ -65,6 +66,7 @@ impl TurnMeasurement {
             dead_air: Duration::ZERO,
             is_cut_off: false,
             is_early_start: false,
+            has_overlap: false,
             has_stutter: false,
             has_filler: false,
             has_failover: false,
@@ -264,7 +266,7 @@ impl TurnMeter {
                 turn.is_early_start = true;
                 timeline.push((time, CallEvent::EarlyStart));
             }
-            (Some(_), None) => {}
+            (Some(turn), None) => turn.has_overlap = true,
             (None, _) => self.note_dead_air(previous_time, time),
         }
     }

@@ -190,6 +190,7 @@ fn describe_turns(turns: &TurnMetrics) -> Value {
         "count": turns.count,
         "cut_off_rate": divide_counts(turns.cut_offs, turns.count),
         "early_start_rate": divide_counts(turns.early_starts, turns.count),
+        "overlap_rate": divide_counts(turns.overlaps, turns.count),
         "stutter_rate": divide_counts(turns.stutters, turns.exchange_count),
         "filler_rate": divide_counts(turns.fillers, turns.count),
         "unanswered_rate": divide_counts(turns.unanswered, turns.count),

@@ -19,6 +19,9 @@ use crate::target::TransportKind;
 /// A run whose generator is later than this at p99 is invalid.
 const MAX_LATENESS_MS: f64 = 20.0;
 
+/// Shorter replies would understate the load on `reasoning` and `tts`.
+const MIN_MEAN_REPLY_WORDS: f64 = 14.0;
+
 /// The overall result of a benchmark.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -188,12 +191,18 @@ impl Report {
                 ),
             ]);
         }
-        let failures = shares.into_iter().filter(|(share, limit, _)| share > limit);
-        failures
+        let failures = shares
+            .into_iter()
+            .filter(|(share, limit, _)| share > limit)
             .map(|(share, limit, meaning)| {
                 format!("{:.2}% {meaning} (limit {}%)", share * 100.0, limit * 100.0)
-            })
-            .collect()
+            });
+        let mean_words = divide_counts(turns.reply_words, turns.complete_replies);
+        let short_replies = (turns.complete_replies >= 100 && mean_words < MIN_MEAN_REPLY_WORDS)
+            .then(|| {
+                format!("replies averaged {mean_words:.1} words (minimum {MIN_MEAN_REPLY_WORDS})")
+            });
+        failures.chain(short_replies).collect()
     }
 }
 

@@ -85,6 +85,7 @@ fn write_figures(formatter: &mut Formatter<'_>, json: &Value) -> fmt::Result {
         "count",
         "cut_off_rate",
         "early_start_rate",
+        "overlap_rate",
         "stutter_rate",
         "filler_rate",
         "unanswered_rate",

@@ -166,3 +166,15 @@ fn insufficient_progress_is_reported_without_failing_the_run() {
     );
     assert_eq!(report.get_verdict(), Verdict::Passed);
 }
+
+#[test]
+fn short_replies_are_reported() {
+    let report = build_report(|part| {
+        let turns = &mut part.totals.callers.steady_turns;
+        (turns.complete_replies, turns.reply_words) = (100, 1390);
+    });
+    assert_eq!(
+        report.list_progress_failures(),
+        ["replies averaged 13.9 words (minimum 14)"]
+    );
+}

@@ -143,7 +143,7 @@ impl Draft<'_> {
             .into_iter()
             .chain(key_sentence)
         {
-            self.push_phrase(sentence);
+            self.push_phrase(sentence, self.composer.mid_sentence_pause_probability);
             let pause_frames = self.draw_pause(self.composer.sentence_pause_probability);
             self.set_boundary(Boundary::Sentence, pause_frames);
         }
@@ -159,7 +159,7 @@ impl Draft<'_> {
             // Flipping the lowest bit changes only the last digit.
             self.push_digits(number ^ 1);
             self.start_correction();
-            self.push_phrase(phrases::DIGIT_CORRECTION);
+            self.push_any_sentence(&[phrases::DIGIT_CORRECTION]);
         }
         self.push_digits(number);
     }
@@ -190,12 +190,12 @@ impl Draft<'_> {
 
     fn push_any_sentence(&mut self, sentences: &[&'static str]) {
         let sentence = choose_phrase(sentences, self.rng);
-        self.push_phrase(sentence);
+        self.push_phrase(sentence, self.composer.caller_type.pause_probability);
     }
 
-    fn push_phrase(&mut self, phrase: &str) {
+    fn push_phrase(&mut self, phrase: &str, pause_probability: f64) {
         for text in phrase.split_whitespace() {
-            let pause_frames = self.draw_pause(self.composer.mid_sentence_pause_probability);
+            let pause_frames = self.draw_pause(pause_probability);
             self.push_word(text, pause_frames);
         }
     }

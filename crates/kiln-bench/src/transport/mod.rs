@@ -104,6 +104,8 @@ pub enum TransportEventKind {
     },
     /// The network lost this many RTP packets before the next agent frame.
     AgentPacketsLost(u32),
+    /// The last frames sent, this many, may not have reached the gateway.
+    FramesUnconfirmed(u32),
     /// The call moved to another controller.
     Resumed,
     /// The carrier leg moved to another gateway.

@@ -202,12 +202,12 @@ impl TwilioTransport {
             return;
         };
         let now = read_clock();
-        if let Some(stream) = call
-            .stream
-            .take()
-            .filter(|_| !self.balancer.get_link(call.gateway_index).can_send())
-        {
-            self.partitioned_streams.push((call.gateway_index, stream));
+        if let Some(stream) = call.stream.take() {
+            let kind = TransportEventKind::FramesUnconfirmed(stream.count_unconfirmed_frames());
+            self.events.push_back(TransportEvent::new(key, kind));
+            if !self.balancer.get_link(call.gateway_index).can_send() {
+                self.partitioned_streams.push((call.gateway_index, stream));
+            }
         }
         let (attempt_count, first_attempt) = call.attempts.unwrap_or((0, now));
         let is_exhausted = if call.is_answered {

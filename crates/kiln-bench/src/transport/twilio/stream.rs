@@ -2,6 +2,7 @@
 
 use std::io::{self, Read, Write};
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -20,6 +21,8 @@ use crate::transport::timestamping::{enable_timestamps, receive_with_timestamp};
 
 const ACCOUNT_SID: &str = "AC00000000000000000000000000000000";
 const READ_BUFFER_BYTES: usize = 2048;
+/// No `media` message is shorter.
+const MIN_MEDIA_MESSAGE_BYTES: u32 = 360;
 /// The stream fails if this much output is waiting for the kernel.
 const MAX_WRITE_BUFFER_BYTES: usize = 64 * 1024;
 
@@ -214,6 +217,24 @@ impl MediaStream {
             .get_ref()
             .stream
             .shutdown(std::net::Shutdown::Write)?)
+    }
+
+    /// Returns an upper bound on the frames written that the gateway's TCP has not acknowledged.
+    #[allow(unsafe_code)]
+    pub fn count_unconfirmed_frames(&self) -> u32 {
+        let Some(socket) = &self.socket else { return 0 };
+        let mut byte_count: nix::libc::c_int = 0;
+        // SAFETY: the descriptor is open, and TIOCOUTQ writes one int or, on failure, nothing.
+        unsafe {
+            nix::libc::ioctl(
+                socket.get_ref().stream.as_raw_fd(),
+                nix::libc::TIOCOUTQ,
+                &raw mut byte_count,
+            )
+        };
+        (byte_count as u32)
+            .div_ceil(MIN_MEDIA_MESSAGE_BYTES)
+            .min(self.chunk_count as u32)
     }
 
     pub fn send_ping(&mut self) -> Result<()> {

@@ -1,0 +1,9 @@
+#!/usr/bin/env bash
+# Type-checks the Pipecat comparison, in its own environment because Pipecat pins many packages.
+set -euo pipefail
+environment=$(mktemp -d)
+trap 'rm -rf "$environment"' EXIT
+python3 -m venv "$environment"
+"$environment/bin/pip" install --quiet --disable-pip-version-check -r benches/pipecat_bot/requirements.txt
+cd benches
+mypy --strict --python-executable "$environment/bin/python" compare_pipecat.py pipecat_bot
