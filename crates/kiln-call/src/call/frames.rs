@@ -122,7 +122,7 @@ impl Call {
 
     pub(super) fn log_final_utterances(&mut self, context: &mut Context) {
         while let Some(utterance) = self.recognizer.pop_final() {
-            let is_backchannel = self.is_backchannel(&utterance);
+            let is_backchannel = utterance.is_backchannel();
             if !utterance.words.is_empty() && !is_backchannel {
                 self.silence.note_words();
             } else if !utterance.overlaps_agent {

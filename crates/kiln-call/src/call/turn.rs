@@ -7,15 +7,11 @@ use kiln_protocol::record::{PlayoutPosition, Word};
 use super::Call;
 use crate::Context;
 use crate::history::TurnText;
-use crate::policy::{MAX_WAIT_MS, Pause, lexicon};
-use crate::recognizer::Utterance;
-use crate::timing::{FRAME_MS, to_duration, to_frame_count};
+use crate::policy::{MAX_WAIT_MS, Pause};
+use crate::timing::{FRAME_MS, to_duration};
 
 /// Frames of a wait that may still be in transit when it ends.
 const FRAMES_IN_TRANSIT: u32 = 2;
-/// Over the agent's speech, only the final transcript can tell whether a sound this short is a
-/// backchannel.
-const MAX_BACKCHANNEL_FRAMES: u32 = to_frame_count(400);
 /// The shortest wait after a gap, in which the caller may have been in the middle of a sentence.
 const MIN_WAIT_AFTER_GAP_MS: u32 = 1_200;
 /// Speculation assumes this score until the detector answers.
@@ -52,23 +48,6 @@ pub(super) struct OpenTurn {
 }
 
 impl Call {
-    /// Returns whether the words of `utterance` only acknowledge the agent's speech.
-    pub(super) fn is_backchannel(&self, utterance: &Utterance) -> bool {
-        match utterance.words.as_slice() {
-            [] => false,
-            [word] if lexicon::is_acknowledgement(&word.text) => {
-                utterance.overlaps_agent && self.history.iter_turn_utterances().next().is_none()
-            }
-            words => words.iter().all(|word| lexicon::is_backchannel(&word.text)),
-        }
-    }
-
-    fn may_be_backchannel(&self, utterance: &Utterance) -> bool {
-        let is_short = utterance.sound_end_frame - utterance.first_frame <= MAX_BACKCHANNEL_FRAMES;
-        (is_short && utterance.overlaps_agent && !utterance.is_final)
-            || self.is_backchannel(utterance)
-    }
-
     /// Returns the open turn, if the caller has said a word since the last commit.
     pub(super) fn assess_turn(&mut self, context: &Context) -> Option<OpenTurn> {
         let mut text: Option<TurnText> = None;
@@ -107,7 +86,7 @@ impl Call {
             let is_recognized = utterance.recognized_end_frame >= utterance.sound_end_frame;
             is_at_pause &=
                 utterance.is_final || (is_recognized && utterance.silent_frame_count > 0);
-            if !self.may_be_backchannel(utterance) {
+            if !utterance.may_be_backchannel() {
                 let score = self
                     .recognizer
                     .get_score(utterance.first_frame)

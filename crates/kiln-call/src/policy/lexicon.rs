@@ -77,11 +77,6 @@ pub(crate) fn is_backchannel(word: &str) -> bool {
     )
 }
 
-/// Returns whether `word` is an acknowledgement over the agent's speech and a word elsewhere.
-pub(crate) fn is_acknowledgement(word: &str) -> bool {
-    matches!(word, "okay" | "ok" | "right" | "yeah" | "alright")
-}
-
 /// Returns whether `word` answers a yes/no question.
 pub(crate) fn is_polar_answer(word: &str) -> bool {
     matches!(

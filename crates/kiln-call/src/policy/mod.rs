@@ -21,9 +21,6 @@ pub const MAX_WAIT_MS: u32 = 4_200;
 /// The score that stands in for a missing one.
 const NEUTRAL_SCORE: f32 = 0.3;
 
-/// A score that outweighs the evidence of a short run of digits.
-const CONCLUSIVE_SCORE: f32 = 0.97;
-
 /// A caller whose pauses are over this many times the typical length gets a longer base wait.
 /// Smaller estimates are mostly sampling error.
 const MAX_UNSCALED_PAUSE: f32 = 1.5;
@@ -105,8 +102,8 @@ impl TurnSettings {
 
     fn resolve_preset(&self) -> (u32, f32) {
         let (base_wait_ms, min_confidence) = match self.preset {
-            Preset::Fast => (605, 0.14),
-            Preset::Balanced => (660, 0.34),
+            Preset::Fast => (600, 0.17),
+            Preset::Balanced => (660, 0.42),
             Preset::Conservative => (1_150, 0.55),
             Preset::SilenceTimer => (600, 0.5),
         };
@@ -177,15 +174,8 @@ impl TurnSettings {
         } else if digit_count.is_multiple_of(self.number_length) && !pause.has_gap {
             30.0
         } else {
-            // One digit is often an ordinary word, and a caller who is asked for the rest of a
-            // number may give the rest or start again.
-            let may_be_complete = match expected_kind {
-                AnswerKind::Digits => {
-                    digit_count == pause.expectation.digit_count && score >= CONCLUSIVE_SCORE
-                }
-                _ => digit_count == 1 && !pause.has_gap,
-            };
-            if may_be_complete { 0.25 } else { 0.0 }
+            // Even a single digit may begin a number.
+            0.0
         };
         let mut words = pause.transcript.split(' ');
         let dialogue_factor = match expected_kind {
@@ -213,10 +203,5 @@ fn count_trailing_digits(transcript: &str) -> u32 {
             count => digit_count += count + std::mem::take(&mut unknown_count),
         }
     }
-    // An unrecognized word before a lone digit may have begun a number.
-    if digit_count == 1 {
-        1 + unknown_count
-    } else {
-        digit_count
-    }
+    digit_count
 }

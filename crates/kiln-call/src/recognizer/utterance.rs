@@ -5,12 +5,14 @@ use kiln_protocol::record::{PlayoutPosition, Word};
 use kiln_protocol::worker::Transcript;
 use kiln_protocol::{Audio, Timestamp};
 
+use crate::policy::lexicon;
 use crate::request::Requester;
-use crate::timing::{Wakeup, compute_stage_backoff, to_duration};
+use crate::timing::{Wakeup, compute_stage_backoff, to_duration, to_frame_count};
 use crate::{Context, Output, RequestBody, RequestId};
 
 /// The most frames in one message to `asr`.
 const MAX_MESSAGE_FRAMES: usize = 400;
+const MAX_BACKCHANNEL_FRAMES: u32 = to_frame_count(400);
 
 #[derive(Debug)]
 pub(crate) struct Utterance {
@@ -66,6 +68,21 @@ impl Utterance {
             replay_at: Timestamp::MAX,
             replay_count: 0,
         }
+    }
+
+    /// Returns whether the words only acknowledge the agent's speech.
+    pub fn is_backchannel(&self) -> bool {
+        !self.words.is_empty()
+            && self
+                .words
+                .iter()
+                .all(|word| lexicon::is_backchannel(&word.text))
+    }
+
+    /// Returns whether the words are a backchannel, or the final transcript may yet show one.
+    pub fn may_be_backchannel(&self) -> bool {
+        let is_short = self.sound_end_frame - self.first_frame <= MAX_BACKCHANNEL_FRAMES;
+        (is_short && self.overlaps_agent && !self.is_final) || self.is_backchannel()
     }
 
     pub fn has_stream(&self, id: RequestId) -> bool {

@@ -46,6 +46,21 @@ fn reply_resumes_when_the_final_transcript_retracts_a_barge_in() {
 }
 
 #[test]
+fn lone_word_over_a_reply_begins_the_next_transcript() {
+    let mut session = Session::start_with_open_claim();
+    session.say_sentence("the floor is ruined");
+    session.send_silence(2_500);
+    session.say_words("right", 0.01, WordKind::Speech);
+    session.send_silence(800);
+    session.take_turn("behind the door");
+    assert_eq!(
+        session.get_last_turn().input.transcript,
+        "right behind the door"
+    );
+    session.finish_call();
+}
+
+#[test]
 fn history_holds_exactly_the_words_that_were_heard() {
     for offset_ms in (1_100..4_600).step_by(60) {
         let mut session = Session::start_with_open_claim();

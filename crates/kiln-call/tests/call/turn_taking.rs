@@ -42,6 +42,8 @@ fn agent_waits_four_seconds_after_a_function_word_or_inside_a_number() {
     let cases = [
         ("it came through the", WordKind::Speech),
         ("the floor is ruined and/end", WordKind::Speech),
+        ("one", WordKind::InsideNumber),
+        ("my number is four", WordKind::InsideNumber),
         ("um", WordKind::Speech),
         ("my number is four one", WordKind::InsideNumber),
         (
