@@ -207,6 +207,9 @@ impl Call {
             return self.recognizer.end_utterance(&mut self.requester, context);
         }
         self.recognizer.abort_all(context);
+        while let Some(parked) = self.actions.poll_unanswered() {
+            self.append_record(parked, context);
+        }
         if self.actions.is_empty() {
             self.append_record(
                 Kind::CallClosed(CallClosed {

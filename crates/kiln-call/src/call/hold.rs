@@ -20,11 +20,6 @@ impl Call {
             let record = (self.actions)
                 .poll_holds(|word_end_frame| self.judge_hold(word_end_frame, &mut wakeup, context))
                 .or_else(|| {
-                    self.phase
-                        .is_line_closed()
-                        .then(|| self.actions.poll_unanswered())?
-                })
-                .or_else(|| {
                     self.actions
                         .poll_requests(&mut self.requester, &mut wakeup, context)
                 });

@@ -187,6 +187,16 @@ fn hang_up_before_the_commit_pays_only_a_complete_approval() {
 }
 
 #[test]
+fn second_approval_just_before_the_hang_up_is_paid() {
+    let mut session = Session::start_at_approval();
+    session.send_silence(1_000);
+    assert_contains(&session.take_turn("the floor is ruined"), "Do you approve?");
+    session.approve_payout();
+    assert_eq!(session.finish_call(), 1);
+    assert_eq!(session.list_payout_statuses(), [Withdrawn, Succeeded]);
+}
+
+#[test]
 fn lost_call_parks_a_held_payout() {
     let mut session = Session::start_at_approval();
     session.send_silence(1_000);
