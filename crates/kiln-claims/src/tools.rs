@@ -96,13 +96,37 @@ pub fn build_request(call: ToolCall) -> Option<Request> {
 
 /// Converts the claims system's response to the attempt's outcome.
 pub fn parse_response(response: Response) -> ToolOutcome {
-    // A proxy's error page says nothing about an earlier attempt, so only JSON is definite.
-    let is_json = serde_json::from_str::<serde_json::Value>(&response.body)
-        .is_ok_and(|body| body.is_object());
+    // A proxy's error says nothing about an earlier attempt, so only the API's own is definite.
+    let body: serde_json::Value = serde_json::from_str(&response.body).unwrap_or_default();
     match response.status {
-        200 | 201 if is_json => ToolOutcome::Succeeded(response.body),
-        400 | 404 if is_json => ToolOutcome::Rejected(response.body),
+        200 | 201 if body.is_object() => ToolOutcome::Succeeded(response.body),
+        400 | 404 if body["error"].is_string() => ToolOutcome::Rejected(response.body),
         413 | 422 => ToolOutcome::NeedsOperator,
         _ => ToolOutcome::Retry,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_claims_systems_own_error_is_a_rejection() {
+        let parse_not_found = |body: &str| {
+            parse_response(Response {
+                status: 404,
+                body: body.into(),
+            })
+        };
+        assert!(matches!(
+            parse_not_found(r#"{"error":"no offer"}"#),
+            ToolOutcome::Rejected(_)
+        ));
+        for body in [r#"{"message":"no route"}"#, "<html>", "[]"] {
+            assert!(
+                matches!(parse_not_found(body), ToolOutcome::Retry),
+                "{body}"
+            );
+        }
     }
 }

@@ -205,6 +205,10 @@ impl Step<'_> {
     }
 
     fn request_topic(&mut self, topic: Topic, words: &Words) {
+        // She has just heard the offer, so another lookup would only delay her approval.
+        if topic == Topic::Payout && self.state.payout == Payout::Interrupted {
+            return;
+        }
         match self.state.get_claim() {
             Some(claim) if self.state.topics.is_empty() => {
                 let query = ClaimQuery {

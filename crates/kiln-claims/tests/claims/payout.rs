@@ -79,7 +79,7 @@ fn objection_in_the_hold_withdraws_the_payout() {
 
 #[test]
 fn other_words_in_the_hold_need_a_new_approval() {
-    for turn in ["the dog is fine", "goodbye", "<unk>"] {
+    for turn in ["the dog is fine", "goodbye", "<unk>", "can i get a payout"] {
         let mut call = start_in_interrupted_hold();
         assert_eq!(
             call.say_turn(turn).question,
