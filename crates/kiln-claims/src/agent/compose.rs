@@ -106,9 +106,8 @@ impl Step<'_> {
             Phase::VerifyingPolicy => ("One moment, finding that policy.", Open),
             Phase::AwaitingDescription => ("What happened?", Description),
             Phase::OpeningClaim => ("One moment, opening your claim.", Open),
-            Phase::ClaimOpen(_) if state.payout == Payout::Committed => {
-                ("One moment, arranging your payment.", Open)
-            }
+            // This plays in the hold, where a barge-in costs her a new approval.
+            Phase::ClaimOpen(_) if state.payout == Payout::Committed => ("One moment.", Open),
             Phase::ClaimOpen(_) if !state.topics.is_empty() => ("One moment while I check.", Open),
             Phase::ClaimOpen(_) => ("Is there anything else?", Open),
         };
