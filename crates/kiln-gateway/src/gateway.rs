@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 use tokio::sync::mpsc;
 
+use crate::admission::Admission;
 use crate::call::{Call, Context};
 use crate::leg::{CallSource, CarrierState, Command, LegEvent, LegId, LegOutcome};
 use crate::media::Media;
@@ -43,10 +44,7 @@ pub(crate) struct Gateway {
     ports: PortPool,
     /// Sockets that reached their read limit for one iteration.
     unfinished_sockets: Vec<Token>,
-    max_calls: usize,
-    max_calls_per_second: u32,
-    /// The start of the current second, and the new calls in it.
-    rate_window: (Timestamp, u32),
+    admission: Admission,
 }
 
 impl Gateway {
@@ -76,9 +74,7 @@ impl Gateway {
             indexes_by_handle: Vec::new(),
             ports: PortPool::new(rtp_ip, settings.sip.rtp_ports),
             unfinished_sockets: Vec::new(),
-            max_calls: settings.max_calls,
-            max_calls_per_second: settings.max_calls_per_second,
-            rate_window: (Timestamp::ZERO, 0),
+            admission: Admission::new(settings),
         }
     }
 
@@ -126,8 +122,10 @@ impl Gateway {
                 }
             }
             self.context.driver.flush(&mut self.node, now);
+            let ended_at = read_clock();
+            self.admission.record_iteration(now, ended_at);
             if self.commands.is_empty() && self.unfinished_sockets.is_empty() {
-                std::thread::sleep(now + TICK - read_clock());
+                std::thread::sleep(now + TICK - ended_at);
             }
         }
         drop((self.calls, self.commands));
@@ -236,9 +234,11 @@ impl Gateway {
         events: mpsc::Sender<LegEvent>,
     ) {
         let (handle, credentials) = match source {
-            CallSource::New { .. } if !self.admit_call(now) => {
+            CallSource::New { .. }
+                if self.node.is_draining() || !self.admission.admit_call(now, self.calls.len()) =>
+            {
                 self.context.metrics.refused_count += 1;
-                return drop(events.try_send(LegEvent::Ended(LegOutcome::Refused)));
+                return drop(events.try_send(LegEvent::Ended(LegOutcome::GatewayFull)));
             }
             CallSource::New { caller_number } => (
                 self.context
@@ -271,17 +271,6 @@ impl Gateway {
             .resize(self.indexes_by_handle.len().max(handle.index() + 1), 0);
         self.indexes_by_handle[handle.index()] = index;
         self.indexes_by_leg.insert(leg_id, index);
-    }
-
-    /// Applies the gateway's own limits. The controllers make the admission decision.
-    fn admit_call(&mut self, now: Timestamp) -> bool {
-        if now - self.rate_window.0 >= Duration::from_secs(1) {
-            self.rate_window = (now, 0);
-        }
-        self.rate_window.1 += 1;
-        self.rate_window.1 <= self.max_calls_per_second
-            && self.calls.len() < self.max_calls
-            && !self.node.is_draining()
     }
 
     fn configure_rtp(
@@ -376,9 +365,9 @@ impl Gateway {
     fn publish_status(&self, now: Timestamp) {
         let client = &self.context.driver.client;
         let controller_count = client.count_live_controllers(now);
-        self.signalling
-            .link
-            .set_capacity(client.has_capacity(now) && self.calls.len() < self.max_calls);
+        self.signalling.link.set_capacity(
+            client.has_capacity(now) && self.admission.has_capacity(self.calls.len()),
+        );
         let mut status = NodeStatus {
             is_ready: controller_count > 0,
             ..Default::default()
@@ -389,6 +378,9 @@ impl Gateway {
         status
             .gauges
             .insert("live_controllers".to_owned(), controller_count as f64);
+        status
+            .gauges
+            .insert("gateway_utilization".to_owned(), self.admission.utilization);
         self.context.metrics.write_status(&mut status);
         client.metrics().write_status(&mut status);
         self.node.publish_status(status);

@@ -83,7 +83,10 @@ pub(crate) struct StartedCall {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LegOutcome {
+    /// The cluster has no room for the call.
     Refused,
+    /// This gateway has no room for the call, but another may.
+    GatewayFull,
     /// The call is over; hang up unless the carrier already has.
     Completed,
     /// The call ended because Kiln failed, and a transfer has already been tried.

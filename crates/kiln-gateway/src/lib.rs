@@ -4,6 +4,7 @@
 //! each call (`call`). HTTP and SIP signalling run on a Tokio thread, where a task controls its
 //! call through a `leg::Leg`. `docs/telephony.md` describes the external behaviour.
 
+mod admission;
 mod call;
 #[cfg(test)]
 mod fuzz;

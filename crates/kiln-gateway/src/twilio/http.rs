@@ -169,10 +169,7 @@ impl Server {
                 twiml::parse_credentials(call_id, token).ok_or(StatusCode::NOT_FOUND)
             };
             match head.uri.path().split('/').collect::<Vec<_>>()[..] {
-                ["", "twilio", "voice"] => webhooks
-                    .answer_call(&form, &stream_url)
-                    .await
-                    .ok_or(StatusCode::BAD_REQUEST),
+                ["", "twilio", "voice"] => webhooks.answer_call(&form, &stream_url).await,
                 ["", "twilio", "reconnect", call_id, token] => Ok(webhooks
                     .reconnect_call(parse(call_id, token)?, &form, &stream_url)
                     .await),

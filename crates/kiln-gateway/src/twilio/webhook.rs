@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
+use hyper::StatusCode;
 use kiln_client::CallCredentials;
 use kiln_protocol::CallId;
 use kiln_protocol::record::CloseReason;
@@ -59,16 +60,22 @@ impl Webhooks {
         }
     }
 
-    /// Opens a call and returns the TwiML, or `None` if `From` is missing or too long.
-    pub async fn answer_call(self: Arc<Self>, form: &Form, stream_url: &str) -> Option<String> {
-        let mut leg = self
-            .link
-            .start_leg(build_new_source(form.get_field("From")?)?)
-            .await;
-        Some(match leg.wait_until_started().await {
-            Ok(call) => self.connect_stream(leg, call.credentials, stream_url),
-            Err(_) => twiml::REJECT.to_owned(),
-        })
+    /// Opens a call and returns the TwiML. A 503 makes the load balancer try another gateway.
+    pub async fn answer_call(
+        self: Arc<Self>,
+        form: &Form,
+        stream_url: &str,
+    ) -> Result<String, StatusCode> {
+        let source = form
+            .get_field("From")
+            .and_then(build_new_source)
+            .ok_or(StatusCode::BAD_REQUEST)?;
+        let mut leg = self.link.start_leg(source).await;
+        match leg.wait_until_started().await {
+            Ok(call) => Ok(self.connect_stream(leg, call.credentials, stream_url)),
+            Err(LegOutcome::GatewayFull) => Err(StatusCode::SERVICE_UNAVAILABLE),
+            Err(_) => Ok(twiml::REJECT.to_owned()),
+        }
     }
 
     /// Answers the redirect that follows the end of a stream, on any gateway.

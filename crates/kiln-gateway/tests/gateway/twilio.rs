@@ -163,14 +163,16 @@ fn call_carries_audio_gaps_keys_marks_and_clear() {
 
 #[test]
 fn overload_and_the_call_rate_limit_reject_the_call() {
-    for (is_full, max_calls_per_second) in [(true, 1000), (false, 0)] {
+    for (is_full, max_calls_per_second, expected) in
+        [(true, 1000, "<Reject"), (false, 0, "HTTP/1.1 503")]
+    {
         let mut cluster = Cluster::start();
         cluster.lock_controller().is_full = is_full;
         cluster.settings.max_calls_per_second = max_calls_per_second;
         assert!(
             Twilio::default()
                 .post_form(&cluster.start_gateway(), "/twilio/voice", VOICE_FORM)
-                .contains("<Reject")
+                .contains(expected)
         );
     }
 }
