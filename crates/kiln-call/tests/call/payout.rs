@@ -133,7 +133,7 @@ fn suppressed_silence_counts_only_once_the_carrier_confirms_it() {
         let start = session.get_time();
         session.send_silence(20);
         session.send_frames(Silence, CallerFrame::SUPPRESSED, 5_000);
-        assert_contains(&session.get_heard_text(start), "payment");
+        assert_contains(&session.get_heard_text(start), "One moment");
         assert!(!session.is_payout_released());
         session.send_frame(Silence, CallerFrame::SUPPRESSED | flag, 0);
         session.send_frames(Silence, CallerFrame::SUPPRESSED, 2_000);
