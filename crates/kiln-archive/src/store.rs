@@ -319,14 +319,22 @@ impl Archive {
         Ok(self.block_on(operation)?)
     }
 
+    /// Creates the marker. A second creation must fail, or the store would overwrite tombstones.
     fn put_marker(&self) -> Result<(), Error> {
-        self.block_on(self.put_conditionally(
-            &MARKER_PATH.into(),
-            "Kiln call archive\n".into(),
-            PutMode::Create,
-        ))
-        .map(drop)
-        .map_err(|error| Error::Unavailable(error.to_string()))
+        let create_marker = || {
+            self.block_on(self.put_conditionally(
+                &MARKER_PATH.into(),
+                "Kiln call archive\n".into(),
+                PutMode::Create,
+            ))
+            .map_err(|error| Error::Unavailable(error.to_string()))
+        };
+        if create_marker()? && create_marker()? {
+            return Err(Error::Unavailable(
+                "the server ignores `If-None-Match` on PUT".to_owned(),
+            ));
+        }
+        Ok(())
     }
 
     fn block_on<T>(&self, future: impl Future<Output = T>) -> T {

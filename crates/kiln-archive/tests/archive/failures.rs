@@ -50,3 +50,24 @@ fn invalid_setting_is_named_and_the_secret_is_not_printed() {
     ));
     assert!(!format!("{settings:?}").contains("kiln-test-secret"));
 }
+
+#[test]
+fn server_without_conditional_puts_is_refused() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime
+        .block_on(tokio::net::TcpListener::bind("127.0.0.1:0"))
+        .unwrap();
+    let s3 = create_s3_settings(format!("http://{}", listener.local_addr().unwrap()));
+    let router = axum::Router::new().fallback(|_body: Bytes| async { [("etag", "\"1\"")] });
+    runtime.spawn(async { axum::serve(listener, router).await });
+
+    let archive = Archive::open(&Settings {
+        s3: Some(s3),
+        ..Settings::default()
+    })
+    .unwrap();
+    let error = archive
+        .put_manifest(&make_manifest(make_call_id(1), "record"))
+        .unwrap_err();
+    assert!(error.to_string().contains("If-None-Match"), "{error}");
+}
