@@ -15,8 +15,8 @@ use crate::CallHandle;
 /// The heartbeat interval with streams. It adds to the age of the controller's stamps.
 const ACTIVE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
 const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-/// Longer than one TCP retransmission, which takes at least 200 ms on Linux.
-const SILENCE_THRESHOLD: Duration = Duration::from_millis(220);
+/// Eight of the controller's heartbeats.
+const SILENCE_THRESHOLD: Duration = Duration::from_millis(160);
 /// The size at which a batch is completed and another is started.
 const BATCH_BYTES: usize = 256 * 1024;
 const BATCH_CONTROL_COUNT: usize = 256;
@@ -27,6 +27,8 @@ pub(crate) struct Connection<Id> {
     /// The call on each stream. A detached or released stream has none.
     pub streams: Slab<Option<CallHandle>>,
     pub last_received_at: Timestamp,
+    /// Until this time, messages may be the backlog of a pause or a partition.
+    pub backlog_until: Timestamp,
     /// The controller's last report, less the opens sent since.
     pub free_call_count: u32,
     pub is_draining: bool,
@@ -47,6 +49,7 @@ impl<Id> Connection<Id> {
             zone,
             streams: Slab::new(),
             last_received_at: Timestamp::ZERO,
+            backlog_until: Timestamp::ZERO,
             free_call_count: u32::MAX,
             is_draining: false,
             suspect_until: Timestamp::ZERO,

@@ -33,7 +33,7 @@ impl Default for ClientSettings {
         Self {
             batch_interval: Duration::from_millis(4),
             playout_lead: Duration::ZERO,
-            silent_controller_timeout: Duration::from_millis(220),
+            silent_controller_timeout: Duration::from_millis(160),
             live_controller_timeout: Duration::from_millis(2500),
             takeover_timeout: Duration::from_secs(4),
             open_timeout: Duration::from_secs(2),

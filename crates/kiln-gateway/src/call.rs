@@ -105,13 +105,9 @@ impl Call {
         match event {
             ClientEvent::AgentFrame { audio, .. } => {
                 self.last_agent_frame_at = now;
-                let result = self.media.play_frame(now, &audio);
-                self.handle_media_result(now, context, result);
+                self.media.play_frame(now, &audio);
             }
-            ClientEvent::AudioCancelled { .. } => {
-                let result = self.media.clear_audio();
-                self.handle_media_result(now, context, result);
-            }
+            ClientEvent::AudioCancelled { .. } => self.media.clear_audio(now),
             ClientEvent::Acknowledged { frame_count, .. } => {
                 self.acknowledged_frame_count = frame_count;
                 if self
@@ -177,7 +173,7 @@ impl Call {
             Command::StartTransfer => self.start_transfer(now),
             Command::FailTransfer => self.fail_transfer(now, context),
             Command::Close(reason) => self.close(now, context, reason),
-            Command::Redirect => drop(self.start_handover(now, context)),
+            Command::Redirect => drop(self.start_handover(now)),
             Command::CompleteHandover if !self.has_started => {
                 context.driver.client.start_adoption(now, self.handle)
             }
@@ -245,11 +241,10 @@ impl Call {
     }
 
     /// Starts to move the call. For SIP, returns the request to send to another gateway.
-    pub fn start_handover(&mut self, now: Timestamp, context: &mut Context) -> Option<Adopt> {
+    pub fn start_handover(&mut self, now: Timestamp) -> Option<Adopt> {
         match &mut self.media {
             Media::Twilio(stream) => {
-                let result = stream.start_close(now);
-                self.handle_media_result(now, context, result);
+                stream.start_close(now);
                 None
             }
             Media::Rtp(_) if !self.carrier_state.is_empty() => {
@@ -274,7 +269,7 @@ impl Call {
 
     pub fn handle_timeout(&mut self, now: Timestamp, context: &mut Context) {
         self.timeline.handle_timeout(now);
-        let mut result = self.media.handle_timeout(now, &mut self.timeline);
+        let result = self.media.handle_timeout(now, &mut self.timeline);
         if let Phase::Apologizing { next_index, due_at } = self.phase
             && due_at <= now
         {
@@ -285,7 +280,7 @@ impl Call {
                 next_index: next_index + 1,
                 due_at: due_at + FRAME_DURATION,
             };
-            result = result.and_then(|()| self.media.play_frame(now, audio));
+            self.media.play_frame(now, audio);
         }
         self.handle_media_result(now, context, result);
     }

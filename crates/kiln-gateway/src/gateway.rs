@@ -1,16 +1,16 @@
 //! The event loop: it routes sockets, commands and ingest events to the calls.
 
 mod drain;
+mod isolation;
 
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use kiln_client::{CallCredentials, ClientDriver, ClientEvent, ClientSettings};
 use kiln_net::{Event, Node, read_clock};
-use kiln_protocol::ingest::Adopt;
 use kiln_protocol::node::{NodeStatus, Service};
 
-use kiln_protocol::{Audio, Message, Timestamp};
+use kiln_protocol::{Audio, Timestamp};
 use mio::Token;
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -27,6 +27,8 @@ use crate::{Listeners, Settings};
 
 /// The minimum duration of an iteration, so that a wake-up handles many packets.
 const TICK: Duration = Duration::from_millis(2);
+/// Enough to empty a full RTP socket, which may hold the last frames of a call that is closing.
+const MAX_READS_BEFORE_CLOSE: usize = 32;
 const TIMER_INTERVAL: Duration = Duration::from_millis(10);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -45,6 +47,7 @@ pub(crate) struct Gateway {
     /// Sockets that reached their read limit for one iteration.
     unfinished_sockets: Vec<Token>,
     admission: Admission,
+    isolation: isolation::Isolation,
 }
 
 impl Gateway {
@@ -75,6 +78,7 @@ impl Gateway {
             ports: PortPool::new(rtp_ip, settings.sip.rtp_ports),
             unfinished_sockets: Vec::new(),
             admission: Admission::new(settings),
+            isolation: Default::default(),
         }
     }
 
@@ -97,11 +101,17 @@ impl Gateway {
             self.node
                 .poll(deadline.min(self.context.driver.poll_timeout()))?;
             let now = read_clock();
-            for token in std::mem::take(&mut self.unfinished_sockets) {
-                self.read_socket(now, token, true);
-            }
+            self.read_unfinished_sockets(now);
             while let Some(event) = self.node.next_event() {
                 self.handle_node_event(now, event);
+            }
+            if commands
+                .iter()
+                .any(|(_, command)| matches!(command, Command::Close(_)))
+            {
+                for _ in 0..MAX_READS_BEFORE_CLOSE {
+                    self.read_unfinished_sockets(now);
+                }
             }
             for (leg_id, command) in commands.drain(..) {
                 self.handle_command(now, leg_id, command);
@@ -115,6 +125,7 @@ impl Gateway {
             if now >= next_status_at {
                 next_status_at = now + STATUS_INTERVAL;
                 self.publish_status(now);
+                self.check_isolation(now);
                 if self.node.is_draining()
                     && self.advance_drain(now, drain.get_or_insert_with(|| drain::Drain::new(now)))
                 {
@@ -138,30 +149,18 @@ impl Gateway {
             Some(Event::Socket {
                 token, is_closed, ..
             }) => self.read_socket(now, token, is_closed),
-            // A draining gateway offers its SIP calls directly.
             Some(Event::Message {
                 connection,
                 service: Service::Admin,
                 payload,
-            }) => match Adopt::decode(payload) {
-                Ok(Adopt {
-                    call_id,
-                    resume_token,
-                    carrier_state,
-                    handover_attempt,
-                }) => {
-                    self.handle_adoption_request(
-                        CallCredentials {
-                            call_id,
-                            resume_token,
-                        },
-                        &carrier_state,
-                        handover_attempt,
-                    );
-                }
-                Err(_) => self.node.close(connection),
-            },
+            }) => self.handle_peer_message(now, connection, payload),
             _ => {}
+        }
+    }
+
+    fn read_unfinished_sockets(&mut self, now: Timestamp) {
+        for token in std::mem::take(&mut self.unfinished_sockets) {
+            self.read_socket(now, token, true);
         }
     }
 

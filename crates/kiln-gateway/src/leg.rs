@@ -104,6 +104,7 @@ pub(crate) struct MediaLink {
     node: NodeHandle,
     next_leg_id: Arc<AtomicU64>,
     has_capacity: Arc<AtomicBool>,
+    is_cut_off: Arc<AtomicBool>,
 }
 
 impl MediaLink {
@@ -115,6 +116,7 @@ impl MediaLink {
                 node,
                 next_leg_id: Arc::default(),
                 has_capacity: Arc::default(),
+                is_cut_off: Arc::default(),
             },
             receiver,
         )
@@ -138,6 +140,15 @@ impl MediaLink {
     /// Returns whether a new call would probably be admitted.
     pub fn has_capacity(&self) -> bool {
         self.has_capacity.load(Ordering::Relaxed) && !self.is_draining()
+    }
+
+    /// Returns whether every request, even for an existing call, should go to another gateway.
+    pub fn is_unavailable(&self) -> bool {
+        self.is_draining() || self.is_cut_off.load(Ordering::Relaxed)
+    }
+
+    pub fn set_cut_off(&self, is_cut_off: bool) {
+        self.is_cut_off.store(is_cut_off, Ordering::Relaxed);
     }
 
     pub fn set_capacity(&self, has_capacity: bool) {

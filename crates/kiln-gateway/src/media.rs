@@ -24,20 +24,18 @@ pub(crate) enum Media {
 }
 
 impl Media {
-    pub fn play_frame(&mut self, now: Timestamp, audio: &Audio) -> Result<(), MediaEnd> {
+    pub fn play_frame(&mut self, now: Timestamp, audio: &Audio) {
         match self {
             Self::None => {}
-            Self::Twilio(stream) => stream.play_frame(now, audio)?,
+            Self::Twilio(stream) => stream.play_frame(now, audio),
             Self::Rtp(session) => session.play_frame(now, audio),
         }
-        Ok(())
     }
 
     /// Discards audio that the carrier has queued. RTP has no such request.
-    pub fn clear_audio(&mut self) -> Result<(), MediaEnd> {
-        match self {
-            Self::Twilio(stream) => stream.clear_audio(),
-            Self::None | Self::Rtp(_) => Ok(()),
+    pub fn clear_audio(&mut self, now: Timestamp) {
+        if let Self::Twilio(stream) = self {
+            stream.clear_audio(now);
         }
     }
 

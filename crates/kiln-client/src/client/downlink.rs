@@ -17,6 +17,10 @@ use crate::{CallCredentials, CallHandle, CallOutcome, ClientEvent, MAX_STAMP_AGE
 /// resume of the call, up to eight times, because the cause may be common to all controllers.
 const LATE_AUDIO_TIMEOUT: Duration = Duration::from_millis(400);
 
+/// An `Adopt` that may be this old is ignored, because the controller will have asked another
+/// gateway by now. The controller repeats a request that still stands.
+const ADOPTION_LIFETIME: Duration = Duration::from_millis(700);
+const BACKLOG_DURATION: Duration = Duration::from_millis(200);
 /// One or two delay spikes are not a reason to move, however far apart they are.
 const MIN_REWIND_COUNT: u32 = 3;
 
@@ -34,6 +38,12 @@ impl<Id: Copy + Eq> Client<Id> {
             return Ok(());
         };
         let connection = &mut self.connections[connection_index];
+        if connection.last_received_at != Timestamp::ZERO
+            && now - connection.last_received_at >= ADOPTION_LIFETIME
+        {
+            connection.backlog_until = now + BACKLOG_DURATION;
+        }
+        let is_backlog = now < connection.backlog_until;
         connection.last_received_at = now;
         connection.free_call_count = downlink.free_call_count.unwrap_or(u32::MAX);
         connection.is_draining = downlink.is_draining();
@@ -68,7 +78,7 @@ impl<Id: Copy + Eq> Client<Id> {
         for control in downlink.controls.iter().filter(is_ending) {
             self.handle_control(now, connection_index, control);
         }
-        for adoption in &downlink.adoptions {
+        for adoption in downlink.adoptions.iter().filter(|_| !is_backlog) {
             self.push_event(ClientEvent::AdoptionRequested {
                 credentials: copy_credentials(adoption.call_id, &adoption.resume_token),
                 carrier_state: adoption.carrier_state.clone(),

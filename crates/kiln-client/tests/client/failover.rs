@@ -68,7 +68,7 @@ fn general_overload_moves_calls_at_a_limited_rate() {
 
 #[test]
 fn short_stall_of_one_connection_or_long_stall_of_every_connection_moves_no_call() {
-    for (silent_count, frame_count) in [(1, 8), (3, 100)] {
+    for (silent_count, frame_count) in [(1, 5), (3, 100)] {
         let mut harness = Harness::new(3, 10);
         let calls = harness.open_calls(1);
         for index in 0..silent_count {

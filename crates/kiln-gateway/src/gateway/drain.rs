@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use kiln_net::{ConnectionId, Lane};
 use kiln_protocol::Timestamp;
+use kiln_protocol::ingest::GatewayMessage;
+use kiln_protocol::ingest::gateway_message::Kind;
 use kiln_protocol::node::{Role, Service};
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
@@ -50,7 +52,9 @@ impl Gateway {
         }
         if now >= drain.reconnect_at {
             drain.reconnect_at = now + RETRY_INTERVAL;
-            self.reconnect_peers(drain);
+            for peer in std::mem::replace(&mut drain.peers, self.connect_peers()) {
+                self.node.close(peer);
+            }
         }
         let min_silence = if elapsed < LONG_SILENCE_PERIOD {
             LONG_SILENCE
@@ -81,31 +85,33 @@ impl Gateway {
             *attempt_count += 1;
             *retry_at = now + RETRY_INTERVAL;
             let mut request = None;
-            self.update_call(now, index, |call, context| {
-                request = call.start_handover(now, context)
-            });
+            self.update_call(now, index, |call, _| request = call.start_handover(now));
             if let Some(mut request) = request {
                 request.handover_attempt = Some(*attempt_count);
-                self.node.send(*peer, Lane::Bulk, &request);
+                self.node.send(
+                    *peer,
+                    Lane::Bulk,
+                    &GatewayMessage {
+                        kind: Some(Kind::Handover(request)),
+                    },
+                );
             }
         }
         false
     }
 
-    fn reconnect_peers(&mut self, drain: &mut Drain) {
-        for peer in drain.peers.drain(..) {
-            self.node.close(peer);
-        }
+    /// Connects to every other gateway that is not known to be down, or to all if all are.
+    pub(super) fn connect_peers(&mut self) -> Vec<ConnectionId> {
         let mut members = self.node.members().to_vec();
         members.retain(|member| {
-            member.role() == Role::Gateway
-                && !member.is_down
-                && member.name != self.node.member().name
+            member.role() == Role::Gateway && member.name != self.node.member().name
         });
-        drain.peers.extend(
-            members
-                .iter()
-                .map(|member| self.node.connect(&member.address, Service::Admin)),
-        );
+        if members.iter().any(|member| !member.is_down) {
+            members.retain(|member| !member.is_down);
+        }
+        members
+            .iter()
+            .map(|member| self.node.connect(&member.address, Service::Admin))
+            .collect()
     }
 }

@@ -186,6 +186,33 @@ impl Negotiation {
     }
 }
 
+/// Returns the SDP in a body of `content_type`, which may be one part of a multipart body.
+pub(super) fn extract_description(content_type: &str, body: &[u8]) -> Option<Vec<u8>> {
+    let is_sdp = |value: &str| {
+        value
+            .trim()
+            .to_ascii_lowercase()
+            .starts_with("application/sdp")
+    };
+    if is_sdp(content_type) {
+        return Some(body.to_vec());
+    }
+    let (_, boundary) = content_type
+        .split(';')
+        .filter_map(|parameter| parameter.split_once('='))
+        .find(|(name, _)| name.trim().eq_ignore_ascii_case("boundary"))?;
+    let delimiter = format!("--{}", boundary.trim().trim_matches('"'));
+    String::from_utf8_lossy(body)
+        .split(&delimiter)
+        .find_map(|part| {
+            let (head, content) = part.split_once("\r\n\r\n")?;
+            let mut headers = head.lines().filter_map(|line| line.split_once(':'));
+            headers
+                .any(|(name, value)| name.eq_ignore_ascii_case("Content-Type") && is_sdp(value))
+                .then(|| format!("{}\r\n", content.trim_end()).into_bytes())
+        })
+}
+
 struct Stream {
     remote: RemoteMedia,
     crypto: Option<(u32, SrtpKey)>,
@@ -272,9 +299,14 @@ fn parse_rtcp_address(value: &str, default_ip: IpAddr) -> Option<SocketAddr> {
     ))
 }
 
-/// Parses `tag suite inline:key[|lifetime]`. Key indexes and session parameters are not supported.
+/// Parses `tag suite inline:key[|lifetime]`. Key indexes (MKI) are not supported, nor any session
+/// parameter but the window size hint.
 fn parse_crypto(value: &str) -> Option<(u32, SrtpKey)> {
-    let [tag, suite, key_parameters] = value.split_whitespace().collect::<Vec<_>>()[..] else {
+    let [tag, suite, key_parameters] = value
+        .split_whitespace()
+        .filter(|field| !field.starts_with("WSH="))
+        .collect::<Vec<_>>()[..]
+    else {
         return None;
     };
     let key_information = key_parameters

@@ -26,6 +26,9 @@ use super::session_timer::SessionTimer;
 use super::transport::Protocol;
 use crate::leg::{CallSource, Command, Leg, LegEvent, LegOutcome};
 
+/// How long RTP is still accepted after a BYE, which may have overtaken it.
+const LAST_PACKET_DELAY: std::time::Duration = std::time::Duration::from_millis(150);
+
 /// What a replacement gateway needs to continue the dialog.
 #[derive(Clone, Deserialize, Serialize)]
 pub(crate) struct SessionState {
@@ -203,8 +206,9 @@ impl Session {
                     .transfer
                     .take()
                     .map_or(CloseReason::CallerHungUp, |transfer| transfer.reason);
-                self.close_call(reason).await;
                 send_reply(transaction, StatusCode::OK, None);
+                tokio::time::sleep(LAST_PACKET_DELAY).await;
+                self.close_call(reason).await;
             }
             _ => send_capabilities(transaction),
         }

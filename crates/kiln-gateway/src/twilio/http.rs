@@ -24,7 +24,7 @@ use super::signature::verify_signature;
 use super::socket::Socket;
 use super::webhook::{Form, Webhooks};
 use super::{TwilioStream, twiml};
-use crate::leg::MediaLink;
+use crate::leg::{HANDOVER_DELAY, MediaLink};
 use crate::signalling::{HANDSHAKE_TIMEOUT, start_tcp_listener};
 use crate::{TwilioSettings, tls};
 
@@ -123,7 +123,7 @@ impl Server {
     ) -> Result<Response<String>, StatusCode> {
         match (request.method(), request.uri().path()) {
             // A full gateway stays healthy, because it still serves redirects.
-            (&Method::GET, "/twilio/health") if self.link.is_draining() => {
+            (&Method::GET, "/twilio/health") if self.link.is_unavailable() => {
                 Err(StatusCode::SERVICE_UNAVAILABLE)
             }
             (&Method::GET, "/twilio/health") => Ok(build_status_response(StatusCode::OK)),
@@ -159,7 +159,12 @@ impl Server {
             &format!("{}{path_and_query}", self.get_base_url(&head.headers)?),
             &form.0,
         )?;
-        if self.link.is_draining() {
+        if head.uri.path() != "/twilio/voice" {
+            // The call's previous gateway may be alive, with frames in flight. hyper also drops this future
+            // here if the client has left, so a request that waited out a pause cannot take back a call.
+            tokio::time::sleep(HANDOVER_DELAY).await;
+        }
+        if self.link.is_unavailable() {
             return Err(StatusCode::SERVICE_UNAVAILABLE);
         }
         let (webhooks, stream_url) = (self.webhooks.clone(), self.get_stream_url(&head.headers)?);

@@ -26,7 +26,11 @@ impl Read for EdgeTriggeredStream {
 
 impl Write for EdgeTriggeredStream {
     fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
-        self.stream.write(buffer)
+        match self.stream.write(buffer) {
+            // A read reports the failure, after the audio that arrived before it.
+            Err(error) if error.kind() != ErrorKind::WouldBlock => Ok(buffer.len()),
+            result => result,
+        }
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -142,7 +142,9 @@ impl TwilioStream {
                 Ok(Message::Text(text)) => self.handle_message(now, &text, timeline, metrics)?,
                 Ok(_) => {}
                 Err(error) if is_would_block(&error) => {
-                    return check_write(self.websocket.flush()).map(|()| false);
+                    // Output that would block stays buffered until the socket is writable.
+                    let _ = self.websocket.flush();
+                    return Ok(false);
                 }
                 Err(_) => return Err(MediaEnd::Disconnected),
             }
@@ -150,30 +152,34 @@ impl TwilioStream {
         Ok(true)
     }
 
-    pub fn play_frame(&mut self, now: Timestamp, audio: &Audio) -> Result<(), MediaEnd> {
+    pub fn play_frame(&mut self, now: Timestamp, audio: &Audio) {
         self.playout = Playout::Playing { last_frame_at: now };
         let mut buffer = [0; ENCODED_FRAME_BYTES];
         let payload = STANDARD.encode(audio, buffer.as_mut_slice().as_out());
-        self.send_message(&[
-            br#""event":"media","media":{"payload":""#,
-            payload,
-            br#""}}"#,
-        ])
+        self.send_message(
+            now,
+            &[
+                br#""event":"media","media":{"payload":""#,
+                payload,
+                br#""}}"#,
+            ],
+        )
     }
 
-    pub fn clear_audio(&mut self) -> Result<(), MediaEnd> {
+    pub fn clear_audio(&mut self, now: Timestamp) {
         // `clear` also echoes a pending mark, which the new state ignores.
         if std::mem::replace(&mut self.playout, Playout::Empty) == Playout::Empty {
-            return Ok(());
+            return;
         }
-        self.send_message(&[br#""event":"clear"}"#])
+        self.send_message(now, &[br#""event":"clear"}"#])
     }
 
     /// Starts the closing handshake. Audio is still read until Twilio completes it.
-    pub fn start_close(&mut self, now: Timestamp) -> Result<(), MediaEnd> {
+    pub fn start_close(&mut self, now: Timestamp) {
         self.is_closing = true;
         self.expires_at = self.expires_at.min(now + CLOSE_TIMEOUT);
-        check_write(self.websocket.close(None))
+        // If the close frame cannot be written, the stream ends at `expires_at`.
+        let _ = self.websocket.close(None);
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp) -> Result<(), MediaEnd> {
@@ -186,11 +192,15 @@ impl TwilioStream {
         self.playout = Playout::Marked { sent_at: now };
         self.mark_count += 1;
         let name = self.mark_count.to_string();
-        self.send_message(&[
-            br#""event":"mark","mark":{"name":""#,
-            name.as_bytes(),
-            br#""}}"#,
-        ])
+        self.send_message(
+            now,
+            &[
+                br#""event":"mark","mark":{"name":""#,
+                name.as_bytes(),
+                br#""}}"#,
+            ],
+        );
+        Ok(())
     }
 
     pub fn poll_timeout(&self) -> Timestamp {
@@ -256,9 +266,9 @@ impl TwilioStream {
         Some(())
     }
 
-    fn send_message(&mut self, parts: &[&[u8]]) -> Result<(), MediaEnd> {
+    fn send_message(&mut self, now: Timestamp, parts: &[&[u8]]) {
         if self.is_closing {
-            return Ok(());
+            return;
         }
         self.send_buffer
             .extend_from_slice(self.message_prefix.as_bytes());
@@ -266,10 +276,13 @@ impl TwilioStream {
             self.send_buffer.extend_from_slice(part);
         }
         let text = Utf8Bytes::try_from(self.send_buffer.split()).expect("every part is UTF-8");
-        match self.websocket.send(Message::Text(text)) {
-            // The next read reports a failed socket, after any audio and `stop` that preceded it.
-            Err(tungstenite::Error::Io(_)) => Ok(()),
-            result => check_write(result),
+        if self
+            .websocket
+            .send(Message::Text(text))
+            .is_err_and(|error| !is_would_block(&error))
+        {
+            // The bounded write buffer is full.
+            self.start_close(now);
         }
     }
 }
@@ -283,14 +296,6 @@ impl Drop for TwilioStream {
 
 fn is_would_block(error: &tungstenite::Error) -> bool {
     matches!(error, tungstenite::Error::Io(error) if error.kind() == ErrorKind::WouldBlock)
-}
-
-/// A write that would block stays in the WebSocket's bounded buffer until the next flush.
-fn check_write(result: tungstenite::Result<()>) -> Result<(), MediaEnd> {
-    match result {
-        Err(error) if !is_would_block(&error) => Err(MediaEnd::Disconnected),
-        _ => Ok(()),
-    }
 }
 
 #[cfg(test)]

@@ -14,9 +14,7 @@ use tokio::time::timeout;
 
 use super::message::CustomParameters;
 use super::{TwilioStream, twiml};
-use crate::leg::{
-    CallSource, CarrierState, Command, HANDOVER_DELAY, Leg, LegEvent, LegOutcome, MediaLink,
-};
+use crate::leg::{CallSource, CarrierState, Command, Leg, LegEvent, LegOutcome, MediaLink};
 use crate::signalling::MAX_CALLER_NUMBER_LENGTH;
 
 /// The time from a webhook's response to its stream's `start`.
@@ -85,8 +83,6 @@ impl Webhooks {
         form: &Form,
         stream_url: &str,
     ) -> String {
-        // The previous gateway may be alive, with frames in flight.
-        tokio::time::sleep(HANDOVER_DELAY).await;
         let mut leg = self
             .link
             .start_leg(CallSource::Adopted(credentials.clone()))

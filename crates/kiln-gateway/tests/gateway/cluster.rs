@@ -45,7 +45,7 @@ pub struct Cluster {
     pub settings: Settings,
     state: Arc<Mutex<ControllerState>>,
     seeds: Vec<Member>,
-    nodes: Vec<NodeHandle>,
+    pub nodes: Vec<NodeHandle>,
 }
 
 impl Cluster {

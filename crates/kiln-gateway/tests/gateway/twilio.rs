@@ -310,3 +310,19 @@ fn drain_closes_the_stream_and_leaves_the_call_open() {
             .contains("<Connect>")
     );
 }
+
+#[test]
+fn gateway_that_reaches_no_other_node_gives_up_its_streams() {
+    let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut stream, redirect) = twilio.start_call(&cluster, &gateways[1]);
+    for node in &cluster.nodes[..2] {
+        node.request_drain();
+    }
+    assert_eq!(stream.receive_audio(), None);
+    assert!(
+        twilio
+            .post_form(&gateways[1], &redirect, VOICE_FORM)
+            .starts_with("HTTP/1.1 503")
+    );
+}

@@ -99,3 +99,13 @@ fn srtp_session_cannot_be_downgraded_and_its_keys_are_not_serialized() {
     );
     assert!(!serde_json::to_string(&negotiation).unwrap().contains("key"));
 }
+
+#[test]
+fn description_is_found_in_a_multipart_body() {
+    let body = b"--b\r\nContent-Type: application/isup\r\n\r\n\xff\x00\r\n--b\r\ncontent-type: application/sdp\r\n\r\nv=0\r\n\r\n--b--\r\n";
+    assert_eq!(
+        extract_description("multipart/mixed; boundary=\"b\"", body).unwrap(),
+        b"v=0\r\n"
+    );
+    assert_eq!(extract_description("text/plain", body), None);
+}

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::{Input, Session, SessionState, is_success};
 use crate::leg::CarrierState;
 use crate::rtp::RtpParameters;
+use crate::sip::sdp::extract_description;
 use crate::sip::server::{send_reply, wait_for_request};
 use crate::sip::session_timer::{MIN_INTERVAL_SECONDS, SessionTimer};
 use crate::sip::{ALLOWED_METHODS, CALL_ID_HEADER, build_header};
@@ -31,17 +32,15 @@ impl SessionState {
         }
         if !request.body.is_empty() {
             let content_type = request.header_value("Content-Type").unwrap_or_default();
-            if !content_type
-                .to_ascii_lowercase()
-                .starts_with("application/sdp")
-            {
-                return Err((
-                    StatusCode::UnsupportedMediaType,
-                    build_header("Accept", "application/sdp"),
-                ));
-            }
+            let description =
+                extract_description(&content_type, &request.body).ok_or_else(|| {
+                    (
+                        StatusCode::UnsupportedMediaType,
+                        build_header("Accept", "application/sdp"),
+                    )
+                })?;
             self.negotiation
-                .apply_remote_description(&request.body)
+                .apply_remote_description(&description)
                 .map_err(|error| {
                     (
                         StatusCode::NotAcceptableHere,
