@@ -11,6 +11,8 @@ use crate::wire::{Body, CallIds};
 
 /// How long a granted fence counts as activity if its term does not start.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A silent writer whose connection is open may only be short of CPU, and adoption parks payouts.
+const OPEN_CONNECTION_TIMEOUT_FACTOR: u32 = 3;
 /// Doubles with each report of a call, up to `MAX_REPORT_INTERVAL`.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(3);
@@ -62,9 +64,19 @@ impl Replica {
         } else {
             Duration::from_millis(self.settings.orphan_timeout_ms)
         };
+        let writer_timeout = Duration::from_millis(self.settings.writer_timeout_ms);
         let is_alive = |connection| {
-            self.iter_live_writers(now)
-                .any(|writer| writer.connection == connection)
+            self.writers.iter().any(|writer| {
+                writer.connection == connection
+                    && now
+                        <= writer.heard_at
+                            + writer_timeout
+                                * if writer.is_closed {
+                                    1
+                                } else {
+                                    OPEN_CONNECTION_TIMEOUT_FACTOR
+                                }
+            })
         };
         now < activity.requested_at + timeout && activity.connection.is_none_or(is_alive)
     }

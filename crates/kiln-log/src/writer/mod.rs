@@ -388,7 +388,7 @@ impl Writer {
     }
 
     /// Frees `handle` and drops its queued events. A call without a durable close record and
-    /// without another writer becomes an orphan.
+    /// without another writer becomes an orphan. Entries that are not yet durable may be dropped.
     pub fn release_call(&mut self, handle: CallHandle) {
         let Some(call) = self.calls.try_remove(handle.index()) else {
             return;
@@ -398,7 +398,12 @@ impl Writer {
         if let Some(mut tail) = call.tail
             && (tail.has_unannounced_commit() || tail.has_unsent_entries())
         {
-            tail.encode_unsent(call.key, &mut group.batch, tail.sent_at);
+            // Entries that were held back by congestion could exceed the message size limit.
+            if group.batch.is_full() && tail.sent_count.is_some() {
+                tail.encode_keepalive(call.key, &mut group.batch, tail.sent_at);
+            } else {
+                tail.encode_unsent(call.key, &mut group.batch, tail.sent_at);
+            }
             // The key is stale, but it makes `poll_timeout` request a flush of the batch.
             self.urgent_calls.push(call.key);
         }

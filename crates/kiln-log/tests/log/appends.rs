@@ -104,3 +104,26 @@ fn group_with_two_draining_replicas_finishes_calls_but_opens_none() {
     }
     cluster.finish_call(owner);
 }
+
+#[test]
+fn releasing_congested_calls_does_not_build_an_unbounded_batch() {
+    let mut cluster = Cluster::start(8);
+    let owners = [(); 50].map(|()| cluster.open_call(WRITERS[0]));
+    cluster.sync_probabilities = [0.0; 3];
+    cluster.stream_entries(&owners, 3000);
+    cluster.captured_messages = Some(Vec::new());
+    owners
+        .into_iter()
+        .for_each(|owner| cluster.release_call(owner));
+    cluster.run_for(100);
+    let byte_count = cluster
+        .captured_messages
+        .iter()
+        .flatten()
+        .map(bytes::Bytes::len)
+        .max();
+    assert!(
+        byte_count < Some(200 << 10),
+        "a message has {byte_count:?} bytes"
+    );
+}
