@@ -1,0 +1,149 @@
+"""A caller's behaviour in one call. She reacts only to the audio that reaches her."""
+
+import random
+from collections.abc import Iterator
+
+from history import Call, PlayedFrame, SentFrame, SpokenWord, read_clock_us
+from scripted_audio import REPLY, Epoch, decode_word, encode_noise, encode_silence, encode_word
+
+DIGITS = "zero one two three four five six seven eight nine".split()
+FUNCTION_WORDS = set("a an the my your our their and or but because um uh".split())
+# No phrase has this word, so a committed transcript with it came from a partial one.
+MISHEARING = "misheard"
+PHRASES = {
+    "description": [
+        "a pipe burst and flooded my kitchen",
+        "the storm damaged our roof",
+        "water ruined the floor because um the boiler leaked",
+    ],
+    "payout": ["i'd like the payout", "can i get a payout"],
+    "question": ["what is the status", "am i covered"],
+    "approval": ["yes", "yes i approve", "go ahead"],
+    "conditional": ["yes if it is more"],
+    "refusal": ["no", "no don't pay"],
+    "objection": ["wait", "wait not that account", "no don't pay"],
+    "backchannel": ["mm-hmm"],
+    "goodbye": ["that's all goodbye"],
+}
+# A partial transcript may invert the answer to an offer.
+INVERSE_MISHEARINGS = {"no": "yes", "wait": "yes", "yes": "no"}
+DEAD_AIR_FRAME_COUNT = 600
+
+
+class Caller:
+    def __init__(self, call: Call, rng: random.Random) -> None:
+        self.call = call
+        self.rng = rng
+        self.heard_words: list[str] = []
+        self.heard_frame_count = 0
+        self.silent_frame_count = 0
+        self.intent = "policy"
+        self.frames = self.generate_call()
+
+    def produce_frame(self) -> bytes | None:
+        """Record and return the next frame, or None once she leaves the call."""
+        audio = next(self.frames, None)
+        if audio is not None:
+            self.call.sent.append(SentFrame(read_clock_us(), audio))
+        return audio
+
+    def play_frame(self, audio: bytes, epoch: Epoch | None, earliest_us: int) -> None:
+        word = decode_word(audio)
+        if word is None:
+            self.call.protocol_errors.append("an agent frame is not scripted audio")
+            return
+        if epoch is None and word.kind == REPLY:
+            epoch = word.epoch
+        self.call.played.append(PlayedFrame(earliest_us, read_clock_us(), epoch, word))
+        self.silent_frame_count = 0
+        self.heard_frame_count += 1
+        if word.position == word.length - 1:
+            self.heard_words.append(word.text.lower())
+
+    def generate_call(self) -> Iterator[bytes]:
+        while True:
+            yield from self.generate_listening()
+            self.intent = self.choose_intent()
+            if self.intent != "approval":
+                yield from self.generate_turn(self.intent)
+                continue
+            behaviour = self.rng.choices(
+                ["approval", "objection", "refusal", "conditional", "hang_up", "abandon"],
+                [40, 30, 8, 6, 10, 6],
+            )[0]
+            is_approval = behaviour not in ("refusal", "conditional")
+            yield from self.generate_turn("approval" if is_approval else behaviour)
+            if behaviour in ("objection", "hang_up", "abandon"):
+                # Half of the delays are within 100 ms of the end of the 150-frame hold.
+                low, high = self.rng.choice([(5, 200), (145, 155)])
+                yield from generate_silence(self.rng.randint(low, high))
+                if behaviour != "objection":
+                    self.call.outcome = "hung_up" if behaviour == "hang_up" else "abandoned"
+                    return
+                yield from self.generate_turn("objection")
+
+    def generate_listening(self) -> Iterator[bytes]:
+        """Yield frames until the agent has asked a question, or until she barges in."""
+        reaction = self.rng.choices(["none", "barge_in", "backchannel", "noise"], [6, 2, 1, 1])[0]
+        reaction_frame_count = self.rng.randint(10, 260)
+        response_frame_count = self.rng.randint(8, 35)
+        while self.silent_frame_count < DEAD_AIR_FRAME_COUNT:
+            has_question = bool(self.heard_words) and self.heard_words[-1].endswith("?")
+            if has_question and self.silent_frame_count >= response_frame_count:
+                return
+            if self.heard_frame_count >= reaction_frame_count:
+                if reaction == "barge_in":
+                    return
+                if reaction == "backchannel":
+                    yield from self.generate_words("backchannel")
+                if reaction == "noise":
+                    yield from (encode_noise() for _ in range(10))
+                reaction = "none"
+            self.silent_frame_count += 1
+            yield encode_silence()
+
+    def choose_intent(self) -> str:
+        text = " ".join(self.heard_words)
+        if "reference" in text:
+            return self.rng.choice(["goodbye", "payout", "question"])
+        if "approve" in text or "settlement" in text:
+            return "approval"
+        if "happened" in text or "i found" in text:
+            return "description"
+        if "policy number" in text or "digit" in text:
+            return "policy"
+        if "anything else" in text or "claim is" in text:
+            return self.rng.choices(["payout", "question"], [5, 1])[0]
+        return self.intent
+
+    def generate_turn(self, intent: str) -> Iterator[bytes]:
+        yield from self.generate_words(intent)
+        self.heard_words.clear()
+        self.heard_frame_count = self.silent_frame_count = 0
+
+    def generate_words(self, intent: str) -> Iterator[bytes]:
+        if intent == "policy":
+            words = [DIGITS[int(digit)] for digit in self.call.policy_number]
+        else:
+            words = self.rng.choice(PHRASES[intent]).split()
+        for index, text in enumerate(words):
+            is_last = index == len(words) - 1
+            protects_pause = not is_last and (intent == "policy" or text in FUNCTION_WORDS)
+            # A protected pause must hold even if the turn detector is wrong about it.
+            has_high_score = is_last or (protects_pause and self.rng.random() < 0.3)
+            score = self.rng.uniform(0.9, 1) if has_high_score else self.rng.uniform(0, 0.1)
+            is_misheard = self.rng.random() < (0.4 if is_last else 0.05)
+            mishearing = INVERSE_MISHEARINGS.get(text, MISHEARING) if is_misheard else ""
+            length = self.rng.randint(11, 18)
+            first = len(self.call.sent)
+            self.call.words.append(
+                SpokenWord(text, first, first + length, intent, index == 0, is_last, protects_pause)
+            )
+            for position in range(length):
+                yield encode_word(text, mishearing, position, length, score)
+            if protects_pause and self.rng.random() < 0.15:
+                yield from generate_silence(self.rng.choice([15, 25, 40, 60, 90, 180]))
+
+
+def generate_silence(frame_count: int) -> Iterator[bytes]:
+    return (encode_silence() for _ in range(frame_count))

@@ -1,0 +1,102 @@
+"""Checks that the caller's frames and words are in the log."""
+
+import itertools
+from collections.abc import Iterator
+
+from history import Call, History, SpokenWord
+
+# A gateway that fails loses the frames that it has not yet had acknowledged.
+GATEWAY_IN_FLIGHT_US = 500_000
+CALL_LOST_TIMEOUT_US = 10_000_000
+HANG_UP_IN_FLIGHT_FRAME_COUNT = 25
+LOST_OR_SUPPRESSED = 3
+
+
+def check_frames(call: Call, history: History) -> Iterator[str]:
+    if call.transport == "twilio":
+        yield from check_carrier_frames(call, history)
+        return
+    if not call.acknowledged_count <= len(call.logged) <= len(call.sent):
+        yield (
+            f"{len(call.logged)} frames are logged, {call.acknowledged_count} acknowledged "
+            f"and {len(call.sent)} sent"
+        )
+    for sequence, (sent, logged) in enumerate(zip(call.sent, call.logged, strict=False)):
+        if logged != (0, sequence, 0, sent.sent_us, sent.audio):
+            yield f"logged frame {sequence} differs from the sent frame"
+            return
+
+
+def check_carrier_frames(call: Call, history: History) -> Iterator[str]:
+    """Every frame written to an open stream is logged, unless that stream's gateway failed."""
+    indexes = call.map_sent_to_logged()
+    received = [i for i, frame in enumerate(call.logged) if not frame.flags & LOST_OR_SUPPRESSED]
+    if [index for index in indexes if index is not None] != received:
+        yield "the log has changed, repeated or reordered frames"
+    leg_starts = {record["frame_count"] for record in call.get_records("leg_started")}
+    for (first, gateway), (end, _) in itertools.pairwise([*call.streams, (len(call.sent), "")]):
+        for is_missing, group in itertools.groupby(range(first, end), lambda i: indexes[i] is None):
+            run = list(group)
+            if is_missing and not is_loss_exempt(call, history, gateway, run[0]):
+                yield f"frames {run[0]} to {run[-1]}, sent to {gateway}, are not logged"
+    pairs = [(sent, logged) for sent, logged in enumerate(indexes) if logged is not None]
+    for (previous_sent, previous_logged), (sent, logged) in itertools.pairwise(pairs):
+        if sent > previous_sent + 1 and logged == previous_logged + 1 and logged not in leg_starts:
+            yield f"the loss of frames {previous_sent + 1} to {sent - 1} is not logged as a gap"
+
+
+def is_loss_exempt(call: Call, history: History, gateway: str, first_frame: int) -> bool:
+    if call.outcome == "ended" and len(call.sent) - first_frame <= HANG_UP_IN_FLIGHT_FRAME_COUNT:
+        return True
+    sent_us = call.sent[first_frame].sent_us
+    # In an outage a gateway holds unacknowledged frames until it fails or loses the call.
+    return history.has_outage(sent_us, sent_us + CALL_LOST_TIMEOUT_US) or any(
+        gateway in fault.nodes and fault.start_us - GATEWAY_IN_FLIGHT_US <= sent_us <= fault.end_us
+        for fault in history.faults
+    )
+
+
+def count_logged_frames(word: SpokenWord, indexes: list[int | None]) -> int:
+    return sum(index is not None for index in indexes[word.first_frame : word.end_frame])
+
+
+def check_words(call: Call, history: History) -> Iterator[str]:
+    """Each word with half its frames logged is committed once, in order, and never misheard.
+
+    The words after the last committed one are a turn that was open when the call ended.
+    """
+    indexes = call.map_sent_to_logged()
+    expected = [
+        word.text
+        for word in call.words
+        if word.intent != "backchannel"
+        and 2 * count_logged_frames(word, indexes) >= word.end_frame - word.first_frame
+    ]
+    committed: list[str] = []
+    for step in call.get_records("step_committed"):
+        words = remove_non_words([word["text"] for word in step["words"]])
+        committed += words
+        # A continued turn repeats earlier words, so the transcript may be a longer suffix.
+        transcript = remove_non_words(step["input"]["transcript"].split())
+        remaining = reversed(committed)
+        if not all(text in remaining for text in reversed(transcript)):
+            yield f"the transcript {transcript} has words that were not committed"
+    if committed != expected[: len(committed)]:
+        yield f"committed {' '.join(committed)!r}, expected {' '.join(expected)!r}"
+
+
+def remove_non_words(texts: list[str]) -> list[str]:
+    return [text for text in texts if text not in ("<unk>", "mm-hmm")]
+
+
+def check_protocol(call: Call, history: History) -> Iterator[str]:
+    yield from call.protocol_errors[:3]
+    for kind, is_accepted in call.invalid_resumes:
+        if is_accepted:
+            yield f"a Resume with a {kind} was accepted"
+    terms = [record["term"] for record in call.get_records("term_started")]
+    if terms != sorted(set(terms)):
+        yield f"the terms {terms} do not increase"
+    steps = [(record["turn"], record["step"]) for record in call.get_records("step_committed")]
+    if steps != sorted(set(steps)):
+        yield f"the committed steps {steps} do not increase"

@@ -1,0 +1,141 @@
+"""Checks the agent audio that reached the caller."""
+
+import bisect
+import itertools
+from collections.abc import Iterator
+
+from history import Call, History, PlayedFrame
+from scripted_audio import FRAME_US, PROMPT, REPLY, Epoch
+
+CANCELLATION_LIMIT_US = 100_000
+# The agent must yield once ingest has 120 ms of her speech. The fence then allows 100 ms.
+BARGE_IN_FRAME_COUNT = 6
+GATEWAY_HELD_FRAME_COUNT = 5
+
+
+def list_cancellations(call: Call) -> list[tuple[Epoch, int]]:
+    """Return each new epoch, and the time at which it cancelled all lower ones."""
+    offsets_us: dict[int, int] = {}
+    for sent, index in zip(call.sent, call.map_sent_to_logged(), strict=True):
+        if index is not None:
+            # Each leg has its own clock. The fastest frame gives the offset from the caller's.
+            frame = call.logged[index]
+            offset_us = frame.client_clock_us - sent.sent_us
+            offsets_us[frame.leg] = min(offset_us, offsets_us.get(frame.leg, offset_us))
+    cancellations = []
+    leg = 0
+    for record in call.records:
+        leg = record["kind"].get("leg_started", {}).get("leg", leg)
+        if (raised := record["kind"].get("epoch_raised")) and leg in offsets_us:
+            epoch = (raised["epoch"]["term"], raised["epoch"]["attempt"])
+            cancellations.append((epoch, record["client_clock_us"] - offsets_us[leg]))
+    return cancellations
+
+
+def has_gateway_fault(call: Call, history: History, start_us: int, end_us: int) -> bool:
+    gateways = {gateway for _, gateway in call.streams}
+    return any(
+        gateways.intersection(fault.nodes) and fault.start_us <= end_us and start_us <= fault.end_us
+        for fault in history.faults
+    )
+
+
+def is_held_by_gateway(call: Call, history: History, frames: list[PlayedFrame]) -> bool:
+    """The fence cannot stop the few frames that passed it just before their gateway paused."""
+    start_us = frames[0].earliest_us - CANCELLATION_LIMIT_US
+    return len(frames) <= GATEWAY_HELD_FRAME_COUNT and has_gateway_fault(
+        call, history, start_us, frames[0].latest_us
+    )
+
+
+def check_stale_audio(call: Call, history: History) -> Iterator[str]:
+    for epoch, cancelled_us in list_cancellations(call):
+        deadline_us = cancelled_us + CANCELLATION_LIMIT_US
+        stale = [
+            frame
+            for frame in call.played
+            if frame.earliest_us > deadline_us and frame.epoch and frame.epoch < epoch
+        ]
+        if stale and not is_held_by_gateway(call, history, stale):
+            delay_ms = (stale[-1].earliest_us - cancelled_us) // 1000
+            yield f"epoch {stale[-1].epoch} played {delay_ms} ms after epoch {epoch} cancelled it"
+
+
+def check_audio_order(call: Call, history: History) -> Iterator[str]:
+    """Uses the indexes inside the samples, which no fence reads."""
+    epochs = [frame.epoch for frame in call.played if frame.epoch]
+    if epochs != sorted(epochs):
+        yield "an older epoch played after a newer one"
+    replies = [frame for frame in call.played if frame.word.kind == REPLY]
+    prompts = [frame for frame in call.played if frame.word.kind == PROMPT]
+    for previous_frame, frame in itertools.chain(*map(itertools.pairwise, (replies, prompts))):
+        previous, word = previous_frame.word, frame.word
+        actual = (word.word_index, word.position)
+        is_word_complete = previous.position == previous.length - 1
+        if word.kind == PROMPT:
+            is_ordered = word.frame_index in (0, previous.frame_index + 1)
+        elif frame.epoch != previous_frame.epoch:
+            is_ordered = word.position == 0
+        elif (word.turn, word.step) != (previous.turn, previous.step):
+            is_later = (word.turn, word.step) > (previous.turn, previous.step)
+            is_ordered = is_later and is_word_complete and actual == (0, 0)
+        elif is_word_complete:
+            is_ordered = actual == (previous.word_index + 1, 0)
+        else:
+            is_ordered = actual == (previous.word_index, previous.position + 1)
+        if not is_ordered:
+            yield f"{word} played after {previous}"
+
+
+def check_replies(call: Call, history: History) -> Iterator[str]:
+    """Each played word is from a committed reply, in its committed epoch or a later one."""
+    steps = {(step["turn"], step["step"]): step for step in call.get_records("step_committed")}
+    for frame in call.played:
+        word = frame.word
+        if word.kind != REPLY:
+            continue
+        step = steps.get((word.turn, word.step))
+        if (
+            step is None
+            or step["reply"].split()[word.word_index : word.word_index + 1] != [word.text]
+            or word.epoch < (step["epoch"]["term"], step["epoch"]["attempt"])
+            or word.epoch != frame.epoch
+        ):
+            yield f"{word} played in epoch {frame.epoch} and matches no committed step"
+            return
+
+
+def check_transcript_hashes(history: History) -> Iterator[str]:
+    """Replies to equal committed transcripts carry equal hashes, unless one answered a guess."""
+    hashes: dict[str, set[int]] = {}
+    for call in history.calls:
+        transcripts = {
+            (step["turn"], step["step"]): step["input"]["transcript"]
+            for step in call.get_records("step_committed")
+        }
+        for frame in call.played:
+            word = frame.word
+            if word.kind == REPLY and (transcript := transcripts.get((word.turn, word.step))):
+                hashes.setdefault(transcript, set()).add(word.transcript_hash)
+    for transcript, values in hashes.items():
+        if len(values) > 1:
+            yield f"replies to {transcript!r} carry {len(values)} different transcript hashes"
+
+
+def check_talk_overs(call: Call, history: History) -> Iterator[str]:
+    """The agent is silent during her words and her protected pauses, which are all under 4 s."""
+    indexes = call.map_sent_to_logged()
+    played_us = [frame.earliest_us for frame in call.played]
+    turn_first_frame = 0
+    for word, next_word in itertools.zip_longest(call.words, call.words[1:]):
+        if word.starts_turn:
+            turn_first_frame = word.first_frame
+        end_frame = next_word.first_frame if word.protects_pause and next_word else word.end_frame
+        if end_frame > len(call.sent) or None in indexes[turn_first_frame:end_frame]:
+            continue
+        start_us = call.sent[turn_first_frame + BARGE_IN_FRAME_COUNT - 1].sent_us
+        start_us = max(start_us + CANCELLATION_LIMIT_US, call.sent[word.first_frame].sent_us)
+        end_us = call.sent[end_frame - 1].sent_us + FRAME_US
+        frames = call.played[bisect.bisect(played_us, start_us) : bisect.bisect(played_us, end_us)]
+        if frames and not is_held_by_gateway(call, history, frames):
+            yield f"{len(frames)} agent frames played over {word}"

@@ -1,0 +1,127 @@
+"""Checks progress, admission and privacy. A system that does nothing fails these."""
+
+import bisect
+import itertools
+import re
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import record_pb2
+from check_actions import list_applied
+from history import Call, History
+from scripted_audio import REPLY
+
+REPLY_TIMEOUT_US = 10_000_000
+# A call may be lost up to 10 s after its last acknowledgement, and then hears an apology.
+OUTAGE_EFFECT_US = 20_000_000
+MAX_UNANSWERED_SHARE = 0.001
+
+
+class Turn(NamedTuple):
+    call: Call
+    end_us: int
+    # None if no new reply started within REPLY_TIMEOUT_US.
+    latency_us: int | None
+
+
+def list_turns(call: Call) -> Iterator[Turn]:
+    """Yield each turn after which she waited for a reply, and whose last word reached the log."""
+    indexes = call.map_sent_to_logged()
+    first_played_us: dict[int, int] = {}
+    for frame in call.played:
+        if frame.word.kind == REPLY:
+            first_played_us.setdefault(frame.word.turn, frame.latest_us)
+    replies_us = sorted(first_played_us.values())
+    words = [word for word in call.words if word.intent != "backchannel"]
+    for word, next_word in itertools.zip_longest(words, words[1:]):
+        is_logged = None not in indexes[word.first_frame : word.end_frame]
+        if not word.ends_turn or word.end_frame > len(call.sent) or not is_logged:
+            continue
+        end_us = call.sent[word.end_frame - 1].sent_us
+        next_us = call.sent[next_word.first_frame].sent_us if next_word else call.ended_us
+        reply_us = next(iter(replies_us[bisect.bisect(replies_us, end_us) :]), None)
+        if reply_us and reply_us < min(next_us, end_us + REPLY_TIMEOUT_US):
+            yield Turn(call, end_us, reply_us - end_us)
+        elif next_us > end_us + REPLY_TIMEOUT_US:
+            yield Turn(call, end_us, None)
+
+
+def check_turns_answered(history: History) -> Iterator[str]:
+    turns = [turn for call in history.calls for turn in list_turns(call)]
+    unanswered = [
+        turn
+        for turn in turns
+        if turn.latency_us is None
+        and not history.has_outage(turn.end_us - REPLY_TIMEOUT_US, turn.end_us + REPLY_TIMEOUT_US)
+    ]
+    if len(unanswered) > MAX_UNANSWERED_SHARE * len(turns):
+        for turn in unanswered:
+            offset_ms = (turn.end_us - turn.call.answered_us) // 1000
+            yield f"{turn.call.call_id}: no reply within 10 s to the turn ending at {offset_ms} ms"
+
+
+def is_dropped(call: Call) -> bool:
+    reasons = {record["reason"] for record in call.get_records("call_closed")}
+    agent_reasons = {record_pb2.CLOSE_REASON_AGENT_HUNG_UP, record_pb2.CLOSE_REASON_TRANSFERRED}
+    return call.outcome == "lost" or (call.outcome == "ended" and not reasons & agent_reasons)
+
+
+def check_call_survives(call: Call, history: History) -> Iterator[str]:
+    if is_dropped(call) and not history.has_outage(call.ended_us - OUTAGE_EFFECT_US, call.ended_us):
+        yield f"the {call.transport} call was dropped without an outage"
+
+
+def check_recovery(history: History) -> Iterator[str]:
+    yield from history.cluster_errors
+    states = {row["id"]: row["state"] for row in history.listed_calls}
+    for call_id in states.keys() | {call.call_id for call in history.calls if call.logged}:
+        if states.get(call_id) != "archived":
+            yield f"{call_id}: the state after the run is {states.get(call_id)}, expected archived"
+
+
+def check_admission(history: History) -> Iterator[str]:
+    # Takeovers may exceed a controller's limit, so only the time before the first fault counts.
+    end_us = min((fault.start_us for fault in history.faults), default=2**63)
+    calls = history.get_admitted_calls()
+    events = [(call.answered_us, 1) for call in calls] + [(call.ended_us, -1) for call in calls]
+    changes = (change for time_us, change in sorted(events) if time_us < end_us)
+    peak_count = max(itertools.accumulate(changes), default=0)
+    if peak_count > history.admission_limit:
+        yield f"{peak_count} concurrent calls exceed the limit of {history.admission_limit}"
+    refused_numbers = {call.caller_number for call in history.calls}
+    refused_numbers -= {call.caller_number for call in history.calls if call.outcome != "refused"}
+    refused_numbers -= {call.caller_number for call in history.calls if call.answered_us > end_us}
+    for row in history.listed_calls:
+        if row["caller"] in refused_numbers:
+            yield f"{row['id']}: a refused call has a log"
+
+
+def check_privacy(history: History) -> Iterator[str]:
+    secrets = {call.policy_number for call in history.calls} | {"kitchen", "boiler", "roof"}
+    for secret in secrets.intersection(re.findall(r"\w+", history.node_output)):
+        yield f"the process logs contain {secret!r}"
+
+
+def check_coverage(history: History) -> Iterator[str]:
+    """The run exercised what the other checks judge."""
+    paid_call_ids = {row["call_id"] for row in list_applied(history, "pay_offer")}
+    requirements: dict[str, bool] = {}
+    for transport in ("ingest", "twilio"):
+        calls = [call for call in history.calls if call.transport == transport]
+        causes = {record["cause"] for call in calls for record in call.get_records("epoch_raised")}
+        turns = [turn for call in calls for turn in list_turns(call) if turn.latency_us]
+        requirements |= {
+            f"an answered {transport} turn for every two callers": (
+                2 * len(turns) >= history.caller_count
+            ),
+            f"a payout over {transport}": any(call.call_id in paid_call_ids for call in calls),
+            f"a barge-in over {transport}": record_pb2.EPOCH_CAUSE_BARGE_IN in causes,
+            f"a revision over {transport}": record_pb2.EPOCH_CAUSE_REVISION in causes,
+        }
+    if history.expects_refusals:
+        requirements["a refusal"] = any(call.outcome == "refused" for call in history.calls)
+    if history.expects_faults:
+        requirements["a fault"] = bool(history.faults)
+    for requirement, is_met in requirements.items():
+        if not is_met:
+            yield f"the run lacks {requirement}"

@@ -1,0 +1,185 @@
+"""Starts each node of a three-zone cluster as a child process, behind fault proxies."""
+
+import json
+import math
+import multiprocessing
+import os
+import subprocess
+import threading
+import time
+import urllib.request
+from collections.abc import Callable
+from dataclasses import dataclass
+from multiprocessing.connection import Connection
+from multiprocessing.process import BaseProcess
+from pathlib import Path
+
+from history import Json
+from proxy import Rule, run_proxy
+
+ZONES = range(3)
+FIRST_PORT = 7000
+PROXY_PORT_OFFSET = 100
+MEMBER_PORT_OFFSETS = {"controller": 0, "log": 20, "gateway": 40}
+CLAIMS_PORT_OFFSET = 36
+# Workers for 40,000 calls, from docs/simulated-models.md.
+FLEET = {"asr": 960, "turn_detector": 120, "reasoning": 930, "tts": 960, "tool": 30}
+PROCESS_CONTEXT = multiprocessing.get_context("spawn")
+
+
+@dataclass(frozen=True)
+class Node:
+    name: str
+    role: str
+    zone: int
+    host: str
+    # 0 for a worker.
+    port: int
+
+
+def wait_until(condition: Callable[[], bool], timeout_s: float, interval_s: float = 0.1) -> bool:
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(interval_s)
+    return True
+
+
+def fetch_url(url: str) -> bytes:
+    with urllib.request.urlopen(url, timeout=5) as response:
+        return bytes(response.read())
+
+
+class Cluster:
+    def __init__(self, binary: Path, directory: Path, capacity: int, seed: int) -> None:
+        self.binary = binary
+        self.directory = directory
+        self.config_path = directory / "cluster.toml"
+        self.nodes: list[Node] = []
+        self.processes: dict[Node, subprocess.Popen[bytes]] = {}
+        self.proxies: list[tuple[BaseProcess, Connection]] = []
+        self.rules: list[Rule] = []
+        self.proxy_lock = threading.Lock()
+        self.errors: list[str] = []
+        (directory / "output").mkdir(parents=True)
+        self.config_path.write_text(self.build_config(capacity, seed))
+
+    def build_config(self, capacity: int, seed: int) -> str:
+        lines = [f"calls = {capacity}", f"seed = {seed}"]
+        for zone in ZONES:
+            # Loopback addresses derived from the process id keep concurrent runs apart.
+            host = f"127.{1 + os.getpid() // 256 % 250}.{os.getpid() % 256}.{zone + 1}"
+            lines += ["[[host]]", f'name = "z{zone}"', f'address = "{host}"', f"zone = {zone}"]
+            lines += ["gateways = 1", "controllers = 1", "log_groups = [0]"]
+            offsets = dict(MEMBER_PORT_OFFSETS)
+            if zone == 0:
+                lines.append("claims_server = true")
+                offsets["claims-server"] = CLAIMS_PORT_OFFSET
+            for role, offset in offsets.items():
+                self.nodes.append(Node(f"{role}-z{zone}-0", role, zone, host, FIRST_PORT + offset))
+            for stage, fleet_count in FLEET.items():
+                worker_count = math.ceil(fleet_count * capacity / 40_000 / len(ZONES))
+                lines.append(f"workers.{stage} = {worker_count}")
+                for index in range(worker_count):
+                    self.nodes.append(Node(f"{stage}-z{zone}-{index}", stage, zone, host, 0))
+        # The callers start together and use a tool in most turns, unlike the default's traffic.
+        lines += ["[claims]", f"max_in_flight = {capacity}"]
+        lines += ["[claims_server]", f"max_in_flight = {capacity}", "error_probability = 0.05"]
+        lines.append("[advertise]")
+        for node in self.get_nodes(*MEMBER_PORT_OFFSETS):
+            lines.append(f'{node.name} = "{node.host}:{node.port + PROXY_PORT_OFFSET}"')
+        return "\n".join(lines) + "\n"
+
+    def get_nodes(self, *roles: str) -> list[Node]:
+        return [node for node in self.nodes if node.role in roles]
+
+    def start_processes(self) -> None:
+        for zone in ZONES:
+            routes = {
+                node.name: ((node.host, node.port + PROXY_PORT_OFFSET), (node.host, node.port))
+                for node in self.get_nodes(*MEMBER_PORT_OFFSETS)
+                if node.zone == zone
+            }
+            pipe, child_pipe = PROCESS_CONTEXT.Pipe()
+            process = PROCESS_CONTEXT.Process(target=run_proxy, args=(routes, child_pipe))
+            process.start()
+            child_pipe.close()
+            self.proxies.append((process, pipe))
+        for _, pipe in self.proxies:
+            pipe.recv()
+        for node in self.nodes:
+            self.start_node(node)
+        if not wait_until(self.is_ready, 60):
+            raise TimeoutError(f"the cluster in {self.directory} is not ready after 60 s")
+
+    def stop_processes(self) -> None:
+        for node in list(self.processes):
+            self.kill_node(node)
+        for process, _ in self.proxies:
+            process.kill()
+            process.join()
+
+    def start_node(self, node: Node) -> None:
+        command = ["worker", "--stage", node.role] if node.role in FLEET else [node.role]
+        with (self.directory / "output" / f"{node.name}.log").open("ab") as output:
+            self.processes[node] = subprocess.Popen(
+                [self.binary, *command, "--config", self.config_path, "--name", node.name],
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=output,
+            )
+
+    def kill_node(self, node: Node) -> None:
+        process = self.processes.pop(node)
+        if process.poll() is not None:
+            self.errors.append(f"{node.name} exited by itself with status {process.returncode}")
+        process.kill()
+        process.wait()
+
+    def drain_node(self, node: Node) -> None:
+        process = self.processes[node]
+        process.terminate()
+        if not wait_until(lambda: process.poll() is not None, 40) or process.returncode != 0:
+            self.errors.append(f"{node.name} has exit status {process.returncode} after SIGTERM")
+            self.kill_node(node)
+        self.processes.pop(node, None)
+
+    def update_proxies(self, reset_nodes: frozenset[str] = frozenset()) -> None:
+        with self.proxy_lock:
+            for _, pipe in self.proxies:
+                pipe.send((list(self.rules), reset_nodes))
+
+    def run_command(self, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
+        command = [self.binary, *arguments, "--config", self.config_path]
+        return subprocess.run(command, capture_output=True, text=True, timeout=60)
+
+    def run_list_command(self, noun: str) -> list[Json]:
+        """Return every row of `kiln calls list` or `kiln actions list`."""
+        result = self.run_command(noun, "list", "--json", "--limit", "100000")
+        if result.returncode != 0:
+            raise RuntimeError(f"kiln {noun} list failed: {result.stderr}")
+        return list(json.loads(result.stdout)[noun])
+
+    def is_ready(self) -> bool:
+        return self.run_command("cluster", "status").returncode == 0
+
+    def is_node_ready(self, node: Node) -> bool:
+        try:
+            if node.role in MEMBER_PORT_OFFSETS:
+                fetch_url(f"http://{node.host}:{node.port + 1}/readyz")
+        except OSError:
+            return False
+        return True
+
+    def read_ledger(self) -> list[Json]:
+        (node,) = self.get_nodes("claims-server")
+        entries: list[Json] = []
+        offset = 0
+        while True:
+            url = f"http://{node.host}:{node.port}/v1/ledger?offset={offset}"
+            page = json.loads(fetch_url(url))
+            if not page["entries"]:
+                return entries
+            entries += page["entries"]
+            offset = page["next_offset"]

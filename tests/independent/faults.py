@@ -1,0 +1,165 @@
+"""Applies a seeded sequence of faults to a cluster."""
+
+import contextlib
+import random
+import shutil
+import signal
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from cluster import FLEET, MEMBER_PORT_OFFSETS, ZONES, Cluster, Node, wait_until
+from history import Fault, read_clock_us
+from proxy import Rule
+
+MEMBERS = list(MEMBER_PORT_OFFSETS)
+DISK_ACTIONS = ("wipe_disk", "rollback_disk", "corrupt_disk")
+
+
+@dataclass(frozen=True)
+class FaultMix:
+    # Pairs of action and target. A target is a role (one node), "every ROLE", "zone" or "cluster".
+    faults: list[tuple[str, str]]
+    duration_range_s: tuple[float, float]
+    concurrency: int
+
+
+BASIC = [(action, role) for action in ("kill", "pause", "partition") for role in [*MEMBERS, *FLEET]]
+BASIC += [("wipe_disk", "log")]
+EXTENDED = [
+    *BASIC,
+    *((action, role) for action in ("block_outbound", "block_inbound") for role in MEMBERS),
+    *((action, role) for action in ("reset", "drain") for role in [*MEMBERS, "asr", "tts", "tool"]),
+    *((action, "zone") for action in ("kill", "pause", "partition")),
+    *((action, "log") for action in DISK_ACTIONS),
+    *((action, "claims-server") for action in ("kill", "pause")),
+    ("partition_from_log", "controller"),
+]
+OUTAGES = [
+    ("kill", "cluster"),
+    *((action, f"every {role}") for action in ("kill", "pause") for role in [*MEMBERS, *FLEET]),
+]
+STORAGE = [fault for fault in EXTENDED if fault[1] in ("log", "controller") and fault[0] != "drain"]
+MIXES = {
+    "none": FaultMix([], (0, 0), 0),
+    "basic": FaultMix(BASIC, (0.5, 2.5), 1),
+    "extended": FaultMix(EXTENDED, (0.1, 6), 1),
+    "long": FaultMix(EXTENDED, (8, 25), 2),
+    "overlapping": FaultMix(EXTENDED + OUTAGES, (0.1, 5), 3),
+    "outages": FaultMix(OUTAGES, (0.5, 14), 1),
+    "storage": FaultMix(STORAGE, (0.05, 1.5), 3),
+}
+
+
+def corrupt_segments(directory: Path, rng: random.Random) -> None:
+    """Overwrite 64 bytes in each 256 KiB of every segment file."""
+    for path in directory.glob("*.segment"):
+        with path.open("r+b") as segment:
+            for offset in range(0, path.stat().st_size, 1 << 18):
+                segment.seek(offset + rng.randrange((1 << 18) - 64))
+                segment.write(rng.randbytes(64))
+
+
+class FaultInjector:
+    def __init__(self, cluster: Cluster, mix: FaultMix, seed: int, end_us: int) -> None:
+        self.cluster = cluster
+        self.mix = mix
+        self.seed = seed
+        self.end_us = end_us
+        self.faults: list[Fault] = []
+        self.node_locks = {node: threading.Lock() for node in cluster.nodes}
+        # Kiln assumes that at most one replica of a group has lost synced data at a time.
+        self.disk_lock = threading.Lock()
+
+    def inject_faults(self) -> list[Fault]:
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(self.run_sequence, range(self.mix.concurrency)))
+        return sorted(self.faults, key=lambda fault: fault.start_us)
+
+    def run_sequence(self, sequence_index: int) -> None:
+        rng = random.Random(f"{self.seed}-faults-{sequence_index}")
+        while True:
+            for action, target in rng.sample(self.mix.faults, len(self.mix.faults)):
+                if read_clock_us() >= self.end_us:
+                    return
+                with self.disk_lock if action in DISK_ACTIONS else contextlib.nullcontext():
+                    self.run_fault(action, target, rng)
+                time.sleep(rng.uniform(0.1, 0.4) * self.mix.duration_range_s[1])
+
+    def select_nodes(self, target: str, rng: random.Random) -> list[Node]:
+        if target in ("zone", "cluster"):
+            zones = [rng.choice(ZONES)] if target == "zone" else ZONES
+            return [node for node in self.cluster.get_nodes(*MEMBERS, *FLEET) if node.zone in zones]
+        nodes = self.cluster.get_nodes(target.removeprefix("every "))
+        return nodes if target.startswith("every ") else [rng.choice(nodes)]
+
+    def run_fault(self, action: str, target: str, rng: random.Random) -> None:
+        nodes = self.select_nodes(target, rng)
+        names = tuple(node.name for node in nodes)
+        with contextlib.ExitStack() as stack:
+            for node in nodes:
+                stack.enter_context(self.node_locks[node])
+            start_us = read_clock_us()
+            if action == "pause":
+                stack.enter_context(self.pause_nodes(nodes))
+            elif action in ("kill", "drain", *DISK_ACTIONS):
+                stack.enter_context(self.stop_nodes(action, nodes, rng))
+            else:
+                stack.enter_context(self.block_links(action, frozenset(names), rng))
+            time.sleep(rng.uniform(*self.mix.duration_range_s))
+        if not wait_until(lambda: all(map(self.cluster.is_node_ready, nodes)), 90):
+            self.cluster.errors.append(f"{names} not ready 90 s after {action}")
+            self.end_us = 0
+        is_outage = (action, target) in OUTAGES
+        self.faults.append(Fault(action, names, start_us, read_clock_us(), is_outage))
+
+    @contextlib.contextmanager
+    def pause_nodes(self, nodes: list[Node]) -> Iterator[None]:
+        for node in nodes:
+            self.cluster.processes[node].send_signal(signal.SIGSTOP)
+        yield
+        for node in nodes:
+            self.cluster.processes[node].send_signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def stop_nodes(self, action: str, nodes: list[Node], rng: random.Random) -> Iterator[None]:
+        disk = self.cluster.directory / "data" / nodes[0].name
+        snapshot = self.cluster.directory / "snapshot"
+        if action == "rollback_disk":
+            with self.pause_nodes(nodes):
+                # SIGSTOP is asynchronous, and a rename or unlink may be in progress.
+                time.sleep(0.05)
+                shutil.copytree(disk, snapshot)
+            time.sleep(rng.uniform(*self.mix.duration_range_s) * 2)
+        for node in nodes:
+            (self.cluster.drain_node if action == "drain" else self.cluster.kill_node)(node)
+        if action in ("wipe_disk", "rollback_disk"):
+            shutil.rmtree(disk)
+        if action == "rollback_disk":
+            snapshot.rename(disk)
+        if action == "corrupt_disk":
+            corrupt_segments(disk, random.Random(rng.random()))
+        yield
+        for node in nodes:
+            self.cluster.start_node(node)
+
+    @contextlib.contextmanager
+    def block_links(self, action: str, names: frozenset[str], rng: random.Random) -> Iterator[None]:
+        replicas = frozenset(node.name for node in self.cluster.get_nodes("log"))
+        rules_by_action: dict[str, list[Rule]] = {
+            "partition": [(names, None), (None, names)],
+            "block_outbound": [(names, None)],
+            "block_inbound": [(None, names)],
+            "partition_from_log": [(names, replicas), (replicas, names)],
+            "reset": [],
+        }
+        self.cluster.rules.extend(rules_by_action[action])
+        self.cluster.update_proxies(names if action == "reset" else frozenset())
+        yield
+        for rule in rules_by_action[action]:
+            self.cluster.rules.remove(rule)
+        # The delayed bytes are either delivered late or discarded with their connections.
+        self.cluster.update_proxies(names if rng.random() < 0.3 else frozenset())

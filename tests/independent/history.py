@@ -1,0 +1,132 @@
+"""What a run records. Every time is in microseconds of the machine's monotonic clock."""
+
+import time
+from dataclasses import dataclass, field
+from typing import Any, Literal, NamedTuple
+
+from scripted_audio import Epoch, WordFrame
+
+Json = dict[str, Any]
+Transport = Literal["ingest", "twilio"]
+Outcome = Literal["refused", "open_failed", "hung_up", "abandoned", "ended", "lost"]
+
+
+def read_clock_us() -> int:
+    return time.monotonic_ns() // 1000
+
+
+class SentFrame(NamedTuple):
+    sent_us: int
+    # Unused bits are random, so the samples identify the frame.
+    audio: bytes
+
+
+class PlayedFrame(NamedTuple):
+    # The frame reached the caller between `earliest_us` and `latest_us`.
+    earliest_us: int
+    latest_us: int
+    # None for a fixed prompt over Twilio, which carries no epoch.
+    epoch: Epoch | None
+    word: WordFrame
+
+
+class LoggedFrame(NamedTuple):
+    leg: int
+    sequence: int
+    flags: int
+    client_clock_us: int
+    audio: bytes
+
+
+class SpokenWord(NamedTuple):
+    """A word in `Call.sent[first_frame:end_frame]`. A hang-up may truncate that range."""
+
+    text: str
+    first_frame: int
+    end_frame: int
+    intent: str
+    starts_turn: bool
+    ends_turn: bool
+    # The agent must not start within 4 s of a pause after this word.
+    protects_pause: bool
+
+
+@dataclass
+class Call:
+    transport: Transport
+    caller_number: str
+    policy_number: str
+    dialed_us: int
+    answered_us: int = 0
+    ended_us: int = 0
+    call_id: str = ""
+    outcome: Outcome | None = None
+    sent: list[SentFrame] = field(default_factory=list)
+    words: list[SpokenWord] = field(default_factory=list)
+    played: list[PlayedFrame] = field(default_factory=list)
+    protocol_errors: list[str] = field(default_factory=list)
+    # Ingest only.
+    acknowledged_count: int = 0
+    resume_count: int = 0
+    rewind_count: int = 0
+    # The kind of each invalid Resume, and whether a controller accepted it.
+    invalid_resumes: list[tuple[str, bool]] = field(default_factory=list)
+    # Twilio only: the index of each stream's first frame, and its gateway.
+    streams: list[tuple[int, str]] = field(default_factory=list)
+    # Read back after the run.
+    logged: list[LoggedFrame] = field(default_factory=list)
+    records: list[Json] = field(default_factory=list)
+
+    def get_records(self, kind: str) -> list[Json]:
+        """Return the records of `kind`, with the envelope's fields and `record_index` added."""
+        return [
+            {**record, **record["kind"][kind], "record_index": index}
+            for index, record in enumerate(self.records)
+            if kind in record["kind"]
+        ]
+
+    def map_sent_to_logged(self) -> list[int | None]:
+        """Return the log index of each sent frame, or None if the log lacks it."""
+        indexes = {frame.audio: index for index, frame in enumerate(self.logged)}
+        return [indexes.get(frame.audio) for frame in self.sent]
+
+
+class Fault(NamedTuple):
+    action: str
+    nodes: tuple[str, ...]
+    start_us: int
+    # When the fault was undone and its nodes were ready again.
+    end_us: int
+    # Kiln promises no progress during this fault, for example because no quorum remains.
+    is_outage: bool
+
+
+@dataclass
+class History:
+    # The documented admission limit of the whole cluster.
+    admission_limit: int
+    caller_count: int
+    expects_faults: bool
+    expects_refusals: bool
+    calls: list[Call]
+    faults: list[Fault]
+    ledger: list[Json]
+    # The output of `kiln calls list` and `kiln actions list` after the run.
+    listed_calls: list[Json]
+    parked_actions: list[Json]
+    node_output: str
+    cluster_errors: list[str]
+
+    def get_admitted_calls(self) -> list[Call]:
+        return [call for call in self.calls if call.call_id]
+
+    def has_outage(self, start_us: int, end_us: int) -> bool:
+        """Return whether the interval has an outage or two simultaneous faults."""
+        faults = sorted(
+            (fault for fault in self.faults if fault.start_us < end_us and start_us < fault.end_us),
+            key=lambda fault: fault.start_us,
+        )
+        return any(fault.is_outage for fault in faults) or any(
+            second.start_us < first.end_us
+            for first, second in zip(faults, faults[1:], strict=False)
+        )

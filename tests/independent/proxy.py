@@ -1,0 +1,95 @@
+"""A TCP proxy in front of cluster ports. It names each peer from its Hello, and blocks links."""
+
+import asyncio
+import contextlib
+import functools
+import struct
+from multiprocessing.connection import Connection
+
+import node_pb2
+import uvloop
+
+Address = tuple[str, int]
+# Traffic from the first set of nodes to the second is blocked. None is every other node.
+Rule = tuple[frozenset[str] | None, frozenset[str] | None]
+
+
+def matches_rule(rule: Rule, source: str, destination: str) -> bool:
+    sources, destinations = rule
+    has_source = source in sources if sources else source not in (destinations or ())
+    has_destination = (
+        destination in destinations if destinations else destination not in (sources or ())
+    )
+    return has_source and has_destination
+
+
+class Proxy:
+    """`routes` maps a node to its proxy and real addresses.
+
+    Each message on `pipe` has the current rules, and the nodes whose connections to reset.
+    """
+
+    def __init__(self, routes: dict[str, tuple[Address, Address]], pipe: Connection) -> None:
+        self.routes = routes
+        self.pipe = pipe
+        self.rules: list[Rule] = []
+        self.rules_changed = asyncio.Event()
+        self.writers: dict[asyncio.StreamWriter, set[str]] = {}
+
+    async def serve_routes(self) -> None:
+        servers = [
+            await asyncio.start_server(functools.partial(self.relay_connection, name), *listen)
+            for name, (listen, _) in self.routes.items()
+        ]
+        asyncio.get_running_loop().add_reader(self.pipe.fileno(), self.update_rules)
+        self.pipe.send("ready")
+        await servers[0].serve_forever()
+
+    def update_rules(self) -> None:
+        self.rules, reset_nodes = self.pipe.recv()
+        for writer, nodes in self.writers.items():
+            if nodes & reset_nodes:
+                writer.transport.abort()
+        self.rules_changed.set()
+        self.rules_changed.clear()
+
+    async def relay_connection(
+        self, name: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        with contextlib.suppress(OSError, asyncio.IncompleteReadError), contextlib.closing(writer):
+            prefix = await reader.readexactly(4)
+            hello = await reader.readexactly(struct.unpack("<I", prefix)[0])
+            peer = node_pb2.Hello.FromString(hello).name
+            node_reader, node_writer = await asyncio.open_connection(*self.routes[name][1])
+            await asyncio.gather(
+                self.copy_stream(peer, name, reader, node_writer, prefix + hello),
+                self.copy_stream(name, peer, node_reader, writer, b""),
+            )
+
+    async def copy_stream(
+        self,
+        source: str,
+        destination: str,
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
+        data: bytes,
+    ) -> None:
+        """Copy `data` and then `reader`. A blocked link delays both the bytes and their end."""
+        self.writers[writer] = {source, destination}
+        while True:
+            with contextlib.suppress(OSError):
+                data = data or await reader.read(1 << 18)
+            while any(matches_rule(rule, source, destination) for rule in self.rules):
+                await self.rules_changed.wait()
+            if not data or writer.is_closing():
+                break
+            writer.write(data)
+            data = b""
+            with contextlib.suppress(OSError):
+                await writer.drain()
+        del self.writers[writer]
+        writer.close()
+
+
+def run_proxy(routes: dict[str, tuple[Address, Address]], pipe: Connection) -> None:
+    uvloop.run(Proxy(routes, pipe).serve_routes())

@@ -1,0 +1,56 @@
+"""Records callers while nodes fail, and checks the record. Exits 1 if a promise is broken."""
+
+import argparse
+import json
+import os
+import pickle
+import random
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+from checker import check_history, summarize_history
+from faults import MIXES
+from recorder import Scenario, record_history
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", type=Path, default=os.getenv("KILN_BIN", "target/release/kiln"))
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6))
+    parser.add_argument("--faults", choices=MIXES, default=Scenario.fault_mix)
+    parser.add_argument("--duration-s", type=int, default=Scenario.duration_s)
+    parser.add_argument("--callers", type=int, default=Scenario.caller_count)
+    parser.add_argument("--background-calls", type=int, default=0, help="load from kiln bench")
+    parser.add_argument("--overload", action="store_true", help="offer 1.5 times the callers")
+    parser.add_argument("--keep", action="store_true", help="keep the files of a passing run too")
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    scenario = Scenario(
+        arguments.seed,
+        arguments.faults,
+        arguments.duration_s,
+        arguments.callers,
+        arguments.background_calls,
+        arguments.overload,
+    )
+    directory = Path(tempfile.mkdtemp(prefix=f"kiln-{scenario.fault_mix}-{scenario.seed}-"))
+    print(f"{scenario} in {directory}", flush=True)
+    history = record_history(arguments.binary.resolve(), directory, scenario)
+    (directory / "history.pickle").write_bytes(pickle.dumps(history))
+    violations = check_history(history)
+    print(json.dumps(summarize_history(history)))
+    for key, problems in violations.items():
+        print(f"{key}: {len(problems)}", *problems[:5], sep="\n  ")
+    print("FAILED" if violations else "PASSED")
+    if not violations and not arguments.keep:
+        shutil.rmtree(directory)
+    return 1 if violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

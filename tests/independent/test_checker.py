@@ -1,0 +1,266 @@
+"""Each check fails when its violation is planted in a copy of a recorded call with a payout."""
+
+import copy
+import dataclasses
+import pickle
+from collections.abc import Callable
+
+import dialogue_pb2
+import pytest
+from check_actions import Action, find_approval, list_actions, list_applied
+from check_playout import list_cancellations
+from checker import CHECKS, list_violations
+from history import Call, History, SpokenWord, Transport
+from scripted_audio import PROMPT, REPLY
+
+Mutation = Callable[[History, Call], None]
+CASES: list[tuple[Mutation, Transport, str, str]] = []
+
+
+def expect_violation(
+    key: str, message: str, transports: tuple[Transport, ...] = ("ingest", "twilio")
+) -> Callable[[Mutation], Mutation]:
+    def register_mutation(mutation: Mutation) -> Mutation:
+        CASES.extend((mutation, transport, key, message) for transport in transports)
+        return mutation
+
+    return register_mutation
+
+
+def get_payout(history: History, call: Call) -> Action:
+    return next(
+        action for action in list_actions(history) if action.call is call and action.release
+    )
+
+
+def get_approval(history: History, call: Call) -> list[SpokenWord]:
+    return find_approval(get_payout(history, call), call.map_sent_to_logged())
+
+
+def find_played_index(call: Call, kind: int) -> int:
+    words = (frame.word for frame in call.played)
+    return next(i for i, word in enumerate(words) if word.kind == kind and word.position == 2)
+
+
+def remove_records(call: Call, kind: str) -> None:
+    call.records = [record for record in call.records if kind not in record["kind"]]
+
+
+def set_action_statuses(call: Call, status: int) -> None:
+    for record in call.records:
+        record["kind"].get("action_finished", {})["status"] = status
+
+
+@expect_violation("frames_lost", "acknowledged", ("ingest",))
+def drop_last_acknowledged_frame(history: History, call: Call) -> None:
+    del call.logged[call.acknowledged_count - 1 :]
+
+
+@expect_violation("frames_lost", "are not logged", ("twilio",))
+@expect_violation("frames_lost", "not logged as a gap", ("twilio",))
+def drop_frame(history: History, call: Call) -> None:
+    del call.logged[5]
+
+
+@expect_violation("frames_lost", "differs", ("ingest",))
+@expect_violation("frames_lost", "reordered", ("twilio",))
+def swap_frames(history: History, call: Call) -> None:
+    call.logged[5], call.logged[6] = call.logged[6], call.logged[5]
+
+
+@expect_violation("frames_lost", "differs", ("ingest",))
+@expect_violation("frames_lost", "repeated", ("twilio",))
+def repeat_frame(history: History, call: Call) -> None:
+    call.logged.insert(5, call.logged[5])
+
+
+@expect_violation("words_lost", "expected")
+def drop_committed_word(history: History, call: Call) -> None:
+    next(step for step in call.get_records("step_committed") if step["words"][5:])["words"].pop(3)
+
+
+@expect_violation("words_lost", "not committed")
+def commit_partial_transcript(history: History, call: Call) -> None:
+    call.get_records("step_committed")[0]["input"]["transcript"] += " misheard"
+
+
+@expect_violation("stale_audio", "101 ms")
+def play_cancelled_frame(history: History, call: Call) -> None:
+    played_us = list_cancellations(call)[-1][1] + 101_000
+    call.played.append(call.played[0]._replace(earliest_us=played_us, epoch=(1, 0)))
+
+
+@expect_violation("audio_disorder", "played after")
+def skip_reply_frame(history: History, call: Call) -> None:
+    del call.played[find_played_index(call, REPLY) - 1]
+
+
+@expect_violation("audio_disorder", "played after")
+def repeat_prompt_frame(history: History, call: Call) -> None:
+    index = find_played_index(call, PROMPT)
+    call.played.insert(index, call.played[index])
+
+
+@expect_violation("audio_disorder", "older epoch")
+def play_older_epoch(history: History, call: Call) -> None:
+    call.played.append(call.played[find_played_index(call, REPLY)])
+
+
+@expect_violation("wrong_replies", "no committed step")
+@expect_violation("actions_uncommitted", "look_up_policy")
+def remove_commits(history: History, call: Call) -> None:
+    remove_records(call, "step_committed")
+
+
+@expect_violation("wrong_replies", "transcript hashes")
+def answer_other_transcript(history: History, call: Call) -> None:
+    call.played += [
+        frame._replace(word=frame.word._replace(transcript_hash=0)) for frame in call.played
+    ]
+
+
+@expect_violation("wrong_replies", "the ledger has")
+@expect_violation("actions_missing", "SUCCEEDED")
+def clear_ledger(history: History, call: Call) -> None:
+    history.ledger.clear()
+
+
+@expect_violation("talk_overs", "played over")
+def play_over_word(history: History, call: Call) -> None:
+    played_us = call.sent[call.words[4].first_frame + 1].sent_us
+    call.played.append(call.played[0]._replace(earliest_us=played_us))
+    call.played.sort(key=lambda frame: frame.earliest_us)
+
+
+@expect_violation("actions_uncommitted", "pay_offer")
+def remove_release(history: History, call: Call) -> None:
+    remove_records(call, "action_released")
+
+
+@expect_violation("actions_uncommitted", "not an approval")
+def commit_refusal(history: History, call: Call) -> None:
+    get_payout(history, call).step["input"]["transcript"] = "no"
+
+
+@expect_violation("actions_uncommitted", "had not heard the amount")
+@expect_violation("coverage", "an answered")
+def silence_agent(history: History, call: Call) -> None:
+    for each_call in history.calls:
+        each_call.played.clear()
+
+
+@expect_violation("actions_uncommitted", "149 frames into the hold")
+def object_in_last_hold_frame(history: History, call: Call) -> None:
+    first_frame = get_approval(history, call)[-1].end_frame + 149
+    call.words.append(SpokenWord("wait", first_frame, first_frame + 12, "", True, True, False))
+    call.sent += [call.sent[-1]._replace(audio=b"")] * 200
+
+
+@expect_violation("actions_uncommitted", "released after 149 frames")
+def release_early(history: History, call: Call) -> None:
+    payout = get_payout(history, call)
+    assert payout.release is not None
+    frame_count = payout.step["words"][-1]["end_frame"] + 149
+    call.records[payout.release["record_index"]]["frame_count"] = frame_count
+    call.outcome = "abandoned"
+
+
+@expect_violation("actions_duplicated", "payout to")
+def pay_with_second_key(history: History, call: Call) -> None:
+    for entry in copy.deepcopy(history.ledger):
+        entry["request"]["idempotency_key"] += "-term-2"
+        history.ledger.append(entry)
+
+
+@expect_violation("actions_duplicated", "key ")
+def apply_keys_twice(history: History, call: Call) -> None:
+    history.ledger *= 2
+
+
+@expect_violation("actions_missing", "[]")
+def remove_results(history: History, call: Call) -> None:
+    remove_records(call, "action_finished")
+
+
+@expect_violation("actions_missing", "PARKED")
+def park_without_listing(history: History, call: Call) -> None:
+    set_action_statuses(call, dialogue_pb2.ACTION_STATUS_PARKED)
+
+
+@expect_violation("actions_missing", "REJECTED")
+def reject_applied_actions(history: History, call: Call) -> None:
+    set_action_statuses(call, dialogue_pb2.ACTION_STATUS_REJECTED)
+
+
+@expect_violation("actions_missing", "WITHDRAWN")
+def withdraw_applied_actions(history: History, call: Call) -> None:
+    set_action_statuses(call, dialogue_pb2.ACTION_STATUS_WITHDRAWN)
+
+
+@expect_violation("protocol", "wrong token")
+def accept_wrong_token(history: History, call: Call) -> None:
+    call.invalid_resumes.append(("wrong token", True))
+
+
+@expect_violation("protocol", "terms")
+@expect_violation("protocol", "steps")
+def repeat_records(history: History, call: Call) -> None:
+    call.records *= 2
+
+
+@expect_violation("unanswered", "no reply")
+def leave_turn_unanswered(history: History, call: Call) -> None:
+    call.words = get_approval(history, call)
+    call.played.clear()
+    call.ended_us += 11_000_000
+
+
+@expect_violation("dropped", "dropped")
+def lose_call(history: History, call: Call) -> None:
+    call.outcome = "lost"
+
+
+@expect_violation("recovery", "expected archived")
+def leave_call_open(history: History, call: Call) -> None:
+    history.listed_calls[0]["state"] = "live"
+
+
+@expect_violation("admission", "limit")
+def exceed_admission_limit(history: History, call: Call) -> None:
+    history.admission_limit = 0
+
+
+@expect_violation("admission", "refused call has a log")
+def log_refused_call(history: History, call: Call) -> None:
+    history.calls.append(Call(call.transport, "+1", "", 0, outcome="refused"))
+    history.listed_calls[0]["caller"] = "+1"
+
+
+@expect_violation("privacy", "process logs")
+def log_policy_number(history: History, call: Call) -> None:
+    history.node_output += f" policy={call.policy_number}"
+
+
+@pytest.mark.parametrize(("mutation", "transport", "key", "message"), CASES)
+def test_check_reports_violation(
+    history: History, mutation: Mutation, transport: Transport, key: str, message: str
+) -> None:
+    paid_ids = {row["call_id"] for row in list_applied(history, "pay_offer")}
+    call = next(c for c in history.calls if c.call_id in paid_ids and c.transport == transport)
+    # Without faults, no exemption applies.
+    subset = dataclasses.replace(
+        history,
+        calls=[other for other in history.calls if other.caller_number == call.caller_number],
+        ledger=[entry for entry in history.ledger if entry["caller_number"] == call.caller_number],
+        caller_count=1,
+        faults=[],
+    )
+    subset, call = pickle.loads(pickle.dumps((subset, call)))
+    original_problems = set(list_violations(subset, key))
+    mutation(subset, call)
+    new_problems = set(list_violations(subset, key)) - original_problems
+    assert any(message in problem for problem in new_problems), new_problems
+
+
+def test_every_check_has_a_mutation() -> None:
+    assert {key for _, _, key, _ in CASES} == set(CHECKS)

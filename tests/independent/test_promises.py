@@ -1,0 +1,16 @@
+"""Kiln keeps its promises while nodes of every role fail."""
+
+from checker import check_history, summarize_history
+from faults import BASIC
+from history import History
+
+
+def test_no_promise_is_broken(history: History) -> None:
+    violations = check_history(history)
+    assert not violations, str(violations)
+
+
+def test_every_fault_is_applied_and_calls_fail_over(history: History) -> None:
+    assert {(fault.action, fault.nodes[0].split("-")[0]) for fault in history.faults} == set(BASIC)
+    summary = summarize_history(history)
+    assert summary["takeovers"] > 0 and summary["new_legs"] > 0 and summary["invalid_resumes"] > 0

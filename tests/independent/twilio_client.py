@@ -1,0 +1,152 @@
+"""The carrier's side of Twilio Media Streams, as docs/telephony.md describes it."""
+
+import asyncio
+import base64
+import collections
+import contextlib
+import random
+from urllib.parse import urljoin, urlsplit
+from xml.etree import ElementTree
+
+import aiohttp
+from caller import Caller
+from history import Json, read_clock_us
+
+REQUEST_TIMEOUT_S = 2
+REDIRECT_TIMEOUT_US = 10_000_000
+STREAM_SID = "MZ1"
+NETWORK_ERRORS = (aiohttp.ClientError, OSError)
+
+
+class PollClock:
+    """Gives a lower bound on a message's arrival time, even if this process is descheduled."""
+
+    def __init__(self) -> None:
+        # A readable socket's message reaches its task within three event loop iterations.
+        self.iteration_times_us = collections.deque([read_clock_us()], maxlen=4)
+
+    async def record_iterations(self) -> None:
+        while True:
+            self.iteration_times_us.append(read_clock_us())
+            await asyncio.sleep(0.002)
+
+    def get_earliest_arrival_us(self) -> int:
+        return self.iteration_times_us[0]
+
+
+async def send_event(socket: aiohttp.ClientWebSocketResponse, event: str, body: Json) -> None:
+    with contextlib.suppress(*NETWORK_ERRORS):
+        await socket.send_json({"event": event, "streamSid": STREAM_SID, event: body})
+
+
+class TwilioLine:
+    """One call through the gateways. `gateways` maps each `host:port` to the node's name."""
+
+    def __init__(
+        self,
+        caller: Caller,
+        gateways: dict[str, str],
+        session: aiohttp.ClientSession,
+        clock: PollClock,
+        rng: random.Random,
+    ) -> None:
+        self.caller = caller
+        self.call = caller.call
+        self.gateways = gateways
+        self.session = session
+        self.clock = clock
+        self.rng = rng
+        self.twiml = ElementTree.Element("Response")
+        self.socket: aiohttp.ClientWebSocketResponse | None = None
+        # Frames for the current stream. None ends the call.
+        self.queue: asyncio.Queue[bytes | None] = asyncio.Queue()
+
+    async def post_webhook(self, path: str) -> bool:
+        """Try each gateway, as a load balancer would, and store the first TwiML response."""
+        for address in self.rng.sample(list(self.gateways), len(self.gateways)):
+            url = urljoin(f"http://{address}", path)
+            with contextlib.suppress(*NETWORK_ERRORS):
+                async with (
+                    asyncio.timeout(REQUEST_TIMEOUT_S),
+                    self.session.post(url, data={"From": self.call.caller_number}) as response,
+                ):
+                    if response.status == 200:
+                        self.twiml = ElementTree.fromstring(await response.text())
+                        return True
+        return False
+
+    async def connect_stream(self) -> None:
+        element = self.twiml.find("Connect/Stream")
+        if element is None:
+            return
+        parameters = {child.attrib["name"]: child.attrib["value"] for child in element}
+        self.call.call_id = parameters["call_id"]
+        url = element.attrib["url"]
+        gateway = self.gateways[urlsplit(url).netloc]
+        with contextlib.suppress(*NETWORK_ERRORS):
+            async with asyncio.timeout(REQUEST_TIMEOUT_S):
+                # Twilio documents no timeout, so some streams outlast a paused gateway.
+                socket = await self.session.ws_connect(url, heartbeat=self.rng.choice([1, 5]))
+            start = {"streamSid": STREAM_SID, "customParameters": parameters}
+            await send_event(socket, "start", start)
+            self.socket = socket
+            self.queue = asyncio.Queue()
+            self.call.streams.append((len(self.call.sent), gateway))
+            if self.call.outcome:
+                self.end_call()
+
+    async def open_call(self) -> None:
+        await self.post_webhook("/twilio/voice")
+        await self.connect_stream()
+        if not self.call.call_id:
+            self.call.outcome = "open_failed" if self.twiml.find("Reject") is None else "refused"
+
+    def send_frame(self, audio: bytes) -> None:
+        self.queue.put_nowait(audio)
+
+    def end_call(self) -> None:
+        self.queue.put_nowait(None)
+
+    async def maintain_call(self) -> None:
+        """Follow the redirect each time a stream closes, until the call ends."""
+        closed_us = read_clock_us()
+        while True:
+            if self.socket is not None:
+                sender = asyncio.create_task(self.send_media(self.socket))
+                await self.receive_media(self.socket)
+                sender.cancel()
+                await self.socket.close()
+                self.socket = None
+                closed_us = read_clock_us()
+            if read_clock_us() - closed_us > REDIRECT_TIMEOUT_US:
+                self.call.outcome = self.call.outcome or "lost"
+            if self.call.outcome:
+                return
+            if not await self.post_webhook(self.twiml.findtext("Redirect", "")):
+                await asyncio.sleep(0.1)
+            elif self.twiml.find("Connect") is None:
+                self.call.outcome = self.call.outcome or "ended"
+                self.call.ended_us = closed_us
+            else:
+                await self.connect_stream()
+
+    async def send_media(self, socket: aiohttp.ClientWebSocketResponse) -> None:
+        timestamp_ms = 0
+        while (audio := await self.queue.get()) is not None:
+            media = {"payload": base64.b64encode(audio).decode(), "timestamp": str(timestamp_ms)}
+            await send_event(socket, "media", media)
+            timestamp_ms += 20
+        if self.call.outcome != "abandoned":
+            await send_event(socket, "stop", {})
+        await socket.close()
+
+    async def receive_media(self, socket: aiohttp.ClientWebSocketResponse) -> None:
+        async for message in socket:
+            if message.type != aiohttp.WSMsgType.TEXT:
+                return
+            event = message.json()
+            if event["event"] == "media" and not self.call.outcome:
+                audio = base64.b64decode(event["media"]["payload"])
+                self.caller.play_frame(audio, None, self.clock.get_earliest_arrival_us())
+            elif event["event"] == "mark":
+                await send_event(socket, "mark", event["mark"])
