@@ -8,6 +8,7 @@ from history import Call, History, SpokenWord
 # A gateway that fails loses the frames that it has not yet had acknowledged.
 GATEWAY_IN_FLIGHT_US = 500_000
 CALL_LOST_TIMEOUT_US = 10_000_000
+FAILOVER_US = 2_000_000
 HANG_UP_IN_FLIGHT_FRAME_COUNT = 25
 LOST_OR_SUPPRESSED = 3
 
@@ -49,9 +50,14 @@ def is_loss_exempt(call: Call, history: History, gateway: str, first_frame: int)
     if call.outcome == "ended" and len(call.sent) - first_frame <= HANG_UP_IN_FLIGHT_FRAME_COUNT:
         return True
     sent_us = call.sent[first_frame].sent_us
+    deadline_us = sent_us + GATEWAY_IN_FLIGHT_US
     # In an outage a gateway holds unacknowledged frames until it fails or loses the call.
-    return history.has_outage(sent_us, sent_us + CALL_LOST_TIMEOUT_US) or any(
-        gateway in fault.nodes and fault.start_us - GATEWAY_IN_FLIGHT_US <= sent_us <= fault.end_us
+    if history.has_outage(sent_us - GATEWAY_IN_FLIGHT_US, deadline_us):
+        deadline_us = sent_us + CALL_LOST_TIMEOUT_US
+        if history.has_outage(deadline_us - FAILOVER_US, deadline_us):
+            return True
+    return any(
+        gateway in fault.nodes and fault.start_us <= deadline_us and sent_us <= fault.end_us
         for fault in history.faults
     )
 

@@ -113,8 +113,7 @@ class FaultInjector:
         if not wait_until(lambda: all(map(self.cluster.is_node_ready, nodes)), 90):
             self.cluster.errors.append(f"{names} not ready 90 s after {action}")
             self.end_us = 0
-        is_outage = (action, target) in OUTAGES
-        self.faults.append(Fault(action, names, start_us, read_clock_us(), is_outage))
+        self.faults.append(Fault(action, names, start_us, read_clock_us()))
 
     @contextlib.contextmanager
     def pause_nodes(self, nodes: list[Node]) -> Iterator[None]:

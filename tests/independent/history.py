@@ -1,5 +1,6 @@
 """What a run records. Every time is in microseconds of the machine's monotonic clock."""
 
+import collections
 import time
 from dataclasses import dataclass, field
 from typing import Any, Literal, NamedTuple
@@ -97,8 +98,6 @@ class Fault(NamedTuple):
     start_us: int
     # When the fault was undone and its nodes were ready again.
     end_us: int
-    # Kiln promises no progress during this fault, for example because no quorum remains.
-    is_outage: bool
 
 
 @dataclass
@@ -121,12 +120,17 @@ class History:
         return [call for call in self.calls if call.call_id]
 
     def has_outage(self, start_us: int, end_us: int) -> bool:
-        """Return whether the interval has an outage or two simultaneous faults."""
-        faults = sorted(
-            (fault for fault in self.faults if fault.start_us < end_us and start_us < fault.end_us),
-            key=lambda fault: fault.start_us,
-        )
-        return any(fault.is_outage for fault in faults) or any(
-            second.start_us < first.end_us
-            for first, second in zip(faults, faults[1:], strict=False)
-        )
+        """Return whether two replicas, or one role in all zones, ever fail during the interval."""
+        faults = [f for f in self.faults if f.start_us < end_us and start_us < f.end_us]
+        for time_us in (fault.start_us for fault in faults):
+            # A node's name is ROLE-ZONE-INDEX.
+            failed = {
+                tuple(name.rsplit("-", 2)[:2])
+                for fault in faults
+                if fault.start_us <= time_us < fault.end_us
+                for name in fault.nodes
+            }
+            zone_counts = collections.Counter(role for role, _ in failed)
+            if zone_counts["log"] >= 2 or 3 in zone_counts.values():
+                return True
+        return False

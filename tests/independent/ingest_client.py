@@ -13,7 +13,7 @@ import record_pb2
 from caller import Caller
 from history import read_clock_us
 from ingest_pb2 import ClientControl, ControllerControl
-from scripted_audio import Epoch
+from scripted_audio import Epoch, decode_word
 
 UPLINK_FRAME = struct.Struct("<IIHBBQIII160s")
 FRAME_ACK = struct.Struct("<II")
@@ -317,7 +317,11 @@ class IngestLine:
             return
         now_us = read_clock_us()
         expected_index = self.position[2] if self.position[:2] == epoch else 0
-        if index != expected_index:
+        if index < expected_index:
+            # A controller retransmits frames until the client reports that it has played them.
+            if decode_word(audio) != self.call.played[index - expected_index].word:
+                self.call.protocol_errors.append(f"epoch {epoch} changed its frame {index}")
+        elif index > expected_index:
             if not self.is_rewinding:
                 self.call.protocol_errors.append(
                     f"epoch {epoch} sent frame {index}, expected {expected_index}"
