@@ -33,7 +33,14 @@ are not balanced: after a takeover one controller has more calls than its share 
 and pull cannot use the idle share. Both others remain behind `scheduler.worker_choice`.
 
 Priorities, steering and deferral show no gain at this load, where requests rarely queue and 1% of
-workers are in a slow spell.
+workers are in a slow spell. With `tts` cut to 18 of 24 workers (89% busy; `peak`, 1,000 calls, seed 43,
+commit c73c321, one run each), two of them do:
+
+| Variant | p90 ms | Worst window | Stutter |
+|---|---|---|---|
+| Default | 676 | 704 | 0.24% |
+| Deferral off | 697 | 792 | 0.13% |
+| Priorities off | 678 | 733 | 0.09% |
 
 ## When to hedge
 The first rule hedged at the pool's p85 with a budget of 0.2. In the storm, many attempts restart from the

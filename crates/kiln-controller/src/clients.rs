@@ -13,7 +13,7 @@ use crate::output::OutputQueue;
 
 /// The highest stream number on a connection.
 pub(crate) const MAX_STREAM: u32 = (1 << 18) - 1;
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 /// The longest that an acknowledgement waits to share a message with agent audio.
 const ACK_LINGER: Duration = Duration::from_millis(4);
 /// A client that has sent nothing for this long is presumed to have failed.
