@@ -8,11 +8,13 @@ pub mod frame;
 mod histogram;
 mod ids;
 mod names;
+mod prefetch;
 mod time;
 
 pub use connection::{ConnectionId, Lane};
 pub use frame::{Audio, FRAME_BYTES, FRAME_DURATION};
 pub use ids::{CallId, Epoch, ParseCallIdError};
+pub use prefetch::prefetch_bytes;
 pub use prost::Message;
 pub use time::Timestamp;
 

@@ -15,6 +15,27 @@ use crate::recognizer::Utterance;
 const PLAYOUT_LEAD: Duration = Duration::from_millis(19);
 
 impl Call {
+    /// Starts to load the fields that each frame touches into the cache.
+    #[inline]
+    pub fn prefetch_state(&self) {
+        kiln_protocol::prefetch_bytes(self, std::mem::offset_of!(Self, requester));
+    }
+
+    /// The same for the memory that those fields point to.
+    #[inline]
+    pub fn prefetch_buffers(&self) {
+        self.recognizer.prefetch_next_frame();
+        for clip in self.playout.clips.iter().take(2) {
+            kiln_protocol::prefetch_bytes(clip, 32);
+        }
+    }
+
+    /// The same, after [`Self::prefetch_buffers`], for the audio of the next agent frame.
+    #[inline]
+    pub fn prefetch_agent_frame(&self) {
+        self.playout.prefetch_next_frame();
+    }
+
     /// Handles the next caller frames, which the host has deduplicated and appended to the log.
     #[inline]
     pub fn handle_frames<'a>(

@@ -220,6 +220,15 @@ impl Playout {
         })
     }
 
+    #[inline]
+    pub fn prefetch_next_frame(&self) {
+        if self.is_running
+            && let Some(audio) = self.find_next_frame()
+        {
+            kiln_protocol::prefetch_bytes(audio, audio.len());
+        }
+    }
+
     /// Sends the frames that are due by `horizon`. Returns whether playout ran out of frames.
     #[inline]
     pub fn send_due_frames(&mut self, horizon: Timestamp, context: &mut Context) -> bool {

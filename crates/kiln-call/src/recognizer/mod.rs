@@ -94,6 +94,13 @@ impl Recognizer {
         self.current = Some(utterance);
     }
 
+    #[inline]
+    pub fn prefetch_next_frame(&self) {
+        if let Some(utterance) = &self.current {
+            kiln_protocol::prefetch_bytes(utterance.audio.as_ptr_range().end, SILENCE.len());
+        }
+    }
+
     /// Adds `frame` to the current utterance. Returns whether sound started or the utterance ended.
     #[inline]
     pub fn push_frame(

@@ -20,6 +20,9 @@ const MAX_CALLER_NUMBER_BYTES: usize = 256;
 const REPLAY_START_INTERVAL: u32 = 8;
 const MAX_RESUME_TOKEN_BYTES: usize = 256;
 const MAX_CARRIER_STATE_BYTES: usize = 64 << 10;
+/// Calls handled between two prefetch stages of a call; this takes about one memory latency.
+const PREFETCH_DISTANCE: usize = 3;
+const PREFETCH_STAGE_COUNT: usize = 4;
 const NO_POSITION: u32 = u32::MAX;
 
 /// Groups an uplink's frames by call, so that a call sees all its input before it emits audio.
@@ -124,11 +127,44 @@ impl Controller {
         let mut groups = std::mem::take(&mut self.frame_groups);
         groups.group_frames(frames, |stream| client.get_call_index(stream));
         for head_index in 0..groups.heads.len() {
+            self.prefetch_calls(&groups.heads, head_index);
             let (call_index, position) = groups.heads[head_index];
             self.handle_frames(call_index as usize, groups.get_group(frames, position))?;
         }
         self.frame_groups = groups;
         Ok(())
+    }
+
+    /// Prefetches for the calls that follow `heads[position]`, because the calls' state exceeds the
+    /// level 2 cache. Each stage follows the pointers that the previous stage loaded.
+    #[inline]
+    fn prefetch_calls(&self, heads: &[(u32, u32)], position: usize) {
+        for stage in 0..PREFETCH_STAGE_COUNT {
+            let last = position + (PREFETCH_STAGE_COUNT - stage) * PREFETCH_DISTANCE;
+            let first = if position == 0 { 0 } else { last };
+            for (index, _) in heads.iter().take(last + 1).skip(first) {
+                if stage == 0 {
+                    self.calls.prefetch_entry(*index as usize);
+                } else if let HostedCall {
+                    handle,
+                    call: Some(call),
+                    ..
+                } = &self.calls[*index as usize]
+                {
+                    match stage {
+                        1 => {
+                            self.writer.prefetch_state(*handle);
+                            call.prefetch_state();
+                        }
+                        2 => {
+                            self.writer.prefetch_buffer(*handle);
+                            call.prefetch_buffers();
+                        }
+                        _ => call.prefetch_agent_frame(),
+                    }
+                }
+            }
+        }
     }
 
     fn handle_control(&mut self, route: Route, kind: Kind) -> Result<(), ProtocolError> {
@@ -218,12 +254,12 @@ impl Controller {
         )?;
         self.append_term_start(index, opened.term)?;
         self.calls[index].accepts_frames = true;
-        self.calls[index].call = Some(Call::open(
+        self.calls[index].call = Some(Box::new(Call::open(
             opened.call_id,
             opened.term,
             open.caller_number,
             &mut self.context,
-        ));
+        )));
         self.drive_call(index, |_, _| {})
     }
 

@@ -42,7 +42,7 @@ pub(super) struct HostedCall {
     /// Each with the record count at which it is due, in log order.
     pub continuations: VecDeque<(u32, Continuation)>,
     /// `None` until a takeover completes.
-    pub call: Option<Call>,
+    pub call: Option<Box<Call>>,
     pub takeover: Option<Box<Takeover>>,
     pub call_id: CallId,
     /// Whether the call counts toward the admission limit.
@@ -122,6 +122,11 @@ impl CallTable {
 
     pub fn get_mut(&mut self, index: usize) -> Option<&mut HostedCall> {
         self.calls[index].as_mut()
+    }
+
+    #[inline]
+    pub fn prefetch_entry(&self, index: usize) {
+        kiln_protocol::prefetch_bytes(&self.calls[index], size_of::<HostedCall>());
     }
 
     pub fn len(&self) -> usize {

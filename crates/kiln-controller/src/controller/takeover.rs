@@ -261,7 +261,11 @@ impl Controller {
             frames,
         };
         self.select_call(index);
-        self.calls[index].call = Some(Call::restore(log, takeover.played, &mut self.context));
+        self.calls[index].call = Some(Box::new(Call::restore(
+            log,
+            takeover.played,
+            &mut self.context,
+        )));
         self.schedule_adoption(index);
         self.drive_call(index, |call, context| {
             if starts_leg {

@@ -325,6 +325,25 @@ impl Writer {
         })
     }
 
+    /// Starts to load the call's state into the cache, ahead of [`Self::prefetch_buffer`].
+    #[inline]
+    pub fn prefetch_state(&self, handle: CallHandle) {
+        if let Some(call) = self.calls.get(handle.index()) {
+            kiln_protocol::prefetch_bytes(call, size_of::<Call>());
+        }
+    }
+
+    /// Starts to load the memory that [`Self::append_frames`] will write.
+    #[inline]
+    pub fn prefetch_buffer(&self, handle: CallHandle) {
+        if let Some(Call {
+            tail: Some(tail), ..
+        }) = self.calls.get(handle.index())
+        {
+            tail.prefetch_next_frame();
+        }
+    }
+
     /// Appends caller frames, which are sent within `linger_ms`. Returns the new length.
     #[inline]
     pub fn append_frames(

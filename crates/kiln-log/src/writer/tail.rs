@@ -113,6 +113,11 @@ impl Tail {
         self.pending_replay_starts[1] = (frame, self.end_count);
     }
 
+    #[inline]
+    pub fn prefetch_next_frame(&self) {
+        kiln_protocol::prefetch_bytes(self.frames.as_ptr_range().end, FRAME_SIZE);
+    }
+
     pub fn push_record(&mut self, body: Bytes) {
         self.record_bytes += body.len();
         self.records.push_back((self.end_count, body));
