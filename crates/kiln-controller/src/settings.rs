@@ -53,7 +53,7 @@ pub struct ProcessSettings {
 impl Default for ProcessSettings {
     fn default() -> Self {
         Self {
-            poll_interval_us: 1500,
+            poll_interval_us: 3000,
             drain_timeout_ms: 8000,
         }
     }

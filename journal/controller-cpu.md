@@ -1,0 +1,48 @@
+# The controller's cost per frame
+
+## Problem
+40,000 calls are 2 million caller frames a second. The goal for all controllers was 6 cores, or 3 µs a
+frame, including playout and the worker and log traffic. The first profile, at 10,000 calls on three
+controllers, showed 2.75 cores: 5.5 µs a frame.
+
+## Roofline
+Counts are per caller frame under `peak`. The unit costs are estimates from profiles on virtualized EPYC cores.
+
+| Item | Count | Unit cost | µs a frame |
+|---|---|---|---|
+| Sends to workers; each wakes a sleeping process | 0.03 | 20 µs | 0.6 |
+| Receives from workers | 0.04 | 5 µs | 0.2 |
+| Batched ingest and log sockets, about 1 KB a frame | | 0.3 ns a byte | 0.3 |
+| Cache lines of call state, log buffer and audio | 18 | 15 ns if overlapped | 0.3 |
+| Turn logic, records and scheduling | 0.015 requests | 20 µs | 0.3 |
+| Total | | | 1.7 |
+
+Batching cannot remove the first two rows. A controller has hundreds of worker connections with a few
+messages a second each, and most of those messages are on a reply's critical path.
+
+## Design
+- One thread and one event loop per process. Each pass writes once to each connection that has output.
+- No timer per call. Playout rides on the arrival of caller frames, and deadlines are in one dense array.
+- `asr` gets only utterances, in runs of up to 48 frames, and `tts` sends later chunks in growing batches.
+
+## Changes
+Separate runs on one VM differed by up to 15%, more than most changes. So one controller with 3,000 calls
+switched variants every 137 ms and summed its CPU time for each. The table has the mean and range of six
+5.5 s windows, in cores, on two VMs.
+
+| Variant | VM 1 | VM 2 |
+|---|---|---|
+| Poll every 1.5 ms | 0.68 (0.64-0.72) | 0.71 (0.70-0.73) |
+| Prefetching | 0.62 (0.60-0.63) | 0.63 (0.61-0.65) |
+| Poll every 3 ms | 0.64 (0.61-0.66) | 0.68 (0.66-0.71) |
+| Both (the default) | 0.56 (0.54-0.59) | 0.60 (0.59-0.62) |
+
+- **Prefetching.** A call is touched once every 20 ms, and 3,000 calls exceed the 1 MiB level 2 cache, so
+  18% of samples were in `memmove` to cold buffers and 10% in the frame loop. Prefetching blocks of 16 calls
+  gained 11%. A four-stage pipeline was expected to gain more, and gained the same.
+- **Poll interval.** Input accumulates while the loop sleeps, which saves wake-ups and merges writes. Each
+  hop through the controller waits for half the interval on average.
+- **mimalloc: rejected.** The allocator was 7-8% of samples. Three pairs of runs at 3,300 calls gave 1.18
+  against 1.22 cores, 1.00 against 0.93 and 1.02 against 1.08, and each worker grew by 7 MiB.
+- **Huge pages for the heap: rejected.** One pair gave 0.95 against 0.93 cores. Both of these were tried at
+  only 1,100 calls a process, with the noisier method.

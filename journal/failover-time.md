@@ -1,0 +1,39 @@
+# Failover time
+
+## Problem
+The first `node-faults` runs had no violations, but failover p99 was 966 ms at 1,000 calls and 864 ms at
+2,000, against a goal of 500 ms.
+
+## Diagnosis
+The first guess, from reading the code, was that replicas refused a burst of archive reads and the writer
+retried every 300 ms. That was wrong: the limit was never reached. Timing each phase showed that a term
+started in 10 ms, and that reading audio then cost 0.1 ms or more a call, serially. Calls do not move
+back to a restarted controller, so by the workload's third controller fault one process holds three
+quarters of them.
+
+The new owner read from the last final transcript in the log, which was 230 frames on average. Most of
+that was silence while the agent spoke, and part of it was already in the archive.
+
+## Options
+| Option | Outcome |
+|---|---|
+| A checkpoint record every few seconds | Not built: it adds records that every later takeover must read |
+| Acknowledge new frames before the old audio is read | Not built: it improves the figure, but the agent answers no sooner |
+| The owner reports its replay start with its appends, and replicas keep those frames in memory | Chosen: 37-50 frames a call, which arrive with the records |
+
+The first frames of a term also skip the log's 60 ms linger. With both changes (commit e4d519e), at 2,000
+calls on three seeds each, with no violation or dropped call:
+
+| Workload | Failover p99 ms |
+|---|---|
+| `zone-loss` | 227, 143, 168 |
+| `node-faults` | 563, 517, 571 |
+| `controller-faults` | 578, 521, 526 |
+
+A kill closes connections and is noticed at once. For a pause or a partition, about 350 ms was detection:
+the client's 250 ms timeout, its scan interval and the age of the oldest unacknowledged frame.
+
+## Bursts
+Restoring a call takes about 0.1 ms, so a few thousand at once would silence a healthy controller for
+longer than the clients' timeout and move its calls too. Restorations are therefore queued, and each pass
+of the event loop decodes about 2,000 records.
