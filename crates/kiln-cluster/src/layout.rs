@@ -19,8 +19,8 @@ use crate::{ClusterFile, Fault, Host, Override};
 const MAX_LOCAL_CALLS: u32 = 200_000;
 // Each leaves room for the calls of a lost zone. `docs/performance.md` has the measurements.
 const CALLS_PER_CONTROLLER: u32 = 2_300;
-const CALLS_PER_GATEWAY: u32 = 1_000;
-const CALLS_PER_LOG_GROUP: u32 = 20_000;
+const CALLS_PER_GATEWAY: u32 = 700;
+const CALLS_PER_LOG_GROUP: u32 = 14_000;
 /// Below the RTP and ephemeral ports, so that no other socket takes a restarting node's port.
 const PORT_RANGE: std::ops::Range<u16> = 2_000..10_000;
 
