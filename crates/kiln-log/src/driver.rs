@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use kiln_archive::ArchiveWorker;
 use kiln_net::{Event, Node, read_clock};
-use kiln_protocol::node::{NodeStatus, Service};
+use kiln_protocol::node::{Histogram, NodeStatus, Service};
 use kiln_protocol::{ConnectionId, Lane, Timestamp};
-use kiln_store::Journal;
+use kiln_store::{Journal, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::{REPLICA_COUNT, Replay, Replica, ReplicaId, ReplicaSettings};
@@ -109,6 +109,8 @@ pub fn run(
             .collect(),
         status_deadline: Timestamp::ZERO,
         archive_warning_deadline: Timestamp::ZERO,
+        timed_append: None,
+        sync_durations: Histogram::default(),
     };
     driver.run_until_drained(Duration::from_millis(settings.drain_timeout_ms))
 }
@@ -163,6 +165,9 @@ struct Driver {
     peers: Vec<PeerDialer>,
     status_deadline: Timestamp,
     archive_warning_deadline: Timestamp,
+    /// The append whose sync is being timed.
+    timed_append: Option<(Position, Timestamp)>,
+    sync_durations: Histogram,
 }
 
 impl Driver {
@@ -182,6 +187,7 @@ impl Driver {
             while let Some((request_id, request)) = self.replica.poll_archive_request() {
                 self.archive.submit(request_id, request);
             }
+            self.time_syncs(now);
             self.dial_peers(now);
             if now >= self.status_deadline {
                 self.status_deadline = now + STATUS_INTERVAL;
@@ -252,6 +258,21 @@ impl Driver {
         }
     }
 
+    /// Measures the time from an append to its sync, for one append at a time.
+    fn time_syncs(&mut self, now: Timestamp) {
+        let journal = self.replica.journal();
+        if let Some((_, appended_at)) = self
+            .timed_append
+            .take_if(|(position, _)| *position <= journal.synced_position())
+        {
+            self.sync_durations.record(now - appended_at);
+        }
+        if journal.appended_position() > journal.synced_position() {
+            self.timed_append
+                .get_or_insert((journal.appended_position(), now));
+        }
+    }
+
     fn dial_peers(&mut self, now: Timestamp) {
         for peer in self
             .peers
@@ -288,6 +309,7 @@ impl Driver {
         ];
         NodeStatus {
             is_ready: self.replica.is_ready(),
+            histograms: [("log_sync".to_owned(), self.sync_durations.clone())].into(),
             counters: self
                 .replica
                 .statistics()

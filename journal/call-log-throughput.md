@@ -1,0 +1,70 @@
+# The call log at 2 million frames a second
+
+## Problem
+40,000 calls append 2 million frames of 188 bytes a second. The goal is at most 2 µs of CPU for a
+frame's three replicas.
+
+All figures are from `crates/kiln-log/examples/log_benchmark.rs` on a 32-core virtual machine with one
+virtual disk. Builds and other tests shared it (load average 9 to 29), and each figure is one 5 s window
+of one run, so differences under about 10% are noise.
+
+## Roofline
+| Resource | For each frame | At full load |
+|---|---|---|
+| Journal writes | 3 × 210 B with run headers, records and checkpoints | 1.25 GB/s |
+| Archive writes | 188 B | 0.38 GB/s |
+| Copies on a replica | socket, message, journal buffer, the call's block | about 0.08 µs at an assumed 10 GB/s |
+| Checksums | 3 journals and 1 pack | about 0.04 µs in all at an assumed 20 GB/s |
+| Cache misses on a replica | 2 for each run of 3 frames | about 0.1 µs at an assumed 150 ns |
+
+That estimates a floor of about 0.6 µs for three replicas, before system calls and wake-ups. The disk
+is the tighter limit.
+
+## Frames stay in memory
+The starting design indexed frames on disk and read them back for archiving, takeover and catch-up.
+That needs an index entry for each run, about 0.4 GB/s of reads from a disk that is already the limit,
+and asynchronous reads in the state machine. Instead a replica keeps the last few seconds of each call
+in memory, and the journal is read only at start. The cost is that an archive outage fills memory as
+well as disk, both bounded by the disk quota. The indexed design was not built or measured.
+
+## CPU
+20,000 calls, one group, six writers. Replica, journal and archive threads are all counted.
+
+| Step | µs a frame, replicas | µs a frame, writers | Record commit p50 |
+|---|---|---|---|
+| First version: frames linger 40 ms | 2.59 | 1.23 | 5.7 ms |
+| Reuse frame blocks | 2.21 | 1.22 | 8.3 ms |
+| Flush records at most every 4 ms (two runs) | 2.26, 2.14 | 1.15, 0.95 | 6.5, 5.8 ms |
+| From there: prefetch calls in groups of 32 (commit 26b385e, removed) | 2.06 | 1.00 | 6.0 ms |
+| With prefetch: huge pages for the heap (not adopted: it needs an environment variable) | 1.88 | 0.93 | 5.3 ms |
+| With prefetch: linger 60 ms | 1.76 | 0.85 | 5.2 ms |
+| Without prefetch: linger 80 ms (disk busy) | 1.47 | 0.76 | 24.6 ms |
+| Defaults: linger 60 ms, parts every 5 s | 1.51 | 0.76 | 4.5 ms |
+
+The profile is led by cache and TLB misses, one set for each run, so longer runs gain the most. The
+linger is limited by the client's failover timeout: what it adds to every acknowledgement is no longer
+available for disk stalls. Pacing the flushes gained less than expected, mostly in the writer.
+
+With the defaults at 40,000 calls and a load average of 26, the figure was 2.1 to 2.5 µs: a miss.
+
+## The disk
+With parts every 10 s and checkpoints every 20 s, the journals grew to 25 GB. Two runs held 1.6 GB/s
+for 20 to 25 s and then fell to 0.5 to 1 GB/s, with acknowledgements seconds late. Six plain writers
+with direct I/O show the same: new blocks fell from 1.2 to 0.4 GB/s after about 36 GB, while overwriting
+6 GB held 0.9 to 1.2 GB/s for 46 GB. The host probably caches writes up to a limit.
+
+So the footprint matters. Parts every 5 s and checkpoints every 10 s keep the journals flat at 13.8 GB,
+2.3 GB for each replica, for about 2% more journal bytes in this benchmark. Real calls have larger records:
+checkpoints were 10% of the journal in a 160 s `kiln bench` run, recoveries included, and the share
+grows with the age of the calls. The archive still adds new blocks, and the same fall came after 55 s.
+
+## Losing a zone
+| Calls | Takeovers | Takeover p99 | With 3 s of audio for 40% of them, partly from the archive |
+|---|---|---|---|
+| 20,000 | 6,667 | 99 ms | 222 ms |
+| 40,000 (two runs) | 13,333 | 274, 459 ms | 463, 668 ms |
+| 40,000 with the disk already overloaded (three runs) | 13,333 | 492 ms in one; timeouts after 5 s in two | |
+
+At 20,000 calls the restarted replica replayed its journal and recovered every call within 15 s. Frame
+acknowledgements had a p99.9 of 76 ms before the fault and 82 to 118 ms meanwhile. At 40,000 calls
+recovery coincided with the disk's fall, and acknowledgements took seconds.
