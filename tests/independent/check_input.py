@@ -9,7 +9,7 @@ from history import Call, History, SpokenWord
 GATEWAY_IN_FLIGHT_US = 500_000
 CALL_LOST_TIMEOUT_US = 10_000_000
 FAILOVER_US = 2_000_000
-HANG_UP_IN_FLIGHT_FRAME_COUNT = 25
+HANG_UP_IN_FLIGHT_US = 100_000
 LOST_OR_SUPPRESSED = 3
 
 
@@ -47,9 +47,10 @@ def check_carrier_frames(call: Call, history: History) -> Iterator[str]:
 
 
 def is_loss_exempt(call: Call, history: History, gateway: str, first_frame: int) -> bool:
-    if call.outcome == "ended" and len(call.sent) - first_frame <= HANG_UP_IN_FLIGHT_FRAME_COUNT:
-        return True
     sent_us = call.sent[first_frame].sent_us
+    # The call ends with the agent's last frame, but the stream stays open until that is logged.
+    if call.is_ended_by_agent() and sent_us > call.played[-1].earliest_us - HANG_UP_IN_FLIGHT_US:
+        return True
     deadline_us = sent_us + GATEWAY_IN_FLIGHT_US
     # In an outage a gateway holds unacknowledged frames until it fails or loses the call.
     if history.has_outage(sent_us - GATEWAY_IN_FLIGHT_US, deadline_us):

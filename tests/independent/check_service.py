@@ -61,9 +61,7 @@ def check_turns_answered(history: History) -> Iterator[str]:
 
 
 def is_dropped(call: Call) -> bool:
-    reasons = {record["reason"] for record in call.get_records("call_closed")}
-    agent_reasons = {record_pb2.CLOSE_REASON_AGENT_HUNG_UP, record_pb2.CLOSE_REASON_TRANSFERRED}
-    return call.outcome == "lost" or (call.outcome == "ended" and not reasons & agent_reasons)
+    return call.outcome == "lost" or (call.outcome == "ended" and not call.is_ended_by_agent())
 
 
 def check_call_survives(call: Call, history: History) -> Iterator[str]:

@@ -133,6 +133,9 @@ class FaultInjector:
                 time.sleep(0.05)
                 shutil.copytree(disk, snapshot)
             time.sleep(rng.uniform(*self.mix.duration_range_s) * 2)
+        if action == "drain":
+            # A node that another fault has just restarted has no SIGTERM handler yet.
+            time.sleep(0.5)
         for node in nodes:
             (self.cluster.drain_node if action == "drain" else self.cluster.kill_node)(node)
         if action in ("wipe_disk", "rollback_disk"):

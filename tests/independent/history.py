@@ -5,6 +5,7 @@ import time
 from dataclasses import dataclass, field
 from typing import Any, Literal, NamedTuple
 
+import record_pb2
 from scripted_audio import Epoch, WordFrame
 
 Json = dict[str, Any]
@@ -85,6 +86,10 @@ class Call:
             for index, record in enumerate(self.records)
             if kind in record["kind"]
         ]
+
+    def is_ended_by_agent(self) -> bool:
+        reasons = (record_pb2.CLOSE_REASON_AGENT_HUNG_UP, record_pb2.CLOSE_REASON_TRANSFERRED)
+        return any(record["reason"] in reasons for record in self.get_records("call_closed"))
 
     def map_sent_to_logged(self) -> list[int | None]:
         """Return the log index of each sent frame, or None if the log lacks it."""
