@@ -4,7 +4,7 @@ import collections
 import json
 import re
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import dialogue_pb2
 from history import Call, History, Json, SpokenWord
@@ -125,6 +125,7 @@ def check_approval(action: Action, released_frame_count: int) -> Iterator[str]:
 
 
 def check_actions_unique(history: History) -> Iterator[str]:
+    history = replace(history, ledger=history.ledger + history.operator_ledger)
     counts = collections.Counter(f"key {row['idempotency_key']}" for row in list_applied(history))
     # Each caller number has one claim.
     counts.update(f"payout to {row['caller_number']}" for row in list_applied(history, "pay_offer"))
@@ -136,6 +137,7 @@ def check_actions_unique(history: History) -> Iterator[str]:
 def check_actions_finished(history: History) -> Iterator[str]:
     applied_keys = {row["idempotency_key"] for row in list_applied(history)}
     parked_ids = {row["id"] for row in history.parked_actions}
+    executed_keys = {entry["request"]["idempotency_key"] for entry in history.operator_ledger}
     for action in list_actions(history):
         match action.statuses[-1:]:
             case [dialogue_pb2.ACTION_STATUS_SUCCEEDED]:
@@ -143,7 +145,7 @@ def check_actions_finished(history: History) -> Iterator[str]:
             case [dialogue_pb2.ACTION_STATUS_REJECTED]:
                 is_consistent = action.key not in applied_keys
             case [dialogue_pb2.ACTION_STATUS_PARKED]:
-                is_consistent = action.action_id in parked_ids
+                is_consistent = action.action_id in parked_ids and action.key in executed_keys
             case [dialogue_pb2.ACTION_STATUS_WITHDRAWN]:
                 is_consistent = action.release is None and is_decided_again(action)
             case _:

@@ -52,7 +52,9 @@ def fetch_url(url: str) -> bytes:
 
 
 class Cluster:
-    def __init__(self, binary: Path, directory: Path, capacity: int, seed: int) -> None:
+    def __init__(
+        self, binary: Path, directory: Path, capacity: int, seed: int, log_group_count: int
+    ) -> None:
         self.binary = binary
         self.directory = directory
         self.config_path = directory / "cluster.toml"
@@ -63,21 +65,24 @@ class Cluster:
         self.proxy_lock = threading.Lock()
         self.errors: list[str] = []
         (directory / "output").mkdir(parents=True)
-        self.config_path.write_text(self.build_config(capacity, seed))
+        self.config_path.write_text(self.build_config(capacity, seed, log_group_count))
 
-    def build_config(self, capacity: int, seed: int) -> str:
+    def build_config(self, capacity: int, seed: int, log_group_count: int) -> str:
         lines = [f"calls = {capacity}", f"seed = {seed}"]
         for zone in ZONES:
             # Loopback addresses derived from the process id keep concurrent runs apart.
             host = f"127.{1 + os.getpid() // 256 % 250}.{os.getpid() % 256}.{zone + 1}"
             lines += ["[[host]]", f'name = "z{zone}"', f'address = "{host}"', f"zone = {zone}"]
-            lines += ["gateways = 1", "controllers = 1", "log_groups = [0]"]
+            lines += ["gateways = 1", "controllers = 1"]
+            lines.append(f"log_groups = {list(range(log_group_count))}")
             offsets = dict(MEMBER_PORT_OFFSETS)
             if zone == 0:
                 lines.append("claims_server = true")
                 offsets["claims-server"] = CLAIMS_PORT_OFFSET
             for role, offset in offsets.items():
-                self.nodes.append(Node(f"{role}-z{zone}-0", role, zone, host, FIRST_PORT + offset))
+                for index in range(log_group_count if role == "log" else 1):
+                    port = FIRST_PORT + offset + 2 * index
+                    self.nodes.append(Node(f"{role}-z{zone}-{index}", role, zone, host, port))
             for stage, fleet_count in FLEET.items():
                 worker_count = math.ceil(fleet_count * capacity / 40_000 / len(ZONES))
                 lines.append(f"workers.{stage} = {worker_count}")

@@ -21,7 +21,7 @@ DISK_ACTIONS = ("wipe_disk", "rollback_disk", "corrupt_disk")
 
 @dataclass(frozen=True)
 class FaultMix:
-    # Pairs of action and target. A target is a role (one node), "every ROLE", "zone" or "cluster".
+    # Pairs of action and target: a role (one node), "every ROLE", "zone", "cluster" or "archive".
     faults: list[tuple[str, str]]
     duration_range_s: tuple[float, float]
     concurrency: int
@@ -37,6 +37,7 @@ EXTENDED = [
     *((action, "log") for action in DISK_ACTIONS),
     *((action, "claims-server") for action in ("kill", "pause")),
     ("partition_from_log", "controller"),
+    ("unmount", "archive"),
 ]
 OUTAGES = [
     ("kill", "cluster"),
@@ -73,6 +74,7 @@ class FaultInjector:
         self.node_locks = {node: threading.Lock() for node in cluster.nodes}
         # Kiln assumes that at most one replica of a group has lost synced data at a time.
         self.disk_lock = threading.Lock()
+        self.archive_lock = threading.Lock()
 
     def inject_faults(self) -> list[Fault]:
         with ThreadPoolExecutor() as executor:
@@ -90,6 +92,8 @@ class FaultInjector:
                 time.sleep(rng.uniform(0.1, 0.4) * self.mix.duration_range_s[1])
 
     def select_nodes(self, target: str, rng: random.Random) -> list[Node]:
+        if target == "archive":
+            return []
         if target in ("zone", "cluster"):
             zones = [rng.choice(ZONES)] if target == "zone" else ZONES
             return [node for node in self.cluster.get_nodes(*MEMBERS, *FLEET) if node.zone in zones]
@@ -105,6 +109,8 @@ class FaultInjector:
             start_us = read_clock_us()
             if action == "pause":
                 stack.enter_context(self.pause_nodes(nodes))
+            elif action == "unmount":
+                stack.enter_context(self.unmount_archive())
             elif action in ("kill", "drain", *DISK_ACTIONS):
                 stack.enter_context(self.stop_nodes(action, nodes, rng))
             else:
@@ -114,6 +120,15 @@ class FaultInjector:
             self.cluster.errors.append(f"{names} not ready 90 s after {action}")
             self.end_us = 0
         self.faults.append(Fault(action, names, start_us, read_clock_us()))
+
+    @contextlib.contextmanager
+    def unmount_archive(self) -> Iterator[None]:
+        """Remove the marker file, without which the archive counts as unavailable."""
+        marker = self.cluster.directory / "data" / "archive" / "kiln-archive"
+        with self.archive_lock:
+            moved_marker = marker.rename(self.cluster.directory / marker.name)
+            yield
+            moved_marker.replace(marker)
 
     @contextlib.contextmanager
     def pause_nodes(self, nodes: list[Node]) -> Iterator[None]:

@@ -118,6 +118,8 @@ class History:
     # The output of `kiln calls list` and `kiln actions list` after the run.
     listed_calls: list[Json]
     parked_actions: list[Json]
+    # The entries that followed `ledger` when an operator executed every parked action.
+    operator_ledger: list[Json]
     node_output: str
     cluster_errors: list[str]
 

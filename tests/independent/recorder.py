@@ -13,7 +13,7 @@ from pathlib import Path
 
 from cluster import PROCESS_CONTEXT, PROXY_PORT_OFFSET, ZONES, Cluster, wait_until
 from faults import MIXES, FaultInjector
-from history import Call, Fault, History, LoggedFrame, read_clock_us
+from history import Call, Fault, History, Json, LoggedFrame, read_clock_us
 from load import CALLER_NUMBER_PREFIX, CallerGroup, CallerPlan
 
 CALLERS_PER_PROCESS = 80
@@ -33,6 +33,7 @@ class Scenario:
     background_call_count: int = 0
     # The extra callers stay for the whole run.
     has_sustained_overload: bool = False
+    log_group_count: int = 1
 
     def get_capacity(self) -> int:
         return math.ceil((self.caller_count + self.background_call_count) / 3 + 1) * 3
@@ -111,8 +112,22 @@ def export_call(cluster: Cluster, call: Call) -> None:
         )
 
 
+def execute_parked_actions(cluster: Cluster, actions: list[Json]) -> None:
+    """Execute each action twice at once, as two operators might."""
+
+    def execute_action(action_id: str) -> None:
+        arguments = ["actions", "resolve", action_id, "--execute", "--operator", "test"]
+        if not wait_until(lambda: cluster.run_command(*arguments).returncode == 0, 30):
+            cluster.errors.append(f"kiln actions resolve {action_id} still fails after 30 s")
+
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(execute_action, sorted(action["id"] for action in actions * 2)))
+
+
 def record_history(binary: Path, directory: Path, scenario: Scenario) -> History:
-    cluster = Cluster(binary, directory, scenario.get_capacity(), scenario.seed)
+    cluster = Cluster(
+        binary, directory, scenario.get_capacity(), scenario.seed, scenario.log_group_count
+    )
     rating = scenario.get_capacity() // len(ZONES)
     try:
         cluster.start_processes()
@@ -132,6 +147,8 @@ def record_history(binary: Path, directory: Path, scenario: Scenario) -> History
             row["id"] for row in listed_calls if not row["caller"].startswith(CALLER_NUMBER_PREFIX)
         }
         ledger = cluster.read_ledger()
+        parked_actions = cluster.run_list_command("actions")
+        execute_parked_actions(cluster, parked_actions)
         return History(
             admission_limit=len(ZONES) * (rating + math.ceil(rating * 0.005)),
             caller_count=scenario.caller_count,
@@ -141,7 +158,8 @@ def record_history(binary: Path, directory: Path, scenario: Scenario) -> History
             faults=faults,
             ledger=[entry for entry in ledger if entry["request"]["call_id"] not in background_ids],
             listed_calls=listed_calls,
-            parked_actions=cluster.run_list_command("actions"),
+            parked_actions=parked_actions,
+            operator_ledger=cluster.read_ledger()[len(ledger) :],
             node_output="".join(path.read_text() for path in directory.glob("output/*.log")),
             cluster_errors=cluster.errors,
         )

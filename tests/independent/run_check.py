@@ -22,6 +22,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--faults", choices=MIXES, default=Scenario.fault_mix)
     parser.add_argument("--duration-s", type=int, default=Scenario.duration_s)
     parser.add_argument("--callers", type=int, default=Scenario.caller_count)
+    parser.add_argument("--log-groups", type=int, default=Scenario.log_group_count)
     parser.add_argument("--background-calls", type=int, default=0, help="load from kiln bench")
     parser.add_argument("--overload", action="store_true", help="offer 1.5 times the callers")
     parser.add_argument("--keep", action="store_true", help="keep the files of a passing run too")
@@ -37,6 +38,7 @@ def main() -> int:
         arguments.callers,
         arguments.background_calls,
         arguments.overload,
+        arguments.log_groups,
     )
     directory = Path(tempfile.mkdtemp(prefix=f"kiln-{scenario.fault_mix}-{scenario.seed}-"))
     print(f"{scenario} in {directory}", flush=True)

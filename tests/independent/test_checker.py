@@ -174,7 +174,7 @@ def pay_with_second_key(history: History, call: Call) -> None:
 
 @expect_violation("actions_duplicated", "key ")
 def apply_keys_twice(history: History, call: Call) -> None:
-    history.ledger *= 2
+    history.operator_ledger = history.ledger
 
 
 @expect_violation("actions_missing", "[]")
