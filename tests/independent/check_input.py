@@ -51,16 +51,15 @@ def is_loss_exempt(call: Call, history: History, gateway: str, first_frame: int)
     # The call ends with the agent's last frame, but the stream stays open until that is logged.
     if call.is_ended_by_agent() and sent_us > call.played[-1].earliest_us - HANG_UP_IN_FLIGHT_US:
         return True
-    deadline_us = sent_us + GATEWAY_IN_FLIGHT_US
-    # In an outage a gateway holds unacknowledged frames until it fails or loses the call.
-    if history.has_outage(sent_us - GATEWAY_IN_FLIGHT_US, deadline_us):
-        deadline_us = sent_us + CALL_LOST_TIMEOUT_US
-        if history.has_outage(deadline_us - FAILOVER_US, deadline_us):
+    start_us, end_us = sent_us - GATEWAY_IN_FLIGHT_US, sent_us + GATEWAY_IN_FLIGHT_US
+    # While acknowledgements stall, a gateway holds frames until it fails or loses the call.
+    if history.has_outage(start_us, end_us):
+        end_us = sent_us + CALL_LOST_TIMEOUT_US
+        if history.has_outage(end_us - FAILOVER_US, end_us):
             return True
-    return any(
-        gateway in fault.nodes and fault.start_us <= deadline_us and sent_us <= fault.end_us
-        for fault in history.faults
-    )
+    elif history.has_fault("controller", start_us, end_us):
+        end_us = sent_us + FAILOVER_US
+    return history.has_fault(gateway, sent_us, end_us)
 
 
 def count_logged_frames(word: SpokenWord, indexes: list[int | None]) -> int:

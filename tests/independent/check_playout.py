@@ -32,19 +32,11 @@ def list_cancellations(call: Call) -> list[tuple[Epoch, int]]:
     return cancellations
 
 
-def has_gateway_fault(call: Call, history: History, start_us: int, end_us: int) -> bool:
-    gateways = {gateway for _, gateway in call.streams}
-    return any(
-        gateways.intersection(fault.nodes) and fault.start_us <= end_us and start_us <= fault.end_us
-        for fault in history.faults
-    )
-
-
 def is_held_by_gateway(call: Call, history: History, frames: list[PlayedFrame]) -> bool:
     """The fence cannot stop the few frames that passed it just before their gateway paused."""
     start_us = frames[0].earliest_us - CANCELLATION_LIMIT_US
-    return len(frames) <= GATEWAY_HELD_FRAME_COUNT and has_gateway_fault(
-        call, history, start_us, frames[0].latest_us
+    return len(frames) <= GATEWAY_HELD_FRAME_COUNT and any(
+        history.has_fault(gateway, start_us, frames[0].latest_us) for _, gateway in call.streams
     )
 
 

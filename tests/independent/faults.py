@@ -44,6 +44,7 @@ OUTAGES = [
     *((action, f"every {role}") for action in ("kill", "pause") for role in [*MEMBERS, *FLEET]),
 ]
 STORAGE = [fault for fault in EXTENDED if fault[1] in ("log", "controller") and fault[0] != "drain"]
+GATEWAYS = [fault for fault in EXTENDED if fault[1] == "gateway"]
 MIXES = {
     "none": FaultMix([], (0, 0), 0),
     "basic": FaultMix(BASIC, (0.5, 2.5), 1),
@@ -51,6 +52,7 @@ MIXES = {
     "long": FaultMix(EXTENDED, (8, 25), 2),
     "overlapping": FaultMix(EXTENDED + OUTAGES, (0.1, 5), 3),
     "outages": FaultMix(OUTAGES, (0.5, 14), 1),
+    "gateways": FaultMix(GATEWAYS, (0.1, 14), 2),
     "storage": FaultMix(STORAGE, (0.05, 1.5), 3),
 }
 

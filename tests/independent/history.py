@@ -126,6 +126,14 @@ class History:
     def get_admitted_calls(self) -> list[Call]:
         return [call for call in self.calls if call.call_id]
 
+    def has_fault(self, name_prefix: str, start_us: int, end_us: int) -> bool:
+        return any(
+            name.startswith(name_prefix)
+            for fault in self.faults
+            if fault.start_us <= end_us and start_us <= fault.end_us
+            for name in fault.nodes
+        )
+
     def has_outage(self, start_us: int, end_us: int) -> bool:
         """Return whether two replicas, or one role in all zones, ever fail during the interval."""
         faults = [f for f in self.faults if f.start_us < end_us and start_us < f.end_us]
