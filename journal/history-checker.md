@@ -25,3 +25,5 @@ offline on data that a test can corrupt.
 - 1.2% and 1.4% of approvals were unpaid in two runs. The report now explains each: in six of the seven
   cases she hung up within 1.5 s of starting her "yes", before its turn was committed. They stay in the
   count.
+
+The [audit](measurement-audit.md) later replaced the first, second and fourth of these decisions.
