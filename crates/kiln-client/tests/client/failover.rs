@@ -168,3 +168,20 @@ fn adoption_starts_a_new_leg_and_supersedes_the_old_one() {
     assert_eq!(positions, [(0, 0), (1, 0), (1, 1)]);
     assert_eq!(harness.list_outcomes(), [CallOutcome::Superseded]);
 }
+
+#[test]
+fn adoption_request_in_a_backlog_is_ignored() {
+    let mut harness = Harness::new(1, 10);
+    let downlink = kiln_protocol::ingest::Downlink {
+        adoptions: vec![Default::default()],
+        ..Default::default()
+    };
+    for (delay_ms, expected) in [(20, true), (3000, false), (1, false), (300, true)] {
+        harness.now += Duration::from_millis(delay_ms);
+        harness
+            .client
+            .handle_downlink(harness.now, 0, &downlink)
+            .unwrap();
+        assert_eq!(harness.client.poll_event(harness.now).is_some(), expected);
+    }
+}

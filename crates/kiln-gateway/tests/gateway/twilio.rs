@@ -326,3 +326,27 @@ fn gateway_that_reaches_no_other_node_gives_up_its_streams() {
             .starts_with("HTTP/1.1 503")
     );
 }
+
+#[test]
+fn redirect_whose_client_has_left_starts_no_leg() {
+    let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+    let gateway = cluster.start_gateway();
+    let (_stream, redirect) = twilio.start_call(&cluster, &gateway);
+    // Corking delivers the request and the close together, as a paused gateway would find them.
+    let abandoned =
+        socket2::Socket::from(std::net::TcpStream::connect(gateway.twilio_address).unwrap());
+    abandoned.set_tcp_cork(true).unwrap();
+    abandoned
+        .send(
+            format!("POST {redirect} HTTP/1.1\r\nHost: localhost\r\nContent-Length: 3\r\n\r\na=b")
+                .as_bytes(),
+        )
+        .unwrap();
+    drop(abandoned);
+
+    let mut stream = twilio
+        .open_stream(&gateway, &twilio.post_form(&gateway, &redirect, VOICE_FORM))
+        .unwrap();
+    stream.send_audio(0, &[2; 160]);
+    cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (1, 2)]);
+}

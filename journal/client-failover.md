@@ -1,0 +1,59 @@
+# The client's fence and failover
+
+## Problem
+
+The client must leave a failed controller within 500 ms at p99, and must never play audio more than
+100 ms after its cancellation. It cannot tell a dead controller from a slow log, a slow network or
+its own stall, and a takeover is expensive exactly when the cause is one of the latter.
+
+The runs below were on a 32-core machine shared with builds (load average 15 to 50) unless noted.
+They are single runs, and several changes landed together, so no gain is isolated.
+
+## The fence
+
+The stamp is checked in `poll_event`, when the frame is handed over, and not when the batch is
+parsed. A gateway writes to hundreds of sockets in one iteration, so a check at parse time would be
+milliseconds old at the last write. A `Fence` is applied at parse time, so it also removes frames
+that are already queued. I built only this design.
+
+The fence turns overload into stutter and never into stale audio. With one saturated gateway at
+2,000 Twilio calls there were 244,000 rewinds, 54% of turns stuttered and no audio was stale. The
+same workload over SIP, not saturated, had 21 rewinds.
+
+## When to leave a controller
+
+| Version | Result |
+|---|---|
+| 250 ms if the controller is silent, 1.2 s if it sends heartbeats, 400 ms of late audio | At 10,000 calls under CPU starvation: 109,544 detaches and 47,762 resumes, with every controller alive |
+| At most 20% of calls a second leave live controllers; 3 s for a resume | At 10,000 SIP calls with acknowledgements at 5 s p50: still 67,848 failovers, and no recovery |
+| The first version on separate VMs, 1,500 calls | 10,090 resumes, about 3,000 of them explained by faults. The generator's VM probably stalled |
+| 250 ms, 2,000 calls, 1,500 moving at once | Failover p99 517 to 578 ms over six runs; the takeover itself took 30 to 100 ms in smaller runs |
+
+Wrong guess: I raised the silent timeout to 300 ms so that one TCP retransmission would move no call.
+Detection was already most of the budget. The protection against false moves had to come from
+evidence and not from waiting:
+
+- Time in which the client did not run counts toward no timeout.
+- No call moves while every controller is silent.
+- Late audio needs three rewinds as well as 400 ms.
+
+The timeouts are now 160 ms for a silent controller and 2.5 s for a live one. The cost is that a
+controller that is cut off from the log but not from its clients holds its calls for 2.5 s, and one
+retransmission timeout on a single connection can move that connection's calls. I have not repeated
+the starved 10,000-call run to show that it now recovers.
+
+## Gateway failover
+
+| Finding | Change | Result |
+|---|---|---|
+| A gateway and its controller are usually in one zone. When both died, nobody resumed, and the 5 s orphan timeout plus competing adoptions took 10.4 s. 91 of 300 calls dropped | The log reports a call whose writer's connection closed after 700 ms | Longest outage 1.2 s, no drops |
+| A drain fenced the old leg and then sent the re-INVITE: 390 frames lost in a rolling restart at 100 calls | The re-INVITE goes first; the new gateway retains audio and fences 150 ms later | 0 lost |
+| The same over Twilio: 34 frames lost, with a delay applied only if the gateway knew of a drain | Every redirect waits 150 ms | 0 lost at a handover |
+| A gateway that woke from a pause served an abandoned redirect and took a call back | The wait also detects a closed client; a backlog's `Adopt` is ignored | Not measured here |
+
+A claim of a new leg is unconditional in the log, so the last row narrows the race but does not
+close it. It costs a logged gap.
+
+Dead air after a gateway kill has a p99 of 4.2 s although the leg is back in 0.3 s. In the slow
+calls that I read, the gap took digits out of a policy number, and the agent may not speak until 4 s
+into a pause inside a number.
