@@ -17,6 +17,7 @@ use crate::transport::{CallKey, CarrierLink, DenseMap};
 /// Calls on one socket are told apart by the gateway's port.
 const CALLS_PER_SOCKET: usize = 16;
 const PCMU_PAYLOAD_TYPE: u8 = 0;
+const RTCP_PACKET_TYPES: std::ops::RangeInclusive<u8> = 192..=223;
 const MAX_PACKET_BYTES: usize = 512;
 /// The kernel caps this at `net.core.rmem_max`.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
@@ -141,6 +142,9 @@ impl MediaSockets {
         let mut buffer = [0; MAX_PACKET_BYTES];
         loop {
             let received = receive_with_timestamp(&self.sockets[socket_index], &mut buffer).ok()?;
+            if RTCP_PACKET_TYPES.contains(&buffer[1]) {
+                continue;
+            }
             if let (Ok(packet), Some(source)) = (
                 RtpPacket::parse(&buffer[..received.byte_count]),
                 received.source,

@@ -158,6 +158,7 @@ pub(super) fn build_tail(contact_and_sdp: Option<(&str, &str)>) -> String {
     }
 }
 
+/// Without `rtcp-mux`, RTCP would go to the next port, which belongs to another socket.
 pub(super) fn build_sdp(media_address: SocketAddr) -> String {
     let (ip, port) = (media_address.ip(), media_address.port());
     let family = if matches!(ip, IpAddr::V4(_)) {
@@ -167,6 +168,6 @@ pub(super) fn build_sdp(media_address: SocketAddr) -> String {
     };
     format!(
         "v=0\r\no=- 1 1 IN {family} {ip}\r\ns=-\r\nc=IN {family} {ip}\r\nt=0 0\r\n\
-         m=audio {port} RTP/AVP 0\r\na=rtpmap:0 PCMU/8000\r\na=ptime:20\r\na=sendrecv\r\n"
+         m=audio {port} RTP/AVP 0\r\na=rtpmap:0 PCMU/8000\r\na=ptime:20\r\na=sendrecv\r\na=rtcp-mux\r\n"
     )
 }
