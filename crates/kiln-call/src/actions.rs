@@ -118,6 +118,11 @@ impl Actions {
     }
 
     fn add_plan(&mut self, commit: &StepCommitted, word_end_frame: u32) {
+        // A backchannel that is committed with the approval is her last word too.
+        let word_end_frame = commit
+            .words
+            .iter()
+            .fold(word_end_frame, |end, word| end.max(word.end_frame));
         let plan = &commit.plan;
         let is_answered = |action: &Action| match &action.business_key {
             Some(key) => {

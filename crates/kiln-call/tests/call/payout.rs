@@ -75,6 +75,16 @@ fn objection_stops_the_payout_only_within_the_hold() {
 }
 
 #[test]
+fn hold_starts_after_a_backchannel_that_ends_the_approval() {
+    let mut session = Session::start_at_approval();
+    session.send_silence(300);
+    session.say_words("mm-hmm", 0.9, WordKind::Backchannel);
+    session.send_silence(2_900);
+    session.withdraw_approval();
+    assert_eq!(session.finish_call(), 0);
+}
+
+#[test]
 fn stalled_uplink_cannot_hide_an_objection() {
     let mut session = Session::start_at_approval();
     session.send_silence(2_000);
