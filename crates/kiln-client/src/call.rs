@@ -53,6 +53,8 @@ pub(crate) struct Call {
     /// The acknowledgement of that frame shows that the control was handled.
     pub unacknowledged_controls: Vec<(u32, client_control::Kind)>,
     pub is_closing: bool,
+    /// The call left a live controller to test whether another one is quicker.
+    pub is_on_trial: bool,
     pub fence: PlayoutFence,
     /// The start of the wait for the current controller's next reply or acknowledgement.
     pub waiting_since: Timestamp,
@@ -81,6 +83,7 @@ impl Call {
             unacknowledged_frames: VecDeque::new(),
             unacknowledged_controls: Vec::new(),
             is_closing: false,
+            is_on_trial: false,
             fence: PlayoutFence::default(),
             waiting_since: now,
             stalled_since: now,

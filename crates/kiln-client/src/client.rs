@@ -17,7 +17,10 @@ use slab::Slab;
 
 use crate::call::{Call, Identity, Route, State};
 use crate::connection::Connection;
-use crate::{CallCredentials, CallHandle, CallOutcome, ClientEvent, ClientMetrics, ClientSettings};
+use crate::{
+    CallCredentials, CallHandle, CallOutcome, ClientEvent, ClientMetrics, ClientSettings,
+    RESUME_TIMEOUT,
+};
 
 /// 30 s of audio. Only a sender far ahead of real time reaches it before the resume timeout.
 const MAX_RETAINED_FRAME_COUNT: usize = 1500;
@@ -39,8 +42,11 @@ pub struct Client<Id> {
     metrics: ClientMetrics,
     rng: SmallRng,
     last_scan_at: Timestamp,
-    /// How many more calls may leave live controllers before the next scan.
+    /// How many more calls may move for late audio before the next scan.
     move_allowance: usize,
+    /// How many more stalled calls may leave live controllers.
+    trial_allowance: usize,
+    last_trial_at: Timestamp,
     /// The end of the last interval in which this process did not run.
     unpaused_at: Timestamp,
     /// The last time that no controller was live. The fault was then probably in this client's
@@ -60,6 +66,8 @@ impl<Id: Copy + Eq> Client<Id> {
             rng: SmallRng::seed_from_u64(seed),
             last_scan_at: Timestamp::ZERO,
             move_allowance: 0,
+            trial_allowance: 0,
+            last_trial_at: Timestamp::ZERO,
             unpaused_at: Timestamp::ZERO,
             isolated_at: Timestamp::ZERO,
         }
@@ -231,6 +239,15 @@ impl<Id: Copy + Eq> Client<Id> {
             .iter()
             .map(|(_, connection)| connection.get_send_deadline(self.settings.batch_interval))
             .fold(scan_deadline, Timestamp::min)
+    }
+
+    /// Returns whether a call has made no progress for [`RESUME_TIMEOUT`], or is 15 s behind.
+    pub fn is_stalled(&self, now: Timestamp, handle: CallHandle) -> bool {
+        self.calls.get(handle.index()).is_some_and(|call| {
+            call.is_waiting()
+                && (now - call.stalled_since >= RESUME_TIMEOUT
+                    || call.unacknowledged_frames.len() >= MAX_RETAINED_FRAME_COUNT / 2)
+        })
     }
 
     /// The number of calls whose `Ended` event has not been polled.

@@ -20,11 +20,10 @@ pub struct ClientSettings {
     /// The same wait for a controller that still sends heartbeats. It is longer because the usual
     /// cause is a slow log, which a takeover would load further.
     pub live_controller_timeout: Duration,
-    /// The wait for a live controller to answer a resume. Leaving earlier discards its work.
-    pub takeover_timeout: Duration,
     /// The time after which an open that no controller has answered counts as refused.
     pub open_timeout: Duration,
-    /// See [`RESUME_TIMEOUT`].
+    /// The time without progress after which a call ends as lost. A user that must still deliver
+    /// its frames sets a longer one, and acts on `is_stalled` instead.
     pub resume_timeout: Duration,
 }
 
@@ -35,7 +34,7 @@ impl Default for ClientSettings {
             playout_lead: Duration::ZERO,
             silent_controller_timeout: Duration::from_millis(160),
             live_controller_timeout: Duration::from_millis(2500),
-            takeover_timeout: Duration::from_secs(4),
+
             open_timeout: Duration::from_secs(2),
             resume_timeout: RESUME_TIMEOUT,
         }

@@ -15,6 +15,9 @@ use crate::media::{Media, MediaEnd};
 use crate::metrics::Metrics;
 use crate::timeline::Timeline;
 
+/// How many frames' time the call stays open after the gateway has hung up.
+const FRAMES_IN_FLIGHT_AT_HANG_UP: usize = 5;
+
 /// What all calls share.
 pub(crate) struct Context {
     pub driver: ClientDriver,
@@ -32,7 +35,7 @@ enum Phase {
     Closing(CloseReason),
     /// The media path is gone. The call is left open once its frames are acknowledged.
     Disconnected,
-    /// The ingest client has lost the call, and the local prompt is playing.
+    /// The call cannot continue, and the local prompt is playing. Frames are still sent.
     Apologizing {
         next_index: usize,
         due_at: Timestamp,
@@ -45,10 +48,12 @@ pub(crate) struct Call {
     pub media: Media,
     pub timeline: Timeline,
     pub credentials: Option<CallCredentials>,
-    /// Valid until the phase is `Apologizing` or `Finished`.
     handle: CallHandle,
+    /// The ingest client has ended the call, so `handle` may name another one.
+    is_handle_released: bool,
     phase: Phase,
-    events: mpsc::Sender<LegEvent>,
+    /// Absent once the signalling task has been told of the end.
+    events: Option<mpsc::Sender<LegEvent>>,
     /// A controller has admitted the call or granted this leg.
     has_started: bool,
     is_ringing_transfer_target: bool,
@@ -74,8 +79,9 @@ impl Call {
             timeline: Timeline::default(),
             credentials,
             handle,
+            is_handle_released: false,
             phase: Phase::Active,
-            events,
+            events: Some(events),
             has_started: false,
             is_ringing_transfer_target: false,
             sent_frame_count: 0,
@@ -91,7 +97,47 @@ impl Call {
         self.phase == Phase::Finished
     }
 
-    /// Returns whether the ingest client still accepts input for the call.
+    fn is_apologizing(&self) -> bool {
+        matches!(self.phase, Phase::Apologizing { .. })
+    }
+
+    /// Returns whether the ingest client still accepts frames and a close for the call.
+    fn is_logging(&self) -> bool {
+        self.is_open() || (self.is_apologizing() && !self.is_handle_released)
+    }
+
+    /// Lets the caller go if the cluster has stalled. The call stays until its frames are logged.
+    pub fn check_stall(&mut self, now: Timestamp, context: &mut Context) {
+        if self.is_handle_released || !context.driver.client.is_stalled(now, self.handle) {
+            return;
+        }
+        match self.phase {
+            _ if !self.has_started => {
+                self.end_leg(LegOutcome::Failed);
+                context.driver.client.abandon_call(self.handle);
+            }
+            Phase::Active | Phase::Transferring(_) => self.start_apology(now, context),
+            Phase::Closing(CloseReason::PlatformFailure) => {
+                self.release_carrier(LegOutcome::Aborted)
+            }
+            Phase::Closing(_) => self.release_carrier(LegOutcome::Completed),
+            Phase::Disconnected | Phase::Apologizing { .. } | Phase::Finished => {}
+        }
+    }
+
+    fn start_apology(&mut self, now: Timestamp, context: &mut Context) {
+        context.metrics.failed_count += 1;
+        self.phase = Phase::Apologizing {
+            next_index: 0,
+            due_at: now,
+        };
+    }
+
+    fn release_carrier(&mut self, outcome: LegOutcome) {
+        self.media = Media::None;
+        self.end_leg(outcome);
+    }
+
     pub fn is_open(&self) -> bool {
         matches!(self.phase, Phase::Active | Phase::Transferring(_))
     }
@@ -103,6 +149,8 @@ impl Call {
         event: ClientEvent,
     ) {
         match event {
+            ClientEvent::AgentFrame { .. } | ClientEvent::AudioCancelled { .. }
+                if self.is_apologizing() => {}
             ClientEvent::AgentFrame { audio, .. } => {
                 self.last_agent_frame_at = now;
                 self.media.play_frame(now, &audio);
@@ -177,7 +225,9 @@ impl Call {
             Command::CompleteHandover if !self.has_started => {
                 context.driver.client.start_adoption(now, self.handle)
             }
-            Command::CancelHandover if !self.has_started => {
+            Command::Cancel
+                if self.is_open() && (!self.has_started || matches!(self.media, Media::None)) =>
+            {
                 context.driver.client.abandon_call(self.handle)
             }
             // The event loop handles the commands that need its sockets.
@@ -222,9 +272,14 @@ impl Call {
     }
 
     fn close(&mut self, now: Timestamp, context: &mut Context, reason: CloseReason) {
-        if !self.is_open() {
+        if !self.is_logging() {
             return;
         }
+        let reason = if self.is_apologizing() {
+            CloseReason::PlatformFailure
+        } else {
+            reason
+        };
         if let Media::Rtp(session) = &mut self.media {
             session.flush_packets(now, &mut self.timeline);
         }
@@ -273,14 +328,22 @@ impl Call {
         if let Phase::Apologizing { next_index, due_at } = self.phase
             && due_at <= now
         {
-            let Some(audio) = context.apology.get(next_index) else {
-                return self.finish(LegOutcome::Failed);
-            };
             self.phase = Phase::Apologizing {
                 next_index: next_index + 1,
                 due_at: due_at + FRAME_DURATION,
             };
-            self.media.play_frame(now, audio);
+            match next_index.checked_sub(context.apology.len()) {
+                None => self.media.play_frame(now, &context.apology[next_index]),
+                Some(_) if self.is_handle_released => return self.finish(LegOutcome::Failed),
+                Some(0) => {
+                    self.end_leg(LegOutcome::Failed);
+                    if let Media::Twilio(stream) = &mut self.media {
+                        stream.start_close(now);
+                    }
+                }
+                Some(1..FRAMES_IN_FLIGHT_AT_HANG_UP) => {}
+                Some(_) => self.close(now, context, CloseReason::PlatformFailure),
+            }
         }
         self.handle_media_result(now, context, result);
     }
@@ -296,8 +359,8 @@ impl Call {
 
     #[inline]
     fn send_frames(&mut self, now: Timestamp, context: &mut Context) {
-        let is_open = self.is_open();
-        for frame in self.timeline.drain_frames().filter(|_| is_open) {
+        let is_logging = self.is_logging();
+        for frame in self.timeline.drain_frames().filter(|_| is_logging) {
             if frame.is_speech {
                 self.last_caller_speech_at = now;
             }
@@ -323,6 +386,7 @@ impl Call {
     }
 
     fn handle_ended(&mut self, now: Timestamp, context: &mut Context, outcome: CallOutcome) {
+        self.is_handle_released = true;
         let has_media = !matches!(self.media, Media::None);
         let outcome = match (outcome, self.phase) {
             (CallOutcome::Refused, _) => {
@@ -334,14 +398,8 @@ impl Call {
             }
             (_, Phase::Closing(CloseReason::PlatformFailure)) => LegOutcome::Aborted,
             (_, Phase::Closing(_)) => LegOutcome::Completed,
-            _ if has_media && self.has_started => {
-                context.metrics.failed_count += 1;
-                self.phase = Phase::Apologizing {
-                    next_index: 0,
-                    due_at: now,
-                };
-                return;
-            }
+            (_, Phase::Apologizing { .. }) => return,
+            _ if has_media && self.has_started => return self.start_apology(now, context),
             (CallOutcome::Lost, _) => LegOutcome::Failed,
             (CallOutcome::Closed | CallOutcome::UnknownCall, _) => LegOutcome::Completed,
         };
@@ -350,8 +408,14 @@ impl Call {
 
     fn finish(&mut self, outcome: LegOutcome) {
         self.phase = Phase::Finished;
-        // `notify_leg` leaves a slot free, so this fails only if the task has ended.
-        let _ = self.events.try_send(LegEvent::Ended(outcome));
+        self.end_leg(outcome);
+    }
+
+    fn end_leg(&mut self, outcome: LegOutcome) {
+        if let Some(events) = self.events.take() {
+            // `notify_leg` leaves a slot free, so this fails only if the task has ended.
+            let _ = events.try_send(LegEvent::Ended(outcome));
+        }
     }
 
     fn notify_started(&mut self, leg_number: u16, carrier_state: Bytes) {
@@ -366,8 +430,10 @@ impl Call {
     }
 
     fn notify_leg(&self, event: LegEvent) {
-        if self.events.capacity() > 1 {
-            let _ = self.events.try_send(event);
+        if let Some(events) = &self.events
+            && events.capacity() > 1
+        {
+            let _ = events.try_send(event);
         }
     }
 }

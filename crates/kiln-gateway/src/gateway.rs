@@ -29,6 +29,8 @@ use crate::{Listeners, Settings};
 const TICK: Duration = Duration::from_millis(2);
 /// Enough to empty a full RTP socket, which may hold the last frames of a call that is closing.
 const MAX_READS_BEFORE_CLOSE: usize = 32;
+/// How long a stalled call's frames and close are retried, long after its caller has gone.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(600);
 const TIMER_INTERVAL: Duration = Duration::from_millis(10);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -65,7 +67,10 @@ impl Gateway {
         Self {
             node,
             context: Context {
-                driver: ClientDriver::new(ClientSettings::default()),
+                driver: ClientDriver::new(ClientSettings {
+                    resume_timeout: DELIVERY_TIMEOUT,
+                    ..Default::default()
+                }),
                 metrics: Metrics::default(),
                 apology,
             },
@@ -126,6 +131,9 @@ impl Gateway {
                 next_status_at = now + STATUS_INTERVAL;
                 self.publish_status(now);
                 self.check_isolation(now);
+                for index in 0..self.deadlines.len() {
+                    self.update_call(now, index, |call, context| call.check_stall(now, context));
+                }
                 if self.node.is_draining()
                     && self.advance_drain(now, drain.get_or_insert_with(|| drain::Drain::new(now)))
                 {

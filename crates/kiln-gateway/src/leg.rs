@@ -61,7 +61,8 @@ pub(crate) enum Command {
     FailTransfer,
     Close(CloseReason),
     CompleteHandover,
-    CancelHandover,
+    /// Abandons a call that is not yet carrying audio.
+    Cancel,
     /// Closes a Twilio stream and leaves the call open, so that Twilio follows the redirect.
     Redirect,
 }
@@ -156,11 +157,24 @@ impl MediaLink {
     }
 }
 
-/// A signalling task's control of one call. The task must close the call or see it end.
+/// A signalling task's control of one call. Dropping it cancels an open or an adoption.
 pub(crate) struct Leg {
     id: LegId,
     link: MediaLink,
     events: mpsc::Receiver<LegEvent>,
+}
+
+impl Drop for Leg {
+    fn drop(&mut self) {
+        if self
+            .link
+            .commands
+            .try_send((self.id, Command::Cancel))
+            .is_ok()
+        {
+            self.link.node.wake();
+        }
+    }
 }
 
 impl Leg {

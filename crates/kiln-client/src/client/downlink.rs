@@ -21,6 +21,9 @@ const LATE_AUDIO_TIMEOUT: Duration = Duration::from_millis(400);
 /// gateway by now. The controller repeats a request that still stands.
 const ADOPTION_LIFETIME: Duration = Duration::from_millis(700);
 const BACKLOG_DURATION: Duration = Duration::from_millis(200);
+/// A trial that takes at most this long shows that the log is healthy, and admits this many more.
+const QUICK_TAKEOVER_DURATION: Duration = Duration::from_millis(500);
+const TRIAL_GROWTH_FACTOR: usize = 4;
 /// One or two delay spikes are not a reason to move, however far apart they are.
 const MIN_REWIND_COUNT: u32 = 3;
 
@@ -121,7 +124,8 @@ impl<Id: Copy + Eq> Client<Id> {
                     .push_control(route.stream, client_control::Kind::Rewind(rewind));
                 if !self.has_run_since(now, late_since) {
                     self.calls[handle.index()].late_since = None;
-                } else if now - late_since >= timeout && is_repeated {
+                } else if now - late_since >= timeout && is_repeated && self.move_allowance > 0 {
+                    self.move_allowance -= 1;
                     self.leave_controller(now, handle, route);
                 }
             }
@@ -195,6 +199,11 @@ impl<Id: Copy + Eq> Client<Id> {
         resumed: &Resumed,
     ) {
         let call = &mut self.calls[handle.index()];
+        if std::mem::take(&mut call.is_on_trial)
+            && now - call.waiting_since <= QUICK_TAKEOVER_DURATION
+        {
+            self.trial_allowance += TRIAL_GROWTH_FACTOR;
+        }
         if call.leg.is_some() {
             self.push_event(ClientEvent::Resumed {
                 call: handle,

@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::Client;
 use crate::call::{Identity, Route, State};
-use crate::{CallHandle, CallOutcome, ClientEvent, routing};
+use crate::{CallHandle, CallOutcome, ClientEvent, RESUME_TIMEOUT, routing};
 
 /// The interval at which all calls' timeouts are checked. There is no timer per call.
 pub(super) const SCAN_INTERVAL: Duration = Duration::from_millis(15);
@@ -20,9 +20,14 @@ const SUSPICION_DURATION: Duration = Duration::from_secs(1);
 const REFUSAL_DEADLINE: Duration = Duration::from_millis(35);
 /// Capacity reports can be stale, so this many controllers are asked whatever they reported.
 const MIN_OPEN_ATTEMPT_COUNT: usize = 2;
-/// The share of the calls that may leave live controllers in one second. Under a general overload
+/// The share of the calls that may move for late audio in one second. Under a general overload
 /// every controller is slow, and each takeover adds to the load.
 const MAX_MOVE_RATE: f64 = 0.2;
+/// A takeover cannot help if the log is slow, so only one stalled call in this interval leaves a
+/// live controller, as a trial. Each trial that succeeds quickly lets more calls follow.
+const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
+/// The backoff after [`RESUME_TIMEOUT`], when no caller is waiting any more.
+const LATE_BACKOFF: Duration = Duration::from_secs(5);
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(300);
 
@@ -56,6 +61,9 @@ impl<Id: Copy + Eq> Client<Id> {
         }
         if self.count_live_controllers(now) == 0 {
             self.isolated_at = now;
+        }
+        if now - self.last_trial_at >= TRIAL_INTERVAL {
+            self.trial_allowance = 1;
         }
         let move_count = self.calls.len() as f64 * MAX_MOVE_RATE * SCAN_INTERVAL.as_secs_f64();
         self.move_allowance = move_count.ceil() as usize;
@@ -92,16 +100,16 @@ impl<Id: Copy + Eq> Client<Id> {
         match call.state {
             State::Backoff { retry_at } if retry_at <= now => self.start_attempt(now, handle),
             State::Requested(route) | State::Attached(route) => {
-                let timeout = if self.connections[route.connection_index].is_silent(now) {
-                    self.settings.silent_controller_timeout
-                } else if !call.is_admitted() {
-                    self.settings.open_timeout / 2
-                } else if call.state == State::Requested(route) {
-                    self.settings.takeover_timeout
-                } else {
-                    self.settings.live_controller_timeout
-                };
-                if now - call.waiting_since.max(self.isolated_at) >= timeout {
+                let wait = now - call.waiting_since.max(self.isolated_at);
+                if self.connections[route.connection_index].is_silent(now) {
+                    if wait >= self.settings.silent_controller_timeout {
+                        self.leave_controller(now, handle, route);
+                    }
+                } else if wait >= self.settings.live_controller_timeout && self.trial_allowance > 0
+                {
+                    self.trial_allowance -= 1;
+                    self.last_trial_at = now;
+                    self.calls[handle.index()].is_on_trial = true;
                     self.leave_controller(now, handle, route);
                 }
             }
@@ -109,15 +117,8 @@ impl<Id: Copy + Eq> Client<Id> {
         }
     }
 
-    /// Moves the call away from a controller that is connected but does not serve it, unless the
-    /// controller is live and [`MAX_MOVE_RATE`] has been reached.
+    /// Moves the call away from a controller that is connected but does not serve it.
     pub(super) fn leave_controller(&mut self, now: Timestamp, handle: CallHandle, route: Route) {
-        if !self.connections[route.connection_index].is_silent(now) {
-            let Some(allowance) = self.move_allowance.checked_sub(1) else {
-                return;
-            };
-            self.move_allowance = allowance;
-        }
         self.connections[route.connection_index].suspect_until = now + SUSPICION_DURATION;
         self.detach_stream(route);
         self.clear_route(now, handle);
@@ -230,7 +231,12 @@ impl<Id: Copy + Eq> Client<Id> {
     /// Waits for a random share of the time already spent, which is an exponential backoff.
     fn start_backoff(&mut self, now: Timestamp, handle: CallHandle) {
         let call = &mut self.calls[handle.index()];
-        let limit = ((now - call.stalled_since) / 4).clamp(MIN_BACKOFF, MAX_BACKOFF);
+        let elapsed = now - call.stalled_since;
+        let limit = if elapsed < RESUME_TIMEOUT {
+            (elapsed / 4).clamp(MIN_BACKOFF, MAX_BACKOFF)
+        } else {
+            LATE_BACKOFF
+        };
         call.tried_connections.clear();
         call.state = State::Backoff {
             retry_at: now + self.rng.random_range(limit / 2..=limit),

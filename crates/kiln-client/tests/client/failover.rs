@@ -56,14 +56,20 @@ fn slow_log_moves_a_call_only_after_the_longer_timeout() {
 }
 
 #[test]
-fn general_overload_moves_calls_at_a_limited_rate() {
+fn stalled_calls_leave_a_live_controller_only_after_a_trial_succeeds() {
     let mut harness = Harness::new(3, 1000);
     let calls = harness.open_calls(1000);
     for controller in &mut harness.controllers {
         controller.is_log_unavailable = true;
     }
-    harness.send_audio(&calls, 175);
-    assert!((150..=220).contains(&harness.client.metrics().failover_count));
+    harness.send_audio(&calls, 170);
+    assert_eq!(harness.client.metrics().failover_count, 1);
+
+    for controller in &mut harness.controllers[1..] {
+        controller.is_log_unavailable = false;
+    }
+    harness.send_audio(&calls, 25);
+    assert!(harness.logs.iter().all(|log| log.frames.len() == 195));
 }
 
 #[test]

@@ -160,31 +160,28 @@ impl Server {
             &form.0,
         )?;
         if head.uri.path() != "/twilio/voice" {
-            // The call's previous gateway may be alive, with frames in flight. hyper also drops this future
-            // here if the client has left, so a request that waited out a pause cannot take back a call.
+            // The call's previous gateway may be alive, with frames in flight. hyper drops this
+            // future when the client leaves, so an abandoned request does not take back a call.
             tokio::time::sleep(HANDOVER_DELAY).await;
         }
         if self.link.is_unavailable() {
             return Err(StatusCode::SERVICE_UNAVAILABLE);
         }
         let (webhooks, stream_url) = (self.webhooks.clone(), self.get_stream_url(&head.headers)?);
-        // The task runs to its end even if the client disconnects, so that no call is left behind.
-        let task = tokio::spawn(async move {
-            let parse = |call_id, token| {
-                twiml::parse_credentials(call_id, token).ok_or(StatusCode::NOT_FOUND)
-            };
-            match head.uri.path().split('/').collect::<Vec<_>>()[..] {
-                ["", "twilio", "voice"] => webhooks.answer_call(&form, &stream_url).await,
-                ["", "twilio", "reconnect", call_id, token] => Ok(webhooks
-                    .reconnect_call(parse(call_id, token)?, &form, &stream_url)
-                    .await),
-                ["", "twilio", "transferred", call_id, token] => Ok(webhooks
-                    .finish_transfer(parse(call_id, token)?, &form, &stream_url)
-                    .await),
-                _ => Err(StatusCode::NOT_FOUND),
-            }
-        });
-        let mut response = Response::new(task.await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)??);
+
+        let parse =
+            |call_id, token| twiml::parse_credentials(call_id, token).ok_or(StatusCode::NOT_FOUND);
+        let document = match head.uri.path().split('/').collect::<Vec<_>>()[..] {
+            ["", "twilio", "voice"] => webhooks.answer_call(&form, &stream_url).await,
+            ["", "twilio", "reconnect", call_id, token] => Ok(webhooks
+                .reconnect_call(parse(call_id, token)?, &form, &stream_url)
+                .await),
+            ["", "twilio", "transferred", call_id, token] => Ok(webhooks
+                .finish_transfer(parse(call_id, token)?, &form, &stream_url)
+                .await),
+            _ => Err(StatusCode::NOT_FOUND),
+        }?;
+        let mut response = Response::new(document);
         response
             .headers_mut()
             .insert(CONTENT_TYPE, HeaderValue::from_static("text/xml"));

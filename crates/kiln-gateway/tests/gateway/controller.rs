@@ -19,6 +19,8 @@ const TOKEN: Bytes = Bytes::from_static(b"secret");
 #[derive(Default)]
 pub struct ControllerState {
     pub is_full: bool,
+    /// Frames are recorded but not acknowledged.
+    pub is_log_stalled: bool,
     pub caller_number: String,
     pub frames: Vec<CallerFrame>,
     pub close_reason: Option<CloseReason>,
@@ -109,6 +111,9 @@ impl ControllerState {
         for &UplinkFrame { stream, frame } in parse_packed(&uplink.frames).unwrap() {
             if self.owner == Some((connection, stream)) {
                 self.frames.push(frame);
+                if self.is_log_stalled {
+                    continue;
+                }
                 let ack = FrameAck {
                     stream,
                     next_sequence: frame.sequence + 1,
@@ -145,6 +150,7 @@ impl ControllerState {
             Request::Resume(resume) if resume.resume_token != TOKEN => {
                 return Err(RefusalReason::UnknownCall);
             }
+            Request::Resume(_) if self.is_log_stalled => return Err(RefusalReason::Unavailable),
             Request::Resume(_) if self.close_reason.is_some() => {
                 return Err(RefusalReason::CallClosed);
             }

@@ -387,3 +387,18 @@ fn draining_gateway_hands_its_call_to_another_gateway() {
     cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (0, 2), (1, 3)]);
     wait_until(|| gateways[1].thread.is_finished());
 }
+
+#[test]
+fn frames_of_a_stalled_call_are_logged_after_the_gateway_has_hung_up() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (mut carrier, answer) = start_call(&cluster, &gateway);
+    cluster.lock_controller().is_log_stalled = true;
+    wait_until(|| gateway.node.get_status().counters["failovers"] == 1);
+    carrier.send_audio(parse_media_address(&answer), 1, 2);
+    assert_eq!(carrier.receive_rtp().0[12..], [APOLOGY_SAMPLE; 160]);
+    carrier.answer_request("BYE", "200 OK", "");
+    cluster.lock_controller().is_log_stalled = false;
+    cluster.wait_for_controller(|state| state.close_reason == Some(CloseReason::PlatformFailure));
+    assert_eq!(cluster.lock_controller().list_audio(), [(0, 1), (0, 2)]);
+}

@@ -67,7 +67,7 @@ pub(in crate::sip) async fn receive_handover(
         }
     };
     let Ok(Some(response)) = timeout(HANDOVER_TIMEOUT, exchange).await else {
-        return session.leg.send_command(Command::CancelHandover).await;
+        return;
     };
     session.handle_reinvite_response(Some(&response)).await;
     sleep(HANDOVER_DELAY).await;
