@@ -48,7 +48,8 @@ In the storm 45% of last words are misheard, and those turns restart from the fi
 160 ms less slack. A breakdown of a real 4,000-call peak run showed that `reasoning`'s first token made
 2.6% of turns late, and `tts`, the final and the sync together only 0.5%. So each `reasoning` request
 now says when its reply is due, and the controller hedges late starters at once. Storm p90 on a real
-cluster went from 743 to 688 ms; 10 ms of that is a shorter base wait.
+cluster went from 743 to 688 ms; a 10 ms shorter base wait and finer word classes landed between
+the two runs.
 
 Not tried: padding the audio with invented silence to get the final 200 ms sooner. It would be fast
 only because the simulated `asr` cannot tell, and it defeats the profile's `final_context_ms`.
