@@ -22,8 +22,8 @@ These were made by reasoning and then tested; the rejected options were not buil
 
 ## What the tests found
 
-The sweeps and 2,500 seeds of random speech and faults broke no promise on their first run. Every real
-fault was an input that the test's author had not thought of, and was found by another caller model:
+The sweeps and 2,500 seeds of random speech and faults broke no promise on their first run. Most real
+faults were inputs that the tests lacked, and another caller model found them:
 
 | Fault | Found by | Fix |
 |---|---|---|
@@ -34,6 +34,7 @@ fault was an input that the test's author had not thought of, and was found by a
 | A pause after a number's first digit was not protected | The independent check; the benchmark's groups have two digits or more | Any trailing digit waits |
 | "Yes" and an immediate hang-up was never committed | Unpaid approvals in the benchmark | The answer to a yes/no question is committed after the hang-up |
 | A new owner of a call that had hung up ignored unrecognized audio, so it could release a hold over her "wait" | Reading the code for the previous fix | It replays that audio; a crash sweep covers it |
+| The hold ignored a backchannel that was committed with the approval, so it ended under 3 s after her last sound | A later run of the random seeds | It starts at the last committed word |
 
 ## Cost per frame
 
