@@ -18,6 +18,10 @@ use crate::timeline::Timeline;
 /// How many frames' time the call stays open after the gateway has hung up.
 const FRAMES_IN_FLIGHT_AT_HANG_UP: usize = 5;
 
+/// The gateway cannot tell where a sentence ends, so the apology waits for a long silence.
+const SILENCE_BEFORE_APOLOGY: Duration = Duration::from_millis(4100);
+const MAX_APOLOGY_DELAY: Duration = Duration::from_secs(8);
+
 /// What all calls share.
 pub(crate) struct Context {
     pub driver: ClientDriver,
@@ -64,6 +68,7 @@ pub(crate) struct Call {
     unsaved_state_position: Option<u32>,
     last_caller_speech_at: Timestamp,
     last_agent_frame_at: Timestamp,
+    latest_apology_at: Timestamp,
 }
 
 impl Call {
@@ -90,6 +95,7 @@ impl Call {
             unsaved_state_position: None,
             last_caller_speech_at: Timestamp::ZERO,
             last_agent_frame_at: Timestamp::ZERO,
+            latest_apology_at: Timestamp::ZERO,
         }
     }
 
@@ -127,6 +133,7 @@ impl Call {
 
     fn start_apology(&mut self, now: Timestamp, context: &mut Context) {
         context.metrics.failed_count += 1;
+        self.latest_apology_at = now + MAX_APOLOGY_DELAY;
         self.phase = Phase::Apologizing {
             next_index: 0,
             due_at: now,
@@ -325,6 +332,14 @@ impl Call {
     pub fn handle_timeout(&mut self, now: Timestamp, context: &mut Context) {
         self.timeline.handle_timeout(now);
         let result = self.media.handle_timeout(now, &mut self.timeline);
+        if let Phase::Apologizing {
+            next_index: 0,
+            due_at,
+        } = &mut self.phase
+        {
+            *due_at = (self.last_caller_speech_at + SILENCE_BEFORE_APOLOGY)
+                .clamp(*due_at, self.latest_apology_at);
+        }
         if let Phase::Apologizing { next_index, due_at } = self.phase
             && due_at <= now
         {
