@@ -29,7 +29,7 @@ fn main() -> anyhow::Result<()> {
     } = Arguments::parse();
     let settings = Settings {
         directory,
-        s3: None,
+        ..Default::default()
     };
     let thread = thread::current();
     let worker = ArchiveWorker::spawn(&settings, move || thread.unpark())?;

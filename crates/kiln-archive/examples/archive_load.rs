@@ -34,7 +34,7 @@ fn main() -> anyhow::Result<()> {
     let worker = ArchiveWorker::spawn(
         &Settings {
             directory: directory.path().into(),
-            s3: None,
+            ..Default::default()
         },
         || {},
     )?;

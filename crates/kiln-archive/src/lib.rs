@@ -19,6 +19,7 @@ mod manifest;
 mod object_id;
 mod pack;
 mod request;
+mod s3;
 mod settings;
 mod store;
 mod summary;

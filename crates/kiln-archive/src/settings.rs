@@ -9,8 +9,12 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// The archive's directory, used unless `s3` is set. Created if absent.
+    /// The archive's directory, used unless `s3` is set.
     pub directory: PathBuf,
+    /// Refuses a `directory` without the marker file instead of creating an empty archive there.
+    /// Set for any directory that may be a mount.
+    #[serde(skip)]
+    pub must_exist: bool,
     /// An S3-compatible bucket. The server must support `If-None-Match` and `If-Match` on PUT.
     pub s3: Option<S3Settings>,
 }
@@ -19,6 +23,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             directory: PathBuf::from("kiln-data/archive"),
+            must_exist: false,
             s3: None,
         }
     }

@@ -3,38 +3,24 @@
 use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
-use object_store::prefix::PrefixStore;
-use object_store::{
-    ListResult, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig, UpdateVersion,
-};
-use tokio::runtime::{Builder, Runtime};
+use object_store::{ListResult, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
 
-use crate::{Error, S3Settings, Settings};
+use crate::s3::{S3_RUNTIME, build_s3_store};
+use crate::{Error, Settings};
 
 /// An object whose presence shows that the bucket exists or that the directory is mounted.
 const MARKER_PATH: &str = "kiln-archive";
 
 /// Holds the packs that are being written to a directory archive.
 const STAGING_PATH: &str = "staging";
-
-/// Runs the HTTP client. Started only in processes that use S3.
-static S3_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-    let runtime = Builder::new_multi_thread()
-        .worker_threads(2)
-        .thread_name("archive-s3")
-        .enable_all()
-        .build();
-    runtime.expect("cannot start the S3 client's threads")
-});
 
 /// A handle to the archive. Every method blocks, so call none from an async task. A write is
 /// durable when it returns.
@@ -55,7 +41,21 @@ impl Archive {
     pub fn open(settings: &Settings) -> Result<Self, Error> {
         match &settings.s3 {
             Some(s3) => {
-                Self::open_s3(s3).map_err(|cause| Error::InvalidSetting { key: "s3", cause })
+                let store = build_s3_store(s3)
+                    .map_err(|cause| Error::InvalidSetting { key: "s3", cause })?;
+                let has_marker = AtomicBool::new(false);
+                Ok(Self::new(store, Backend::S3 { has_marker }))
+            }
+            None if settings.must_exist
+                && !settings.directory.join(MARKER_PATH).try_exists()? =>
+            {
+                let directory = settings.directory.display();
+                Err(Error::InvalidSetting {
+                    key: "directory",
+                    cause: format!(
+                        "{directory} has no {MARKER_PATH} file; mount the directory, or for a new archive run `touch {directory}/{MARKER_PATH}`"
+                    ),
+                })
             }
             None => {
                 Self::open_directory(&settings.directory).map_err(|error| Error::InvalidSetting {
@@ -101,57 +101,6 @@ impl Archive {
         let archive = Self::new(store, Backend::Directory(directory));
         archive.put_marker()?;
         Ok(archive)
-    }
-
-    fn open_s3(settings: &S3Settings) -> Result<Self, String> {
-        if settings.bucket.is_empty() {
-            return Err("`bucket` is empty".to_owned());
-        }
-        let retry = RetryConfig {
-            max_retries: 3,
-            retry_timeout: Duration::from_secs(30),
-            ..RetryConfig::default()
-        };
-        let mut builder = AmazonS3Builder::from_env()
-            .with_bucket_name(&settings.bucket)
-            .with_retry(retry);
-        match settings.endpoint.as_deref() {
-            Some(endpoint) if endpoint.starts_with("http://") => {
-                builder = builder.with_allow_http(true)
-            }
-            Some(endpoint) if !endpoint.starts_with("https://") => {
-                return Err(format!(
-                    "`endpoint` {endpoint:?} must start with http:// or https://"
-                ));
-            }
-            _ => {}
-        }
-        for (key, value) in [
-            (AmazonS3ConfigKey::Region, settings.region.as_ref()),
-            (AmazonS3ConfigKey::Endpoint, settings.endpoint.as_ref()),
-            (
-                AmazonS3ConfigKey::AccessKeyId,
-                settings.access_key_id.as_ref(),
-            ),
-            (
-                AmazonS3ConfigKey::SecretAccessKey,
-                settings.secret_access_key.as_ref().map(|secret| &secret.0),
-            ),
-        ] {
-            if let Some(value) = value {
-                builder = builder.with_config(key, value);
-            }
-        }
-        let store = PrefixStore::new(
-            builder.build().map_err(|error| error.to_string())?,
-            settings.prefix.as_str(),
-        );
-        Ok(Self::new(
-            store,
-            Backend::S3 {
-                has_marker: AtomicBool::new(false),
-            },
-        ))
     }
 
     pub(crate) fn generate_id(&self) -> crate::ObjectId {

@@ -28,7 +28,7 @@ impl Fixture {
         let root = TempDir::new().unwrap();
         let settings = kiln_archive::Settings {
             directory: root.path().join("archive"),
-            s3: None,
+            ..Default::default()
         };
         Self {
             archive: Archive::open(&settings).unwrap(),

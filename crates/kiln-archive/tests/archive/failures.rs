@@ -33,6 +33,24 @@ fn any_changed_or_missing_byte_of_a_pack_is_detected() {
 }
 
 #[test]
+fn unmounted_directory_is_refused_until_it_has_the_marker() {
+    let (_root, mut settings) = create_directory_settings();
+    settings.must_exist = true;
+    assert!(Archive::open(&settings).is_err());
+    assert!(!settings.directory.exists());
+
+    fs::create_dir(&settings.directory).unwrap();
+    let error = Archive::open(&settings).err().unwrap();
+    assert!(error.to_string().contains("mount"), "{error}");
+    assert_eq!(fs::read_dir(&settings.directory).unwrap().count(), 0);
+
+    fs::write(settings.directory.join("kiln-archive"), "").unwrap();
+    let archive = Archive::open(&settings).unwrap();
+    let parts = archive.put_pack(vec![make_part(make_call_id(1), 0..1)]);
+    assert_eq!(parts.unwrap().len(), 1);
+}
+
+#[test]
 fn invalid_setting_is_named_and_the_secret_is_not_printed() {
     let (_root, mut settings) = create_directory_settings();
     fs::write(&settings.directory, "regular file").unwrap();

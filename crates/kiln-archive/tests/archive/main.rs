@@ -17,7 +17,7 @@ fn create_directory_settings() -> (TempDir, Settings) {
     let root = TempDir::new().unwrap();
     let settings = Settings {
         directory: root.path().join("archive"),
-        s3: None,
+        ..Default::default()
     };
     (root, settings)
 }
