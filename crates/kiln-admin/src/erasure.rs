@@ -10,7 +10,7 @@ use kiln_protocol::{CallId, Message};
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::index::Term;
+use crate::index::{CallerNumber, Term};
 use crate::search::build_id_bound;
 use crate::{Admin, Error, read_unix_ms};
 
@@ -32,12 +32,12 @@ pub struct ErasureReport {
 impl Admin {
     /// Erases every archived call from `caller`. Tombstones and payment records remain.
     pub fn erase_caller(&self, caller: &str) -> Result<ErasureReport, Error> {
-        if caller.is_empty() {
+        if CallerNumber(caller) == CallerNumber("") {
             return Err(Error::InvalidRequest("`caller` is empty".to_owned()));
         }
         // A cached listing could omit a call that has just begun.
         *self.live_calls.lock() = None;
-        let list = self.find_all_calls(Term::Caller(caller))?;
+        let list = self.find_all_calls(Term::Caller(CallerNumber(caller)))?;
         let mut report = ErasureReport {
             unavailable_log_groups: list.unavailable_log_groups,
             ..ErasureReport::default()

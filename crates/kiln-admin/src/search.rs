@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::detail::{format_enum_name, to_milliseconds};
-use crate::index::{MAX_UNIX_MS, Term, list_terms};
+use crate::index::{CallerNumber, MAX_UNIX_MS, Term, list_terms};
 use crate::{Admin, Error, to_timestamp, to_unix_ms};
 
 const MAX_LIMIT: u32 = 100_000;
@@ -27,7 +27,7 @@ pub(crate) type LiveCallCache = Mutex<Option<(Arc<LiveCalls>, Instant)>>;
 /// A search. A call matches if it meets every condition that is set.
 #[derive(Clone, Debug)]
 pub struct CallQuery {
-    /// The exact caller number.
+    /// The caller's whole number, with or without visual separators.
     pub caller: Option<String>,
     /// Exact label values, such as `policy` and `claim`.
     pub labels: Vec<(String, String)>,
@@ -148,7 +148,7 @@ impl Admin {
         let terms: Vec<_> = query
             .caller
             .as_deref()
-            .map(Term::Caller)
+            .map(|number| Term::Caller(CallerNumber(number)))
             .into_iter()
             .chain(labels)
             .collect();

@@ -32,10 +32,29 @@ const SCHEMA: &str = "
 /// The largest time that a call id can hold.
 pub(crate) const MAX_UNIX_MS: u64 = (1 << 48) - 1;
 
+/// A caller's number. Telephone numbers that differ only in visual separators are equal.
+#[derive(Clone, Copy, Eq)]
+pub(crate) struct CallerNumber<'a>(pub(crate) &'a str);
+
+impl CallerNumber<'_> {
+    fn iter_characters(&self) -> impl Iterator<Item = char> {
+        let is_user_name = self.0.contains(char::is_alphabetic);
+        self.0.chars().filter(move |&character| {
+            is_user_name || !(character.is_whitespace() || "-.()".contains(character))
+        })
+    }
+}
+
+impl PartialEq for CallerNumber<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.iter_characters().eq(other.iter_characters())
+    }
+}
+
 /// A property of a call that can be searched for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Term<'a> {
-    Caller(&'a str),
+    Caller(CallerNumber<'a>),
     Label(&'a str, &'a str),
     /// The call has a parked action.
     Parked,
@@ -48,7 +67,9 @@ pub(crate) enum Term<'a> {
 impl ToSql for Term<'_> {
     fn to_sql(&self, target: rusqlite::types::Assign) -> rusqlite::Result<()> {
         match self {
-            Self::Caller(number) => format!("caller:{number}").into_sql(target),
+            Self::Caller(number) => {
+                format!("caller:{}", String::from_iter(number.iter_characters())).into_sql(target)
+            }
             Self::Label(key, value) => format!("label:{key:?}{value}").into_sql(target),
             Self::Parked => "parked".to_sql(target),
             Self::Unresolved => "unresolved".to_sql(target),
@@ -58,7 +79,10 @@ impl ToSql for Term<'_> {
 }
 
 pub(crate) fn list_terms(summary: &CallSummary, is_erased: bool) -> impl Iterator<Item = Term<'_>> {
-    let recorded = (!is_erased).then_some([Term::Recorded, Term::Caller(&summary.caller_number)]);
+    let recorded = (!is_erased).then_some([
+        Term::Recorded,
+        Term::Caller(CallerNumber(&summary.caller_number)),
+    ]);
     let parked = summary
         .has_parked_action
         .then_some([Term::Parked, Term::Unresolved]);

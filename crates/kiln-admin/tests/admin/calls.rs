@@ -27,6 +27,14 @@ fn search_combines_filters_and_pages_newest_first() {
         ..CallQuery::default()
     };
     check_search(by_policy(), &[0, 7, 14]);
+    let (country_code, national_number) = calls[7].caller.split_at(2);
+    check_search(
+        CallQuery {
+            caller: Some(format!(" ({country_code})-{national_number}")),
+            ..by_policy()
+        },
+        &[7],
+    );
     check_search(
         CallQuery {
             caller: Some(calls[7].caller.clone()),

@@ -64,7 +64,7 @@ enum Command {
 
 #[derive(clap::Args)]
 struct ListArguments {
-    /// The caller's exact number
+    /// The caller's whole number
     #[arg(long, value_name = "NUMBER")]
     caller: Option<String>,
     /// Short for --label policy=NUMBER
