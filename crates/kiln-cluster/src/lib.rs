@@ -16,6 +16,6 @@ pub use config::{ClusterConfig, ClusterFile, Host, Override};
 pub use fault::{Fault, FaultAction, FaultRole, FaultScope, LinkState};
 pub use layout::{LocalOptions, PortReservation, plan_local_cluster};
 pub use local::LocalCluster;
-pub use supervisor::{Supervisor, find_supervisor};
+pub use supervisor::{Supervisor, ensure_not_running, find_supervisor};
 pub use topology::{NodeKind, NodeSpec, Port};
 pub use usage::{RoleUsage, Usage};

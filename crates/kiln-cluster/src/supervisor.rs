@@ -1,6 +1,6 @@
 //! Runs nodes as child processes and restarts the ones that exit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
@@ -18,7 +18,6 @@ use crate::{ClusterConfig, NodeKind, NodeSpec};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const CRASH_RESTART_DELAY: Duration = Duration::from_secs(1);
-const MAX_RECORDED_CRASHES: usize = 100;
 
 pub(crate) struct Process {
     pub(crate) node: NodeSpec,
@@ -34,7 +33,7 @@ pub(crate) struct State {
     program: PathBuf,
     config: ClusterConfig,
     pub(crate) processes: BTreeMap<String, Process>,
-    crashes: Vec<String>,
+    first_crash: Option<String>,
 }
 
 /// Owns one machine's node processes. Dropping it kills them.
@@ -67,6 +66,23 @@ pub fn find_supervisor(config: &ClusterConfig, host: Option<&str>) -> Option<Pid
         .and_then(|_| read_pid(&path))
 }
 
+/// Fails if a supervisor on this machine runs the nodes of `host`, or of any host if it is `None`.
+pub fn ensure_not_running(config: &ClusterConfig, host: Option<&str>) -> Result<()> {
+    let all_hosts = config.file.hosts.iter().filter(|_| host.is_none());
+    let all_hosts = all_hosts.map(|entry| Some(entry.name.as_str()));
+    for candidate in all_hosts.chain([host, None]) {
+        ensure!(
+            find_supervisor(config, candidate).is_none(),
+            "the cluster of {} is already running, {}",
+            config.path.display(),
+            candidate.map_or("without --host".to_owned(), |name| format!(
+                "with --host {name}"
+            ))
+        );
+    }
+    Ok(())
+}
+
 impl Supervisor {
     /// Creates a supervisor with no nodes. Fails if `host` already has one.
     pub fn new(program: PathBuf, config: ClusterConfig, host: Option<&str>) -> Result<Self> {
@@ -75,11 +91,7 @@ impl Supervisor {
             .append(true)
             .create(true)
             .open(get_lock_path(&config, host))?;
-        ensure!(
-            find_supervisor(&config, host).is_none(),
-            "the cluster of {} is already running",
-            config.path.display()
-        );
+        ensure_not_running(&config, host)?;
         lock.lock()?;
         lock.set_len(0)?;
         lock.write_all(std::process::id().to_string().as_bytes())?;
@@ -88,7 +100,7 @@ impl Supervisor {
             program,
             config,
             processes: BTreeMap::new(),
-            crashes: Vec::new(),
+            first_crash: None,
         }));
         let weak_state = Arc::downgrade(&state);
         let monitor = std::thread::spawn(move || {
@@ -129,17 +141,12 @@ impl Supervisor {
         self.start_nodes(&[name]);
     }
 
-    /// Describes each process that failed to start or exited without being asked to.
-    pub fn list_crashes(&self) -> Vec<String> {
-        self.lock_state().crashes.clone()
-    }
-
-    /// Returns the first crash as an error.
+    /// Fails if any process has failed to start or has exited without being asked to.
     pub fn check_crashes(&self) -> Result<()> {
-        self.lock_state()
-            .crashes
-            .first()
-            .map_or(Ok(()), |crash| bail!("{crash}"))
+        match &self.lock_state().first_crash {
+            Some(crash) => bail!("{crash}"),
+            None => Ok(()),
+        }
     }
 
     fn update_processes(&self, names: &[String], mut update: impl FnMut(&mut Process)) {
@@ -175,7 +182,7 @@ impl Supervisor {
         loop {
             let mut is_running = false;
             self.update_processes(names, |process| is_running |= process.child.is_some());
-            if !is_running || start.elapsed() > timeout {
+            if !is_running || start.elapsed() >= timeout {
                 return signalled_count;
             }
             self.monitor.unpark();
@@ -193,24 +200,25 @@ impl Supervisor {
         self.kill_nodes(&names);
     }
 
-    /// Starts the missing `expected_nodes` and drains all others.
-    ///
-    /// Roles drain one after another, gateways first. A role that takes over `timeout` is killed.
-    pub fn set_nodes(&self, expected_nodes: Vec<NodeSpec>, timeout: Duration) {
+    /// Starts the missing `expected_nodes` and asks all others to drain for good, without waiting.
+    pub fn set_nodes(&self, expected_nodes: Vec<NodeSpec>) {
+        let mut removed_names: BTreeSet<String> =
+            self.lock_state().processes.keys().cloned().collect();
+        for node in expected_nodes {
+            removed_names.remove(&node.name);
+            self.add_node(node, Vec::new());
+        }
+        self.stop_nodes(&Vec::from_iter(removed_names), Signal::USR1, Duration::ZERO);
+    }
+
+    /// Drains the roles one after another, gateways first. A role that takes over `timeout` is killed.
+    pub fn drain_all_nodes(&self, timeout: Duration) {
         let mut nodes: Vec<NodeSpec> = self
             .lock_state()
             .processes
             .values()
             .map(|process| process.node.clone())
             .collect();
-        nodes.retain(|node| {
-            expected_nodes
-                .iter()
-                .all(|expected| expected.name != node.name)
-        });
-        expected_nodes
-            .into_iter()
-            .for_each(|node| self.add_node(node, Vec::new()));
         nodes.sort_by_key(|node| std::cmp::Reverse(node.kind));
         for group in nodes.chunk_by(|left, right| left.kind.command() == right.kind.command()) {
             let names: Vec<String> = group.iter().map(|node| node.name.clone()).collect();
@@ -239,8 +247,7 @@ impl State {
                 let crash = format!("{}: {error:#}", process.node.name);
                 tracing::error!("{crash}");
                 process.start_at = Some(Instant::now() + CRASH_RESTART_DELAY);
-                self.crashes.push(crash);
-                self.crashes.truncate(MAX_RECORDED_CRASHES);
+                self.first_crash.get_or_insert(crash);
             }
         }
     }

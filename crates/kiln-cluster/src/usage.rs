@@ -7,7 +7,7 @@ use procfs::WithCurrentSystemInfo;
 use procfs::process::Process;
 use serde::Serialize;
 
-use crate::{ClusterStatus, LocalCluster};
+use crate::LocalCluster;
 
 /// Totals for each role, by [`NodeKind::command`](crate::NodeKind::command).
 pub type Usage = BTreeMap<&'static str, RoleUsage>;
@@ -66,27 +66,6 @@ impl LocalCluster {
                 role.resident_bytes += process.stat().map_or(0, |stat| stat.rss_bytes().get());
                 role.descriptor_count += process.fd_count().unwrap_or(0) as u64;
             }
-        }
-        usage
-    }
-}
-
-impl ClusterStatus {
-    /// Sums the process counts and CPU time that the running nodes report. The other fields are 0.
-    pub fn sum_usage(&self) -> Usage {
-        let members = self
-            .members
-            .values()
-            .map(|status| (status.member.role().name(), status.total_cpu_us));
-        let workers = self
-            .workers
-            .values()
-            .map(|load| ("worker", load.total_cpu_us));
-        let mut usage = Usage::new();
-        for (role, cpu_us) in members.chain(workers) {
-            let role = usage.entry(role).or_default();
-            role.process_count += 1;
-            role.cpu_seconds += cpu_us.unwrap_or(0) as f64 / 1e6;
         }
         usage
     }

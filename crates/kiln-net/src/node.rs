@@ -2,12 +2,13 @@
 
 use std::io;
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bytes::{Bytes, BytesMut};
 use kiln_protocol::node::{Member, MemberList, NodeStatus, Service};
 use kiln_protocol::{ConnectionId, Lane, Message, Timestamp};
-use signal_hook::consts::SIGTERM;
+use signal_hook::consts::{SIGTERM, SIGUSR1};
 
 use crate::directory::Subscription;
 use crate::gossip::Gossip;
@@ -31,6 +32,7 @@ pub struct Node {
     members: Vec<Member>,
     subscribers: Vec<ConnectionId>,
     handle: NodeHandle,
+    is_removed: Arc<AtomicBool>,
     signal_pipe: Option<mio::net::UnixStream>,
 }
 
@@ -83,12 +85,13 @@ impl Node {
             members,
             subscribers: Vec::new(),
             handle,
+            is_removed: Arc::default(),
             signal_pipe: None,
         })
     }
 
-    /// Makes SIGTERM request a drain instead of ending the process.
-    pub fn drain_on_sigterm(&mut self) -> io::Result<()> {
+    /// Makes SIGTERM request a drain, and SIGUSR1 a drain for [removal](Self::is_removed).
+    pub fn register_drain_signals(&mut self) -> io::Result<()> {
         let (reader, writer) = UnixStream::pair()?;
         let reader = self
             .signal_pipe
@@ -97,8 +100,12 @@ impl Node {
             .poll
             .registry()
             .register(reader, WAKER_TOKEN, mio::Interest::READABLE)?;
-        signal_hook::flag::register(SIGTERM, self.handle.is_draining.clone())?;
-        signal_hook::low_level::pipe::register(SIGTERM, writer).map(drop)
+        signal_hook::flag::register(SIGUSR1, self.is_removed.clone())?;
+        for signal in [SIGTERM, SIGUSR1] {
+            signal_hook::flag::register(signal, self.handle.is_draining.clone())?;
+            signal_hook::low_level::pipe::register(signal, writer.try_clone()?)?;
+        }
+        Ok(())
     }
 
     /// This node's name, role, zone, address and log group.
@@ -131,6 +138,11 @@ impl Node {
     /// Returns whether the node should finish or hand over its work and exit.
     pub fn is_draining(&self) -> bool {
         self.handle.is_draining()
+    }
+
+    /// Returns whether the node is draining for good: no later process will serve its data.
+    pub fn is_removed(&self) -> bool {
+        self.is_removed.load(Ordering::SeqCst)
     }
 
     /// Replaces the status that this node reports.
@@ -170,13 +182,6 @@ impl Node {
     pub fn send_parts(&mut self, connection: ConnectionId, lane: Lane, parts: &[Bytes]) {
         self.transport
             .enqueue(connection, |outbox| outbox.push_parts(lane, parts));
-    }
-
-    /// Returns the bytes queued for `connection` that the kernel has not accepted yet.
-    pub fn get_queued_bytes(&self, connection: ConnectionId) -> usize {
-        self.transport
-            .get_connection(connection)
-            .map_or(0, |connection| connection.outbox.queued_bytes())
     }
 
     /// Closes `connection`. No further event names it.

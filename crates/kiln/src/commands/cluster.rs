@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use kiln_cluster::{
     Cluster, ClusterConfig, LocalOptions, NodeSpec, Override, PortReservation, Supervisor,
-    find_supervisor, plan_local_cluster,
+    ensure_not_running, find_supervisor, plan_local_cluster,
 };
 use rustix::process::{Signal, kill_process};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
@@ -90,7 +90,10 @@ pub(crate) fn run(
     }: Arguments,
 ) -> Result<ExitCode> {
     let host = host.as_deref();
-    let load_checked = || load_checked_cluster(config.find_path()?, host);
+    let load_checked = || {
+        let cluster = load_cluster(config.find_path()?, host)?;
+        check_settings(&cluster.config).map(|()| cluster)
+    };
     match command {
         Command::Up(arguments) => {
             if config.config.is_none() {
@@ -98,24 +101,17 @@ pub(crate) fn run(
             }
             start_in_background(&load_checked()?, host, arguments.no_wait)?;
         }
-        Command::Down => {
-            let was_running = stop_supervisor(&config.load_cluster()?.config, host, Signal::TERM)?;
-            println!(
-                "{}",
-                if was_running {
-                    "The nodes have stopped."
-                } else {
-                    "No nodes were running."
-                }
-            );
+        Command::Down => stop_cluster(&ClusterConfig::load_unchecked(config.find_path()?)?, host)?,
+        Command::Status { json } => {
+            return print_status(&load_cluster(config.find_path()?, host)?, host, json);
         }
-        Command::Status { json } => return print_status(&config.load_cluster()?, host, json),
         Command::Run => supervise_nodes(&load_checked()?, host)?,
-        Command::Reload => kill_process(
-            find_supervisor(&load_checked()?.config, host)
-                .context("the cluster is not running on this machine")?,
-            Signal::HUP,
-        )?,
+        Command::Reload => {
+            let supervisor_pid = find_supervisor(&load_checked()?.config, host)
+                .context("the cluster is not running on this machine")?;
+            kill_process(supervisor_pid, Signal::HUP)?;
+            println!("Added nodes are starting and removed nodes are draining.");
+        }
         Command::Restart => load_checked()?.restart_nodes(host, |nodes| match nodes {
             [node] => println!("Restarting {}", node.name),
             _ => println!("Restarting {} workers", nodes.len()),
@@ -128,9 +124,8 @@ pub(crate) fn run(
     Ok(ExitCode::SUCCESS)
 }
 
-fn load_checked_cluster(path: &Path, host: Option<&str>) -> Result<Cluster> {
+fn load_cluster(path: &Path, host: Option<&str>) -> Result<Cluster> {
     let cluster = Cluster::load(path)?;
-    check_settings(&cluster.config)?;
     if let Some(host) = host {
         ensure!(
             cluster
@@ -168,10 +163,8 @@ fn write_local_config(arguments: &UpArguments) -> Result<()> {
         path: std::path::absolute(path)?,
         file: plan_local_cluster(&options)?.0,
     };
-    ensure!(
-        find_supervisor(&config, None).is_none(),
-        "a cluster is already running here: stop it with `kiln cluster down`"
-    );
+    ensure_not_running(&config, None)?;
+    config.validate()?;
     check_settings(&config)?;
     std::fs::create_dir_all(config.resolve_path(Path::new("")))?;
     config.file.save(path)
@@ -179,11 +172,7 @@ fn write_local_config(arguments: &UpArguments) -> Result<()> {
 
 fn start_in_background(cluster: &Cluster, host: Option<&str>, no_wait: bool) -> Result<()> {
     let config = &cluster.config;
-    ensure!(
-        find_supervisor(config, host).is_none(),
-        "the cluster of {} is already running",
-        config.path.display()
-    );
+    ensure_not_running(config, host)?;
     config.create_data_directories()?;
     let output_path =
         config.get_data_path(&format!("output/supervisor-{}.log", host.unwrap_or("all")));
@@ -226,6 +215,16 @@ fn start_in_background(cluster: &Cluster, host: Option<&str>, no_wait: bool) -> 
     Ok(())
 }
 
+fn stop_cluster(config: &ClusterConfig, host: Option<&str>) -> Result<()> {
+    if stop_supervisor(config, host, Signal::TERM)? {
+        println!("The nodes have stopped.");
+    } else {
+        ensure_not_running(config, host).context("--host must match that of `kiln cluster up`")?;
+        println!("No nodes were running.");
+    }
+    Ok(())
+}
+
 /// Signals the supervisor and waits until it has exited. Returns false if none was running.
 fn stop_supervisor(config: &ClusterConfig, host: Option<&str>, signal: Signal) -> Result<bool> {
     let Some(pid) = find_supervisor(config, host) else {
@@ -238,7 +237,7 @@ fn stop_supervisor(config: &ClusterConfig, host: Option<&str>, signal: Signal) -
     Ok(true)
 }
 
-fn list_share(cluster: &Cluster, host: Option<&str>) -> Result<Vec<NodeSpec>> {
+fn list_host_nodes(cluster: &Cluster, host: Option<&str>) -> Result<Vec<NodeSpec>> {
     let hosts = &cluster.config.file.hosts;
     ensure!(
         host.is_some() || hosts.iter().all(|entry| entry.is_loopback()),
@@ -254,29 +253,23 @@ fn list_share(cluster: &Cluster, host: Option<&str>) -> Result<Vec<NodeSpec>> {
 
 fn supervise_nodes(cluster: &Cluster, host: Option<&str>) -> Result<()> {
     let mut signals = signal_hook::iterator::Signals::new([SIGHUP, SIGINT, SIGQUIT, SIGTERM])?;
-    let nodes = list_share(cluster, host)?;
+    let nodes = list_host_nodes(cluster, host)?;
     let _ports = PortReservation::reserve_hosts(&cluster.config.file.hosts);
     let supervisor = Supervisor::new(std::env::current_exe()?, cluster.config.clone(), host)?;
-    supervisor.set_nodes(nodes, HOST_DRAIN_TIMEOUT);
+    supervisor.set_nodes(nodes);
     for signal in signals.forever() {
         match signal {
-            SIGHUP => match load_checked_cluster(&cluster.config.path, host)
-                .and_then(|cluster| list_share(&cluster, host))
+            // `kiln cluster reload` checks the roles' settings, because it may be a newer binary.
+            SIGHUP => match load_cluster(&cluster.config.path, host)
+                .and_then(|cluster| list_host_nodes(&cluster, host))
             {
-                // A removed node bounds its own drain, which for a log group lasts as long as its calls.
-                Ok(nodes) => supervisor.set_nodes(nodes, Duration::MAX),
+                Ok(nodes) => supervisor.set_nodes(nodes),
                 Err(error) => tracing::error!("cannot reload: {error:#}"),
             },
             SIGQUIT => break,
             _ => {
-                supervisor.set_nodes(
-                    Vec::new(),
-                    if host.is_some() {
-                        HOST_DRAIN_TIMEOUT
-                    } else {
-                        CLUSTER_DRAIN_TIMEOUT
-                    },
-                );
+                supervisor
+                    .drain_all_nodes(host.map_or(CLUSTER_DRAIN_TIMEOUT, |_| HOST_DRAIN_TIMEOUT));
                 break;
             }
         }

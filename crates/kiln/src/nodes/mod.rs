@@ -84,7 +84,7 @@ impl NodeContext {
             listen,
             cluster: self.config.load_access()?,
         })?;
-        node.drain_on_sigterm()?;
+        node.register_drain_signals()?;
         if self.spec.kind.is_member() {
             let address = self.spec.get_listen_address(Port::Metrics);
             let settings = console::load_settings(&self.config)?;
