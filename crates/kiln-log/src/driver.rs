@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{REPLICA_COUNT, Replay, Replica, ReplicaId, ReplicaSettings};
 
+/// A replica is busy if its event loop used more than this share of a core in `LOAD_INTERVAL`.
+const BUSY_CPU_SHARE: f64 = 0.8;
+const LOAD_INTERVAL: Duration = Duration::from_secs(1);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 /// Long enough for two replicas that drain together to learn of each other.
@@ -111,6 +114,7 @@ pub fn run(
         archive_warning_deadline: Timestamp::ZERO,
         timed_append: None,
         sync_durations: Histogram::default(),
+        load_sample: (read_clock(), read_thread_cpu_time()),
     };
     driver.run_until_drained(Duration::from_millis(settings.drain_timeout_ms))
 }
@@ -152,6 +156,11 @@ impl Settings {
     }
 }
 
+fn read_thread_cpu_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
 struct PeerDialer {
     id: ReplicaId,
     connection: Option<ConnectionId>,
@@ -168,6 +177,8 @@ struct Driver {
     /// The append whose sync is being timed.
     timed_append: Option<(Position, Timestamp)>,
     sync_durations: Histogram,
+    /// The start of the load interval, and the CPU time of the thread by then.
+    load_sample: (Timestamp, Duration),
 }
 
 impl Driver {
@@ -191,6 +202,7 @@ impl Driver {
             self.dial_peers(now);
             if now >= self.status_deadline {
                 self.status_deadline = now + STATUS_INTERVAL;
+                self.measure_load(now);
                 self.node.publish_status(self.build_status());
             }
             if self.node.is_draining() {
@@ -270,6 +282,17 @@ impl Driver {
         if journal.appended_position() > journal.synced_position() {
             self.timed_append
                 .get_or_insert((journal.appended_position(), now));
+        }
+    }
+
+    fn measure_load(&mut self, now: Timestamp) {
+        let (started_at, start_cpu_time) = self.load_sample;
+        if now >= started_at + LOAD_INTERVAL {
+            let cpu_time = read_thread_cpu_time();
+            self.load_sample = (now, cpu_time);
+            self.replica.set_busy(
+                (cpu_time - start_cpu_time).div_duration_f64(now - started_at) > BUSY_CPU_SHARE,
+            );
         }
     }
 

@@ -30,7 +30,8 @@ impl Replica {
                 reply.fenced_runs.push(rejected.index);
             } else if can_catch_up {
                 let blocks_quorum = header.is_retransmission()
-                    || matches!(rejected.run.payload, Payload::TermStart(_));
+                    || (matches!(rejected.run.payload, Payload::TermStart(_))
+                        && !replica.is_group_busy(now));
                 let priority = if blocks_quorum {
                     Priority::Urgent
                 } else {

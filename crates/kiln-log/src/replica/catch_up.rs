@@ -25,6 +25,8 @@ const MAX_THROTTLED_JOBS: usize = 64;
 const MAX_THROTTLED_BACKLOG_BYTES: u64 = 16 << 20;
 /// The largest burst that the rate limit allows.
 const THROTTLE_BURST: Duration = Duration::from_millis(10);
+/// Divides the rate limit while a replica of the group is busy.
+const BUSY_SLOWDOWN: u32 = 8;
 const MAX_BUFFERED_RUN_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -365,7 +367,13 @@ impl Replica {
         let cost = Duration::from_secs_f64(
             byte_count as f64 / self.settings.catch_up_bytes_per_s.max(1) as f64,
         );
-        let throttled_until = self.catch_up.throttled_until.max(now - THROTTLE_BURST) + cost;
+        let throttled_until = self.catch_up.throttled_until.max(now - THROTTLE_BURST)
+            + cost
+                * if self.is_group_busy(now) {
+                    BUSY_SLOWDOWN
+                } else {
+                    1
+                };
         // Urgent jobs are charged too, but cannot postpone the others for long.
         self.catch_up.throttled_until = throttled_until.min(now + FETCH_TIMEOUT);
     }

@@ -71,6 +71,7 @@ pub struct Replica {
     maintenance_deadline: Timestamp,
     seal_deadline: Timestamp,
     is_draining: bool,
+    is_busy: bool,
     statistics: ReplicaStatistics,
 }
 
@@ -119,6 +120,7 @@ impl Replica {
             maintenance_deadline: now,
             seal_deadline: now,
             is_draining: false,
+            is_busy: false,
             statistics: ReplicaStatistics::default(),
         }
     }
@@ -206,6 +208,12 @@ impl Replica {
     /// Returns the next message. The messages of a connection must be delivered in this order.
     pub fn poll_transmit(&mut self) -> Option<(ConnectionId, Bytes)> {
         self.outgoing.pop_front()
+    }
+
+    /// Declares that the event loop has little spare time. The replica then counts as full for new
+    /// calls, and catch-up in its group slows down.
+    pub fn set_busy(&mut self, is_busy: bool) {
+        self.is_busy = is_busy;
     }
 
     /// Makes writers prefer other groups. A group with two draining replicas gets no new calls.

@@ -24,6 +24,7 @@ pub(super) struct Peer {
     pub has_listed_calls: bool,
     heartbeat_deadline: Timestamp,
     is_degraded: bool,
+    is_busy: bool,
 }
 
 impl Peer {
@@ -34,6 +35,7 @@ impl Peer {
             has_listed_calls: false,
             heartbeat_deadline: Timestamp::ZERO,
             is_degraded: false,
+            is_busy: false,
         }
     }
 
@@ -67,6 +69,14 @@ impl Replica {
     /// Whether the group keeps a quorum for every call if this replica stops.
     pub fn has_healthy_peers(&self, now: Timestamp) -> bool {
         self.peers.iter().all(|peer| peer.is_healthy(now))
+    }
+
+    pub(super) fn is_group_busy(&self, now: Timestamp) -> bool {
+        self.is_busy
+            || self
+                .peers
+                .iter()
+                .any(|peer| peer.is_busy && peer.is_reachable(now))
     }
 
     /// Returns the index of the peer that sent a reply. Only replies to this incarnation count.
@@ -103,6 +113,7 @@ impl Replica {
             .ok_or(ProtocolError::Unexpected)?;
         peer.heartbeat_deadline = now + PEER_TIMEOUT;
         peer.is_degraded = status.is_degraded;
+        peer.is_busy = status.is_busy;
         self.merge_incarnations(&status.incarnations);
         Ok(())
     }
@@ -215,7 +226,9 @@ impl Replica {
             incarnation: self.incarnation,
             incarnations: self.incarnations.ids().to_vec(),
             archived_count: self.archived_calls.total_count(),
+            is_busy: self.is_busy,
             has_capacity: !self.is_draining
+                && !self.is_busy
                 && !usage.is_over_limit()
                 && usage.used_bytes.max(reserved_bytes) < usage.quota_bytes / 4 * 3,
             is_degraded: self.is_draining || usage.is_over_limit() || !self.is_ready(),

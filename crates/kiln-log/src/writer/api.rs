@@ -65,7 +65,7 @@ pub struct OpenedCall {
 /// No log group can accept a new call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OpenError {
-    /// No group has two responsive replicas.
+    /// No group has two replicas that keep up with their appends.
     #[error("no log group has a quorum")]
     NoQuorum,
     /// Every group with a quorum is short of disk space or draining.

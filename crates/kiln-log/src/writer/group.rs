@@ -8,16 +8,20 @@ use bytes::Bytes;
 use kiln_protocol::{ConnectionId, Timestamp};
 use zerocopy::IntoBytes;
 
+use super::health::Health;
 use super::{CallKey, OpenError, WriterStatistics};
 use crate::REPLICA_COUNT;
 use crate::incarnation::{IncarnationSet, InitialReplica};
 use crate::run::Run;
-use crate::wire::{BatchHeader, Body, ReplicaStatus, WriterHello, encode_control};
+use crate::wire::{AppendReply, BatchHeader, Body, ReplicaStatus, WriterHello, encode_control};
 
 /// Small enough to stay in the CPU cache on its way to three sockets.
 const MAX_BATCH_BYTES: usize = 120 << 10;
 /// A replica with an older unanswered batch is not counted when a group is chosen for a new call.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A replica that has answered nothing for this long may be stopped, not only slow.
+const PROGRESS_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
 const SLOT_PAIRS: [(usize, usize); 3] = [(0, 1), (0, 2), (1, 2)];
 
 /// Runs that have not been sent yet.
@@ -70,6 +74,7 @@ pub(super) struct Link {
     in_flight: VecDeque<InFlightBatch>,
     in_flight_bytes: usize,
     has_overflowed: bool,
+    health: Health,
 }
 
 impl Link {
@@ -81,14 +86,21 @@ impl Link {
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
             has_overflowed: false,
+            health: Health::default(),
         }
     }
 
-    /// Removes the oldest batch, which must be `sequence`, and returns its runs.
-    pub fn complete_batch(&mut self, sequence: u64) -> Option<Arc<[RunEnd]>> {
+    /// Removes the oldest batch, which `reply` must be for, and returns its runs.
+    pub fn complete_batch(&mut self, reply: &AppendReply, now: Timestamp) -> Option<Arc<[RunEnd]>> {
         let batch = self
             .in_flight
-            .pop_front_if(|batch| batch.sequence == sequence)?;
+            .pop_front_if(|batch| batch.sequence == reply.sequence)?;
+        let gap_count = reply
+            .rejected_runs
+            .len()
+            .saturating_sub(reply.fenced_runs.len());
+        self.health
+            .record_reply(now - batch.sent_at, gap_count, batch.run_ends.len(), now);
         self.in_flight_bytes -= batch.byte_count;
         self.has_overflowed &= !self.in_flight.is_empty();
         Some(batch.run_ends)
@@ -101,9 +113,25 @@ impl Link {
             .is_none_or(|batch| batch.sent_at > time)
     }
 
+    /// Whether the replica is replying, but has not yet reached the batches sent at `time`.
+    pub fn is_working_toward(&self, time: Timestamp, now: Timestamp) -> bool {
+        !self.has_answered_through(time)
+            && !self.has_overflowed
+            && now < self.health.replied_at + PROGRESS_TIMEOUT
+    }
+
+    /// The age of the oldest unanswered batch.
+    fn compute_delay(&self, now: Timestamp) -> Duration {
+        self.in_flight
+            .front()
+            .map_or(Duration::ZERO, |batch| now - batch.sent_at)
+    }
+
     fn is_responsive(&self, now: Timestamp) -> bool {
-        let is_recent = |batch: &InFlightBatch| now - batch.sent_at < RESPONSE_TIMEOUT;
-        !self.has_overflowed && self.in_flight.front().is_none_or(is_recent)
+        !self.has_overflowed
+            && !self.health.is_slow(now)
+            && !self.health.is_lagging(now)
+            && self.compute_delay(now) < RESPONSE_TIMEOUT
     }
 }
 
@@ -211,13 +239,39 @@ impl Group {
     /// Whether a quorum needs a replica that is close to its in-flight limit. Entries then wait in
     /// their calls: an overflow would add retransmissions to the load of an overloaded disk.
     #[inline]
-    pub fn is_congested(&self, outbox: &Outbox) -> bool {
-        let links = || self.links.iter().flatten();
-        let has_capacity = |link: &&Link| {
+    pub fn is_congested(&self, outbox: &Outbox, now: Timestamp) -> bool {
+        let count_links = |predicate: &dyn Fn(&Link) -> bool| {
+            self.links
+                .iter()
+                .flatten()
+                .filter(|link| predicate(link))
+                .count()
+        };
+        let has_capacity = |link: &Link| {
             !link.has_overflowed && link.in_flight_bytes < outbox.max_in_flight_bytes / 4
         };
-        links().filter(has_capacity).count() <= REPLICA_COUNT / 2
-            && links().count() > REPLICA_COUNT / 2
+        count_links(&|link| !has_capacity(link)) > 0
+            && count_links(&|link| has_capacity(link) && !link.health.is_lagging(now))
+                <= REPLICA_COUNT / 2
+            && count_links(&|_| true) > REPLICA_COUNT / 2
+    }
+
+    /// The time that a request currently waits at the second fastest replica that is not lagging.
+    /// Timeouts grow with it, so that retries do not add load to a group that is only behind.
+    pub fn compute_queue_delay(&self, now: Timestamp) -> Duration {
+        let mut delays = self.links.each_ref().map(|link| {
+            link.as_ref()
+                .filter(|link| !link.health.is_lagging(now))
+                .map(|link| link.compute_delay(now))
+        });
+        delays.sort();
+        delays
+            .into_iter()
+            .flatten()
+            .take(REPLICA_COUNT / 2 + 1)
+            .last()
+            .unwrap_or_default()
+            .min(MAX_QUEUE_DELAY)
     }
 
     pub fn flush_batch(&mut self, outbox: &mut Outbox, now: Timestamp) {

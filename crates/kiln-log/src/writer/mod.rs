@@ -2,6 +2,7 @@
 
 mod api;
 mod group;
+mod health;
 mod read;
 mod replication;
 mod tail;

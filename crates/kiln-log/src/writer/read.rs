@@ -73,8 +73,9 @@ impl Writer {
         else {
             return;
         };
-        let links = &self.groups[usize::from(*group_index)].links;
-        read.retry_at = now + READ_TIMEOUT;
+        let group = &self.groups[usize::from(*group_index)];
+        let links = &group.links;
+        read.retry_at = now + READ_TIMEOUT + group.compute_queue_delay(now) * 2;
         // The next replica in rotation, preferring one that has confirmed the term.
         let candidates = (read.slot..read.slot + REPLICA_COUNT).map(|slot| slot % REPLICA_COUNT);
         if let Some((slot, link)) = candidates

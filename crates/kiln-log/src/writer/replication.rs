@@ -48,6 +48,29 @@ impl Call {
             };
             return 0;
         }
+        // Nothing is resent while a slow replica is about to complete the quorum. Two votes without a
+        // commit have unequal incarnation sets, and then the third is needed.
+        let expected_votes =
+            group
+                .links
+                .iter()
+                .zip(tail.synced_counts)
+                .filter(|(link, synced_count)| {
+                    *synced_count >= stall.sent_count
+                        || link
+                            .as_ref()
+                            .is_some_and(|link| link.is_working_toward(stall.since, now))
+                });
+        if expected_votes.count() > REPLICA_COUNT / 2
+            && tail
+                .synced_counts
+                .iter()
+                .filter(|&&count| count >= stall.sent_count)
+                .count()
+                <= REPLICA_COUNT / 2
+        {
+            return 0;
+        }
         let mut retransmission_count = 0;
         for (slot, batch) in batches.iter_mut().enumerate() {
             let retransmit_after = &mut stall.retransmit_after[slot];
@@ -86,7 +109,7 @@ impl Writer {
             call.is_lingering &= index < urgent_count;
             if let Some(tail) = call.tail.as_mut().filter(|tail| tail.has_unsent_entries()) {
                 let group = &mut self.groups[usize::from(call.group_index)];
-                if tail.sent_count.is_some() && group.is_congested(&self.outbox) {
+                if tail.sent_count.is_some() && group.is_congested(&self.outbox, now) {
                     if !std::mem::replace(&mut call.is_lingering, true) {
                         self.lingering_calls.push(key);
                     }
@@ -154,7 +177,7 @@ impl Writer {
         let run_ends = self.groups[group_index].links[slot]
             .as_mut()
             .filter(|link| link.incarnation_digest == Some(reply.incarnation_digest))
-            .and_then(|link| link.complete_batch(reply.sequence))
+            .and_then(|link| link.complete_batch(reply, now))
             .ok_or(ProtocolError::OutOfOrder)?;
         let mut rejected_runs = reply.rejected_runs.iter().peekable();
         for (run_index, run_end) in (0..).zip(run_ends.iter()) {

@@ -268,13 +268,18 @@ impl Writer {
                         )))
                     });
                 if let Some((version, _, source_slot)) = best_log {
+                    let queue_delay =
+                        self.groups[usize::from(*group_index)].compute_queue_delay(now);
                     let term_start = TermStart {
                         origin,
                         base_term: version.last_term,
                     };
                     let tail = Tail::new(takeover.call_id, term, term_start, version.entry_count);
-                    let key =
-                        self.enter_phase(key, Phase::Start { source_slot }, now + START_TIMEOUT);
+                    let key = self.enter_phase(
+                        key,
+                        Phase::Start { source_slot },
+                        now + START_TIMEOUT + queue_delay * 2,
+                    );
                     self.calls[key.handle.index()].tail = Some(tail);
                     self.urgent_calls.push(key);
                     self.start_read(key, None, source_slot);

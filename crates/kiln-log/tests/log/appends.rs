@@ -127,3 +127,36 @@ fn releasing_congested_calls_does_not_build_an_unbounded_batch() {
         "a message has {byte_count:?} bytes"
     );
 }
+
+#[test]
+fn slow_group_refuses_calls_and_is_not_loaded_further() {
+    let mut cluster = Cluster::start(9);
+    let owners = [(); 8].map(|()| cluster.open_call(WRITERS[0]));
+    cluster.stream_entries(&owners, 200);
+    // Replica 2 cannot recover, so it quickly rejects every run. The other two are slow.
+    cluster.kill_node(2, false);
+    cluster.network.blocked_routes.insert((2, 0));
+    cluster.start_node(2);
+    cluster.stream_entries(&owners, 500);
+    cluster.sync_probabilities = [0.0, 0.0, 1.0];
+    for _ in 0..20 {
+        cluster.stream_entries(&owners, 200);
+        (0..2).for_each(|slot| while cluster.disks[slot].complete_write() {});
+    }
+    let writer = &cluster.writers[&WRITERS[0]];
+    assert!(!writer.can_open(cluster.now));
+    assert_eq!(
+        (
+            writer.statistics().retransmissions,
+            writer.statistics().replica_overflows
+        ),
+        (0, 0)
+    );
+    cluster.sync_probabilities = [1.0; 3];
+    cluster.wait_until(5000, |cluster| {
+        cluster.writers[&WRITERS[0]].can_open(cluster.now)
+    });
+    owners
+        .into_iter()
+        .for_each(|owner| cluster.finish_call(owner));
+}
