@@ -34,6 +34,26 @@ with incarnations. These are the points where the implementation departs from it
   (300 calls); the two changes were not measured apart. On a starved machine 700 ms then took 5,893
   calls from live controllers, so a writer whose connection is open gets three times as long.
 
+## A group that falls behind
+In a 40,000-call run on separate machines, one group on slow machines fell behind and collapsed: 47,000
+fences, 2.8 million rejected runs, 2 GB fetched by each replica, 5,296 dropped calls and no refusal.
+The cause in the log, from reading the code: a lagging replica rejects runs quickly, so it looked
+healthy. Writers did not hold entries back and resent stalled calls to it, which started unthrottled
+catch-up from its two overloaded peers. Now rejections mark a replica as lagging, nothing is resent
+while a slow replica is about to complete the quorum, timeouts grow with the queue, catch-up slows
+eightfold in a busy group, and a slow or busy group gets no new calls.
+
+With 1,000 calls and the three replicas sharing one core with 60 busy loops for 20 s (one run each):
+
+| | Dropped calls | Refused | Failed takeovers | Orphan reports | Bytes fetched |
+|---|---|---|---|---|---|
+| Before | 476 | 267 | 431 | 2,432 | 13 MB |
+| After | 1 | 20 | 5 | 8 | 0.5 MB |
+
+The second build is main a few minutes later, so it also has that period's changes to the client's
+failover, and the gains were not measured apart. Neither run had an overflow or a retransmission, so
+that path is covered only by a test in virtual time.
+
 ## Do the tests detect bugs?
 Each bug was planted in a copy of the source and `cargo test -p kiln-log` was run (seeds 0 to 199).
 

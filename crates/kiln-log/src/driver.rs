@@ -208,10 +208,12 @@ impl Driver {
             if self.node.is_draining() {
                 self.replica.start_drain();
                 let drain_duration = now - *drain_started_at.get_or_insert(now);
-                let can_stop =
-                    self.replica.call_count() == 0 || self.replica.has_healthy_peers(now);
+                // A removed replica never returns, so it must outlive its calls.
+                let will_return = !self.node.is_removed();
+                let can_stop = self.replica.call_count() == 0
+                    || (will_return && self.replica.has_healthy_peers(now));
                 if (can_stop && drain_duration >= MIN_DRAIN_DURATION)
-                    || drain_duration >= drain_timeout
+                    || (will_return && drain_duration >= drain_timeout)
                 {
                     self.node.flush();
                     return Ok(());

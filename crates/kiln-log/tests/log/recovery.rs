@@ -3,6 +3,13 @@ use kiln_store::{DiskSnapshot, MemoryDisk};
 
 use crate::cluster::{Cluster, EntryKind, NODE_COUNT, OwnerState, WRITERS};
 
+fn replace_first_replica(cluster: &mut Cluster) {
+    cluster.kill_node(0, false);
+    cluster.disks[0].wipe();
+    cluster.start_node(0);
+    cluster.wait_until_ready();
+}
+
 #[test]
 fn replica_with_a_bad_disk_votes_only_after_reading_both_peers() {
     let disk_faults: [fn(&MemoryDisk, &DiskSnapshot); 3] = [
@@ -49,10 +56,7 @@ fn vote_of_a_dead_incarnation_does_not_complete_a_quorum() {
     cluster.run_for(40);
     // The writer has the vote of replica 0, and does not learn that it lost the record.
     cluster.network.blocked_routes.insert((0, owner.0));
-    cluster.kill_node(0, false);
-    cluster.disks[0].wipe();
-    cluster.start_node(0);
-    cluster.wait_until_ready();
+    replace_first_replica(&mut cluster);
     cluster.network.blocked_routes.remove(&(owner.0, 1));
     cluster.run_for(500);
     assert_eq!(cluster.count_pending_entries(owner), 1);
@@ -125,10 +129,7 @@ fn writer_discards_the_votes_of_a_closed_connection() {
         .extend([(owner.0, 1), (owner.0, 2)]);
     cluster.append_entry(owner, EntryKind::Record).unwrap();
     cluster.run_for(40);
-    cluster.kill_node(0, false);
-    cluster.disks[0].wipe();
-    cluster.start_node(0);
-    cluster.wait_until_ready();
+    replace_first_replica(&mut cluster);
     // Replica 0 can now get the record only from the writer.
     cluster.network.blocked_routes = [(1, 0), (1, 2), (owner.0, 2)].into();
     cluster.wait_until_durable(owner);
