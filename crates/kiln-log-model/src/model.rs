@@ -129,6 +129,13 @@ fn require(condition: bool) -> Option<()> {
 }
 
 impl LogModel {
+    fn apply_action(&self, state: &mut State, action: Action) -> Option<()> {
+        match action {
+            Action::Writer(index, action) => self.apply_writer_action(state, index, action),
+            Action::Replica(slot, action) => self.apply_replica_action(state, slot, action),
+        }
+    }
+
     fn apply_writer_action(
         &self,
         state: &mut State,
@@ -394,10 +401,7 @@ impl Model for LogModel {
 
     fn next_state(&self, previous: &State, action: Action) -> Option<State> {
         let mut state = *previous;
-        match action {
-            Action::Writer(index, action) => self.apply_writer_action(&mut state, index, action)?,
-            Action::Replica(slot, action) => self.apply_replica_action(&mut state, slot, action)?,
-        }
+        self.apply_action(&mut state, action)?;
         state.sort_slots();
         (state != *previous).then_some(state)
     }
@@ -460,35 +464,4 @@ impl Model for LogModel {
 }
 
 #[cfg(test)]
-mod tests {
-    use stateright::{Checker, HasDiscoveries};
-
-    use super::*;
-
-    #[test]
-    fn each_omitted_rule_violates_a_property() {
-        for (defect, max_restart_count) in [
-            (Defect::NoFence, 0),
-            (Defect::NoRecovery, 1),
-            (Defect::NoIncarnationSets, 1),
-            (Defect::NoTombstoneCheck, 2),
-        ] {
-            let model = LogModel {
-                max_term: 2,
-                max_restart_count,
-                defect: Some(defect),
-            };
-            let checker = model
-                .checker()
-                .threads(2)
-                .finish_when(HasDiscoveries::AnyFailures)
-                .spawn_dfs()
-                .join();
-            let violated = model.properties().into_iter().find(|property| {
-                property.expectation.discovery_is_failure()
-                    && checker.discovery(property.name).is_some()
-            });
-            assert!(violated.is_some(), "{defect:?} was not detected");
-        }
-    }
-}
+mod tests;
