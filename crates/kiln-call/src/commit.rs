@@ -54,7 +54,7 @@ pub(crate) enum Durable {
 pub(crate) struct DurableStep(StepId);
 
 impl DurableStep {
-    pub fn covers(self, step_id: StepId) -> bool {
+    pub fn covers_step(self, step_id: StepId) -> bool {
         step_id <= self.0
     }
 
@@ -65,7 +65,7 @@ impl DurableStep {
         id: ActionId,
         action: &Action,
     ) -> Option<CommittedAction> {
-        (self.covers(StepId {
+        (self.covers_step(StepId {
             turn: id.turn,
             step: id.step,
         }) && !action.needs_hold)

@@ -74,7 +74,7 @@ impl Call {
         let may_speculate = is_usable
             && mode != SpeculationMode::Off
             && turn.confidence >= context.load.min_speculation_confidence
-            && self.reasoning_backoff.0 == 0;
+            && self.reasoning_failure_count == 0;
         let start_at =
             self.estimate_wait_end(turn.wait.shorten(context.settings.reasoning_lead_ms));
         if self.attempt.is_none()
@@ -145,10 +145,7 @@ impl Call {
         urgency: Urgency,
         context: &mut Context,
     ) {
-        if !self
-            .wakeup
-            .has_passed(self.reasoning_backoff.1, context.now)
-        {
+        if !self.wakeup.has_passed(self.reasoning_retry_at, context.now) {
             return;
         }
         context.metrics.speculation_attempts += u64::from(id.step == 0);
@@ -206,11 +203,8 @@ impl Call {
     /// Discards the attempt. The next one may reply differently, so none of its output is kept.
     pub(super) fn fail_attempt(&mut self, context: &mut Context) {
         context.metrics.stage_failures += 1;
-        let failure_count = self.reasoning_backoff.0 + 1;
-        self.reasoning_backoff = (
-            failure_count,
-            context.now + compute_stage_backoff(failure_count),
-        );
+        self.reasoning_failure_count += 1;
+        self.reasoning_retry_at = context.now + compute_stage_backoff(self.reasoning_failure_count);
         match self
             .attempt
             .take_if(|attempt| attempt.requested_word_count == 0)
@@ -262,7 +256,8 @@ impl Call {
             context.metrics.turns += 1;
             context.metrics.continued_turns += u64::from(turn.continues_previous_turn);
         }
-        self.reasoning_backoff = (0, Timestamp::ZERO);
+        self.reasoning_failure_count = 0;
+        self.reasoning_retry_at = Timestamp::ZERO;
         self.append_record(Kind::StepCommitted(commit), context);
         if let Some(reply) = self.history.replies.last_mut() {
             reply.requested_word_count = requested_word_count;

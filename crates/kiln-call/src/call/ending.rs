@@ -58,7 +58,7 @@ impl Call {
     /// Handles the client's report that the caller is gone, after her last frame. Idempotent.
     pub fn handle_close(&mut self, reason: CloseReason, context: &mut Context) {
         self.close_line(reason, context);
-        self.advance(context);
+        self.advance_state(context);
     }
 
     /// Handles the client's report that a transfer failed and the caller is still on the line.
@@ -155,7 +155,7 @@ impl Call {
                     && (self.history.replies.is_empty()
                         || self
                             .durable_step
-                            .is_some_and(|proof| proof.covers(self.history.last_step)))
+                            .is_some_and(|proof| proof.covers_step(self.history.last_step)))
             }
         };
         if is_ready {

@@ -60,13 +60,13 @@ impl Call {
             if let Client::Connecting(played) = self.client {
                 self.start_streaming(played, context);
             }
-            self.advance(context);
+            self.advance_state(context);
         }
         if self
             .playout
             .send_due_frames(context.now + PLAYOUT_LEAD, context)
         {
-            self.advance(context);
+            self.advance_state(context);
         }
     }
 

@@ -1,6 +1,6 @@
 //! The inputs of a call, and the pass that follows each one.
 //!
-//! An input only updates state. [`Call::advance`] then compares the state with what should be
+//! An input only updates state. [`Call::advance_state`] then compares the state with what should be
 //! happening and acts on the difference, so the order of inputs needs no special cases. Most
 //! frames skip that pass.
 
@@ -53,8 +53,9 @@ pub struct Call {
     history: History,
     actions: Actions,
     attempt: Option<Box<Attempt>>,
-    /// Consecutive attempts that `reasoning` has failed, and when the next may start.
-    reasoning_backoff: (u32, Timestamp),
+    /// Failures of `reasoning` since the last commit.
+    reasoning_failure_count: u32,
+    reasoning_retry_at: Timestamp,
     durable_step: Option<DurableStep>,
     /// The wait of the last committed turn, which outlasts its commit by `commit_lead_ms`.
     committed_wait: Option<Wait>,
@@ -79,7 +80,7 @@ impl Call {
         let mut call = Self::new(call_id, term, Duration::ZERO, context);
         call.history.caller_number = caller_number;
         call.client = Client::Connecting(PlayoutPosition::default());
-        call.advance(context);
+        call.advance_state(context);
         call
     }
 
@@ -101,7 +102,8 @@ impl Call {
             history: History::default(),
             actions: Actions::new(call_id, context.now + key_lifetime),
             attempt: None,
-            reasoning_backoff: (0, Timestamp::ZERO),
+            reasoning_failure_count: 0,
+            reasoning_retry_at: Timestamp::ZERO,
             durable_step: None,
             committed_wait: None,
             silence: Silence::default(),
@@ -129,7 +131,7 @@ impl Call {
     /// Handles the passing of time. Calling it before the deadline is cheap and harmless.
     pub fn handle_timeout(&mut self, context: &mut Context) {
         if context.now >= self.wakeup.time || self.playout.send_due_frames(context.now, context) {
-            self.advance(context);
+            self.advance_state(context);
         }
     }
 
@@ -151,7 +153,7 @@ impl Call {
             response::Kind::Failure(_) => return self.handle_request_failure(id, context),
             response::Kind::Chunk(chunk) => return self.handle_audio_chunk(id, chunk, context),
         }
-        self.advance(context);
+        self.advance_state(context);
     }
 
     /// Handles the end of request `id` without its result. The call sends it again if necessary.
@@ -177,7 +179,7 @@ impl Call {
             ..Default::default()
         };
         self.handle_tool_response(id, unknown_outcome, context);
-        self.advance(context);
+        self.advance_state(context);
     }
 
     fn handle_tool_response(
@@ -194,7 +196,7 @@ impl Call {
     /// Handles the sync on a quorum of the record that `receipt` came with.
     pub fn handle_durable(&mut self, receipt: Receipt, context: &mut Context) {
         self.redeem_receipt(receipt, context);
-        self.advance(context);
+        self.advance_state(context);
     }
 
     fn redeem_receipt(&mut self, receipt: Receipt, context: &mut Context) {
@@ -218,7 +220,7 @@ impl Call {
         }
     }
 
-    fn advance(&mut self, context: &mut Context) {
+    fn advance_state(&mut self, context: &mut Context) {
         loop {
             self.wakeup = Wakeup::NEVER;
             if self.phase == Phase::Closed {

@@ -121,7 +121,7 @@ impl Call {
         } else if !is_awaited && !clip.is_complete() {
             return;
         }
-        self.advance(context);
+        self.advance_state(context);
     }
 
     pub(super) fn advance_synthesis(&mut self, turn: Option<&OpenTurn>, context: &mut Context) {

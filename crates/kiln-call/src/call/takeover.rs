@@ -102,20 +102,11 @@ impl Call {
         if let Some(played) = played.filter(|_| !call.phase.is_line_closed()) {
             call.client = Client::Connecting(played);
         }
-        call.advance(context);
+        call.advance_state(context);
         call
     }
 
-    /// Handles a client that resumes the call, at position `played`, without a change of term.
-    pub fn handle_resume(&mut self, played: PlayoutPosition, context: &mut Context) {
-        if !self.phase.is_line_closed() {
-            self.client = Client::Connecting(played);
-            self.last_frame_at = context.now;
-            self.advance(context);
-        }
-    }
-
-    /// Handles a replacement gateway, after [`Self::restore`] or [`Self::handle_resume`]. The host
+    /// Handles a replacement gateway, after [`Self::restore`]. The host
     /// has appended `LegStarted`. Speech since the last frame never reached the log.
     pub fn handle_new_leg(&mut self, context: &mut Context) {
         let frame_count = self.line.frame_count;
@@ -124,7 +115,7 @@ impl Call {
         self.log_gap(self.line.verified_frame_count..frame_count, context);
         self.silence.note_gap(frame_count);
         self.needs_takeover_epoch = true;
-        self.advance(context);
+        self.advance_state(context);
     }
 
     /// Starts the conversation with a client whose first frames have arrived.

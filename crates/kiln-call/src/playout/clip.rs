@@ -100,7 +100,7 @@ impl Clip {
     /// Returns whether the clip is a fixed prompt or `proof` shows that its step is durable.
     pub fn is_authorized(&self, proof: Option<DurableStep>) -> bool {
         self.step_id
-            .is_none_or(|id| proof.is_some_and(|proof| proof.covers(id)))
+            .is_none_or(|id| proof.is_some_and(|proof| proof.covers_step(id)))
     }
 
     /// Counts the frames that have arrived and whose index in the epoch is `index` or higher.
