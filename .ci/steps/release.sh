@@ -1,22 +1,64 @@
 #!/usr/bin/env bash
-# Unpacks the release archive outside the checkout and operates a cluster with it.
+# Unpacks the release archive outside the checkout, then resizes and restarts a cluster under load.
 set -euo pipefail
 directory=$(mktemp -d)
-trap 'cd "$directory"; ./kiln cluster down >/dev/null 2>&1 || true; rm -rf "$directory"' EXIT
-tar --extract --strip-components=1 --directory "$directory" --file "$(scripts/build-release.sh "$directory")"
+clean_up() {
+    jobs -pr | xargs --no-run-if-empty kill || true
+    (cd "$directory" && ./kiln cluster down) >/dev/null 2>&1 || true
+    rm -rf "$directory"
+}
+trap clean_up EXIT
+archive_path=$(scripts/build-release.sh "$directory")
+tar --extract --strip-components=1 --directory "$directory" --file "$archive_path"
 cd "$directory"
+
+wait_until() {
+    timeout 300 bash -c "until $1; do sleep 0.2; done" >/dev/null ||
+        { echo "timed out waiting until: $1" >&2; exit 1; }
+}
+
+expect_failure() {
+    local expected_text=$1 output
+    shift
+    if output=$("$@" 2>&1) || [[ $output != *"$expected_text"* ]]; then
+        echo "expected '$*' to fail with '$expected_text', got: $output" >&2
+        exit 1
+    fi
+}
 
 ./kiln cluster certificates deploy/tls
 ./kiln cluster check --config deploy/cluster.toml
 
-./kiln cluster up --calls 20
-./kiln call kiara &
-call_pid=$!
+expect_failure "mount the directory" ./kiln cluster up --calls 50 --set "archive.directory=$PWD/archive"
+mkdir archive
+touch archive/kiln-archive
+# A removed log group must outlast this drain timeout, for as long as it has calls.
+./kiln cluster up --calls 50 --set "archive.directory=$PWD/archive" \
+    --set "tls_directory=$PWD/deploy/tls" --set log.drain_timeout_ms=2000
+expect_failure "no host with this name" ./kiln cluster status --host missing
+expect_failure "--host must match" ./kiln cluster down --host z0m0
+
+./kiln bench --cluster .kiln/cluster.toml --calls 30 --duration-scale 0.8 --report report.json &
+bench_pid=$!
+wait_until "./kiln calls list | grep live"
+
+cp .kiln/cluster.toml original.toml
+sed --in-place --regexp-extended .kiln/cluster.toml \
+    --expression 's/^(gateways|controllers|asr|tts) = 1$/\1 = 2/' \
+    --expression 's/^log_groups = \[0\]$/log_groups = [0, 1]/'
+./kiln cluster reload
+wait_until "./kiln cluster status"
+# Digits 13 to 16 of a call id are its log group.
+wait_until "./kiln calls list | grep -E '^[0-9a-f]{12}0001.* live'"
+
+cp original.toml .kiln/cluster.toml
+./kiln cluster reload
+wait_until "! compgen -G '.kiln/data/run/controller-*-1.pid'"
 ./kiln cluster restart
-wait "$call_pid"
+wait "$bench_pid"
+python3 -c 'import json; calls = json.load(open("report.json"))["calls"]; assert calls["dropped"] == 0, calls'
+wait_until "! compgen -G '.kiln/data/run/*-1.pid'"
+
 ./kiln cluster status
 ./kiln cluster down
-if ./kiln cluster status >/dev/null; then
-    echo "nodes are still ready after kiln cluster down" >&2
-    exit 1
-fi
+expect_failure unreachable ./kiln cluster status
