@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use kiln_archive::{LoggedRecord, Manifest};
+use kiln_net::read_unix_ms;
 use kiln_protocol::dialogue::{Action, ActionId, Plan};
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{Record, StepCommitted};
@@ -12,7 +13,7 @@ use serde::Serialize;
 
 use crate::index::{CallerNumber, Term};
 use crate::search::build_id_bound;
-use crate::{Admin, Error, read_unix_ms};
+use crate::{Admin, Error};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 const EXPIRED_CALLS_PER_QUERY: u32 = 10_000;

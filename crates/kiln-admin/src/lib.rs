@@ -78,7 +78,3 @@ fn to_timestamp(unix_ms: u64) -> jiff::Timestamp {
 fn to_unix_ms(timestamp: jiff::Timestamp) -> u64 {
     timestamp.as_millisecond().max(0) as u64
 }
-
-fn read_unix_ms() -> u64 {
-    to_unix_ms(jiff::Timestamp::now())
-}

@@ -313,7 +313,7 @@ impl Resolution {
     fn build_entry(&self, event: AuditEvent) -> AuditEntry {
         AuditEntry {
             event,
-            at: crate::to_timestamp(crate::read_unix_ms()),
+            at: crate::to_timestamp(kiln_net::read_unix_ms()),
             operator: self.operator.clone(),
             note: self.note.clone(),
             is_verified_unapplied: self.is_verified_unapplied,

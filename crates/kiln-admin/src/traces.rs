@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kiln_archive::Manifest;
+use kiln_net::read_unix_ms;
 use kiln_protocol::{CallId, Message};
 use opentelemetry_proto::tonic::common::v1::{AnyValue, KeyValue, any_value};
 use opentelemetry_proto::tonic::resource::v1::Resource;
@@ -14,7 +15,7 @@ use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, ScopeSpans, Span, Tra
 use rayon::prelude::*;
 
 use crate::detail::{decode_records, list_actions, list_attempts, to_milliseconds};
-use crate::{Admin, Error, read_unix_ms};
+use crate::{Admin, Error};
 
 /// The index sequence number of the last exported call.
 const TRACE_CURSOR: &str = "traces";

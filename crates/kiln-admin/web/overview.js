@@ -122,7 +122,8 @@ function createNodeRow({ name, state, gauges }) {
     "log_disk_quota_bytes" in gauges
       ? gauges.log_disk_used_bytes / gauges.log_disk_quota_bytes
       : callCount / gauges.call_capacity;
-  return createRow(name, callCount == null ? "" : `${formatNumber(callCount)} calls`, share, state);
+  const unit = callCount === 1 ? "call" : "calls";
+  return createRow(name, callCount == null ? "" : `${formatNumber(callCount)} ${unit}`, share, state);
 }
 
 function createPoolRow(pool) {

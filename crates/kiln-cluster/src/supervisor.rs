@@ -211,14 +211,23 @@ impl Supervisor {
         self.stop_nodes(&Vec::from_iter(removed_names), Signal::USR1, Duration::ZERO);
     }
 
+    /// Restarts the console, which takes its nodes and log groups from the cluster file at start.
+    pub fn restart_console(&self) {
+        let nodes = self.list_nodes().into_iter();
+        let consoles = nodes.filter(|node| node.kind == NodeKind::Console);
+        let names: Vec<String> = consoles.map(|node| node.name).collect();
+        self.signal_nodes(&names, Signal::TERM);
+    }
+
+    fn list_nodes(&self) -> Vec<NodeSpec> {
+        let state = self.lock_state();
+        let processes = state.processes.values();
+        processes.map(|process| process.node.clone()).collect()
+    }
+
     /// Drains the roles one after another, gateways first. A role that takes over `timeout` is killed.
     pub fn drain_all_nodes(&self, timeout: Duration) {
-        let mut nodes: Vec<NodeSpec> = self
-            .lock_state()
-            .processes
-            .values()
-            .map(|process| process.node.clone())
-            .collect();
+        let mut nodes = self.list_nodes();
         nodes.sort_by_key(|node| std::cmp::Reverse(node.kind));
         for group in nodes.chunk_by(|left, right| left.kind.command() == right.kind.command()) {
             let names: Vec<String> = group.iter().map(|node| node.name.clone()).collect();
@@ -241,7 +250,7 @@ impl State {
         processes.sort_by_key(|process| matches!(process.node.kind, NodeKind::Worker { .. }));
         for process in processes {
             if let Err(error) = process
-                .reap(&self.config)
+                .reap_child(&self.config)
                 .and_then(|()| process.spawn_if_due(&self.program, &self.config))
             {
                 let crash = format!("{}: {error:#}", process.node.name);
@@ -258,7 +267,7 @@ impl Process {
         config.get_data_path(&format!("output/{}.log", self.node.name))
     }
 
-    fn reap(&mut self, config: &ClusterConfig) -> Result<()> {
+    fn reap_child(&mut self, config: &ClusterConfig) -> Result<()> {
         let Some(child) = &mut self.child else {
             return Ok(());
         };

@@ -39,7 +39,7 @@ impl Subscription {
     }
 
     /// Subscribes to a random seed or member if there is no subscription.
-    pub(crate) fn advance(
+    pub(crate) fn reconnect_if_due(
         &mut self,
         now: Timestamp,
         members: &[Member],

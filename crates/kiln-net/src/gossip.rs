@@ -109,7 +109,7 @@ impl Gossip {
     }
 
     /// Runs timers and sends pending messages. Returns the member list if it was refreshed.
-    pub(crate) fn advance(
+    pub(crate) fn run_timers(
         &mut self,
         now: Timestamp,
         transport: &mut Transport,
@@ -143,7 +143,7 @@ impl Gossip {
                 .connections
                 .entry(peer.member.address)
                 .or_insert_with_key(|address| transport.connect(address, Service::Gossip));
-            transport.enqueue(*connection, |outbox| {
+            transport.enqueue_message(*connection, |outbox| {
                 outbox.push_parts(Lane::Bulk, &[payload])
             });
         }

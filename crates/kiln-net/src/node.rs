@@ -175,13 +175,13 @@ impl Node {
         encode: impl FnOnce(&mut BytesMut),
     ) {
         self.transport
-            .enqueue(connection, |outbox| outbox.push_with(lane, encode));
+            .enqueue_message(connection, |outbox| outbox.push_with(lane, encode));
     }
 
     /// Queues one message that is the concatenation of `parts`. Large parts are not copied.
     pub fn send_parts(&mut self, connection: ConnectionId, lane: Lane, parts: &[Bytes]) {
         self.transport
-            .enqueue(connection, |outbox| outbox.push_parts(lane, parts));
+            .enqueue_message(connection, |outbox| outbox.push_parts(lane, parts));
     }
 
     /// Closes `connection`. No further event names it.
@@ -201,11 +201,11 @@ impl Node {
         let now = read_clock();
         let (members, membership_deadline) = match &mut self.membership {
             Membership::Gossip(gossip) => (
-                gossip.advance(now, &mut self.transport),
+                gossip.run_timers(now, &mut self.transport),
                 gossip.get_deadline(),
             ),
             Membership::Subscription(subscription) => {
-                subscription.advance(now, &self.members, &mut self.transport);
+                subscription.reconnect_if_due(now, &self.members, &mut self.transport);
                 (None, subscription.get_deadline())
             }
         };
@@ -279,7 +279,7 @@ impl Node {
         let list = MemberList { members };
         let payload = [Bytes::from(list.encode_to_vec())];
         for subscriber in &self.subscribers {
-            self.transport.enqueue(*subscriber, |outbox| {
+            self.transport.enqueue_message(*subscriber, |outbox| {
                 outbox.push_parts(Lane::Bulk, &payload)
             });
         }

@@ -186,12 +186,12 @@ impl Transport {
     }
 
     pub(crate) fn send(&mut self, id: ConnectionId, lane: Lane, message: &impl Message) {
-        self.enqueue(id, |outbox| {
+        self.enqueue_message(id, |outbox| {
             outbox.push_with(lane, |buffer| message.encode_raw(buffer))
         });
     }
 
-    pub(crate) fn enqueue(&mut self, id: ConnectionId, push: impl FnOnce(&mut Outbox)) {
+    pub(crate) fn enqueue_message(&mut self, id: ConnectionId, push: impl FnOnce(&mut Outbox)) {
         let Some(connection) = find_connection(&mut self.connections, id) else {
             return;
         };

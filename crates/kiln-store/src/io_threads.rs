@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use crate::aligned_buffer::{AlignedBuffer, PAGE_BYTES};
+use crate::aligned_buffer::AlignedBuffer;
 use crate::file_device::FileDevice;
 use crate::format::Batch;
 use crate::journal::{Completion, MAX_BATCH_BYTES, Queues};
@@ -28,7 +28,7 @@ impl Journal {
         wake: impl Fn() + Send + Sync + 'static,
         visit: impl FnMut(Location, &[u8]),
     ) -> Result<(Self, ScanReport), OpenError> {
-        let limits = settings.validate(PAGE_BYTES as u32)?;
+        let limits = settings.build_limits()?;
         let wrap_error = |error| OpenError::Io {
             directory: settings.directory.clone(),
             error,

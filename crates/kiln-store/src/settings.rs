@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use crate::OpenError;
+use crate::aligned_buffer::PAGE_BYTES;
 
 const MIB: u32 = 1 << 20;
 
@@ -55,7 +56,13 @@ impl Default for Settings {
 }
 
 impl Settings {
-    pub(crate) fn validate(&self, block_bytes: u32) -> Result<Limits, OpenError> {
+    /// Checks the sizes without touching the directory.
+    pub fn validate(&self) -> Result<(), OpenError> {
+        self.build_limits().map(drop)
+    }
+
+    pub(crate) fn build_limits(&self) -> Result<Limits, OpenError> {
+        let block_bytes = PAGE_BYTES as u32;
         let Self {
             segment_bytes,
             quota_bytes,

@@ -2,12 +2,13 @@
 
 use std::collections::HashSet;
 
+use kiln_net::read_unix_ms;
 use kiln_protocol::CallId;
 use rayon::prelude::*;
 use rusqlite::params;
 
 use super::{Entry, SearchIndex, encode_id, read_id, store_entry};
-use crate::{Error, read_unix_ms};
+use crate::Error;
 
 /// Every change list older than this cursor's time has been read.
 const CHANGE_CURSOR: &str = "changes";

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
+use std::net::IpAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
@@ -108,6 +109,16 @@ impl ClusterFile {
             self.calls > 0,
             "`calls`: the rated capacity is required and must be at least 1"
         );
+        if let Some(url) = &self.claims.url {
+            ensure!(
+                url.starts_with("http://") || url.starts_with("https://"),
+                "`claims.url`: {url:?} must start with http:// or https://"
+            );
+        }
+        ensure!(
+            self.claims.max_in_flight != Some(0),
+            "`claims.max_in_flight`: must be at least 1"
+        );
         let mut replica_zones = BTreeMap::<u16, Vec<u32>>::new();
         let mut names = BTreeSet::new();
         for (index, host) in self.hosts.iter().enumerate() {
@@ -163,15 +174,21 @@ impl ClusterFile {
 impl Host {
     /// An error starts with the key's name and its closing backtick.
     fn validate(&self) -> Result<()> {
-        let is_valid_name = !self.name.is_empty()
-            && self
-                .name
-                .bytes()
-                .all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+        let is_valid_name = |name: &str| {
+            !name.is_empty()
+                && name
+                    .bytes()
+                    .all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
+        };
         ensure!(
-            is_valid_name,
+            is_valid_name(&self.name),
             "name`: {:?} must consist of letters, digits, `-`, `_` and `.`",
             self.name
+        );
+        ensure!(
+            is_valid_name(&self.address) || self.address.parse::<IpAddr>().is_ok(),
+            "address`: {:?} is not an IP address or a host name",
+            self.address
         );
         ensure!(
             self.zone < ZONE_COUNT,

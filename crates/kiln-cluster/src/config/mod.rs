@@ -166,6 +166,12 @@ mod tests {
             ("zone = 2", "zone = 1", "`host.log_groups`"),
             ("7200", "7150", "`host[2].first_port`"),
             ("h1", "h0", "`host[1].name`"),
+            ("127.0.0.1", "127.0.0.1:7000", "`host[0].address`"),
+            (
+                "calls = 10",
+                "calls = 10\nclaims.url = 'claims'",
+                "`claims.url`",
+            ),
             ("tts", "speech", "`host[0].workers"),
             ("127.0.0.1", "host.example", "`tls_directory`"),
         ] {

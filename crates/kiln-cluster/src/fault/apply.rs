@@ -150,7 +150,7 @@ impl LocalCluster {
     fn select_targets(&self, fault: &Fault) -> Result<Vec<NodeSpec>> {
         let state = self.supervisor.lock_state();
         let candidates = state.processes.values().filter(|process| {
-            fault.role.includes(process.node.kind)
+            fault.role.includes_kind(process.node.kind)
                 && fault.zone.is_none_or(|zone| process.node.zone == zone)
         });
         let loads = candidates.clone().filter_map(|process| {
@@ -174,7 +174,7 @@ impl LocalCluster {
                 .cluster
                 .nodes
                 .iter()
-                .filter(|node| node.host == busiest.host && FaultRole::All.includes(node.kind))
+                .filter(|node| node.host == busiest.host && FaultRole::All.includes_kind(node.kind))
                 .cloned()
                 .collect(),
         })

@@ -71,7 +71,7 @@ pub enum FaultScope {
 
 impl FaultRole {
     /// Returns whether a node of `kind` has this role.
-    pub fn includes(self, kind: NodeKind) -> bool {
+    pub fn includes_kind(self, kind: NodeKind) -> bool {
         let role = match kind {
             NodeKind::Gateway => Self::Gateway,
             NodeKind::Controller => Self::Controller,

@@ -188,11 +188,7 @@ fn start_in_background(cluster: &Cluster, host: Option<&str>, no_wait: bool) -> 
         .stderr(std::fs::File::create(&output_path)?);
     let mut supervisor = command.spawn()?;
 
-    // The supervisor's output holds only failures.
-    let check_output = || match std::fs::read_to_string(&output_path)? {
-        output if output.is_empty() => Ok(()),
-        output => bail!("{}", output.trim().trim_start_matches("error: ")),
-    };
+    let check_output = || check_supervisor_output(&output_path);
     while find_supervisor(config, host).is_none() && supervisor.try_wait()?.is_none() {
         std::thread::sleep(Duration::from_millis(10));
     }
@@ -213,6 +209,17 @@ fn start_in_background(cluster: &Cluster, host: Option<&str>, no_wait: bool) -> 
     );
     print_endpoints(cluster);
     Ok(())
+}
+
+/// Returns the first failure in the supervisor's output, which holds nothing else.
+fn check_supervisor_output(path: &Path) -> Result<()> {
+    let output = std::fs::read_to_string(path)?;
+    let Some((first_line, _)) = output.split_once('\n') else {
+        return Ok(());
+    };
+    let event: serde_json::Value = serde_json::from_str(first_line).unwrap_or_default();
+    let message = event["message"].as_str().unwrap_or(output.trim());
+    bail!("{}", message.trim_start_matches("error: "))
 }
 
 fn stop_cluster(config: &ClusterConfig, host: Option<&str>) -> Result<()> {
@@ -263,7 +270,10 @@ fn supervise_nodes(cluster: &Cluster, host: Option<&str>) -> Result<()> {
             SIGHUP => match load_cluster(&cluster.config.path, host)
                 .and_then(|cluster| list_host_nodes(&cluster, host))
             {
-                Ok(nodes) => supervisor.set_nodes(nodes),
+                Ok(nodes) => {
+                    supervisor.set_nodes(nodes);
+                    supervisor.restart_console();
+                }
                 Err(error) => tracing::error!("cannot reload: {error:#}"),
             },
             SIGQUIT => break,
