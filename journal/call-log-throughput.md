@@ -68,3 +68,9 @@ grows with the age of the calls. The archive still adds new blocks, and the same
 At 20,000 calls the restarted replica replayed its journal and recovered every call within 15 s. Frame
 acknowledgements had a p99.9 of 76 ms before the fault and 82 to 118 ms meanwhile. At 40,000 calls
 recovery coincided with the disk's fall, and acknowledgements took seconds.
+
+## Losing one replica
+`workloads/log-faults.toml` without its two controller faults, 1,000 calls, `--duration-scale 0.5`,
+seeds 101 to 103. The p99.9 acknowledgement time outside and inside the fault windows was 86 and 114,
+100 and 139, and 88 and 149 ms. The third run misses the goal of at most 50 ms more. All replicas share
+one disk here, so one replica's recovery also delays the others' syncs; that was not isolated.

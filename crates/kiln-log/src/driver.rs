@@ -120,8 +120,9 @@ pub fn run(
 }
 
 impl Settings {
-    /// Checks the ranges of the `replica` settings.
+    /// Checks the ranges of the settings.
     pub fn validate(&self) -> Result<(), RunError> {
+        self.store.validate()?;
         let settings = &self.replica;
         let limits = [
             (
