@@ -46,3 +46,16 @@ switched variants every 137 ms and summed its CPU time for each. The table has t
   against 1.22 cores, 1.00 against 0.93 and 1.02 against 1.08, and each worker grew by 7 MiB.
 - **Huge pages for the heap: rejected.** One pair gave 0.95 against 0.93 cores. Both of these were tried at
   only 1,100 calls a process, with the noisier method.
+
+## Worker wake-ups
+At 20,000 calls the simulated workers used more CPU than the controllers: 5.6 cores against 4.3. Their
+profile is flat, because each wake-up starts with cold caches, so only fewer wake-ups help. `asr` had 43% of
+them. Three simultaneous 48 s runs at 1,000 calls, with p90 of 677-678 ms in each:
+
+| Variant | `asr` wake-ups | `asr` CPU s | Controller CPU s |
+|---|---|---|---|
+| Streams spread, audio sent at once | 68,700 | 5.5 | 15.5 |
+| Mid-utterance audio waits up to 100 ms | 62,000 | 5.1 | 15.4 |
+| The same, with streams packed onto few workers (the default) | 51,900 | 4.2 | 15.2 |
+
+Packing costs more replays when a busy worker fails: about 48 streams instead of 12.

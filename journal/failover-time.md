@@ -33,6 +33,18 @@ calls on three seeds each, with no violation or dropped call:
 A kill closes connections and is noticed at once. For a pause or a partition, about 350 ms was detection:
 the client's 250 ms timeout, its scan interval and the age of the oldest unacknowledged frame.
 
+With a 160 ms timeout and a 20 ms heartbeat (commit f3ae3e5, fresh seeds, no violations):
+
+| Workload | Failover p99 ms |
+|---|---|
+| `zone-loss` | 226, 415, 154 |
+| `node-faults` | 468, 503, 516 |
+| `controller-faults` | 519, 449, 390 |
+
+The second `controller-faults` run dropped five calls while a controller was slowed by 150 ms. The same seed
+did not reproduce it. The likely cause is that each call discovered the late audio by itself, after a
+timeout that doubled with each of its earlier failovers.
+
 ## Bursts
 Restoring a call takes about 0.1 ms, so a few thousand at once would silence a healthy controller for
 longer than the clients' timeout and move its calls too. Restorations are therefore queued, and each pass

@@ -65,6 +65,11 @@ impl Default for ProcessSettings {
 pub struct SchedulerSettings {
     /// Which worker gets a request.
     pub worker_choice: WorkerChoice,
+    /// The fraction of an `asr` worker's streams that is filled before the next worker is used, which
+    /// lets streams share writes and wake-ups. 0 spreads streams evenly, which suits a model on a CPU.
+    pub asr_packing: f64,
+    /// The longest that `asr` audio from the middle of an utterance waits to share a write.
+    pub audio_linger_ms: u64,
     /// Hedges allowed per request. 0 turns hedging off.
     pub hedge_budget: f64,
     /// A request is hedged once it has waited for this quantile of its pool's recent latencies.
@@ -95,6 +100,8 @@ impl Default for SchedulerSettings {
     fn default() -> Self {
         Self {
             worker_choice: WorkerChoice::LeastLoaded,
+            asr_packing: 0.75,
+            audio_linger_ms: 100,
             hedge_budget: 0.5,
             hedge_quantile: 0.85,
             deadline_hedging: true,
@@ -140,6 +147,8 @@ impl Settings {
             admission.max_utilization: 0.1..=100,
             process.poll_interval_us: 0..=10_000,
             process.drain_timeout_ms: 0..=600_000,
+            scheduler.asr_packing: 0..=1,
+            scheduler.audio_linger_ms: 0..=1000,
             scheduler.hedge_budget: 0..=1,
             scheduler.hedge_quantile: 0..=1,
             scheduler.deferral_utilization: 0.1..=100,

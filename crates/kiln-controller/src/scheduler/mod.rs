@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kiln_protocol::node::Stage;
 use kiln_protocol::worker::{Fence, FromWorker, Priority, Request, Response, StreamAudio};
-use kiln_protocol::{ConnectionId, Epoch, Message, Timestamp};
+use kiln_protocol::{ConnectionId, Epoch, FRAME_BYTES, Message, Timestamp};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
@@ -30,7 +30,10 @@ use crate::output::OutputQueue;
 use crate::settings::SchedulerSettings;
 
 /// The longest that the request which opens an `asr` stream waits for its first audio.
-const ASR_OPEN_DELAY: Duration = Duration::from_millis(800);
+const ASR_OPEN_DELAY: Duration = Duration::from_millis(1200);
+
+/// A call sends shorter runs while it waits for a partial transcript.
+const MIN_LINGERING_FRAME_COUNT: usize = 16;
 
 /// A response for a call, under the call's own request id.
 ///
@@ -81,12 +84,22 @@ pub(crate) struct Scheduler {
     next_flush_at: Timestamp,
 }
 
+/// Returns whether `audio` is a long run that ends during speech, whose partial transcript decides nothing yet.
+fn is_mid_speech(audio: &StreamAudio) -> bool {
+    let (frames, _) = audio.audio.as_chunks::<FRAME_BYTES>();
+    !audio.finalize
+        && frames.len() >= MIN_LINGERING_FRAME_COUNT
+        && frames.last().is_some_and(kiln_audio::vad::is_speech)
+}
+
 impl Scheduler {
     pub fn new(settings: SchedulerSettings, seed: u64) -> Self {
+        let mut pools: [Pool; _] = Default::default();
+        pools[Stage::Asr as usize].packing = settings.asr_packing;
         Self {
             settings,
             rng: SmallRng::seed_from_u64(seed),
-            pools: Default::default(),
+            pools,
             connections: FxHashMap::default(),
             jobs: Slab::new(),
             jobs_by_call: FxHashMap::default(),
@@ -135,7 +148,15 @@ impl Scheduler {
         let Some(dispatch) = self.jobs[job_index].dispatches.first() else {
             return;
         };
-        let batch = self.pools[Stage::Asr as usize].get_batch(dispatch.worker_index, now);
+        let linger_ms = if is_mid_speech(&audio) {
+            self.settings.audio_linger_ms
+        } else {
+            0
+        };
+        let batch = self.pools[Stage::Asr as usize].get_batch(
+            dispatch.worker_index,
+            now + Duration::from_millis(linger_ms),
+        );
         batch.audio.push(StreamAudio {
             request_id: dispatch.wire_id,
             ..audio
@@ -161,6 +182,18 @@ impl Scheduler {
 
     pub fn cancel_request(&mut self, call_index: usize, request_id: u64, now: Timestamp) {
         if let Some(job_index) = self.find_job(call_index, request_id) {
+            // A call abandons a stream whose final is late; its replay should go to another worker.
+            if let Job {
+                stage: Stage::Asr,
+                dispatches,
+                ..
+            } = &self.jobs[job_index]
+                && let Some(dispatch) = dispatches.first()
+                && self.settings.steering
+            {
+                self.pools[Stage::Asr as usize]
+                    .update_worker(dispatch.worker_index, |worker| worker.apply_penalty(now));
+            }
             self.cancel_job(job_index, now);
         }
     }

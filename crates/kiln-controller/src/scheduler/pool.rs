@@ -44,6 +44,8 @@ pub(super) struct Pool {
     /// `(rank, worker index)` of each available worker.
     ranking: BTreeSet<((u32, u64), usize)>,
     next_use_serial: u64,
+    /// The fraction of each worker's slots that is filled before the next worker is used.
+    pub packing: f64,
     /// Indexes of the workers that have a batch to send.
     unflushed: Vec<usize>,
     /// Indexes of the jobs that wait for a worker.
@@ -78,7 +80,7 @@ impl Pool {
         update(worker);
         let rank = worker
             .is_available()
-            .then(|| ((worker.compute_cost() * 1024.0) as u32, worker.use_serial));
+            .then(|| worker.compute_rank(self.packing));
         if rank != worker.rank {
             if let Some(old_rank) = std::mem::replace(&mut worker.rank, rank) {
                 self.ranking.remove(&(old_rank, index));

@@ -97,6 +97,7 @@ impl Fixture {
 
     fn start_request(&mut self, request_id: u64, attempt: u32, priority: Priority) {
         let kind = match self.stage {
+            Stage::Asr => request::Kind::Asr(Default::default()),
             Stage::Tool => request::Kind::Tool(Default::default()),
             _ => request::Kind::Tts(Default::default()),
         };
@@ -451,4 +452,36 @@ fn request_with_slack_waits_in_a_full_pool_until_a_slot_is_free_or_its_slack_end
     assert!(fixture.requests.is_empty());
     fixture.advance_time(100);
     assert_eq!(fixture.take_request().request.turn, 4);
+}
+
+#[test]
+fn asr_streams_fill_one_worker_first_but_a_replay_avoids_it() {
+    let mut fixture = Fixture::new(Stage::Asr, 3, SchedulerSettings::default());
+    for worker in 0..3 {
+        let load = WorkerLoad {
+            slot_count: 12,
+            process_id: (9 - worker).into(),
+            ..fixture.build_load()
+        };
+        fixture.send_message(worker, load, Vec::new());
+    }
+    let open_stream = |fixture: &mut Fixture, request_id| {
+        fixture.start_request(request_id, 0, Priority::Committed);
+        fixture.scheduler.send_audio(
+            CALL_INDEX,
+            StreamAudio {
+                request_id,
+                ..Default::default()
+            },
+            fixture.now,
+        );
+        fixture.run_iteration();
+        fixture.take_request().worker
+    };
+    assert_eq!(
+        [0, 1, 2, 3].map(|request_id| open_stream(&mut fixture, request_id)),
+        [2, 2, 2, 1]
+    );
+    fixture.scheduler.cancel_request(CALL_INDEX, 0, fixture.now);
+    assert_eq!(open_stream(&mut fixture, 4), 1);
 }

@@ -66,11 +66,32 @@ impl Worker {
         !self.is_unresponsive && !self.load.is_draining && self.load.slot_count > 0
     }
 
-    /// The pool prefers the worker with the lowest cost.
-    ///
+    /// The pool prefers the lowest rank. Below the fraction `packing` of their slots, workers rank
+    /// by process id, so that all controllers fill the same ones.
+    pub fn compute_rank(&self, packing: f64) -> (u32, u64) {
+        let packed_count = f64::from(self.load.slot_count) * packing
+            / f64::from(self.load.controller_count.max(1));
+        if f64::from(self.in_flight_count + 1) <= packed_count
+            && self.penalized_until.is_none()
+            && !self.is_full()
+        {
+            (0, self.load.process_id)
+        } else {
+            (
+                ((self.compute_cost() * 1024.0) as u32).saturating_add(1),
+                self.use_serial,
+            )
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.in_flight_count > 0
+            && self.in_flight_count.saturating_add(self.foreign_count) >= self.load.slot_count
+    }
+
     /// This controller's requests count once per connected controller, because the others act on
     /// the same reports and make the same choices. An idle connection's report is too old to use.
-    pub fn compute_cost(&self) -> f64 {
+    fn compute_cost(&self) -> f64 {
         let own_count = f64::from(self.in_flight_count);
         let foreign_count = if own_count > 0.0 {
             f64::from(self.foreign_count)
@@ -78,10 +99,9 @@ impl Worker {
             0.0
         };
         let slot_count = f64::from(self.load.slot_count);
-        let is_full = own_count + foreign_count >= slot_count;
         (own_count * f64::from(self.load.controller_count.max(1)) + foreign_count) / slot_count
             + f64::from(self.penalized_until.is_some())
-            + 2.0 * f64::from(is_full)
+            + 2.0 * f64::from(self.is_full())
     }
 
     /// Records a latency as a multiple of the pool's median, and returns whether the worker is slow.
