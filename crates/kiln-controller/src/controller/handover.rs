@@ -82,7 +82,7 @@ impl Controller {
             .flat_map(|(_, client)| client.list_call_indexes())
             .collect::<Vec<_>>()
         {
-            self.schedule_adoption(index);
+            self.handle_client_loss(index);
         }
         for (index, _) in self
             .adoption_deadlines
@@ -99,6 +99,16 @@ impl Controller {
             if !self.calls[index].continuations.iter().any(is_pending) {
                 _ = self.append_carrier_state(index, Some(Continuation::RequestAdoption));
             }
+        }
+    }
+
+    /// Handles a call whose client has disconnected or is silent.
+    pub(super) fn handle_client_loss(&mut self, index: usize) {
+        if self.calls[index].takeover.is_some() {
+            // The client may have resumed elsewhere, and a later claim of a new leg would supersede it.
+            self.remove_call(index);
+        } else {
+            self.schedule_adoption(index);
         }
     }
 

@@ -189,7 +189,7 @@ impl Controller {
                 for index in client.list_call_indexes() {
                     let hosted = &mut self.calls[index];
                     (hosted.route, hosted.detached_clock_us) = (None, client.clock_us);
-                    self.schedule_adoption(index);
+                    self.handle_client_loss(index);
                 }
             }
             Service::Worker => self.scheduler.handle_disconnected(connection, now),

@@ -162,3 +162,22 @@ fn burst_of_resumes_is_restored_in_several_passes_and_skips_detached_calls() {
         ));
     }
 }
+
+#[test]
+fn pending_takeover_of_a_lost_client_does_not_supersede_the_live_leg() {
+    let (mut cluster, [first, second], call) = start_call();
+    cluster.send_request(second, 0, build_resume(&call, None, 1));
+    cluster.disconnect_client(second);
+    cluster.advance_time(200);
+    cluster.send_frames(first, [(0, 0, 5)]);
+    cluster.wait_until(|cluster| cluster.get_acknowledged_count(first, 0) == 6);
+}
+
+#[test]
+fn pending_takeover_of_a_silent_client_is_abandoned() {
+    let (mut cluster, [_, second], call) = start_call();
+    cluster.stalled_disk_count = 3;
+    cluster.send_request(second, 0, build_resume(&call, None, 1));
+    cluster.clients[second].is_paused = true;
+    assert_eq!(cluster.receive_response(second, 0), build_release(false));
+}
