@@ -45,6 +45,9 @@ OUTAGES = [
 ]
 STORAGE = [fault for fault in EXTENDED if fault[1] in ("log", "controller") and fault[0] != "drain"]
 GATEWAYS = [fault for fault in EXTENDED if fault[1] == "gateway"]
+STALLS = [
+    (action, role) for action in ("block_outbound", "block_inbound", "pause") for role in MEMBERS
+]
 MIXES = {
     "none": FaultMix([], (0, 0), 0),
     "basic": FaultMix(BASIC, (0.5, 2.5), 1),
@@ -53,6 +56,7 @@ MIXES = {
     "overlapping": FaultMix(EXTENDED + OUTAGES, (0.1, 5), 3),
     "outages": FaultMix(OUTAGES, (0.5, 14), 1),
     "gateways": FaultMix(GATEWAYS, (0.1, 14), 2),
+    "stalls": FaultMix(STALLS, (0.03, 0.7), 3),
     "storage": FaultMix(STORAGE, (0.05, 1.5), 3),
 }
 
