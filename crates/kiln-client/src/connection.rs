@@ -32,6 +32,10 @@ pub(crate) struct Connection<Id> {
     /// The controller's last report, less the opens sent since.
     pub free_call_count: u32,
     pub is_draining: bool,
+    /// When an agent frame from this controller last played.
+    pub last_played_at: Timestamp,
+    /// The first and the latest rewind since then.
+    pub late_period: Option<(Timestamp, Timestamp)>,
     /// Other controllers are preferred until this time, because a call timed out here.
     pub suspect_until: Timestamp,
     /// Streams that become free once the pending batch, which may still name them, is sent.
@@ -52,6 +56,8 @@ impl<Id> Connection<Id> {
             backlog_until: Timestamp::ZERO,
             free_call_count: u32::MAX,
             is_draining: false,
+            last_played_at: Timestamp::ZERO,
+            late_period: None,
             suspect_until: Timestamp::ZERO,
             released_streams: Vec::new(),
             controls: Vec::new(),

@@ -8,7 +8,7 @@ use crate::Settings;
 
 /// The share of the event loop's time above which new calls go to other gateways. The rest is
 /// for adopted calls, and keeps iterations short enough for the playout fence.
-const MAX_UTILIZATION: f64 = 0.7;
+const MAX_UTILIZATION: f64 = 0.6;
 /// With fewer calls, a high utilization comes from the machine and not from the calls.
 const MIN_LOADED_CALL_COUNT: usize = 250;
 /// The time constant of the utilization's moving average.

@@ -90,7 +90,7 @@ impl Gateway {
     pub fn run(mut self) -> anyhow::Result<()> {
         let (mut next_timer_at, mut next_status_at) = (Timestamp::ZERO, Timestamp::ZERO);
         let mut drain = None;
-        let mut commands = Vec::new();
+        let (mut commands, mut ready_sockets) = (Vec::new(), Vec::new());
         loop {
             // Commands and the time for timeouts are taken before the sockets are read. So a BYE
             // follows the audio sent before it, and a pause of this process times nothing out.
@@ -106,9 +106,19 @@ impl Gateway {
             self.node
                 .poll(deadline.min(self.context.driver.poll_timeout()))?;
             let now = read_clock();
-            self.read_unfinished_sockets(now);
+            // Agent audio is written before the carriers' sockets are read, because its stamps expire.
             while let Some(event) = self.node.next_event() {
-                self.handle_node_event(now, event);
+                match event {
+                    Event::Socket {
+                        token, is_closed, ..
+                    } => ready_sockets.push((token, is_closed)),
+                    event => self.handle_node_event(now, event),
+                }
+            }
+            self.handle_client_events();
+            self.read_unfinished_sockets(now);
+            for (token, is_closed) in ready_sockets.drain(..) {
+                self.read_socket(now, token, is_closed);
             }
             if commands
                 .iter()
@@ -154,9 +164,6 @@ impl Gateway {
 
     fn handle_node_event(&mut self, now: Timestamp, event: Event) {
         match self.context.driver.handle_event(&mut self.node, now, event) {
-            Some(Event::Socket {
-                token, is_closed, ..
-            }) => self.read_socket(now, token, is_closed),
             Some(Event::Message {
                 connection,
                 service: Service::Admin,

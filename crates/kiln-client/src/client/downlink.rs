@@ -109,6 +109,8 @@ impl<Id: Copy + Eq> Client<Id> {
         };
         match verdict {
             Verdict::Play => {
+                let connection = &mut self.connections[route.connection_index];
+                (connection.last_played_at, connection.late_period) = (now, None);
                 call.late_since = None;
                 self.metrics.played_frame_count += 1;
                 return true;
@@ -122,7 +124,9 @@ impl<Id: Copy + Eq> Client<Id> {
                 self.metrics.rewind_count += 1;
                 self.connections[route.connection_index]
                     .push_control(route.stream, client_control::Kind::Rewind(rewind));
-                if !self.has_run_since(now, late_since) {
+                if self.record_late_audio(now, route) {
+                    self.leave_controller(now, handle, route);
+                } else if !self.has_run_since(now, late_since) {
                     self.calls[handle.index()].late_since = None;
                 } else if now - late_since >= timeout && is_repeated && self.move_allowance > 0 {
                     self.move_allowance -= 1;
@@ -132,6 +136,22 @@ impl<Id: Copy + Eq> Client<Id> {
         }
         self.metrics.dropped_frame_count += 1;
         false
+    }
+
+    /// Returns whether all of the controller's audio has been late while another's was on time.
+    /// Its calls then leave at their first late frame.
+    fn record_late_audio(&mut self, now: Timestamp, route: Route) -> bool {
+        let period = &mut self.connections[route.connection_index].late_period;
+        let start = period
+            .filter(|(_, end)| now - *end < LATE_AUDIO_TIMEOUT)
+            .map_or(now, |(start, _)| start);
+        *period = Some((start, now));
+        now - start >= LATE_AUDIO_TIMEOUT
+            && self.has_run_since(now, start)
+            && self
+                .connections
+                .iter()
+                .any(|(_, other)| now - other.last_played_at <= MAX_STAMP_AGE)
     }
 
     fn handle_control(

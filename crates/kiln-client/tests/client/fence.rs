@@ -95,3 +95,27 @@ fn caller_frames_carry_the_playout_position() {
     let frame = harness.logs[0].frames[0];
     assert_eq!((frame.played_epoch, frame.played_frame_count), (EPOCH, 2));
 }
+
+#[test]
+fn call_leaves_at_its_first_late_frame_if_only_its_controller_is_late() {
+    let harness = &mut Harness::new(2, 2);
+    harness.open_calls(3);
+    for index in 0..22 {
+        let frame = AgentFrame {
+            stream: 0,
+            epoch: EPOCH,
+            index,
+            stamp_us: harness.now.as_micros(),
+            audio: SILENCE,
+        };
+        harness.controllers[1].frames.push(frame);
+        harness.controllers[0].frames.push(AgentFrame {
+            stream: u32::from(index == 21),
+            index: 0,
+            stamp_us: 0,
+            ..frame
+        });
+        harness.advance_ms(20);
+    }
+    assert_eq!(harness.controllers[1].streams.len(), 3);
+}

@@ -15,6 +15,7 @@ const APOLOGY_FRAMES_PER_WORD: u8 = 18;
 
 pub(super) fn check_settings(context: &NodeContext) -> Result<()> {
     let settings = load_settings(context)?;
+    load_apology(&settings)?;
     settings
         .validate(&Listeners::default())
         .with_context(|| context.config.path.display().to_string())
@@ -74,8 +75,7 @@ fn load_apology(settings: &Settings) -> Result<Vec<Audio>> {
     let Some(path) = &settings.apology_file else {
         return Ok(encode_scripted_prompt(APOLOGY_TEXT));
     };
-    let channels = kiln_audio::wav::read_wav(path)
-        .with_context(|| format!("gateway.apology_file: cannot read {}", path.display()))?;
+    let channels = kiln_audio::wav::read_wav(path).context("gateway.apology_file")?;
     Ok(channels[0].as_chunks().0.to_vec())
 }
 
