@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use kiln_protocol::Timestamp;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::ingest::{Open, Resume, client_control};
+use kiln_protocol::{Timestamp, prefetch_bytes};
 use smallvec::SmallVec;
 
 use crate::fence::PlayoutFence;
@@ -124,6 +124,22 @@ impl Call {
         self.stalled_since = now;
     }
 
+    /// Prefetches the slot that will retain the next frame, unless the buffer wraps around.
+    #[inline]
+    pub fn prefetch_next_slot(&self) {
+        let (first, second) = self.unacknowledged_frames.as_slices();
+        let last = if second.is_empty() { first } else { second };
+        prefetch_bytes(last.as_ptr_range().end, size_of::<CallerFrame>());
+    }
+
+    /// Prefetches the headers of the frames that the next acknowledgement is likely to cover.
+    #[inline]
+    pub fn prefetch_oldest_frames(&self) {
+        for frame in self.unacknowledged_frames.iter().take(4) {
+            prefetch_bytes(frame, std::mem::offset_of!(CallerFrame, audio));
+        }
+    }
+
     /// Builds the open or the resume for the next attempt.
     pub fn build_request(&mut self) -> client_control::Kind {
         match &self.identity {
@@ -154,8 +170,8 @@ impl Call {
         next_sequence: u32,
         metrics: &mut ClientMetrics,
     ) -> bool {
-        let retained_count = self.unacknowledged_frames.len();
-        while let Some(frame) = self.unacknowledged_frames.front()
+        let mut frame_count = 0;
+        while let Some(frame) = self.unacknowledged_frames.get(frame_count)
             && frame.sequence < next_sequence
         {
             let wait = now - Timestamp::from_micros(frame.client_clock_us);
@@ -163,11 +179,12 @@ impl Call {
             if std::mem::take(&mut self.is_failing_over) {
                 metrics.failover.record(wait);
             }
-            self.unacknowledged_frames.pop_front();
+            frame_count += 1;
         }
-        if self.unacknowledged_frames.len() == retained_count {
+        if frame_count == 0 {
             return false;
         }
+        self.unacknowledged_frames.drain(..frame_count);
         if self.unacknowledged_frames.len() < STEADY_FRAME_CAPACITY / 4 {
             self.unacknowledged_frames.shrink_to(STEADY_FRAME_CAPACITY);
         }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use kiln_protocol::frame::{AgentFrame, CallerFrame, SILENCE};
 use kiln_protocol::ingest::{Close, TransferFailed, Uplink, client_control};
 use kiln_protocol::record::CloseReason;
-use kiln_protocol::{Audio, Timestamp};
+use kiln_protocol::{Audio, Timestamp, prefetch_bytes};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use slab::Slab;
@@ -103,6 +103,25 @@ impl<Id: Copy + Eq> Client<Id> {
         if let Some(State::Backoff { .. }) = self.calls.get(handle.index()).map(|call| call.state) {
             self.start_attempt(now, handle);
         }
+    }
+
+    /// Prefetches the state that the next frame of each call in `handles` uses. With thousands of
+    /// calls, pass about 16 at a time before sending their frames, so that the cache misses overlap.
+    pub fn prefetch_calls(&self, handles: impl Iterator<Item = CallHandle> + Clone) {
+        self.prefetch_with(handles, Call::prefetch_next_slot);
+    }
+
+    /// Prefetches the calls in `handles`, and then applies `prefetch_frames` to each.
+    fn prefetch_with(
+        &self,
+        handles: impl Iterator<Item = CallHandle> + Clone,
+        prefetch_frames: impl Fn(&Call),
+    ) {
+        let calls = handles.filter_map(|handle| self.calls.get(handle.index()));
+        for call in calls.clone() {
+            prefetch_bytes(call, size_of::<Call>());
+        }
+        calls.for_each(prefetch_frames);
     }
 
     /// Sends the call's next 20 ms. Frames may be sent before the call is admitted.

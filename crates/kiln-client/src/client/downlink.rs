@@ -9,7 +9,7 @@ use kiln_protocol::ingest::{ControllerControl, Downlink, Opened, Resumed, client
 use kiln_protocol::{CallId, Timestamp};
 
 use super::{Client, Output};
-use crate::call::{Identity, Route, State};
+use crate::call::{Call, Identity, Route, State};
 use crate::fence::Verdict;
 use crate::{CallCredentials, CallHandle, CallOutcome, ClientEvent, MAX_STAMP_AGE};
 
@@ -26,6 +26,8 @@ const QUICK_TAKEOVER_DURATION: Duration = Duration::from_millis(500);
 const TRIAL_GROWTH_FACTOR: usize = 4;
 /// One or two delay spikes are not a reason to move, however far apart they are.
 const MIN_REWIND_COUNT: u32 = 3;
+/// Acknowledgements whose calls are prefetched together.
+const PREFETCH_BATCH_SIZE: usize = 16;
 
 impl<Id: Copy + Eq> Client<Id> {
     /// Handles a batch from a controller. On an error, close the connection.
@@ -62,11 +64,18 @@ impl<Id: Copy + Eq> Client<Id> {
         {
             self.handle_control(now, connection_index, control);
         }
-        for ack in acks {
-            if let Some(handle) = self.connections[connection_index].get_call(ack.stream)
-                && matches!(self.calls[handle.index()].state, State::Attached(_))
-            {
-                self.handle_ack(now, handle, ack.next_sequence);
+        for batch in acks.chunks(PREFETCH_BATCH_SIZE) {
+            let connection = &self.connections[connection_index];
+            let handles = batch
+                .iter()
+                .filter_map(|ack| connection.get_call(ack.stream));
+            self.prefetch_with(handles, Call::prefetch_oldest_frames);
+            for ack in batch {
+                if let Some(handle) = self.connections[connection_index].get_call(ack.stream)
+                    && matches!(self.calls[handle.index()].state, State::Attached(_))
+                {
+                    self.handle_ack(now, handle, ack.next_sequence);
+                }
             }
         }
         for frame in frames {
