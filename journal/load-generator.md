@@ -30,7 +30,39 @@ I guessed under 1 µs a frame and measured about 4 µs, including the client lib
 | Prefetch sessions in batches of 8, 20,000 ingest calls | 3.26, 4.14, 4.45 before; 2.69, 3.70, 3.48 after, alternating | Kept: 10-22% less |
 | Sleep to the next tick instead of waking for each packet, 5,000 SIP calls | 3.45, 2.00 before; 3.57, 2.30 after (with prefetching) | No gain visible; reverted before it was committed |
 
-One thread saturated at 4,000 calls on a small VM, so the default is now 1,500 calls a thread for the first six threads. On carrier transports the kernel takes 70% of the generator's time (SIP), and 10,000 Twilio calls need 11 cores.
+### Second pass: the goal was half, and the result is 29% less
+
+Separate runs on the busy machine differed by more than most changes gain. So a temporary build chose a random variant every 25 ms within one run, and logged the thread's CPU time per caller frame. Each interval was divided by the median of the 17 intervals around it. The figures are medians of 89 to 219 intervals from one `peak` run with 3,000 calls on one thread, built without LTO, at a load average of 70 on 32 cores. That run was invalid for lateness (p99 61.5 ms). Differences of about 1% are noise.
+
+| Change | CPU per frame, against the same build without this change | Decision |
+|---|---|---|
+| Prefetch the heap buffers that a send uses (digests, delivery times, queues, current word) | -14% | Kept |
+| Prefetch the client's call and retention slot before a send | -10% | Kept |
+| For an event, prefetch its own fields and buffers instead of the 1,792-byte session | -8% | Kept |
+| Prefetch the client's calls for 16 acknowledgements at a time | -4% | Kept |
+| Drop acknowledged frames with `drain`, because `pop_front` copied each one | -3% | Kept; LTO may remove that copy anyway |
+| Hot session fields adjacent (`repr(C)`), and only those prefetched | -1% | Reverted |
+| Restart the client's event ring at its first slot when it is empty | -1% | Reverted |
+| Prefetch the client's call when an agent frame is queued | -1% | Reverted |
+| Batches of 16 or 48 calls instead of 8 | +1%, +2% | Reverted |
+| Sort each tick's calls by key | +1% | Reverted |
+| Sleep to the next tick instead of waking for each packet | +3% | Reverted; it also delays receive timestamps |
+
+The totals below compare variants within a run. The first two runs used 100 ms intervals and preceded the `drain` change. All used batches of 16, and the third includes the three reverted 1% changes.
+
+| Calls on the thread | Median µs per frame before | After |
+|---|---|---|
+| 6,000 (saturated) | 3.18 | 2.75 (-14%) |
+| 4,000 | 4.02 | 3.01 (-25%) |
+| 3,000 | 5.06 | 3.51 (-31%, or -29% normalized) |
+
+In the 6,000-call run no prefetch gained over 2% when it was the only change. In the 4,000-call run, collapsing the heap into huge pages (`MADV_COLLAPSE`) for alternate 3 s periods gained 3-14%, depending on the variant. It was not kept, because it needs another allocator or a scan of the process's mappings.
+
+The remaining profile is flat: about a quarter is in the prefetch passes, 17% is in the kernel, and no function exceeds 6%. Scripted audio and the checker threads are too small to be worth changing. A further gain needs fewer cache lines per frame, such as 4-byte times instead of 16-byte `Duration`s.
+
+### Threads
+
+One thread saturated at 4,000 calls on a small VM before the second pass. The default is 1,250 calls a thread for the first six threads and at most 2,500 after that, which is 16 threads at 40,000 calls. It is not lower because every thread sends its own batches to every controller. On carrier transports the kernel takes 70% of the generator's time (SIP), and 10,000 Twilio calls need 11 cores.
 
 ## Pipecat
 

@@ -10,6 +10,7 @@ mod generator;
 mod histogram;
 mod line;
 pub mod metrics;
+mod prefetch;
 mod random;
 pub mod report;
 pub mod run;

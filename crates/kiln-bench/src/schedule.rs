@@ -153,11 +153,6 @@ impl Schedule {
             .min()
     }
 
-    /// Returns whether any fault is scheduled or declared.
-    pub fn has_faults(&self) -> bool {
-        !self.fault_intervals.is_empty()
-    }
-
     /// Returns the mean concurrency target after warm-up, if all of those phases are closed-loop.
     pub fn get_mean_target(&self) -> Option<f64> {
         let mut call_seconds = 0.0;

@@ -12,6 +12,7 @@ use crate::FRAME_DURATION;
 use crate::caller::{Behavior, Caller, CallerOutput, HeardFrame, TurnMeter};
 use crate::line::{Line, Transit};
 use crate::metrics::Metrics;
+use crate::prefetch::{prefetch_queue, prefetch_value};
 use crate::random::{convert_ms, derive_rng, derive_seed};
 use crate::schedule::{Period, Schedule};
 use crate::speech::{Boundary, TurnKind, Utterance, count_frames, phrases};
@@ -132,6 +133,38 @@ impl<B: Behavior> Session<B> {
     /// Returns when the next frame is due at the edge.
     pub fn get_deadline(&self) -> Duration {
         self.transit.arrival_time
+    }
+
+    /// Prefetches the heap memory that [`Self::send_due_frames`] uses.
+    pub fn prefetch_send_buffers(&self) {
+        self.observation.prefetch_caller_frame();
+        self.caller.prefetch_buffers();
+        prefetch_queue(&self.acknowledgements.due_times);
+        if let Some(frame) = self.downlink_frames.front() {
+            prefetch_value(frame);
+        }
+    }
+
+    /// Prefetches the fields that [`Self::handle_event`] uses for a frequent `kind`.
+    pub fn prefetch_event_fields(&self, kind: &TransportEventKind) {
+        prefetch_value(&self.run_start);
+        prefetch_value(&self.observation);
+        if let TransportEventKind::AgentFrame { .. } = kind {
+            prefetch_value(&self.downlink);
+            prefetch_value(&self.downlink_frames);
+        } else {
+            prefetch_value(&self.acknowledgements);
+        }
+    }
+
+    /// Prefetches the heap memory that [`Self::handle_event`] uses for a frequent `kind`.
+    pub fn prefetch_event_buffers(&self, kind: &TransportEventKind) {
+        if let TransportEventKind::AgentFrame { .. } = kind {
+            self.observation.prefetch_agent_frame();
+            prefetch_queue(&self.downlink_frames);
+        } else {
+            prefetch_queue(&self.acknowledgements.due_times);
+        }
     }
 
     /// Sends the frames that are due at `clock`. An error is the reason why the caller hangs up.

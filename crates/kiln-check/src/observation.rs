@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kiln_models::script::{AgentWordFrame, WordText};
-use kiln_protocol::{Audio, CallId, Epoch, Timestamp};
+use kiln_protocol::{Audio, CallId, Epoch, Timestamp, prefetch_bytes};
 
 /// The digest of a frame without audio.
 pub(crate) const NO_AUDIO: u32 = 0;
@@ -116,6 +116,24 @@ impl CallObservation {
             heard_runs: Vec::new(),
             lost_packet_count: 0,
             has_pending_packet_loss: false,
+        }
+    }
+
+    /// Prefetches the heap memory that the next [`Self::record_caller_frame`] uses.
+    #[inline]
+    pub fn prefetch_caller_frame(&self) {
+        for values in [&self.digests, &self.delivery_ticks] {
+            if let Some(last_value) = values.last() {
+                prefetch_bytes(last_value, 2 * size_of::<u32>());
+            }
+        }
+    }
+
+    /// Prefetches the heap memory that the next [`Self::record_agent_frame`] uses.
+    #[inline]
+    pub fn prefetch_agent_frame(&self) {
+        if let Some(run) = self.heard_runs.last() {
+            prefetch_bytes(run, size_of::<HeardRun>());
         }
     }
 

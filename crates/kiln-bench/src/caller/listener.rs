@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiln_claims::{HeardReply, Question, classify_reply};
-use kiln_protocol::{Epoch, UNKNOWN_WORD};
+use kiln_protocol::{Epoch, UNKNOWN_WORD, prefetch_bytes};
 
 use super::{HeardFrame, MAX_FRAME_SPACING};
 use crate::FRAME_DURATION;
@@ -32,6 +32,13 @@ pub(super) struct Listener {
 }
 
 impl Listener {
+    #[inline]
+    pub fn prefetch_text(&self) {
+        if let Some(last_byte) = self.text.as_bytes().last() {
+            prefetch_bytes(last_byte, 1);
+        }
+    }
+
     pub fn handle_frame(&mut self, frame: &HeardFrame, timeline: &mut Timeline) {
         let word = &frame.word;
         match &self.last_frame {

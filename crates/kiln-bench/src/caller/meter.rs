@@ -9,6 +9,7 @@ use kiln_models::script::AgentWordFrame;
 
 use super::{HeardFrame, MAX_FRAME_SPACING};
 use crate::FRAME_DURATION;
+use crate::prefetch::prefetch_value;
 use crate::schedule::Schedule;
 use crate::speech::{Boundary, TurnKind, Utterance};
 use crate::timeline::{CallEvent, EndReason, Timeline};
@@ -175,6 +176,13 @@ impl TurnMeter {
                 turn.barge_in_silence = Some(duration);
             }
             self.barge_in_time = None;
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_open_turn(&self) {
+        if let Some(turn) = self.open_turns.last() {
+            prefetch_value(turn);
         }
     }
 

@@ -140,6 +140,15 @@ impl<B: Behavior> Caller<B> {
         }
     }
 
+    /// Prefetches the heap memory that the next frame uses.
+    pub fn prefetch_buffers(&self) {
+        self.speaker.prefetch_word();
+        self.listener.prefetch_text();
+        if self.listener.is_agent_speaking() {
+            self.meter.prefetch_open_turn();
+        }
+    }
+
     /// Handles an agent frame. Frame times must not decrease.
     pub fn handle_agent_frame(&mut self, frame: &HeardFrame) {
         self.listener.handle_frame(frame, &mut self.timeline);

@@ -2,6 +2,7 @@
 
 use kiln_models::script::CallerWordFrame;
 
+use crate::prefetch::prefetch_value;
 use crate::speech::{Boundary, Word};
 
 /// The content of one frame of a turn.
@@ -24,6 +25,13 @@ impl Speaker {
             words,
             word_index: 0,
             frame_offset: 0,
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_word(&self) {
+        if let Some(word) = self.words.get(self.word_index) {
+            prefetch_value(word);
         }
     }
 

@@ -1,7 +1,6 @@
 //! Plays one shard of a workload over a [`Transport`]. It has no clock, thread or socket of its own.
 
 mod population;
-mod prefetch;
 mod wheel;
 
 use std::collections::VecDeque;
@@ -15,10 +14,10 @@ use serde::{Deserialize, Serialize};
 use slab::Slab;
 
 use self::population::{Identity, Population};
-use self::prefetch::prefetch_value;
 use self::wheel::TimerWheel;
 use crate::caller::Persona;
 use crate::metrics::{Metrics, TurnLabels};
+use crate::prefetch::prefetch_value;
 use crate::schedule::{Schedule, get_length, intersect};
 use crate::session::{ClosingSession, FinishedCall, Session, SessionSettings};
 use crate::timeline::EndReason;
@@ -163,9 +162,7 @@ impl Generator {
         let mut expired_timers = std::mem::take(&mut self.expired_timers);
         self.frame_timers.collect_expired(now, &mut expired_timers);
         for batch in expired_timers.chunks(BATCH_SIZE) {
-            batch
-                .iter()
-                .for_each(|(key, _)| self.prefetch_session(*key));
+            self.prefetch_senders(batch, transport);
             for &(key, call_id) in batch {
                 self.send_frames(key, call_id, transport);
             }
@@ -217,9 +214,7 @@ impl Generator {
             if batch.is_empty() {
                 break;
             }
-            batch
-                .iter()
-                .for_each(|event| self.prefetch_session(event.call));
+            self.prefetch_receivers(&batch);
             batch
                 .iter()
                 .for_each(|event| self.handle_event(event, transport));
@@ -227,9 +222,41 @@ impl Generator {
         self.event_batch = batch;
     }
 
-    fn prefetch_session(&self, key: CallKey) {
-        if let Some(CallState::Active { session, .. }) = self.calls.get(key.0) {
-            prefetch_value(session.as_ref());
+    fn get_session(&self, key: CallKey) -> Option<&Session<Persona>> {
+        match self.calls.get(key.0)? {
+            CallState::Active { session, .. } => Some(session),
+            _ => None,
+        }
+    }
+
+    /// Prefetches the calls of `timers`. Each pass loads the pointers that the next one follows.
+    fn prefetch_senders(
+        &self,
+        timers: &[(CallKey, CallId)],
+        transport: &mut (impl Transport + ?Sized),
+    ) {
+        let sessions: [_; BATCH_SIZE] =
+            std::array::from_fn(|index| self.get_session(timers.get(index)?.0));
+        for session in sessions.into_iter().flatten() {
+            prefetch_value(session);
+        }
+        transport.prefetch_calls(&mut timers.iter().map(|(key, _)| *key));
+        for session in sessions.into_iter().flatten() {
+            session.prefetch_send_buffers();
+        }
+    }
+
+    /// Prefetches what the handlers of `events` use, in the passes of [`Self::prefetch_senders`].
+    fn prefetch_receivers(&self, events: &[TransportEvent]) {
+        let sessions: [_; BATCH_SIZE] = std::array::from_fn(|index| {
+            let event = events.get(index)?;
+            Some((self.get_session(event.call)?, &event.kind))
+        });
+        for (session, kind) in sessions.into_iter().flatten() {
+            session.prefetch_event_fields(kind);
+        }
+        for (session, kind) in sessions.into_iter().flatten() {
+            session.prefetch_event_buffers(kind);
         }
     }
 

@@ -55,6 +55,8 @@ pub struct IngestTransport<H> {
     handles: DenseMap<CallHandle>,
     /// All calls, by handle.
     keys: DenseMap<CallKey>,
+    /// Scratch buffer of `prefetch_calls`.
+    prefetch_handles: Vec<CallHandle>,
 }
 
 impl<H> IngestTransport<H> {
@@ -64,6 +66,7 @@ impl<H> IngestTransport<H> {
             host,
             handles: DenseMap::new(),
             keys: DenseMap::new(),
+            prefetch_handles: Vec::new(),
         }
     }
 }
@@ -107,6 +110,15 @@ impl<H: ClientHost> Transport for IngestTransport<H> {
         let handle = self.host.get_client().open_call(now, caller_number, zone);
         self.handles.insert(call.0, handle);
         self.keys.insert(handle.index(), call);
+    }
+
+    fn prefetch_calls(&mut self, calls: &mut dyn Iterator<Item = CallKey>) {
+        self.prefetch_handles.clear();
+        self.prefetch_handles
+            .extend(calls.filter_map(|call| self.handles.get_mut(call.0).copied()));
+        self.host
+            .get_client()
+            .prefetch_calls(self.prefetch_handles.iter().copied());
     }
 
     fn send_frame(&mut self, now: Timestamp, call: CallKey, audio: Option<&Audio>) -> bool {

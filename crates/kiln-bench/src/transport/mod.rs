@@ -127,6 +127,9 @@ pub trait Transport {
     /// Starts a call, trying an entry point in `zone` first.
     fn dial(&mut self, call: CallKey, caller_number: &str, zone: u32);
 
+    /// Prefetches the state that [`Self::send_frame`] will use for each of the given calls.
+    fn prefetch_calls(&mut self, _calls: &mut dyn Iterator<Item = CallKey>) {}
+
     /// Sends an answered call's next frame; `None` is a frame that the line lost.
     /// Returns false if the call has no connection to send it on.
     fn send_frame(&mut self, now: Timestamp, call: CallKey, audio: Option<&Audio>) -> bool;
