@@ -37,10 +37,20 @@ evidence and not from waiting:
 - No call moves while every controller is silent.
 - Late audio needs three rewinds as well as 400 ms.
 
-The timeouts are now 160 ms for a silent controller and 2.5 s for a live one. The cost is that a
-controller that is cut off from the log but not from its clients holds its calls for 2.5 s, and one
-retransmission timeout on a single connection can move that connection's calls. I have not repeated
-the starved 10,000-call run to show that it now recovers.
+The silent timeout is now 160 ms, so one retransmission timeout on a single connection can move that
+connection's calls.
+
+The 20% limit was a second wrong guess. At 40,000 SIP calls on separate VMs one log group fell
+behind, took 47,000 fences and collapsed: 5,296 calls dropped and 3.5 million frames were never
+logged. Now one stalled call a second leaves a live controller, after 2.5 s, and others follow only
+if it resumes quickly. A gateway also keeps a lost call's frames after it hangs up. With two log
+replicas paused for 18 s at 200 calls there were 14 failovers, and 197 of the 199 dropped calls were
+logged in full. The other two were adopted as orphans while their gateway was in backoff. I have not
+repeated the large runs.
+
+Late audio was first judged for each call alone. With a controller slowed by 150 ms at 2,000 calls,
+dead air was 4.8 s at p99 and one run of six dropped 5 calls. It is now also judged for each
+controller; that change has a test but no measurement.
 
 ## Gateway failover
 
@@ -49,7 +59,7 @@ the starved 10,000-call run to show that it now recovers.
 | A gateway and its controller are usually in one zone. When both died, nobody resumed, and the 5 s orphan timeout plus competing adoptions took 10.4 s. 91 of 300 calls dropped | The log reports a call whose writer's connection closed after 700 ms | Longest outage 1.2 s, no drops |
 | A drain fenced the old leg and then sent the re-INVITE: 390 frames lost in a rolling restart at 100 calls | The re-INVITE goes first; the new gateway retains audio and fences 150 ms later | 0 lost |
 | The same over Twilio: 34 frames lost, with a delay applied only if the gateway knew of a drain | Every redirect waits 150 ms | 0 lost at a handover |
-| A gateway that woke from a pause served an abandoned redirect and took a call back | The wait also detects a closed client; a backlog's `Adopt` is ignored | Not measured here |
+| A gateway that woke from a pause served an abandoned redirect and took a call back | An adoption is cancelled when its HTTP client leaves; a backlog's `Adopt` is ignored | 10 cases in one run with a check only before the adoption; none in one run of the same seed with the cancellation |
 
 A claim of a new leg is unconditional in the log, so the last row narrows the race but does not
 close it. It costs a logged gap.

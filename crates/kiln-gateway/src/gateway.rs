@@ -163,13 +163,13 @@ impl Gateway {
     }
 
     fn handle_node_event(&mut self, now: Timestamp, event: Event) {
-        match self.context.driver.handle_event(&mut self.node, now, event) {
-            Some(Event::Message {
-                connection,
-                service: Service::Admin,
-                payload,
-            }) => self.handle_peer_message(now, connection, payload),
-            _ => {}
+        if let Some(Event::Message {
+            connection,
+            service: Service::Admin,
+            payload,
+        }) = self.context.driver.handle_event(&mut self.node, now, event)
+        {
+            self.handle_peer_message(now, connection, payload);
         }
     }
 
