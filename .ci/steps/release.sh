@@ -48,8 +48,8 @@ sed --in-place --regexp-extended .kiln/cluster.toml \
     --expression 's/^log_groups = \[0\]$/log_groups = [0, 1]/'
 ./kiln cluster reload
 wait_until "./kiln cluster status"
-# Digits 13 to 16 of a call id are its log group.
-wait_until "./kiln calls list | grep -E '^[0-9a-f]{12}0001.* live'"
+# Waits for three calls in the new group. Digits 13 to 16 of a call id are its log group.
+wait_until "./kiln calls list | grep -E '^[0-9a-f]{12}0001.* live' | tail --lines=+3 | grep ."
 
 cp original.toml .kiln/cluster.toml
 ./kiln cluster reload
