@@ -8,4 +8,4 @@ fi
 pip install --quiet --disable-pip-version-check pytest-xdist
 mypy --strict tests/telephony
 # The calls run in real time and use little CPU.
-pytest --quiet --numprocesses 6 --dist worksteal tests/telephony/test_sipp.py tests/telephony/test_softphone.py
+pytest --quiet --numprocesses 8 --dist worksteal tests/telephony/test_sipp.py tests/telephony/test_softphone.py
