@@ -51,6 +51,9 @@ def is_loss_exempt(call: Call, history: History, gateway: str, first_frame: int)
     # The call ends with the agent's last frame, but the stream stays open until that is logged.
     if call.is_ended_by_agent() and sent_us > call.played[-1].earliest_us - HANG_UP_IN_FLIGHT_US:
         return True
+    # A carrier has no stream for the frames between the last stream's end and the hang-up.
+    if call.outcome == "ended" and sent_us > call.ended_us:
+        return True
     start_us, end_us = sent_us - GATEWAY_IN_FLIGHT_US, sent_us + GATEWAY_IN_FLIGHT_US
     # While acknowledgements stall, a gateway holds frames until it fails or loses the call.
     if history.has_outage(start_us, end_us):
