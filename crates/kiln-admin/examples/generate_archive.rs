@@ -52,7 +52,7 @@ fn main() -> anyhow::Result<()> {
             if index == call_count {
                 manifest.parts = Archive::open(&settings)?.put_pack(vec![call.build_audio()])?;
             }
-            worker.submit(index, Request::PutManifest(manifest));
+            worker.submit_request(index, Request::PutManifest(manifest));
         } else {
             thread::park();
         }

@@ -52,7 +52,7 @@ fn main() -> anyhow::Result<()> {
                 frames: vec![block.clone(); BLOCKS_PER_PART],
                 ..PackPart::default()
             };
-            worker.submit(
+            worker.submit_request(
                 0,
                 Request::PutPack {
                     parts: vec![part; PARTS_PER_PACK],
@@ -69,7 +69,7 @@ fn main() -> anyhow::Result<()> {
                 };
                 3
             ];
-            worker.submit(
+            worker.submit_request(
                 0,
                 Request::PutManifest(Manifest {
                     call_id,

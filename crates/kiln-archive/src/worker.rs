@@ -68,7 +68,7 @@ impl ArchiveWorker {
     }
 
     /// Queues `request`. Its response carries `id`.
-    pub fn submit(&self, id: u64, request: Request) {
+    pub fn submit_request(&self, id: u64, request: Request) {
         let is_queued = match request {
             Request::PutManifest(manifest) => self.manifests.send((id, manifest)).is_ok(),
             Request::PutPack { .. } => self.packs.send((id, request)).is_ok(),

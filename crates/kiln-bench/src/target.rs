@@ -130,7 +130,7 @@ pub fn check_call(
 ) -> Result<(kiln_check::Report, Vec<LedgerEntry>)> {
     let checker = kiln_check::ClusterChecker::start(open_log_reader(cluster)?, false);
     checker.register_call(call.call_id);
-    checker.submit(call.observation);
+    checker.submit_call(call.observation);
     let findings = checker.finish(crate::run::SETTLE_TIMEOUT)?;
     let ledger = read_ledger(cluster)?;
     Ok((findings.check_ledger(&ledger), ledger))

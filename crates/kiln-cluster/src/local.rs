@@ -102,7 +102,7 @@ impl LocalCluster {
                     .any(|fault| fault.action == FaultAction::Slow)
             {
                 arguments.push(format!(
-                    "--sync-delay-file={}",
+                    "--set=log.store.sync_delay_file={}",
                     get_sync_delay_path(&config, &node.name).display()
                 ));
             }

@@ -197,7 +197,7 @@ impl Driver {
                 self.node.send_parts(connection, Lane::Bulk, &[message]);
             }
             while let Some((request_id, request)) = self.replica.poll_archive_request() {
-                self.archive.submit(request_id, request);
+                self.archive.submit_request(request_id, request);
             }
             self.time_syncs(now);
             self.dial_peers(now);

@@ -104,10 +104,7 @@ fn run_command(
             &arguments.load_context("controller", None)?,
             agent.prompts(),
         ),
-        Command::Log(arguments) => nodes::log::run(
-            &arguments.load_context("log", None)?,
-            arguments.sync_delay_file,
-        ),
+        Command::Log(arguments) => nodes::log::run(&arguments.load_context("log", None)?),
         Command::Worker(arguments) => nodes::worker::run(&arguments, agent, build_toolbox),
         Command::ClaimsServer(arguments) => {
             nodes::claims_server::run(&arguments.load_context("claims-server", None)?)

@@ -168,7 +168,7 @@ fn worker_stores_and_announces_every_manifest() {
     let worker = ArchiveWorker::spawn(&settings, move || thread.unpark()).unwrap();
     let call_ids: BTreeSet<_> = (0..100).map(make_call_id).collect();
     for (id, &call_id) in (0..).zip(&call_ids) {
-        worker.submit(id, Request::PutManifest(make_manifest(call_id, "record")));
+        worker.submit_request(id, Request::PutManifest(make_manifest(call_id, "record")));
     }
     let mut outstanding: BTreeSet<u64> = (0..100).collect();
     while !outstanding.is_empty() {

@@ -79,7 +79,7 @@ pub(super) fn generate_load(
                     {
                         result.examples.add_call(key, call.call_id);
                     }
-                    context.checker.submit(call.observation);
+                    context.checker.submit_call(call.observation);
                     if context.keeps_histories {
                         result.histories.push(CallHistory {
                             call_id: call.call_id,

@@ -49,7 +49,7 @@ pub fn run_benchmark(options: &RunOptions) -> Result<Measurements> {
     if let Some(path) = &options.cluster {
         let cluster = Cluster::load(path)?;
         check_running(&cluster)?;
-        return Run::new(options, &workload, &cluster, None)?.execute();
+        return Run::new(options, &workload, &cluster, None)?.collect_measurements();
     }
     eprintln!("Starting a local cluster for {} calls", options.calls);
     let local_cluster = LocalCluster::start(&LocalOptions {
@@ -68,7 +68,7 @@ pub fn run_benchmark(options: &RunOptions) -> Result<Measurements> {
         &local_cluster.cluster,
         Some(&local_cluster),
     )?
-    .execute();
+    .collect_measurements();
     if let Some(directory) = &options.dump {
         copy_node_output(&local_cluster.cluster, &directory.join("output"))?;
     }
@@ -111,7 +111,7 @@ impl<'a> Run<'a> {
         })
     }
 
-    fn execute(&self) -> Result<Measurements> {
+    fn collect_measurements(&self) -> Result<Measurements> {
         let deletes_audio = self.local_cluster.is_some()
             || (self.options.delete_audio && self.options.get_shard().index == 0);
         let checker = ClusterChecker::start(open_log_reader(self.cluster)?, deletes_audio);

@@ -81,7 +81,7 @@ impl ClusterChecker {
     }
 
     /// Checks a call that has ended for its caller, once its log is closed.
-    pub fn submit(&self, observation: CallObservation) {
+    pub fn submit_call(&self, observation: CallObservation) {
         self.shared.enqueue_call(observation);
     }
 

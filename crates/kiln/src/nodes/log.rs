@@ -1,7 +1,5 @@
 //! `kiln log`.
 
-use std::path::PathBuf;
-
 use anyhow::{Context, Result};
 
 use super::NodeContext;
@@ -28,9 +26,8 @@ pub(super) fn check_settings(context: &NodeContext) -> Result<()> {
     load_settings(context).map(drop)
 }
 
-pub(crate) fn run(context: &NodeContext, sync_delay_file: Option<PathBuf>) -> Result<()> {
-    let mut settings = load_settings(context)?;
-    settings.store.sync_delay_file = sync_delay_file.or(settings.store.sync_delay_file);
+pub(crate) fn run(context: &NodeContext) -> Result<()> {
+    let settings = load_settings(context)?;
     let archive = context.config.load_archive_settings()?;
     Ok(kiln_log::run(settings, &archive, context.start_node()?)?)
 }

@@ -26,9 +26,6 @@ pub(crate) struct NodeArguments {
     /// Change a setting for this node
     #[arg(long = "set", value_name = "SECTION.KEY=VALUE")]
     overrides: Vec<Override>,
-    /// A file with the milliseconds that a log replica adds to each sync, for the `slow` fault
-    #[arg(long, hide = true)]
-    pub(crate) sync_delay_file: Option<PathBuf>,
 }
 
 /// One node and its cluster.
