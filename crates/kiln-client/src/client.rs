@@ -22,8 +22,8 @@ use crate::{
     RESUME_TIMEOUT,
 };
 
-/// 30 s of audio. Only a sender far ahead of real time reaches it before the resume timeout.
-const MAX_RETAINED_FRAME_COUNT: usize = 1500;
+/// 60 s of audio: a stall, then a gateway's wait for a pause, and its apology.
+const MAX_RETAINED_FRAME_COUNT: usize = 3000;
 
 enum Output {
     Event(ClientEvent),
@@ -265,8 +265,17 @@ impl<Id: Copy + Eq> Client<Id> {
         self.calls.get(handle.index()).is_some_and(|call| {
             call.is_waiting()
                 && (now - call.stalled_since >= RESUME_TIMEOUT
-                    || call.unacknowledged_frames.len() >= MAX_RETAINED_FRAME_COUNT / 2)
+                    || call.unacknowledged_frames.len() >= MAX_RETAINED_FRAME_COUNT / 4)
         })
+    }
+
+    /// Returns whether most calls have waited for a controller for at least `duration`.
+    pub fn are_most_calls_waiting(&self, now: Timestamp, duration: std::time::Duration) -> bool {
+        let waiting_calls = self
+            .calls
+            .iter()
+            .filter(|(_, call)| now - call.stalled_since >= duration && call.is_waiting());
+        2 * waiting_calls.count() > self.calls.len()
     }
 
     /// The number of calls whose `Ended` event has not been polled.

@@ -20,7 +20,7 @@ const FRAMES_IN_FLIGHT_AT_HANG_UP: usize = 5;
 
 /// The gateway cannot tell where a sentence ends, so the apology waits for a long silence.
 const SILENCE_BEFORE_APOLOGY: Duration = Duration::from_millis(4100);
-const MAX_APOLOGY_DELAY: Duration = Duration::from_secs(8);
+const MAX_APOLOGY_DELAY: Duration = Duration::from_secs(30);
 
 /// What all calls share.
 pub(crate) struct Context {
@@ -332,13 +332,16 @@ impl Call {
     pub fn handle_timeout(&mut self, now: Timestamp, context: &mut Context) {
         self.timeline.handle_timeout(now);
         let result = self.media.handle_timeout(now, &mut self.timeline);
-        if let Phase::Apologizing {
-            next_index: 0,
-            due_at,
-        } = &mut self.phase
+        if let Phase::Apologizing { next_index, due_at } = &mut self.phase
+            && *next_index < context.apology.len()
         {
-            *due_at = (self.last_caller_speech_at + SILENCE_BEFORE_APOLOGY)
-                .clamp(*due_at, self.latest_apology_at);
+            // Her speech pauses the prompt. If she does not stop, the rest is skipped.
+            let silent_at = self.last_caller_speech_at + SILENCE_BEFORE_APOLOGY;
+            if silent_at > self.latest_apology_at {
+                (*next_index, *due_at) = (context.apology.len(), now);
+            } else {
+                *due_at = silent_at.max(*due_at);
+            }
         }
         if let Phase::Apologizing { next_index, due_at } = self.phase
             && due_at <= now

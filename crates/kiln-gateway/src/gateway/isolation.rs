@@ -27,7 +27,14 @@ pub(super) struct Isolation {
 impl Gateway {
     pub(super) fn check_isolation(&mut self, now: Timestamp) {
         let has_controller = self.context.driver.client.count_live_controllers(now) > 0;
-        if !has_controller
+        // A gateway that can receive but not send still hears heartbeats.
+        let is_suspect = !has_controller
+            || self
+                .context
+                .driver
+                .client
+                .are_most_calls_waiting(now, PROBE_INTERVAL / 2);
+        if is_suspect
             && now
                 < *self
                     .isolation
@@ -37,7 +44,11 @@ impl Gateway {
             return;
         }
         let probe = std::mem::take(&mut self.isolation);
-        let is_cut_off = !has_controller && !probe.peers.is_empty() && probe.answer != Some(false);
+        let is_cut_off = is_suspect
+            && !probe.peers.is_empty()
+            && probe
+                .answer
+                .is_none_or(|has_peer_controller| has_peer_controller && !has_controller);
         self.signalling.link.set_cut_off(is_cut_off);
         for peer in probe.peers {
             self.node.close(peer);
@@ -47,7 +58,7 @@ impl Gateway {
                 self.update_call(now, index, |call, _| drop(call.start_handover(now)));
             }
         }
-        if !has_controller {
+        if is_suspect {
             self.isolation.peers = self.connect_peers();
             for peer in &self.isolation.peers {
                 self.node.send(
