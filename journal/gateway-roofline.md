@@ -50,7 +50,23 @@ along each call's buffers. Sharing those buffers and `sendmmsg` are untried.
 The averages met the goals while calls stuttered. 65% of the callers enter through one zone, so at
 10,000 Twilio calls on 12 gateways four of them had about 1,600 calls each: 95% of turns stuttered
 while the gateways used only 6 of their 12 cores. A gateway now refuses new calls when its loop is
-over 70% busy, and the default sizing is one gateway for 700 calls.
+over 60% busy (70% at first), and the default sizing is one gateway for 700 calls.
+
+That diagnosis was incomplete. These are single runs of `kiln bench --workload peak --calls 10000`
+on a 32-core VM that ran nothing else, at `--duration-scale` 0.6 (9cb6373) and 0.5 (0da8582, with 4
+to 11% steal time). The later commit also writes agent audio before it reads the carriers' sockets.
+
+| Commit | Transport | Gateways | Gateway cores | p90 ms | Stutter | Rewinds | Generator p99 lateness | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| 9cb6373 | SIP | 15 | 4.87 | 679 | 0% | 0 | 2 ms | Valid |
+| 0da8582 | SIP | 15 | 5.36 | 678 | 0% | 0 | 2 ms | Valid |
+| 9cb6373 | Twilio | 15 | 7.45 | 790 | 59% | 598,000 | 54 ms | Invalid, 1 talk-over |
+| 0da8582 | Twilio | 15 | 6.96 | 1,027 | 89% | 546,000 | 315 ms | Invalid, 59 talk-overs, 2.9% refused |
+| 0da8582 | Twilio | 30 | 8.23 | 884 | 81% | 92,000 | 232 ms | Invalid, 12 talk-overs |
+
+In the last two, no gateway used half a core, so saturation of one gateway is not the whole cause,
+and no gain from writing first is shown. The machine spent about 45% of its time in the kernel. My
+guess is scheduling delay from loopback TCP; generators on other machines would test it.
 
 ## Libraries
 
