@@ -3,7 +3,8 @@
 import itertools
 from collections.abc import Iterator
 
-from history import Call, History, SpokenWord
+from history import Call, History, MediaStream, SpokenWord
+from scripted_audio import FRAME_US
 
 # A gateway that fails loses the frames that it has not yet had acknowledged.
 GATEWAY_IN_FLIGHT_US = 500_000
@@ -11,6 +12,7 @@ CALL_LOST_TIMEOUT_US = 10_000_000
 FAILOVER_US = 2_000_000
 HANG_UP_IN_FLIGHT_US = 100_000
 LOST_OR_SUPPRESSED = 3
+APOLOGY_ENDING = "I cannot continue this call."
 
 
 def check_frames(call: Call, history: History) -> Iterator[str]:
@@ -35,24 +37,36 @@ def check_carrier_frames(call: Call, history: History) -> Iterator[str]:
     if [index for index in indexes if index is not None] != received:
         yield "the log has changed, repeated or reordered frames"
     leg_starts = {record["frame_count"] for record in call.get_records("leg_started")}
-    for (first, gateway), (end, _) in itertools.pairwise([*call.streams, (len(call.sent), "")]):
-        for is_missing, group in itertools.groupby(range(first, end), lambda i: indexes[i] is None):
+    for stream in call.streams:
+        frames = range(stream.first_frame, stream.end_frame)
+        for is_missing, group in itertools.groupby(frames, lambda index: indexes[index] is None):
             run = list(group)
-            if is_missing and not is_loss_exempt(call, history, gateway, run[0]):
-                yield f"frames {run[0]} to {run[-1]}, sent to {gateway}, are not logged"
+            if is_missing and not is_loss_exempt(call, history, stream.gateway, run[0]):
+                yield f"frames {run[0]} to {run[-1]}, sent to {stream.gateway}, are not logged"
+    for stream in call.streams[:-1]:
+        if not is_redirect_exempt(call, history, stream):
+            yield f"{stream.gateway} closed its stream at frame {stream.end_frame} without a fault"
     pairs = [(sent, logged) for sent, logged in enumerate(indexes) if logged is not None]
     for (previous_sent, previous_logged), (sent, logged) in itertools.pairwise(pairs):
         if sent > previous_sent + 1 and logged == previous_logged + 1 and logged not in leg_starts:
             yield f"the loss of frames {previous_sent + 1} to {sent - 1} is not logged as a gap"
 
 
+def is_redirect_exempt(call: Call, history: History, stream: MediaStream) -> bool:
+    """Audio between two streams is lost, so only a fault or an apology may end a stream early."""
+    closed_us = call.answered_us + stream.end_frame * FRAME_US
+    if history.has_fault(
+        stream.gateway, closed_us - GATEWAY_IN_FLIGHT_US, closed_us + GATEWAY_IN_FLIGHT_US
+    ):
+        return True
+    words = [f.word.text for f in call.played if f.word.position == 0 and f.latest_us < closed_us]
+    return " ".join(words).endswith(APOLOGY_ENDING)
+
+
 def is_loss_exempt(call: Call, history: History, gateway: str, first_frame: int) -> bool:
     sent_us = call.sent[first_frame].sent_us
     # The call ends with the agent's last frame, but the stream stays open until that is logged.
     if call.is_ended_by_agent() and sent_us > call.played[-1].earliest_us - HANG_UP_IN_FLIGHT_US:
-        return True
-    # A carrier has no stream for the frames between the last stream's end and the hang-up.
-    if call.outcome == "ended" and sent_us > call.ended_us:
         return True
     start_us, end_us = sent_us - GATEWAY_IN_FLIGHT_US, sent_us + GATEWAY_IN_FLIGHT_US
     # While acknowledgements stall, a gateway holds frames until it fails or loses the call.

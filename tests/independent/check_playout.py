@@ -36,7 +36,7 @@ def is_held_by_gateway(call: Call, history: History, frames: list[PlayedFrame]) 
     """The fence cannot stop the few frames that passed it just before their gateway paused."""
     start_us = frames[0].earliest_us - CANCELLATION_LIMIT_US
     return len(frames) <= GATEWAY_HELD_FRAME_COUNT and any(
-        history.has_fault(gateway, start_us, frames[0].latest_us) for _, gateway in call.streams
+        history.has_fault(stream.gateway, start_us, frames[0].latest_us) for stream in call.streams
     )
 
 

@@ -54,6 +54,15 @@ class SpokenWord(NamedTuple):
 
 
 @dataclass
+class MediaStream:
+    """A Twilio stream, to whose socket `Call.sent[first_frame:end_frame]` was written."""
+
+    gateway: str
+    first_frame: int
+    end_frame: int
+
+
+@dataclass
 class Call:
     transport: Transport
     caller_number: str
@@ -73,8 +82,8 @@ class Call:
     rewind_count: int = 0
     # The kind of each invalid Resume, and whether a controller accepted it.
     invalid_resumes: list[tuple[str, bool]] = field(default_factory=list)
-    # Twilio only: the index of each stream's first frame, and its gateway.
-    streams: list[tuple[int, str]] = field(default_factory=list)
+    # Twilio only.
+    streams: list[MediaStream] = field(default_factory=list)
     # Read back after the run.
     logged: list[LoggedFrame] = field(default_factory=list)
     records: list[Json] = field(default_factory=list)

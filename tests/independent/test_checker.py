@@ -10,7 +10,7 @@ import pytest
 from check_actions import Action, find_approval, list_actions, list_applied
 from check_playout import list_cancellations
 from checker import CHECKS, list_violations
-from history import Call, History, SpokenWord, Transport
+from history import Call, History, MediaStream, SpokenWord, Transport
 from scripted_audio import PROMPT, REPLY
 
 Mutation = Callable[[History, Call], None]
@@ -72,6 +72,11 @@ def swap_frames(history: History, call: Call) -> None:
 @expect_violation("frames_lost", "repeated", ("twilio",))
 def repeat_frame(history: History, call: Call) -> None:
     call.logged.insert(5, call.logged[5])
+
+
+@expect_violation("frames_lost", "without a fault", ("twilio",))
+def close_healthy_stream(history: History, call: Call) -> None:
+    call.streams.insert(0, MediaStream("gateway-z0-0", 0, 5))
 
 
 @expect_violation("words_lost", "expected")

@@ -10,7 +10,7 @@ from xml.etree import ElementTree
 
 import aiohttp
 from caller import Caller
-from history import Json, read_clock_us
+from history import Json, MediaStream, read_clock_us
 
 REQUEST_TIMEOUT_S = 2
 REDIRECT_TIMEOUT_US = 10_000_000
@@ -34,9 +34,12 @@ class PollClock:
         return self.iteration_times_us[0]
 
 
-async def send_event(socket: aiohttp.ClientWebSocketResponse, event: str, body: Json) -> None:
+async def send_event(socket: aiohttp.ClientWebSocketResponse, event: str, body: Json) -> bool:
+    """Return whether the message was written to `socket`."""
     with contextlib.suppress(*NETWORK_ERRORS):
         await socket.send_json({"event": event, "streamSid": STREAM_SID, event: body})
+        return True
+    return False
 
 
 class TwilioLine:
@@ -91,7 +94,7 @@ class TwilioLine:
             await send_event(socket, "start", start)
             self.socket = socket
             self.queue = asyncio.Queue()
-            self.call.streams.append((len(self.call.sent), gateway))
+            self.call.streams.append(MediaStream(gateway, len(self.call.sent), len(self.call.sent)))
             if self.call.outcome:
                 self.end_call()
 
@@ -134,7 +137,9 @@ class TwilioLine:
         timestamp_ms = 0
         while (audio := await self.queue.get()) is not None:
             media = {"payload": base64.b64encode(audio).decode(), "timestamp": str(timestamp_ms)}
-            await send_event(socket, "media", media)
+            if not await send_event(socket, "media", media):
+                return
+            self.call.streams[-1].end_frame += 1
             timestamp_ms += 20
         if self.call.outcome != "abandoned":
             await send_event(socket, "stop", {})
