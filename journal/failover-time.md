@@ -48,4 +48,5 @@ timeout that doubled with each of its earlier failovers.
 ## Bursts
 Restoring a call takes about 0.1 ms, so a few thousand at once would silence a healthy controller for
 longer than the clients' timeout and move its calls too. Restorations are therefore queued, and each pass
-of the event loop decodes about 2,000 records.
+of the event loop decodes about 8,000 records. The first limit, 2,000 with a 3 ms poll interval between
+passes, spread 750 calls with long logs over about 50 passes.

@@ -77,7 +77,9 @@ pub fn run(settings: Settings, mut node: Node, prompts: &kiln_agent::Prompts) ->
             node.publish_status(controller.build_status(now));
         }
         // Input accumulates during the sleep, so one wake-up serves many connections.
-        std::thread::sleep(now + poll_interval - read_clock());
+        if controller.poll_timeout() > now {
+            std::thread::sleep(now + poll_interval - read_clock());
+        }
     }
     Ok(())
 }

@@ -16,9 +16,9 @@ use super::ingest::build_refusal;
 use super::table::HostedCall;
 use crate::clients::Route;
 
-/// Limits the restoration in one pass of the event loop to a few milliseconds. Otherwise a burst of
+/// Limits the restoration in one pass of the event loop to about 10 ms. Otherwise a burst of
 /// takeovers would delay the hosted calls' audio, and their clients would fail over too.
-const MAX_RECORDS_PER_PASS: usize = 2048;
+const MAX_RECORDS_PER_PASS: usize = 8192;
 /// The rest of a restoration costs about as much as this many records.
 const RECORDS_PER_RESTORATION: usize = 32;
 

@@ -133,9 +133,9 @@ fn orphan_can_be_resumed_and_is_closed_after_the_resume_deadline() {
 
 #[test]
 fn burst_of_resumes_is_restored_in_several_passes_and_skips_detached_calls() {
-    let mut cluster = Cluster::start(200);
+    let mut cluster = Cluster::start(600);
     let [first, second] = [0, 1].map(|controller| cluster.connect_client(controller, Role::Client));
-    let calls: Vec<_> = (0..200)
+    let calls: Vec<_> = (0..600)
         .map(|stream| cluster.open_call(first, stream))
         .collect();
     for (stream, call) in (0..).zip(&calls) {
@@ -148,14 +148,14 @@ fn burst_of_resumes_is_restored_in_several_passes_and_skips_detached_calls() {
             .iter()
             .all(|(other, _)| other != stream)
     };
-    let detached_stream = (0..200)
+    let detached_stream = (0..600)
         .find(is_queued)
         .expect("one pass restores only some calls");
     assert_eq!(
         cluster.run_request(second, detached_stream, Request::Detach(Detach::default())),
         build_release(false)
     );
-    for stream in (0..200).filter(|stream| *stream != detached_stream) {
+    for stream in (0..600).filter(|stream| *stream != detached_stream) {
         assert!(matches!(
             cluster.receive_response(second, stream),
             Response::Resumed(_)
