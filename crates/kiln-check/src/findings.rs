@@ -187,12 +187,15 @@ pub struct Findings {
     pub violations: Violations,
     /// What was checked so far.
     pub checked: CheckedCounts,
+    /// Calls whose log was checked although it lacked the end of the call.
+    pub unsettled_call_count: u64,
     pub(crate) calls: Vec<CallFacts>,
 }
 
 impl Findings {
     /// Adds the findings for other calls.
     pub fn merge(&mut self, other: Self) {
+        self.unsettled_call_count += other.unsettled_call_count;
         for (key, count) in other.violations.counts {
             *self.violations.counts.entry(key).or_default() += count;
         }

@@ -88,6 +88,7 @@ impl Findings {
             mut violations,
             mut checked,
             mut calls,
+            ..
         } = self;
         calls.sort_by_key(|call| call.call_id);
         let caller_numbers: FxHashSet<&str> = calls

@@ -122,6 +122,12 @@ impl<'a> Run<'a> {
         let findings = checker
             .finish(SETTLE_TIMEOUT)
             .context("cannot read the call logs back")?;
+        if findings.unsettled_call_count > 0 {
+            measurements.problems.push(format!(
+                "{} call logs still lacked the end of their call, so the check may have read only a prefix",
+                findings.unsettled_call_count
+            ));
+        }
         measurements.add_check(findings.check_ledger(&read_ledger(self.cluster)?))?;
         if let Some(directory) = &self.options.dump {
             let dumper = Dumper {

@@ -10,7 +10,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use kiln_log::{CallLog, LogReader, ProtocolError, ReadError};
-use kiln_protocol::record::Record;
+use kiln_protocol::record::{Record, record::Kind};
 use kiln_protocol::{CallId, Message, Timestamp};
 
 use self::packs::{DigestCache, PackScanner};
@@ -18,6 +18,8 @@ use crate::{CallObservation, FaultHistory, Findings, LoggedCall};
 
 /// The interval at which an ended call's manifest is looked up.
 const MANIFEST_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// After the settle timeout, how much longer a call's log may take to show the end of the call.
+const LOG_END_TIMEOUT: Duration = Duration::from_secs(60);
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_THREAD_COUNT: usize = 8;
 
@@ -91,7 +93,8 @@ impl ClusterChecker {
     }
 
     /// Waits up to `settle_timeout` for the submitted calls to close, checks the rest as they are,
-    /// and returns the findings.
+    /// and returns the findings. A log that lacks the end of its call gets up to 60 s more, and
+    /// then counts in [`Findings::unsettled_call_count`].
     pub fn finish(&self, settle_timeout: Duration) -> Result<Findings, ReadError> {
         self.shared
             .settle_deadline
@@ -134,7 +137,18 @@ impl SharedState {
             let log = match observation.call_id {
                 None => None,
                 Some(call_id) if settle_deadline.is_some_and(|deadline| due_at >= *deadline) => {
-                    self.reader.read_call(call_id)?
+                    // Replicas that are behind return only a prefix of what is durable.
+                    let result = self.reader.read_call(call_id);
+                    if !matches!(&result, Ok(Some(log)) if has_line_closed(log)) {
+                        if settle_deadline
+                            .is_some_and(|deadline| Instant::now() < *deadline + LOG_END_TIMEOUT)
+                        {
+                            self.enqueue_call(observation);
+                            continue;
+                        }
+                        findings.unsettled_call_count += 1;
+                    }
+                    result?
                 }
                 Some(call_id) => match self.reader.archive().read_manifest(call_id) {
                     Ok(Some(manifest)) => Some(manifest.into()),
@@ -163,6 +177,14 @@ impl SharedState {
             frames: self.digests.take_frames(log, self.reader.archive())?,
         })
     }
+}
+
+fn has_line_closed(log: &CallLog) -> bool {
+    log.is_closed
+        || log.records.iter().rev().any(|record| {
+            Record::decode(record.body.clone())
+                .is_ok_and(|record| matches!(record.kind, Some(Kind::LineClosed(_))))
+        })
 }
 
 fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
