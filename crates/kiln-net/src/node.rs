@@ -262,11 +262,13 @@ impl Node {
                 (Service::Directory, Event::Disconnected { .. }, _) => self
                     .subscribers
                     .retain(|subscriber| *subscriber != connection),
-                (Service::Status, _, Membership::Gossip(_)) => {
+                (Service::Status, Event::Accepted { .. }, _) => {
                     self.transport
                         .send(connection, Lane::Bulk, &self.handle.get_status())
                 }
-                (Service::Gossip | Service::Directory, ..) => {}
+                (Service::Status, event @ Event::Message { .. }, _) => return Some(event),
+                (Service::Status, _, Membership::Gossip(_))
+                | (Service::Gossip | Service::Directory, ..) => {}
                 (_, event, _) => return Some(event),
             }
         }

@@ -116,6 +116,10 @@ impl PackScanner {
             .partition(|pack_id| self.digested_packs.contains(pack_id));
         self.listing_duration = listing_start.elapsed();
         for batch in new_packs.chunks(thread_count) {
+            // Once every call has been checked, a backlog of packs would only delay the report.
+            if lock_mutex(&cache.0).is_empty() {
+                break;
+            }
             std::thread::scope(|scope| {
                 let threads: Vec<_> = batch
                     .iter()

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use kiln_net::{ConnectionId, Lane};
 use kiln_protocol::ingest::GatewayMessage;
 use kiln_protocol::ingest::gateway_message::Kind;
+use kiln_protocol::node::{Role, Service};
 use kiln_protocol::{Message, Timestamp};
 
 use super::Gateway;
@@ -20,6 +21,8 @@ pub(super) struct Isolation {
     /// When to evaluate the last probe and send the next, while no controller is live.
     next_probe_at: Option<Timestamp>,
     peers: Vec<ConnectionId>,
+    /// Status requests to controllers. An answer shows that this gateway can still send.
+    controllers: Vec<ConnectionId>,
     /// Whether any peer that answered the last probe has a live controller.
     answer: Option<bool>,
 }
@@ -50,7 +53,7 @@ impl Gateway {
                 .answer
                 .is_none_or(|has_peer_controller| has_peer_controller && !has_controller);
         self.signalling.link.set_cut_off(is_cut_off);
-        for peer in probe.peers {
+        for peer in probe.peers.into_iter().chain(probe.controllers) {
             self.node.close(peer);
         }
         if is_cut_off {
@@ -59,6 +62,7 @@ impl Gateway {
             }
         }
         if is_suspect {
+            self.isolation.controllers = self.request_controller_statuses();
             self.isolation.peers = self.connect_peers();
             for peer in &self.isolation.peers {
                 self.node.send(
@@ -70,6 +74,22 @@ impl Gateway {
                 );
             }
         }
+    }
+
+    /// Asks one controller in each zone, because the peer gateways may all be down.
+    fn request_controller_statuses(&mut self) -> Vec<ConnectionId> {
+        let mut members = self.node.members().to_vec();
+        members.retain(|member| member.role() == Role::Controller);
+        members.sort_by_key(|member| (member.zone, member.is_down));
+        members.dedup_by_key(|member| member.zone);
+        members
+            .iter()
+            .map(|member| self.node.connect(&member.address, Service::Status))
+            .collect()
+    }
+
+    pub(super) fn handle_controller_status(&mut self) {
+        self.isolation.answer.get_or_insert(false);
     }
 
     pub(super) fn handle_peer_message(
