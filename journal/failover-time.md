@@ -50,3 +50,7 @@ Restoring a call takes about 0.1 ms, so a few thousand at once would silence a h
 longer than the clients' timeout and move its calls too. Restorations are therefore queued, and each pass
 of the event loop decodes about 8,000 records. The first limit, 2,000 with a 3 ms poll interval between
 passes, spread 750 calls with long logs over about 50 passes.
+
+One pair of `controller-faults` runs at 2,000 calls, on a shared machine whose load differed between them,
+gave a p99 of 634 ms before that change and 539 ms after, with no dropped call. The 500 ms goal for a paused
+or partitioned controller is therefore not met reliably when one process holds most of the calls.
