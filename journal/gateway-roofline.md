@@ -77,3 +77,10 @@ Seeded fuzzing and unit tests found three faults that the gateway now works arou
 - Its stream codec overflows on a huge `Content-Length`.
 
 I use its transaction layer but not its dialog layer, whose snapshot cannot be serialized.
+
+## TCP pacing was not the cause of the stutter
+
+The test kernels default to BBR, which paces bursts, so it was a suspect. Selecting Reno on cluster
+and Twilio sockets changed nothing. At 1,800 Twilio calls on three 8-core VMs, stutter was 0.1%, 92%
+and 0% with BBR, and 3%, 89% and 0.1% with Reno. It followed the generator's lateness on each VM,
+which was 3 to 133 ms at p99. The change was not kept.

@@ -90,6 +90,11 @@ impl CallCheck<'_> {
         let (sent, logged) = (&self.observation.digests, &self.log.frames);
         let mut log_indexes = vec![None; sent.len()];
         let (mut next_frame, mut next_index) = (0, 0);
+        let get_previous_leg = |index: u32| {
+            index
+                .checked_sub(1)
+                .map_or(0, |previous| logged.get_leg(previous))
+        };
         for (index, digest) in (0..)
             .zip(&logged.digests)
             .filter(|(_, digest)| **digest != NO_AUDIO)
@@ -106,12 +111,7 @@ impl CallCheck<'_> {
                 continue;
             };
             if skipped_count > 0 {
-                let previous_leg = if next_index == 0 {
-                    0
-                } else {
-                    logged.get_leg(next_index - 1)
-                };
-                let has_logged_gap = logged.get_leg(index) > previous_leg;
+                let has_logged_gap = logged.get_leg(index) > get_previous_leg(next_index);
                 self.check_missing_frames(next_frame..next_frame + skipped_count, has_logged_gap);
             }
             log_indexes[next_frame + skipped_count] = Some(index);
@@ -122,8 +122,10 @@ impl CallCheck<'_> {
             .find_first_frame_after_close(&log_indexes)
             .map_or(sent.len(), |frame| next_frame.max(frame as usize));
         self.findings.checked.frames_after_close += (sent.len() - end_frame) as u64;
-        // A call that its gateway's failure ended has no next leg to log the gap.
-        self.check_missing_frames(next_frame..end_frame, self.has_lost_last_leg());
+        // A call that its gateway's failure ended has no next leg, or one without audio.
+        let has_logged_gap =
+            self.has_lost_last_leg() || logged.get_leg(u32::MAX) > get_previous_leg(next_index);
+        self.check_missing_frames(next_frame..end_frame, has_logged_gap);
         log_indexes
     }
 

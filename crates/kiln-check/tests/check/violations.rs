@@ -155,6 +155,23 @@ fn gateway_fault_exempts_nothing_in_a_call_that_kept_its_gateway() {
 }
 
 #[test]
+fn gap_before_a_last_leg_without_audio_is_exempt_only_in_a_fault() {
+    for (fault_frame, expected) in [(900, None), (990, Some(FramesLost))] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history
+                .faults
+                .gateway_faults
+                .push(get_frame_time(fault_frame)..get_frame_time(1000));
+            history.logged_frames.truncate(905);
+            for (index, frame) in (0..).zip(&mut history.logged_frames[900..]) {
+                (frame.leg, frame.sequence, frame.flags) = (1, index, CallerFrame::SUPPRESSED);
+            }
+            close_line(history, 1000, CloseReason::CallerHungUp);
+        });
+    }
+}
+
+#[test]
 fn only_frames_that_cross_the_agents_hang_up_are_exempt() {
     for (reason, close_frame, uplink_delay_us, expected) in [
         (CloseReason::AgentHungUp, 980, 0, None),
