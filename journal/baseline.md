@@ -33,3 +33,24 @@ The baseline misses the 700 ms goal. It is not a naive first version: batching o
 frames and one event loop per process were in the first design (see `topology.md`), and takeover,
 recovery and SIP had already been written. So the gains measured against it are those of later
 tuning alone.
+
+## Against the later code
+
+`kiln bench --calls 4000 --threads 3 --duration-scale 0.5`, alternating `baseline` and `bc8c11b`
+three times on each of two 8-core VMs, with a fresh seed for each pair. Ranges are over six runs.
+
+| | `baseline` | `bc8c11b` |
+|---|---|---|
+| Valid runs (the others had a late generator) | 1 | 6 |
+| Violations | 0 | 0 |
+| p90, ms | 716-758 | 677-685 |
+| p90 of the worst window, ms | 755-912 | 682-716 |
+| Cut-offs | 0.30-0.37% | 0.26-0.36% |
+| Stutter | 1-45% | 0-3% |
+| Controller cores | 1.30-1.37 | 1.12-1.20 |
+| Log cores | 0.70-0.76 | 0.65-0.71 |
+| Worker cores | 1.51-1.66 | 1.52-1.68 |
+| Generator cores | 1.35-1.48 | 0.92-1.00 |
+
+Each commit ran with its own callers and checker, which the measurement audit changed in between.
+The baseline's one valid run is the fair comparison for latency: 716 ms against 677 ms.
