@@ -25,6 +25,8 @@ pub(super) struct Isolation {
     controllers: Vec<ConnectionId>,
     /// Whether any peer that answered the last probe has a live controller.
     answer: Option<bool>,
+    /// In the previous probe, a peer had a live controller and this gateway had none.
+    had_mismatch: bool,
 }
 
 impl Gateway {
@@ -47,11 +49,12 @@ impl Gateway {
             return;
         }
         let probe = std::mem::take(&mut self.isolation);
+        // One answer may predate the failure of every controller, so a mismatch must repeat.
+        let has_mismatch = probe.answer == Some(true) && !has_controller;
+        self.isolation.had_mismatch = has_mismatch;
         let is_cut_off = is_suspect
             && !probe.peers.is_empty()
-            && probe
-                .answer
-                .is_none_or(|has_peer_controller| has_peer_controller && !has_controller);
+            && (probe.answer.is_none() || (has_mismatch && probe.had_mismatch));
         self.signalling.link.set_cut_off(is_cut_off);
         for peer in probe.peers.into_iter().chain(probe.controllers) {
             self.node.close(peer);
