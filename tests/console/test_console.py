@@ -77,6 +77,7 @@ def test_parked_payout_is_found_resolved_and_paid_once(page: Page, console: Cons
     (action,) = console.read_json("actions", "list")["actions"]
     assert console.cluster.count_payments() == 1, "only the completed call is paid"
     page.get_by_role("link", name="1 parked").click()
+    expect(page.locator(".card")).to_have_count(1)
     expect(page.locator(".card")).to_contain_text("yes i approve")
     page.get_by_label("Operator").fill("operator-1")
     page.get_by_label("Note").fill("Approval confirmed by telephone")
