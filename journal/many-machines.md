@@ -28,7 +28,8 @@ their gain. From the third `peak` run on, the 17 of 247 machines with the most C
 - **Packets dropped by the sender.** On seven generators of the second run, `frames_lost` matched
   the interface's `tx_dropped`: 8,801 against 8,825, 2,428 against 2,433, 912 against 914 and so on.
   The gateways' UDP receive errors were 0. Halving each generator's load removed the drops in `peak`.
-  Three generators matched in the same way in the zone loss.
+  In the zone loss, three generators matched in the same way, with 15,048 frames against 15,582 drops.
+  Two of them were over 20 ms late, which made that run invalid.
 - **Logs that end early on one generator**, in the second run and in the storm. Both times it was a
   late generator, and millions of frames were missing from its calls alone. The likely cause is that
   its check fell over 45 s behind the shard that deletes audio. That is not proven: the storm's
