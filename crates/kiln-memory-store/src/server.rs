@@ -1,0 +1,218 @@
+//! The S3 requests that Kiln's archive uses.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, Path, Query, State};
+use axum::http::{HeaderMap, StatusCode, Uri, header};
+use axum::response::{IntoResponse, Redirect, Response};
+use axum::routing::{get, post};
+use axum::serve::ListenerExt;
+use axum::{Json, Router};
+use parking_lot::Mutex;
+use quick_xml::escape::escape;
+use serde::Deserialize;
+use tokio::net::TcpListener;
+
+use crate::index::{Index, ListQuery, Metadata, format_listing};
+
+const INDEX_UPDATE_TIMEOUT: Duration = Duration::from_secs(10);
+
+struct Server {
+    urls: Vec<String>,
+    own_index: usize,
+    client: reqwest::Client,
+    index: Mutex<Index>,
+    objects: Mutex<HashMap<String, (Metadata, Bytes)>>,
+}
+
+type SharedServer = State<Arc<Server>>;
+type Reply = Result<Response, StatusCode>;
+/// Paths with their new metadata, or `None` for a deletion.
+type IndexUpdate = Vec<(String, Option<Metadata>)>;
+
+pub async fn serve_objects(
+    listener: TcpListener,
+    urls: Vec<String>,
+    own_index: usize,
+) -> std::io::Result<()> {
+    let server = Server {
+        urls,
+        own_index,
+        client: reqwest::Client::new(),
+        index: Mutex::default(),
+        objects: Mutex::default(),
+    };
+    let router = Router::new()
+        .route("/", post(update_index))
+        .route("/{bucket}", get(list_objects).post(delete_objects))
+        .route("/{bucket}/{*key}", get(get_object).put(put_object))
+        .layer(DefaultBodyLimit::max(1 << 30))
+        .with_state(Arc::new(server));
+    axum::serve(
+        listener.tap_io(|stream| drop(stream.set_nodelay(true))),
+        router,
+    )
+    .await
+}
+
+impl Server {
+    fn redirect_request(&self, server_index: usize, uri: &Uri) -> Reply {
+        Ok(Redirect::temporary(&format!("{}{uri}", self.urls[server_index])).into_response())
+    }
+
+    /// Returns once every server has applied `update`, so a later read or listing sees it.
+    async fn broadcast_update(&self, update: &IndexUpdate) -> Result<(), StatusCode> {
+        let requests = self.urls.iter().map(|url| {
+            self.client
+                .post(url)
+                .json(update)
+                .timeout(INDEX_UPDATE_TIMEOUT)
+                .send()
+        });
+        for response in futures::future::join_all(requests).await {
+            response
+                .and_then(reqwest::Response::error_for_status)
+                .map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
+        }
+        Ok(())
+    }
+}
+
+async fn update_index(State(server): SharedServer, Json(update): Json<IndexUpdate>) {
+    for (path, metadata) in update {
+        if let Some(metadata) = metadata {
+            server.index.lock().insert(path, metadata);
+        } else {
+            server.index.lock().remove(&path);
+            server.objects.lock().remove(&path);
+        }
+    }
+}
+
+async fn list_objects(
+    State(server): SharedServer,
+    Path(bucket): Path<String>,
+    Query(query): Query<ListQuery>,
+) -> String {
+    format_listing(&server.index.lock(), &bucket, &query)
+}
+
+async fn put_object(
+    State(server): SharedServer,
+    Path((bucket, key)): Path<(String, String)>,
+    uri: Uri,
+    headers: HeaderMap,
+    content: Bytes,
+) -> Reply {
+    let path = format!("{bucket}/{key}");
+    let must_be_absent = headers.contains_key(header::IF_NONE_MATCH);
+    let expected_etag = headers.get(header::IF_MATCH);
+    // Competing conditional writes must meet on one server. Any other new object stays here.
+    let current = server.index.lock().get(&path).copied();
+    let server_index = match current {
+        Some(metadata) => metadata.server_index,
+        None if must_be_absent => crc32c::crc32c(path.as_bytes()) as usize % server.urls.len(),
+        None => server.own_index,
+    };
+    if server_index != server.own_index {
+        return server.redirect_request(server_index, &uri);
+    }
+    let metadata = Metadata {
+        server_index,
+        byte_count: content.len(),
+        modified: jiff::Timestamp::now(),
+    };
+    {
+        let mut objects = server.objects.lock();
+        let etag = objects.get(&path).map(|(current, _)| current.format_etag());
+        if must_be_absent && etag.is_some()
+            || expected_etag.is_some_and(|expected| etag.is_none_or(|etag| *expected != etag))
+        {
+            return Err(StatusCode::PRECONDITION_FAILED);
+        }
+        objects.insert(path.clone(), (metadata, content));
+    }
+    server
+        .broadcast_update(&vec![(path, Some(metadata))])
+        .await?;
+    Ok([(header::ETAG, metadata.format_etag())].into_response())
+}
+
+async fn get_object(
+    State(server): SharedServer,
+    Path((bucket, key)): Path<(String, String)>,
+    uri: Uri,
+    headers: HeaderMap,
+) -> Reply {
+    let path = format!("{bucket}/{key}");
+    let object = server.objects.lock().get(&path).cloned();
+    let Some((metadata, content)) = object else {
+        return match server.index.lock().get(&path) {
+            Some(metadata) if metadata.server_index != server.own_index => {
+                server.redirect_request(metadata.server_index, &uri)
+            }
+            _ => Err(StatusCode::NOT_FOUND),
+        };
+    };
+    let modified = metadata.modified.strftime("%a, %d %b %Y %T GMT");
+    let version = [
+        (header::ETAG, metadata.format_etag()),
+        (header::LAST_MODIFIED, modified.to_string()),
+    ];
+    let Some(range) = headers.get(header::RANGE) else {
+        return Ok((version, content).into_response());
+    };
+    let range = range
+        .to_str()
+        .ok()
+        .and_then(|range| parse_range(range, content.len()));
+    let (first, last) = range.ok_or(StatusCode::RANGE_NOT_SATISFIABLE)?;
+    let content_range = [(
+        header::CONTENT_RANGE,
+        format!("bytes {first}-{last}/{}", content.len()),
+    )];
+    Ok((
+        StatusCode::PARTIAL_CONTENT,
+        version,
+        content_range,
+        content.slice(first..=last),
+    )
+        .into_response())
+}
+
+/// Returns the inclusive bounds of `bytes=FIRST-LAST` within `byte_count` bytes.
+fn parse_range(range: &str, byte_count: usize) -> Option<(usize, usize)> {
+    let (first, last) = range.strip_prefix("bytes=")?.split_once('-')?;
+    let first = first.parse().ok()?;
+    let last = byte_count.checked_sub(1)?.min(last.parse().ok()?);
+    (first <= last).then_some((first, last))
+}
+
+async fn delete_objects(
+    State(server): SharedServer,
+    Path(bucket): Path<String>,
+    body: String,
+) -> Reply {
+    #[derive(Deserialize)]
+    struct Request {
+        #[serde(rename = "Object")]
+        objects: Vec<Object>,
+    }
+    #[derive(Deserialize)]
+    struct Object {
+        #[serde(rename = "Key")]
+        key: String,
+    }
+    let request: Request = quick_xml::de::from_str(&body).map_err(|_| StatusCode::BAD_REQUEST)?;
+    let mut update = IndexUpdate::new();
+    let mut elements = String::new();
+    for Object { key } in request.objects {
+        update.push((format!("{bucket}/{key}"), None));
+        elements += &format!("<Deleted><Key>{}</Key></Deleted>", escape(key));
+    }
+    server.broadcast_update(&update).await?;
+    Ok(format!("<DeleteResult>{elements}</DeleteResult>").into_response())
+}
