@@ -47,6 +47,8 @@ pub(crate) struct Call {
     pub identity: Identity,
     /// Absent until the log has granted an adopted call its leg.
     pub leg: Option<u16>,
+    /// See `Resume::carrier_sequence`.
+    pub carrier_sequence: Option<u32>,
     pub next_sequence: u32,
     pub unacknowledged_frames: VecDeque<CallerFrame>,
     /// Controls to resend after a resume, each with the sequence number of the following frame.
@@ -79,6 +81,7 @@ impl Call {
             },
             leg: matches!(identity, Identity::New { .. }).then_some(0),
             identity,
+            carrier_sequence: None,
             next_sequence: 0,
             unacknowledged_frames: VecDeque::new(),
             unacknowledged_controls: Vec::new(),
@@ -154,6 +157,7 @@ impl Call {
                     resume_token: credentials.resume_token.clone(),
                     leg: self.leg.map(u32::from),
                     resume_counter: self.resume_counter,
+                    carrier_sequence: self.carrier_sequence,
                     played_epoch: self.fence.played_epoch,
                     played_frame_count: self.fence.played_frame_count,
                     ..Default::default()

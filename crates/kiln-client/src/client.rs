@@ -3,14 +3,15 @@
 
 mod downlink;
 mod failover;
+mod legs;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use kiln_protocol::frame::{AgentFrame, CallerFrame, SILENCE};
 use kiln_protocol::ingest::{Close, TransferFailed, Uplink, client_control};
 use kiln_protocol::record::CloseReason;
-use kiln_protocol::{Audio, Timestamp, prefetch_bytes};
+use kiln_protocol::{Audio, CallId, Timestamp, prefetch_bytes};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use slab::Slab;
@@ -37,6 +38,8 @@ enum Output {
 pub struct Client<Id> {
     settings: ClientSettings,
     calls: Slab<Call>,
+    /// One call can have several handles, while a new leg replaces an old one on this client.
+    admitted_calls: BTreeSet<(CallId, CallHandle)>,
     connections: Slab<Connection<Id>>,
     outputs: VecDeque<Output>,
     metrics: ClientMetrics,
@@ -60,6 +63,7 @@ impl<Id: Copy + Eq> Client<Id> {
         Self {
             settings,
             calls: Slab::new(),
+            admitted_calls: BTreeSet::new(),
             connections: Slab::new(),
             outputs: VecDeque::new(),
             metrics: ClientMetrics::default(),
@@ -89,18 +93,28 @@ impl<Id: Copy + Eq> Client<Id> {
     /// Continues another client's call as a new leg. `Adopted` or `Ended` follows.
     pub fn adopt_call(&mut self, now: Timestamp, credentials: CallCredentials) -> CallHandle {
         let handle = self.prepare_adoption(now, credentials);
-        self.start_adoption(now, handle);
+        self.start_attempt(now, handle);
         handle
     }
 
     /// The first half of [`Self::adopt_call`]: frames are retained, and the old leg continues.
     pub fn prepare_adoption(&mut self, now: Timestamp, credentials: CallCredentials) -> CallHandle {
-        self.insert_call(now, Identity::Admitted(credentials))
+        let call_id = credentials.call_id;
+        let handle = self.insert_call(now, Identity::Admitted(credentials));
+        self.admitted_calls.insert((call_id, handle));
+        handle
     }
 
-    /// The second half of [`Self::adopt_call`], which fences the old leg.
-    pub fn start_adoption(&mut self, now: Timestamp, handle: CallHandle) {
-        if let Some(State::Backoff { .. }) = self.calls.get(handle.index()).map(|call| call.state) {
+    /// The second half of [`Self::adopt_call`], for a carrier that moves only on request.
+    ///
+    /// `carrier_sequence` is the sequence number of the request that moved it to this client, or 0
+    /// if there was none. A running client gives up its leg only to a higher number. Calling this
+    /// again updates the number.
+    pub fn claim_leg(&mut self, now: Timestamp, handle: CallHandle, carrier_sequence: u32) {
+        if let Some(call) = self.calls.get_mut(handle.index())
+            && call.carrier_sequence.replace(carrier_sequence).is_none()
+            && let State::Backoff { .. } = call.state
+        {
             self.start_attempt(now, handle);
         }
     }
@@ -214,8 +228,11 @@ impl<Id: Copy + Eq> Client<Id> {
         loop {
             match self.outputs.pop_front()? {
                 Output::Event(event) => {
-                    if let ClientEvent::Ended { call, .. } = event {
-                        self.calls.remove(call.index());
+                    if let ClientEvent::Ended { call, .. } = event
+                        && let Identity::Admitted(credentials) =
+                            self.calls.remove(call.index()).identity
+                    {
+                        self.admitted_calls.remove(&(credentials.call_id, call));
                     }
                     return Some(event);
                 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use kiln_protocol::Timestamp;
 use kiln_protocol::frame::CallerFrame;
-use kiln_protocol::ingest::{ClientControl, Uplink, client_control};
+use kiln_protocol::ingest::{ClientControl, LegAnswer, Uplink, client_control};
 use slab::Slab;
 use zerocopy::IntoBytes;
 
@@ -41,6 +41,7 @@ pub(crate) struct Connection<Id> {
     /// Streams that become free once the pending batch, which may still name them, is sent.
     released_streams: Vec<u32>,
     controls: Vec<ClientControl>,
+    leg_answers: Vec<LegAnswer>,
     frames: BytesMut,
     full_batches: VecDeque<Uplink>,
     last_sent_at: Timestamp,
@@ -61,6 +62,7 @@ impl<Id> Connection<Id> {
             suspect_until: Timestamp::ZERO,
             released_streams: Vec::new(),
             controls: Vec::new(),
+            leg_answers: Vec::new(),
             frames: BytesMut::new(),
             full_batches: VecDeque::new(),
             last_sent_at: now,
@@ -91,6 +93,10 @@ impl<Id> Connection<Id> {
         self.split_full_batch();
     }
 
+    pub fn push_leg_answer(&mut self, answer: LegAnswer) {
+        self.leg_answers.push(answer);
+    }
+
     /// Appends `frames` to a single batch, so that the controller never sees half of a backlog.
     #[inline]
     pub fn push_frames<'a>(
@@ -107,7 +113,10 @@ impl<Id> Connection<Id> {
 
     /// Returns when the next batch or heartbeat is due.
     pub fn get_send_deadline(&self, batch_interval: Duration) -> Timestamp {
-        let interval = if !self.controls.is_empty() || !self.full_batches.is_empty() {
+        let interval = if !self.controls.is_empty()
+            || !self.leg_answers.is_empty()
+            || !self.full_batches.is_empty()
+        {
             Duration::ZERO
         } else if !self.frames.is_empty() {
             batch_interval
@@ -146,6 +155,7 @@ impl<Id> Connection<Id> {
         Uplink {
             clock_us: self.last_sent_at.as_micros(),
             controls: std::mem::take(&mut self.controls),
+            leg_answers: std::mem::take(&mut self.leg_answers),
             frames: self.frames.split().freeze(),
             ..Default::default()
         }

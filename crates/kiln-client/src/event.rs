@@ -66,6 +66,9 @@ pub enum ClientEvent {
         call: CallHandle,
         reason: CloseReason,
     },
+    /// Another client claims a new leg, and is refused until this call has ended. If the carrier has
+    /// left, call `abandon_call` once every frame is acknowledged. The event repeats with the claim.
+    LegRequested { call: CallHandle },
     /// The last event of every call.
     Ended {
         call: CallHandle,
@@ -90,6 +93,7 @@ impl ClientEvent {
             | Self::AgentFrame { call, .. }
             | Self::AudioCancelled { call }
             | Self::EndRequested { call, .. }
+            | Self::LegRequested { call }
             | Self::Ended { call, .. } => Some(*call),
             Self::AdoptionRequested { .. } => None,
         }

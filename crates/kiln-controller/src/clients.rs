@@ -1,10 +1,11 @@
 //! Ingest connections: their stream tables and outgoing batches.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::BytesMut;
 use kiln_protocol::frame::{AgentFrame, FrameAck};
-use kiln_protocol::ingest::{Adopt, ControllerControl, Downlink, controller_control};
+use kiln_protocol::ingest::{Adopt, ControllerControl, Downlink, LegQuery, controller_control};
 use kiln_protocol::{ConnectionId, Lane, Timestamp};
 use zerocopy::IntoBytes;
 
@@ -17,7 +18,9 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 /// The longest that an acknowledgement waits to share a message with agent audio.
 const ACK_LINGER: Duration = Duration::from_millis(4);
 /// A client that has sent nothing for this long is presumed to have failed.
-const CLIENT_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const CLIENT_TIMEOUT: Duration = Duration::from_millis(500);
+/// A gateway that sends but answers no `LegQuery` for this long is presumed unable to receive.
+const LEG_ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// A call's stream on an ingest connection.
 #[derive(Clone, Copy)]
@@ -31,11 +34,15 @@ pub(crate) struct ClientConnection {
     pub is_gateway: bool,
     /// The clock of the latest uplink.
     pub clock_us: u64,
-    pub last_heard_at: Timestamp,
+    last_heard_at: Timestamp,
     /// The call index of each stream.
     streams: Vec<Option<u32>>,
     controls: Vec<ControllerControl>,
     adoptions: Vec<Adopt>,
+    leg_queries: Vec<LegQuery>,
+    /// The ids of the unanswered queries are in this range.
+    unanswered_query_ids: Range<u64>,
+    leg_answer_deadline: Timestamp,
     acks: BytesMut,
     frames: BytesMut,
     pub flush_at: Timestamp,
@@ -51,6 +58,9 @@ impl ClientConnection {
             streams: Vec::new(),
             controls: Vec::new(),
             adoptions: Vec::new(),
+            leg_queries: Vec::new(),
+            unanswered_query_ids: 0..0,
+            leg_answer_deadline: Timestamp::ZERO,
             acks: BytesMut::new(),
             frames: BytesMut::new(),
             flush_at: Timestamp::ZERO,
@@ -59,6 +69,17 @@ impl ClientConnection {
 
     pub fn is_live(&self, now: Timestamp) -> bool {
         now - self.last_heard_at < CLIENT_TIMEOUT
+    }
+
+    /// Returns whether the uplink ends a silence.
+    #[inline]
+    pub fn record_uplink(&mut self, now: Timestamp) -> bool {
+        let was_silent = !self.is_live(now);
+        if was_silent {
+            self.leg_answer_deadline = now + LEG_ANSWER_TIMEOUT;
+        }
+        self.last_heard_at = now;
+        was_silent
     }
 
     #[inline]
@@ -104,6 +125,29 @@ impl ClientConnection {
         self.flush_at = Timestamp::ZERO;
     }
 
+    pub fn push_leg_query(&mut self, query: LegQuery, now: Timestamp) {
+        if self.unanswered_query_ids.is_empty() {
+            self.unanswered_query_ids.start = query.query_id;
+            self.leg_answer_deadline = now + LEG_ANSWER_TIMEOUT;
+        }
+        self.unanswered_query_ids.end = query.query_id + 1;
+        self.leg_queries.push(query);
+        self.flush_at = Timestamp::ZERO;
+    }
+
+    pub fn record_leg_answer(&mut self, query_id: u64, now: Timestamp) {
+        self.unanswered_query_ids.start = query_id.saturating_add(1);
+        self.leg_answer_deadline = now + LEG_ANSWER_TIMEOUT;
+    }
+
+    /// Returns the lowest query id that may be unanswered, unless the client has presumably failed.
+    pub fn get_first_awaited_query_id(&self, now: Timestamp) -> Option<u64> {
+        (!self.unanswered_query_ids.is_empty()
+            && self.is_live(now)
+            && now < self.leg_answer_deadline)
+            .then_some(self.unanswered_query_ids.start)
+    }
+
     #[inline]
     pub fn push_ack(&mut self, ack: FrameAck, now: Timestamp) {
         self.acks.extend_from_slice(ack.as_bytes());
@@ -128,6 +172,7 @@ impl ClientConnection {
             acks: self.acks.split().freeze(),
             frames: self.frames.split().freeze(),
             adoptions: std::mem::take(&mut self.adoptions),
+            leg_queries: std::mem::take(&mut self.leg_queries),
             free_call_count: Some(free_call_count),
             is_draining: is_draining.then_some(true),
             ..Default::default()

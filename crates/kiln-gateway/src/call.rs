@@ -17,6 +17,12 @@ use crate::timeline::Timeline;
 
 /// How many frames' time the call stays open after the gateway has hung up.
 const FRAMES_IN_FLIGHT_AT_HANG_UP: usize = 5;
+/// The same after an apology over Twilio, whose redirect may still continue or transfer the call.
+const REDIRECT_FRAME_COUNT: usize = 500;
+/// Twilio sends audio continuously, so a claim that follows this much silence is not a stale one.
+const STREAM_IDLE_TIMEOUT: Duration = Duration::from_millis(200);
+/// After the carrier has moved, its last RTP packets have arrived once none does for this long.
+const RTP_IDLE_TIMEOUT: Duration = Duration::from_millis(60);
 
 /// The gateway cannot tell where a sentence ends, so the apology waits for a long silence.
 const SILENCE_BEFORE_APOLOGY: Duration = Duration::from_millis(4100);
@@ -69,6 +75,9 @@ pub(crate) struct Call {
     last_caller_speech_at: Timestamp,
     last_agent_frame_at: Timestamp,
     latest_apology_at: Timestamp,
+    /// The latest of the leg's start, the carrier's last audio and the first claim of an RTP leg.
+    idle_since: Timestamp,
+    is_leg_requested: bool,
 }
 
 impl Call {
@@ -96,6 +105,8 @@ impl Call {
             last_caller_speech_at: Timestamp::ZERO,
             last_agent_frame_at: Timestamp::ZERO,
             latest_apology_at: Timestamp::ZERO,
+            idle_since: Timestamp::ZERO,
+            is_leg_requested: false,
         }
     }
 
@@ -177,13 +188,13 @@ impl Call {
             ClientEvent::Opened { credentials, .. } => {
                 context.metrics.admitted_count += 1;
                 self.credentials = Some(credentials);
-                self.notify_started(0, Bytes::new());
+                self.notify_started(now, 0, Bytes::new());
             }
             ClientEvent::Adopted {
                 leg, carrier_state, ..
             } => {
                 context.metrics.adopted_count += 1;
-                self.notify_started(leg, carrier_state);
+                self.notify_started(now, leg, carrier_state);
             }
             ClientEvent::EndRequested { reason, .. } if self.phase == Phase::Active => match reason
             {
@@ -193,11 +204,43 @@ impl Call {
                 }
                 _ => self.close(now, context, reason),
             },
+            ClientEvent::LegRequested { .. } => self.yield_leg_if_idle(now, context),
             ClientEvent::Ended { outcome, .. } => self.handle_ended(now, context, outcome),
             ClientEvent::EndRequested { .. }
             | ClientEvent::Resumed { .. }
             | ClientEvent::AdoptionRequested { .. } => {}
         }
+    }
+
+    /// Ends the media path if the carrier has left it. The leg ends once its frames are logged.
+    fn yield_leg_if_idle(&mut self, now: Timestamp, context: &mut Context) {
+        let timeout = if let Media::Rtp(_) = self.media {
+            if !std::mem::replace(&mut self.is_leg_requested, true) {
+                self.idle_since = now;
+            }
+            RTP_IDLE_TIMEOUT
+        } else {
+            STREAM_IDLE_TIMEOUT
+        };
+        if !self.is_logging() || now - self.idle_since < timeout {
+            return;
+        }
+        if let Media::Twilio(stream) = &mut self.media {
+            // The closing handshake delivers any audio that is still in flight.
+            return stream.start_close(now);
+        }
+        self.flush_frames(now, context);
+        self.media = Media::None;
+        self.phase = Phase::Disconnected;
+        self.abandon_if_disconnected(context);
+    }
+
+    fn flush_frames(&mut self, now: Timestamp, context: &mut Context) {
+        if let Media::Rtp(session) = &mut self.media {
+            session.flush_packets(now, &mut self.timeline);
+        }
+        self.timeline.flush_partial_frame();
+        self.send_frames(now, context);
     }
 
     /// Sends the frames that a media operation completed, then acts on its `result`.
@@ -229,9 +272,10 @@ impl Call {
             Command::FailTransfer => self.fail_transfer(now, context),
             Command::Close(reason) => self.close(now, context, reason),
             Command::Redirect => drop(self.start_handover(now)),
-            Command::CompleteHandover if !self.has_started => {
-                context.driver.client.start_adoption(now, self.handle)
-            }
+            Command::ClaimLeg { carrier_sequence } if !self.is_handle_released => context
+                .driver
+                .client
+                .claim_leg(now, self.handle, carrier_sequence),
             Command::Cancel
                 if self.is_open() && (!self.has_started || matches!(self.media, Media::None)) =>
             {
@@ -287,11 +331,7 @@ impl Call {
         } else {
             reason
         };
-        if let Media::Rtp(session) = &mut self.media {
-            session.flush_packets(now, &mut self.timeline);
-        }
-        self.timeline.flush_partial_frame();
-        self.send_frames(now, context);
+        self.flush_frames(now, context);
         self.phase = Phase::Closing(reason);
         context.driver.client.close_call(now, self.handle, reason);
     }
@@ -360,6 +400,7 @@ impl Call {
                     }
                 }
                 Some(1..FRAMES_IN_FLIGHT_AT_HANG_UP) => {}
+                Some(..REDIRECT_FRAME_COUNT) if !matches!(self.media, Media::Rtp(_)) => {}
                 Some(_) => self.close(now, context, CloseReason::PlatformFailure),
             }
         }
@@ -436,8 +477,9 @@ impl Call {
         }
     }
 
-    fn notify_started(&mut self, leg_number: u16, carrier_state: Bytes) {
+    fn notify_started(&mut self, now: Timestamp, leg_number: u16, carrier_state: Bytes) {
         self.has_started = true;
+        self.idle_since = now;
         if let Some(credentials) = self.credentials.clone() {
             self.notify_leg(LegEvent::Started(StartedCall {
                 credentials,

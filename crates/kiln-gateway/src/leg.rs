@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
 
 use bytes::Bytes;
 use kiln_client::CallCredentials;
@@ -18,9 +17,6 @@ use crate::twilio::TwilioStream;
 const COMMAND_QUEUE_LENGTH: usize = 4096;
 /// One slot is reserved for `Ended`; each other kind of event is outstanding at most twice.
 const EVENT_QUEUE_LENGTH: usize = 8;
-
-/// The time that a call's previous gateway gets to log its last frames before its leg is fenced.
-pub(crate) const HANDOVER_DELAY: Duration = Duration::from_millis(150);
 
 pub(crate) type LegId = u64;
 
@@ -46,7 +42,7 @@ pub(crate) enum CallSource {
         caller_number: String,
     },
     Adopted(CallCredentials),
-    /// A call that another gateway still serves. It is adopted at `CompleteHandover`.
+    /// A SIP call of another gateway. Its audio is retained, and it is adopted at `ClaimLeg`.
     Handover(CallCredentials),
 }
 
@@ -60,7 +56,10 @@ pub(crate) enum Command {
     StartTransfer,
     FailTransfer,
     Close(CloseReason),
-    CompleteHandover,
+    /// See [`kiln_client::Client::claim_leg`].
+    ClaimLeg {
+        carrier_sequence: u32,
+    },
     /// Abandons a call that is not yet carrying audio.
     Cancel,
     /// Closes a Twilio stream and leaves the call open, so that Twilio follows the redirect.
@@ -201,6 +200,10 @@ impl Leg {
                 LegEvent::StateSaved | LegEvent::TransferRequested(_) => {}
             }
         }
+    }
+
+    pub async fn wait_until_ended(&mut self) {
+        while !matches!(self.next_event().await, LegEvent::Ended(_)) {}
     }
 
     pub async fn save_state(&self, state: &CarrierState) {

@@ -90,6 +90,9 @@ impl<Id: Copy + Eq> Client<Id> {
         for control in downlink.controls.iter().filter(is_ending) {
             self.handle_control(now, connection_index, control);
         }
+        for query in &downlink.leg_queries {
+            self.answer_leg_query(now, connection_index, query);
+        }
         for adoption in downlink.adoptions.iter().filter(|_| !is_backlog) {
             self.push_event(ClientEvent::AdoptionRequested {
                 credentials: copy_credentials(adoption.call_id, &adoption.resume_token),
@@ -213,6 +216,7 @@ impl<Id: Copy + Eq> Client<Id> {
     fn handle_opened(&mut self, now: Timestamp, handle: CallHandle, route: Route, opened: &Opened) {
         let credentials = copy_credentials(opened.call_id, &opened.resume_token);
         self.calls[handle.index()].identity = Identity::Admitted(credentials.clone());
+        self.admitted_calls.insert((opened.call_id, handle));
         self.push_event(ClientEvent::Opened {
             call: handle,
             credentials,

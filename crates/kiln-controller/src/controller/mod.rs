@@ -3,6 +3,7 @@
 mod handover;
 mod host;
 mod ingest;
+mod legs;
 mod status;
 mod table;
 mod takeover;
@@ -22,6 +23,7 @@ use slab::Slab;
 
 use self::handover::{Drain, SCAN_INTERVAL};
 use self::ingest::FrameGroups;
+use self::legs::LegClaims;
 use self::status::Metrics;
 use self::table::CallTable;
 use self::takeover::AdoptedLog;
@@ -57,6 +59,7 @@ pub struct Controller {
     adoption_deadlines: BTreeMap<usize, Timestamp>,
     /// Indexes of the calls whose term has started and whose records are not decoded yet.
     restoration_queue: VecDeque<usize>,
+    leg_claims: LegClaims,
     drain: Option<Drain>,
     drain_timeout: Duration,
     next_scan_at: Timestamp,
@@ -96,6 +99,7 @@ impl Controller {
             admission: Admission::new(settings.admission),
             adoption_deadlines: BTreeMap::new(),
             restoration_queue: VecDeque::new(),
+            leg_claims: LegClaims::default(),
             drain: None,
             drain_timeout: Duration::from_millis(settings.process.drain_timeout_ms),
             next_scan_at: now,
@@ -123,9 +127,14 @@ impl Controller {
     pub fn handle_accepted(&mut self, connection: ConnectionId, hello: &Hello, now: Timestamp) {
         match Service::try_from(hello.service) {
             Ok(Service::Ingest) => {
-                let client = ClientConnection::new(connection, hello.role() == Role::Gateway, now);
-                self.client_indexes
-                    .insert(connection, self.clients.insert(client));
+                let is_gateway = hello.role() == Role::Gateway;
+                let client_index = self
+                    .clients
+                    .insert(ClientConnection::new(connection, is_gateway, now));
+                self.client_indexes.insert(connection, client_index);
+                if is_gateway {
+                    self.handle_gateway_connected(client_index, now);
+                }
             }
             Ok(Service::Worker) => self
                 .scheduler
@@ -186,6 +195,9 @@ impl Controller {
                     return;
                 };
                 let client = self.clients.remove(client_index);
+                if client.is_gateway {
+                    self.leg_claims.record_connectivity_change(now);
+                }
                 for index in client.list_call_indexes() {
                     let hosted = &mut self.calls[index];
                     (hosted.route, hosted.detached_clock_us) = (None, client.clock_us);
@@ -219,6 +231,7 @@ impl Controller {
             self.advance_adoptions();
             self.advance_drain();
         }
+        self.advance_leg_claims();
         self.advance_restorations();
         self.writer.handle_timeout(now);
         self.deliver_log_events();
@@ -257,6 +270,7 @@ impl Controller {
                     self.metrics.calls_fenced += 1;
                     self.remove_call(handle.index());
                 }
+                WriterEvent::LegProposed { handle } => self.start_leg_query(handle.index()),
                 WriterEvent::TakenOver {
                     handle,
                     term,

@@ -24,7 +24,11 @@ const RECORDS_PER_RESTORATION: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Takeover {
-    started_at: Timestamp,
+    pub started_at: Timestamp,
+    /// From the `Resume`.
+    pub carrier_sequence: Option<u32>,
+    /// The id of the latest `LegQuery`, or 0.
+    pub leg_query_id: u64,
     /// The resuming client's position; `None` for an orphan.
     played: Option<PlayoutPosition>,
     /// The client is a replacement gateway, which needs the carrier state.
@@ -73,6 +77,7 @@ impl Controller {
                 frame_count: resume.played_frame_count,
             }),
             is_replacement: resume.leg.is_none(),
+            carrier_sequence: resume.carrier_sequence,
             ..Takeover::default()
         };
         let handle = self

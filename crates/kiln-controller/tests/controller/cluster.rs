@@ -56,6 +56,7 @@ pub struct Client {
     pub frames: Vec<AgentFrame>,
     pub adoptions: Vec<Adopt>,
     pub free_call_count: u32,
+    pub downlinks: Vec<Downlink>,
 }
 
 pub struct Cluster {
@@ -256,6 +257,7 @@ impl Cluster {
             Endpoint::Client(index) => {
                 let (client, downlink) =
                     (&mut self.clients[index], Downlink::decode(payload).unwrap());
+                client.downlinks.push(downlink.clone());
                 let controls = downlink
                     .controls
                     .into_iter()
@@ -376,6 +378,7 @@ impl Cluster {
             frames: Vec::new(),
             adoptions: Vec::new(),
             free_call_count: 0,
+            downlinks: Vec::new(),
         });
         client
     }

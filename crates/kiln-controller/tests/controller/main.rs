@@ -4,4 +4,5 @@ mod admission;
 mod cluster;
 mod handover;
 mod ingest;
+mod legs;
 mod takeover;

@@ -67,6 +67,11 @@ impl Dialog {
         self.local_sequence += 100 * attempt;
     }
 
+    /// The CSeq of our latest request.
+    pub fn local_sequence(&self) -> u32 {
+        self.local_sequence
+    }
+
     /// Records the CSeq of `request`. Returns false if the request is out of order.
     pub fn accept_sequence(&mut self, request: &Request) -> bool {
         let sequence = request

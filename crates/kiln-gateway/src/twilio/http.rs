@@ -24,7 +24,7 @@ use super::signature::verify_signature;
 use super::socket::Socket;
 use super::webhook::{Form, Webhooks};
 use super::{TwilioStream, twiml};
-use crate::leg::{HANDOVER_DELAY, MediaLink};
+use crate::leg::MediaLink;
 use crate::signalling::{HANDSHAKE_TIMEOUT, start_tcp_listener};
 use crate::{TwilioSettings, tls};
 
@@ -159,11 +159,6 @@ impl Server {
             &format!("{}{path_and_query}", self.get_base_url(&head.headers)?),
             &form.0,
         )?;
-        if head.uri.path() != "/twilio/voice" {
-            // The call's previous gateway may be alive, with frames in flight. hyper drops this
-            // future when the client leaves, so an abandoned request does not take back a call.
-            tokio::time::sleep(HANDOVER_DELAY).await;
-        }
         if self.link.is_unavailable() {
             return Err(StatusCode::SERVICE_UNAVAILABLE);
         }

@@ -83,10 +83,7 @@ impl Webhooks {
         form: &Form,
         stream_url: &str,
     ) -> String {
-        let mut leg = self
-            .link
-            .start_leg(CallSource::Adopted(credentials.clone()))
-            .await;
+        let mut leg = self.adopt_call(&credentials).await;
         if form.has_caller_hung_up() {
             leg.send_command(Command::Close(CloseReason::CallerHungUp))
                 .await;
@@ -114,10 +111,7 @@ impl Webhooks {
         form: &Form,
         stream_url: &str,
     ) -> String {
-        let mut leg = self
-            .link
-            .start_leg(CallSource::Adopted(credentials.clone()))
-            .await;
+        let mut leg = self.adopt_call(&credentials).await;
         if matches!(
             form.get_field("DialCallStatus"),
             Some("completed" | "answered")
@@ -158,10 +152,16 @@ impl Webhooks {
         }
     }
 
+    async fn adopt_call(&self, credentials: &CallCredentials) -> Leg {
+        self.link
+            .start_leg(CallSource::Adopted(credentials.clone()))
+            .await
+    }
+
     /// Returns the TwiML for a stream, and starts the task that waits for that stream.
     fn connect_stream(
         self: Arc<Self>,
-        leg: Leg,
+        mut leg: Leg,
         credentials: CallCredentials,
         stream_url: &str,
     ) -> String {
@@ -178,8 +178,12 @@ impl Webhooks {
             },
         );
         tokio::spawn(async move {
-            let result = timeout(STREAM_TIMEOUT, stream_receiver).await;
-            if let Ok(Ok(stream)) = result {
+            // If the leg ends first, the stream finds no pending call and claims a leg itself.
+            let stream = tokio::select! {
+                result = timeout(STREAM_TIMEOUT, stream_receiver) => result.ok().and_then(Result::ok),
+                () = leg.wait_until_ended() => None,
+            };
+            if let Some(stream) = stream {
                 return self.control_call(leg, stream).await;
             }
             self.lock_pending_calls()
@@ -241,8 +245,7 @@ fn build_new_source(caller_number: &str) -> Option<CallSource> {
 async fn hold_during_dial(mut leg: Leg, reason: CloseReason) {
     if reason == CloseReason::Transferred {
         leg.send_command(Command::StartTransfer).await;
-        let end_of_leg = async { while !matches!(leg.next_event().await, LegEvent::Ended(_)) {} };
-        if timeout(twiml::DIAL_TIMEOUT + DIAL_MARGIN, end_of_leg)
+        if timeout(twiml::DIAL_TIMEOUT + DIAL_MARGIN, leg.wait_until_ended())
             .await
             .is_ok()
         {

@@ -26,6 +26,9 @@ pub struct ControllerState {
     pub close_reason: Option<CloseReason>,
     pub transfer_failure_count: usize,
     pub carrier_state: Bytes,
+    /// New legs do not wait for the owner, as if its gateway had failed.
+    ignores_owner: bool,
+    pub leg_query_count: u64,
     leg: u32,
     owner: Option<(ConnectionId, u32)>,
     /// Each gateway's connection, name and pending batch.
@@ -63,6 +66,7 @@ impl ControllerState {
     }
 
     pub fn request_adoption(&mut self, gateway_name: &str) {
+        self.ignores_owner = true;
         let (_, _, downlink) = self
             .gateways
             .iter_mut()
@@ -156,6 +160,24 @@ impl ControllerState {
             }
             Request::Resume(resume) if resume.leg.is_some_and(|leg| leg < self.leg) => {
                 return Err(RefusalReason::Superseded);
+            }
+            Request::Resume(resume)
+                if resume.leg.is_none() && self.owner.is_some() && !self.ignores_owner =>
+            {
+                self.leg_query_count += 1;
+                let (connection, _) = self.owner.unwrap();
+                let query = LegQuery {
+                    query_id: self.leg_query_count,
+                    call_id: CALL_ID,
+                    carrier_sequence: resume.carrier_sequence,
+                    claimant_stream: (route.0 == connection).then_some(route.1),
+                };
+                self.find_downlink(connection)
+                    .unwrap()
+                    .leg_queries
+                    .push(query);
+                // A gateway that has a stream always objects.
+                return Err(RefusalReason::Unavailable);
             }
             Request::Resume(resume) => {
                 self.release_owner(false);

@@ -109,6 +109,7 @@ pub enum Claim {
         resume_counter: u32,
     },
     /// A replacement client gets a leg above all earlier ones. Leg numbers may be skipped.
+    /// Each attempt waits for a confirmation: see [`WriterEvent::LegProposed`].
     NewLeg {
         /// The call's resume token.
         token: Bytes,
@@ -154,6 +155,12 @@ pub enum WriterEvent {
     /// Another writer has a higher term. This is final; entries that were not reported as durable
     /// may or may not be in the log.
     Fenced {
+        /// The call.
+        handle: CallHandle,
+    },
+    /// A [`Claim::NewLeg`] has chosen its leg number, and waits for `confirm_new_leg`. However late
+    /// that is, the claim cannot supersede a leg that is requested after this event.
+    LegProposed {
         /// The call.
         handle: CallHandle,
     },

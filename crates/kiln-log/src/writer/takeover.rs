@@ -2,6 +2,7 @@
 //!
 //! 1. **Probe** a quorum for the call's origin, term and client claim. It changes nothing, so a
 //!    wrong token, a stale resume or a false orphan report does not disturb the owner.
+//!    The claim of a new leg then waits until the controller confirms it.
 //! 2. **Fence** a quorum with a higher term, and choose the best log among the replies.
 //! 3. **Start** the term on a quorum, while reading the records from the replica with the best log.
 //!    A replica that lacks part of that log copies it from a peer.
@@ -29,6 +30,8 @@ const START_TIMEOUT: Duration = Duration::from_millis(1500);
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     Probe,
+    /// A new leg waits for `confirm_new_leg`.
+    Confirmation,
     Fence {
         term: u32,
         claim: Option<ClientClaim>,
@@ -44,7 +47,7 @@ enum Reply {
     NotRequested,
     Awaited,
     Unknown,
-    Probed,
+    Probed { leg: u32 },
     Granted(LogVersion),
 }
 
@@ -97,6 +100,19 @@ impl Takeover {
         }
     }
 
+    /// Chooses leg `n` only if a quorum already has leg `n - 1`. Any leg that is requested later is
+    /// then at least `n`, so the replicas refuse this claim if it is delayed past that one.
+    fn choose_new_leg(&self) -> u32 {
+        let legs = self.replies.map(|reply| match reply {
+            Reply::Probed { leg } => leg,
+            _ => 0,
+        });
+        let highest_leg = legs.into_iter().max().unwrap_or(0);
+        let holder_count = legs.iter().filter(|leg| **leg == highest_leg).count();
+        // Without a quorum of holders, the fence wins that leg or copies it for the next attempt.
+        highest_leg.saturating_add((holder_count > REPLICA_COUNT / 2).into())
+    }
+
     fn build_fence_phase(&mut self) -> Phase {
         let claim = match self.claim {
             Claim::Resume {
@@ -107,13 +123,10 @@ impl Takeover {
                 leg,
                 resume_counter,
             }),
-            Claim::NewLeg { .. } => {
-                self.highest_leg = self.highest_leg.saturating_add(1);
-                Some(ClientClaim {
-                    leg: self.highest_leg,
-                    resume_counter: 0,
-                })
-            }
+            Claim::NewLeg { .. } => Some(ClientClaim {
+                leg: self.leg,
+                resume_counter: 0,
+            }),
             Claim::Orphan => None,
         };
         self.leg = claim.map_or(self.highest_leg, |claim| claim.leg);
@@ -154,6 +167,20 @@ impl Writer {
         key.handle
     }
 
+    /// Continues a takeover after its [`WriterEvent::LegProposed`].
+    pub fn confirm_new_leg(&mut self, handle: CallHandle) {
+        if let Some(Call {
+            key,
+            takeover: Some(takeover),
+            ..
+        }) = self.calls.get_mut(handle.index())
+            && takeover.phase == Phase::Confirmation
+        {
+            let (key, phase) = (*key, takeover.build_fence_phase());
+            self.enter_phase(key, phase, Timestamp::MAX);
+        }
+    }
+
     pub(super) fn handle_fence_reply(
         &mut self,
         slot: usize,
@@ -189,7 +216,9 @@ impl Writer {
                 return Ok(());
             }
             (FenceOutcome::Unknown, Phase::Probe) => Reply::Unknown,
-            (_, Phase::Probe) => Reply::Probed,
+            (_, Phase::Probe) => Reply::Probed {
+                leg: reply.claim.leg,
+            },
             (FenceOutcome::Granted, _) => Reply::Granted(reply.version),
             // The replica has begun to recover the call; the next tick asks again.
             (FenceOutcome::Recovering | FenceOutcome::Unknown, _) => Reply::NotRequested,
@@ -234,7 +263,7 @@ impl Writer {
         let replies = takeover.replies;
         let probe_count = replies
             .iter()
-            .filter(|reply| matches!(reply, Reply::Probed | Reply::Unknown))
+            .filter(|reply| matches!(reply, Reply::Probed { .. } | Reply::Unknown))
             .count();
         match (takeover.phase, takeover.origin) {
             (Phase::Probe, _) if replies == [Reply::Unknown; REPLICA_COUNT] => {
@@ -246,8 +275,14 @@ impl Writer {
                     && now < takeover.phase_deadline;
                 if probe_count == REPLICA_COUNT || (probe_count > REPLICA_COUNT / 2 && !awaits_all)
                 {
-                    let phase = takeover.build_fence_phase();
-                    self.enter_phase(key, phase, Timestamp::MAX);
+                    if let Claim::NewLeg { .. } = takeover.claim {
+                        takeover.leg = takeover.choose_new_leg();
+                        let key = self.enter_phase(key, Phase::Confirmation, Timestamp::MAX);
+                        self.emit_event(key, WriterEvent::LegProposed { handle: key.handle });
+                    } else {
+                        let phase = takeover.build_fence_phase();
+                        self.enter_phase(key, phase, Timestamp::MAX);
+                    }
                 }
             }
             (Phase::Fence { term, .. }, Some(origin)) => {

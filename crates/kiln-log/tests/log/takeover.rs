@@ -67,6 +67,34 @@ fn new_leg_excludes_older_legs() {
 }
 
 #[test]
+fn delayed_leg_claim_does_not_supersede_a_later_leg() {
+    let mut cluster = Cluster::start(3);
+    let (_, call_id) = cluster.start_call(100);
+    let claim = Claim::NewLeg {
+        token: cluster.histories[&call_id].resume_token.clone(),
+    };
+    cluster.defers_leg_confirmations = true;
+    let (node, handle) = cluster.start_takeover(WRITERS[2], call_id, claim.clone());
+    cluster.wait_until(100, |cluster| cluster.leg_proposal_count == 1);
+    cluster.defers_leg_confirmations = false;
+    let owner = cluster.take_over(WRITERS[1], call_id, claim).unwrap();
+
+    cluster.defers_leg_confirmations = true;
+    cluster
+        .writers
+        .get_mut(&node)
+        .unwrap()
+        .confirm_new_leg(handle);
+    cluster.stream_entries(&[owner], 1000);
+    assert_eq!(cluster.leg_proposal_count, 3);
+    assert_eq!(
+        cluster.owners[&owner].state,
+        OwnerState::Owning { term: 2, leg: 1 }
+    );
+    cluster.finish_call(owner);
+}
+
+#[test]
 fn takeover_reports_unknown_closed_and_unavailable_calls() {
     let mut cluster = Cluster::start(4);
     let (owner, call_id) = cluster.start_call(100);

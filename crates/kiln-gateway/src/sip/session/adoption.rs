@@ -5,17 +5,17 @@ use std::time::Duration;
 
 use kiln_client::CallCredentials;
 use kiln_protocol::CallId;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::{Input, Session, SessionState, is_success};
-use crate::leg::{CallSource, CarrierState, Command, HANDOVER_DELAY, Leg};
+use crate::leg::{CallSource, CarrierState, Command, Leg};
 use crate::sip::server::{DialogQueue, SipServer};
 
 /// Allows three transmissions of the re-INVITE, and ends before the draining gateway's next attempt.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(1800);
 
 /// Takes over a failed gateway's call. The log decides between competing gateways, so the fence
-/// comes before the re-INVITE.
+/// comes before the re-INVITE. If that gateway is still running, it refuses the claim.
 pub(in crate::sip) async fn adopt_call(
     server: Arc<SipServer>,
     queue: DialogQueue,
@@ -24,8 +24,12 @@ pub(in crate::sip) async fn adopt_call(
 ) {
     let mut leg = server
         .link
-        .start_leg(CallSource::Adopted(credentials))
+        .start_leg(CallSource::Handover(credentials))
         .await;
+    leg.send_command(Command::ClaimLeg {
+        carrier_sequence: 0,
+    })
+    .await;
     let Ok(call) = leg.wait_until_started().await else {
         return;
     };
@@ -34,10 +38,8 @@ pub(in crate::sip) async fn adopt_call(
         state = *logged_state;
     }
     state.dialog.start_leg(call.leg_number);
-    offer_session(server, queue, leg, call.credentials.call_id, state)
-        .await
-        .run()
-        .await;
+    let session = offer_session(server, queue, leg, call.credentials.call_id, state).await;
+    run_adopted_session(session).await;
 }
 
 /// Takes over a draining gateway's call. The re-INVITE comes first and this gateway retains the
@@ -70,8 +72,16 @@ pub(in crate::sip) async fn receive_handover(
         return;
     };
     session.handle_reinvite_response(Some(&response)).await;
-    sleep(HANDOVER_DELAY).await;
-    session.leg.send_command(Command::CompleteHandover).await;
+    run_adopted_session(session).await;
+}
+
+/// Claims the leg with the CSeq of the re-INVITE, which orders the gateways as the carrier does.
+async fn run_adopted_session(session: Session) {
+    let carrier_sequence = session.state.dialog.local_sequence();
+    session
+        .leg
+        .send_command(Command::ClaimLeg { carrier_sequence })
+        .await;
     session.run().await;
 }
 

@@ -1,0 +1,67 @@
+//! Answers the query that precedes each new leg. A leg ends only when its client has let it go.
+
+use kiln_protocol::Timestamp;
+use kiln_protocol::ingest::{LegAnswer, LegQuery, RefusalReason};
+use smallvec::SmallVec;
+
+use super::Client;
+use crate::call::State;
+use crate::{CallHandle, ClientEvent};
+
+impl<Id: Copy + Eq> Client<Id> {
+    pub(super) fn answer_leg_query(
+        &mut self,
+        now: Timestamp,
+        connection_index: usize,
+        query: &LegQuery,
+    ) {
+        let claimant = query
+            .claimant_stream
+            .and_then(|stream| self.connections[connection_index].get_call(stream));
+        let handles: SmallVec<[CallHandle; 2]> = self
+            .admitted_calls
+            .range((query.call_id, CallHandle(0))..=(query.call_id, CallHandle(u32::MAX)))
+            .map(|(_, handle)| *handle)
+            .filter(|handle| Some(*handle) != claimant)
+            .collect();
+        let objection = handles
+            .into_iter()
+            .filter_map(|handle| self.handle_competing_claim(now, handle, query.carrier_sequence))
+            .max_by_key(|reason| *reason == RefusalReason::Superseded);
+        self.connections[connection_index].push_leg_answer(LegAnswer {
+            query_id: query.query_id,
+            objection: objection.map(Into::into),
+        });
+    }
+
+    /// Returns the call's objection to another client's claim of a new leg.
+    fn handle_competing_claim(
+        &mut self,
+        now: Timestamp,
+        handle: CallHandle,
+        carrier_sequence: Option<u32>,
+    ) -> Option<RefusalReason> {
+        let call = &mut self.calls[handle.index()];
+        let is_older_claim =
+            carrier_sequence.is_some_and(|sequence| sequence <= call.carrier_sequence.unwrap_or(0));
+        match (&mut call.state, call.leg) {
+            (State::Ended, _) => None,
+            (_, Some(_)) if is_older_claim => Some(RefusalReason::Superseded),
+            (state, Some(_)) => {
+                if let State::Backoff { retry_at } = state {
+                    // The query shows that the log has a quorum.
+                    *retry_at = now;
+                }
+                self.push_event(ClientEvent::LegRequested { call: handle });
+                Some(RefusalReason::Unavailable)
+            }
+            // The log may have granted this request. Random backoffs order the two claimants.
+            (State::Requested(_), None) => Some(RefusalReason::Unavailable),
+            (_, None) => {
+                let has_earlier_frames = is_older_claim && carrier_sequence != Some(0);
+                (!call.unacknowledged_frames.is_empty() && !has_earlier_frames)
+                    .then_some(RefusalReason::Unavailable)
+            }
+        }
+    }
+}

@@ -1,0 +1,308 @@
+//! Competing legs, with real ingest clients as the gateways.
+
+use std::time::Duration;
+
+use kiln_client::{CallCredentials, CallHandle, CallOutcome, ClientEvent, ClientSettings};
+use kiln_protocol::frame::SILENCE;
+use kiln_protocol::ingest::Uplink;
+use kiln_protocol::node::Role;
+
+use crate::cluster::Cluster;
+
+/// A gateway with at most one call.
+struct Gateway {
+    client: kiln_client::Client<usize>,
+    connections: Vec<usize>,
+    call: Option<CallHandle>,
+    /// The carrier sends this gateway a frame every 20 ms.
+    has_media: bool,
+    is_sending_blocked: bool,
+    is_receiving_blocked: bool,
+    blocked_uplinks: Vec<(usize, Uplink)>,
+    sent_count: u32,
+    acknowledged_count: u32,
+    leg: Option<u16>,
+    outcome: Option<CallOutcome>,
+}
+
+struct Harness {
+    cluster: Cluster,
+    gateways: [Gateway; 3],
+    credentials: Option<CallCredentials>,
+    step_count: u32,
+}
+
+impl Harness {
+    /// Gateway 0 has a call with media.
+    fn start() -> Self {
+        let settings = ClientSettings {
+            resume_timeout: Duration::from_secs(600),
+            ..Default::default()
+        };
+        let mut harness = Self {
+            cluster: Cluster::start(10),
+            gateways: [0, 1, 2].map(|seed| Gateway {
+                client: kiln_client::Client::new(settings.clone(), seed),
+                connections: Vec::new(),
+                call: None,
+                has_media: false,
+                is_sending_blocked: false,
+                is_receiving_blocked: false,
+                blocked_uplinks: Vec::new(),
+                sent_count: 0,
+                acknowledged_count: 0,
+                leg: None,
+                outcome: None,
+            }),
+            credentials: None,
+            step_count: 0,
+        };
+        (0..3).for_each(|index| harness.connect_gateway(index));
+        harness.run_for(100);
+        let gateway = &mut harness.gateways[0];
+        gateway.call = Some(
+            gateway
+                .client
+                .open_call(harness.cluster.now, "+15550100", 0),
+        );
+        gateway.has_media = true;
+        harness.run_for(500);
+        harness
+    }
+
+    fn connect_gateway(&mut self, index: usize) {
+        for controller_index in 0..2 {
+            let connection = self.cluster.connect_client(controller_index, Role::Gateway);
+            // The client sends its own heartbeats.
+            self.cluster.clients[connection].is_paused = true;
+            let gateway = &mut self.gateways[index];
+            gateway
+                .client
+                .handle_connected(self.cluster.now, connection, 0);
+            gateway.connections.push(connection);
+        }
+    }
+
+    fn disconnect_gateway(&mut self, index: usize) {
+        let gateway = &mut self.gateways[index];
+        gateway.blocked_uplinks.clear();
+        for connection in gateway.connections.drain(..) {
+            self.cluster.disconnect_client(connection);
+            gateway
+                .client
+                .handle_disconnected(self.cluster.now, connection);
+        }
+    }
+
+    fn claim_leg(&mut self, index: usize, carrier_sequence: Option<u32>) {
+        let (now, client) = (self.cluster.now, &mut self.gateways[index].client);
+        let credentials = self.credentials.clone().unwrap();
+        self.gateways[index].call = Some(match carrier_sequence {
+            None => client.adopt_call(now, credentials),
+            Some(sequence) => {
+                let call = client.prepare_adoption(now, credentials);
+                client.claim_leg(now, call, sequence);
+                call
+            }
+        });
+    }
+
+    /// Advances by 4 ms.
+    fn run_step(&mut self) {
+        self.cluster.advance_time(4);
+        self.step_count += 1;
+        let now = self.cluster.now;
+        for gateway in &mut self.gateways {
+            let client = &mut gateway.client;
+            for &connection in gateway
+                .connections
+                .iter()
+                .filter(|_| !gateway.is_receiving_blocked)
+            {
+                for downlink in self.cluster.clients[connection].downlinks.drain(..) {
+                    client.handle_downlink(now, connection, &downlink).unwrap();
+                }
+            }
+            if let Some(call) = gateway.call
+                && gateway.has_media
+                && self.step_count.is_multiple_of(5)
+            {
+                client.send_frame(now, call, &SILENCE);
+                gateway.sent_count += 1;
+            }
+            client.handle_timeout(now);
+            while let Some(event) = client.poll_event(now) {
+                match event {
+                    ClientEvent::Opened { credentials, .. } => self.credentials = Some(credentials),
+                    ClientEvent::Adopted { leg, .. } => gateway.leg = Some(leg),
+                    ClientEvent::Acknowledged { frame_count, .. } => {
+                        gateway.acknowledged_count = frame_count
+                    }
+                    ClientEvent::LegRequested { call }
+                        if !gateway.has_media
+                            && gateway.acknowledged_count == gateway.sent_count =>
+                    {
+                        client.abandon_call(call)
+                    }
+                    ClientEvent::Ended { outcome, .. } => {
+                        (gateway.call, gateway.outcome) = (None, Some(outcome))
+                    }
+                    _ => {}
+                }
+            }
+            gateway
+                .blocked_uplinks
+                .extend(std::iter::from_fn(|| client.poll_uplink(now)));
+            if !gateway.is_sending_blocked {
+                for (connection, uplink) in gateway.blocked_uplinks.drain(..) {
+                    self.cluster.send_uplink(connection, uplink);
+                }
+            }
+        }
+    }
+
+    fn run_for(&mut self, duration_ms: u64) {
+        (0..duration_ms / 4).for_each(|_| self.run_step());
+    }
+
+    /// Returns the time until the gateway had a leg.
+    #[track_caller]
+    fn wait_for_leg(&mut self, index: usize) -> Duration {
+        let start = self.cluster.now;
+        while self.gateways[index].leg.is_none() {
+            assert!(
+                self.cluster.now - start < Duration::from_secs(5),
+                "gateway {index} has no leg after 5 s"
+            );
+            self.run_step();
+        }
+        self.cluster.now - start
+    }
+
+    #[track_caller]
+    fn assert_all_frames_logged(&mut self, index: usize, expected_outcome: Option<CallOutcome>) {
+        self.gateways[index].has_media = false;
+        self.run_for(200);
+        let gateway = &self.gateways[index];
+        assert!(gateway.sent_count > 0);
+        assert_eq!(
+            (gateway.acknowledged_count, gateway.outcome),
+            (gateway.sent_count, expected_outcome)
+        );
+    }
+}
+
+#[test]
+fn delayed_leg_request_does_not_supersede_the_gateway_that_has_the_media() {
+    let mut harness = Harness::start();
+    harness.gateways[0].has_media = false;
+    harness.gateways[1].is_sending_blocked = true;
+    harness.claim_leg(1, None);
+    harness.run_for(1000);
+    harness.claim_leg(2, None);
+    harness.wait_for_leg(2);
+    harness.gateways[2].has_media = true;
+    harness.run_for(200);
+    harness.gateways[1].is_sending_blocked = false;
+    harness.run_for(2000);
+    let delayed = &mut harness.gateways[1];
+    assert_eq!(delayed.leg, None);
+    delayed.client.abandon_call(delayed.call.unwrap());
+    harness.run_for(100);
+    harness.assert_all_frames_logged(2, None);
+}
+
+#[test]
+fn adoption_is_refused_while_the_gateway_is_running() {
+    for resets_connections in [false, true] {
+        let mut harness = Harness::start();
+        harness.gateways[0].is_sending_blocked = true;
+        harness.run_for(800);
+        harness.gateways[0].is_sending_blocked = false;
+        harness.claim_leg(1, Some(0));
+        if resets_connections {
+            harness.disconnect_gateway(0);
+            harness.run_for(120);
+            harness.connect_gateway(0);
+        }
+        harness.run_for(1000);
+        harness.assert_all_frames_logged(0, None);
+        assert_eq!(harness.gateways[1].outcome, Some(CallOutcome::Superseded));
+    }
+}
+
+#[test]
+fn redirect_at_the_end_of_an_outage_waits_for_the_retained_frames() {
+    for outage_ms in [3000, 12_000, 21_000] {
+        let mut harness = Harness::start();
+        harness.cluster.stalled_disk_count = 2;
+        harness.run_for(outage_ms);
+        harness.gateways[0].has_media = false;
+        harness.claim_leg(1, None);
+        harness.run_for(300);
+        harness.cluster.stalled_disk_count = 0;
+        harness.wait_for_leg(1);
+        harness.assert_all_frames_logged(0, Some(CallOutcome::Abandoned));
+    }
+}
+
+#[test]
+fn handovers_during_an_outage_get_their_legs_in_the_order_of_the_audio() {
+    let mut harness = Harness::start();
+    harness.cluster.stalled_disk_count = 2;
+    for index in [1, 2] {
+        harness.gateways[index - 1].has_media = false;
+        harness.gateways[index].has_media = true;
+        harness.claim_leg(index, Some(100 * index as u32));
+        harness.run_for(1000);
+    }
+    harness.cluster.stalled_disk_count = 0;
+    harness.wait_for_leg(2);
+    assert_eq!(
+        [1, 2].map(|index| harness.gateways[index].leg),
+        [Some(1), Some(2)]
+    );
+    harness.assert_all_frames_logged(0, Some(CallOutcome::Abandoned));
+    harness.assert_all_frames_logged(1, Some(CallOutcome::Abandoned));
+    harness.assert_all_frames_logged(2, None);
+}
+
+#[test]
+fn simultaneous_adoptions_start_one_leg() {
+    let mut harness = Harness::start();
+    harness.disconnect_gateway(0);
+    for index in [1, 2] {
+        harness.claim_leg(index, Some(0));
+    }
+    harness.run_for(2000);
+    let results =
+        [1, 2].map(|index| (harness.gateways[index].leg, harness.gateways[index].outcome));
+    assert!(
+        results.contains(&(Some(1), None))
+            && results.contains(&(None, Some(CallOutcome::Superseded))),
+        "{results:?}"
+    );
+}
+
+#[test]
+fn failed_gateway_delays_a_new_leg_by_at_most_its_timeout() {
+    type Fault = fn(&mut Harness);
+    let cases: [(Fault, u64); 3] = [
+        (|harness| harness.disconnect_gateway(0), 200),
+        (|harness| harness.gateways[0].is_sending_blocked = true, 500),
+        (
+            |harness| harness.gateways[0].is_receiving_blocked = true,
+            1500,
+        ),
+    ];
+    for (fail_gateway, timeout_ms) in cases {
+        let mut harness = Harness::start();
+        fail_gateway(&mut harness);
+        harness.claim_leg(1, None);
+        let elapsed = harness.wait_for_leg(1);
+        assert!(
+            elapsed <= Duration::from_millis(timeout_ms + 50),
+            "{elapsed:?}"
+        );
+    }
+}
