@@ -1,6 +1,5 @@
 """Runs a local cluster with the binary in `KILN_BIN`."""
 
-import fcntl
 import json
 import os
 import re
@@ -85,10 +84,7 @@ class Cluster:
 def start_cluster(directory: Path, *settings: str) -> Iterator[Cluster]:
     overrides = [f"--set={setting}" for setting in settings]
     try:
-        # Clusters that start at the same time can choose the same free ports.
-        with Path(__file__).open() as lock_file:
-            fcntl.flock(lock_file, fcntl.LOCK_EX)
-            run_kiln(directory, "cluster", "up", "--calls=10", *overrides)
+        run_kiln(directory, "cluster", "up", "--calls=10", *overrides)
         yield Cluster(directory)
     finally:
         run_kiln(directory, "cluster", "down")

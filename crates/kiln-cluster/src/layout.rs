@@ -1,28 +1,22 @@
-//! Sizes a cluster for one machine and finds free ports for it.
+//! Sizes a cluster for one machine.
 
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use kiln_protocol::ZONE_COUNT;
 use kiln_protocol::node::Stage;
-use rand::seq::SliceRandom;
 use serde::Deserialize;
 
 use crate::config::{get_default_first_port, parse_table};
-use crate::topology::{
-    MAX_CONTROLLERS_PER_HOST, MAX_GATEWAYS_PER_HOST, MAX_LOGS_PER_HOST, PORTS_PER_HOST,
-    RESERVATION_PORT_OFFSET,
-};
-use crate::{ClusterFile, Fault, Host, Override};
+use crate::topology::{MAX_CONTROLLERS_PER_HOST, MAX_GATEWAYS_PER_HOST, MAX_LOGS_PER_HOST};
+use crate::{ClusterFile, Fault, Host, Override, PortReservation};
 
 const MAX_LOCAL_CALLS: u32 = 200_000;
 // Each leaves room for the calls of a lost zone. `docs/performance.md` has the measurements.
 const CALLS_PER_CONTROLLER: u32 = 2_300;
 const CALLS_PER_GATEWAY: u32 = 700;
 const CALLS_PER_LOG_GROUP: u32 = 14_000;
-/// Below the RTP and ephemeral ports, so that no other socket takes a restarting node's port.
-const PORT_RANGE: std::ops::Range<u16> = 2_000..10_000;
 
 /// What to start on this machine.
 #[derive(Clone, Debug, Default)]
@@ -63,55 +57,6 @@ struct LayoutOverrides {
     layout: Layout,
 }
 
-/// Keeps other local clusters away from a cluster's ports until it is dropped.
-#[derive(Debug)]
-pub struct PortReservation(Vec<TcpListener>);
-
-impl PortReservation {
-    /// Reserves the ports of the loopback `hosts` that no other process has reserved.
-    pub fn reserve_hosts(hosts: &[Host]) -> Self {
-        let hosts = hosts
-            .iter()
-            .filter(|host| host.is_loopback() && host.has_listeners());
-        Self(
-            hosts
-                .filter_map(|host| {
-                    TcpListener::bind((
-                        Ipv4Addr::LOCALHOST,
-                        host.first_port + RESERVATION_PORT_OFFSET,
-                    ))
-                    .ok()
-                })
-                .collect(),
-        )
-    }
-
-    fn reserve_block(&mut self) -> Result<u16> {
-        let mut candidates: Vec<u16> = PORT_RANGE.step_by(PORTS_PER_HOST.into()).collect();
-        candidates.shuffle(&mut rand::rng());
-        let is_free = |port| {
-            TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()
-                && UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).is_ok()
-        };
-        let try_block = |first_port: u16| {
-            let reserved_port = first_port + RESERVATION_PORT_OFFSET;
-            let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, reserved_port)).ok()?;
-            let mut other_ports =
-                (first_port..first_port + PORTS_PER_HOST).filter(|port| *port != reserved_port);
-            other_ports.all(is_free).then_some((first_port, listener))
-        };
-        let (first_port, listener) =
-            candidates
-                .into_iter()
-                .find_map(try_block)
-                .with_context(|| {
-                    format!("no {PORTS_PER_HOST} consecutive ports are free in {PORT_RANGE:?}")
-                })?;
-        self.0.push(listener);
-        Ok(first_port)
-    }
-}
-
 /// Builds the cluster file of a loopback cluster whose processes are labelled with zones and machines.
 pub fn plan_local_cluster(options: &LocalOptions) -> Result<(ClusterFile, PortReservation)> {
     let calls = options.calls;
@@ -133,7 +78,7 @@ pub fn plan_local_cluster(options: &LocalOptions) -> Result<(ClusterFile, PortRe
         .layout;
 
     let mut hosts = plan_hosts(options, &layout)?;
-    let mut reservation = PortReservation(Vec::new());
+    let mut reservation = PortReservation::default();
     for host in hosts.iter_mut().filter(|host| host.has_listeners()) {
         host.first_port = reservation.reserve_block()?;
     }

@@ -112,7 +112,7 @@ impl NodeSpec {
 }
 
 /// A host that is given by name listens on all IPv4 interfaces.
-fn get_listen_ip(address: &str) -> IpAddr {
+pub(crate) fn get_listen_ip(address: &str) -> IpAddr {
     let named = if address == "localhost" {
         Ipv4Addr::LOCALHOST
     } else {

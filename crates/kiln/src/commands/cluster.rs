@@ -48,7 +48,11 @@ enum Command {
         json: bool,
     },
     /// Run the nodes in the foreground, for a service manager
-    Run,
+    Run {
+        /// The parent process has passed its port reservation to this one
+        #[arg(long, hide = true)]
+        inherits_ports: bool,
+    },
     /// Start the nodes that were added to the cluster file and drain the ones that were removed
     Reload,
     /// Drain and restart the nodes one after another, with the current binary and settings
@@ -96,16 +100,17 @@ pub(crate) fn run(
     };
     match command {
         Command::Up(arguments) => {
-            if config.config.is_none() {
-                write_local_config(&arguments)?;
-            }
-            start_in_background(&load_checked()?, host, arguments.no_wait)?;
+            let new_ports = match config.config {
+                None => write_local_config(&arguments)?,
+                Some(_) => None,
+            };
+            start_in_background(&load_checked()?, host, new_ports, arguments.no_wait)?;
         }
         Command::Down => stop_cluster(&ClusterConfig::load_unchecked(config.find_path()?)?, host)?,
         Command::Status { json } => {
             return print_status(&load_cluster(config.find_path()?, host)?, host, json);
         }
-        Command::Run => supervise_nodes(&load_checked()?, host)?,
+        Command::Run { inherits_ports } => supervise_nodes(&load_checked()?, host, inherits_ports)?,
         Command::Reload => {
             let supervisor_pid = find_supervisor(&load_checked()?.config, host)
                 .context("the cluster is not running on this machine")?;
@@ -141,15 +146,16 @@ fn load_cluster(path: &Path, host: Option<&str>) -> Result<Cluster> {
     Ok(cluster)
 }
 
-/// Writes the local cluster file. An existing one is kept unless the arguments describe another cluster.
-fn write_local_config(arguments: &UpArguments) -> Result<()> {
+/// Writes the local cluster file and returns the reservation of its ports. An existing file is kept
+/// unless the arguments describe another cluster.
+fn write_local_config(arguments: &UpArguments) -> Result<Option<PortReservation>> {
     let path = Path::new(LOCAL_CONFIG_PATH);
     if path.exists()
         && arguments.calls.is_none()
         && arguments.profile.is_none()
         && arguments.overrides.is_empty()
     {
-        return Ok(());
+        return Ok(None);
     }
     let options = LocalOptions {
         calls: arguments.calls.unwrap_or(DEFAULT_CALLS),
@@ -159,26 +165,38 @@ fn write_local_config(arguments: &UpArguments) -> Result<()> {
         has_console: true,
         ..LocalOptions::default()
     };
+    let (file, ports) = plan_local_cluster(&options)?;
     let config = ClusterConfig {
         path: std::path::absolute(path)?,
-        file: plan_local_cluster(&options)?.0,
+        file,
     };
     ensure_not_running(&config, None)?;
     config.validate()?;
     check_settings(&config)?;
     std::fs::create_dir_all(config.resolve_path(Path::new("")))?;
-    config.file.save(path)
+    config.file.save(path)?;
+    Ok(Some(ports))
 }
 
-fn start_in_background(cluster: &Cluster, host: Option<&str>, no_wait: bool) -> Result<()> {
+fn start_in_background(
+    cluster: &Cluster,
+    host: Option<&str>,
+    new_ports: Option<PortReservation>,
+    no_wait: bool,
+) -> Result<()> {
     let config = &cluster.config;
     ensure_not_running(config, host)?;
+    let ports = new_ports.map_or_else(
+        || PortReservation::reserve_hosts(&config.file.hosts, host),
+        Ok,
+    )?;
+    ports.share_with_children()?;
     config.create_data_directories()?;
     let output_path =
         config.get_data_path(&format!("output/supervisor-{}.log", host.unwrap_or("all")));
     let mut command = std::process::Command::new(std::env::current_exe()?);
     command
-        .args(["cluster", "run", "--config"])
+        .args(["cluster", "run", "--inherits-ports", "--config"])
         .arg(&config.path)
         .args(host.map(|host| format!("--host={host}")));
     command
@@ -258,10 +276,13 @@ fn list_host_nodes(cluster: &Cluster, host: Option<&str>) -> Result<Vec<NodeSpec
         .collect())
 }
 
-fn supervise_nodes(cluster: &Cluster, host: Option<&str>) -> Result<()> {
+fn supervise_nodes(cluster: &Cluster, host: Option<&str>, inherits_ports: bool) -> Result<()> {
     let mut signals = signal_hook::iterator::Signals::new([SIGHUP, SIGINT, SIGQUIT, SIGTERM])?;
     let nodes = list_host_nodes(cluster, host)?;
-    let _ports = PortReservation::reserve_hosts(&cluster.config.file.hosts);
+    ensure_not_running(&cluster.config, host)?;
+    let _ports = (!inherits_ports)
+        .then(|| PortReservation::reserve_hosts(&cluster.config.file.hosts, host))
+        .transpose()?;
     let supervisor = Supervisor::new(std::env::current_exe()?, cluster.config.clone(), host)?;
     supervisor.set_nodes(nodes);
     for signal in signals.forever() {

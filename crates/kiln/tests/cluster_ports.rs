@@ -1,0 +1,76 @@
+//! Local clusters never share ports.
+
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+use kiln_cluster::ClusterConfig;
+
+const RESERVATION_PORT_OFFSET: u16 = 39;
+
+/// The working directory of a local cluster, which stops when this is dropped.
+struct ClusterDirectory(tempfile::TempDir);
+
+impl ClusterDirectory {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn build_command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_kiln"));
+        command
+            .arg("cluster")
+            .args(arguments)
+            .current_dir(self.0.path())
+            .env_remove("KILN_CONFIG")
+            .stdout(Stdio::null());
+        command
+    }
+
+    fn get_config_path(&self) -> PathBuf {
+        self.0.path().join(".kiln/cluster.toml")
+    }
+}
+
+impl Drop for ClusterDirectory {
+    fn drop(&mut self) {
+        drop(self.build_command(&["down"]).output());
+    }
+}
+
+#[test]
+fn ports_stay_reserved_from_their_selection_until_the_cluster_stops() {
+    let first = ClusterDirectory::new();
+    let mut start_command = first.build_command(&["up", "--calls=4"]).spawn().unwrap();
+    let config = loop {
+        let has_exited = start_command.try_wait().unwrap().is_some();
+        match ClusterConfig::load(&first.get_config_path(), &[]) {
+            Err(_) if !has_exited => {}
+            result => break result.unwrap(),
+        }
+    };
+    let reservation_port = config.file.hosts[0].first_port + RESERVATION_PORT_OFFSET;
+    let mut was_released = false;
+    while start_command.try_wait().unwrap().is_none() && !was_released {
+        was_released = TcpListener::bind((Ipv4Addr::LOCALHOST, reservation_port)).is_ok();
+    }
+    assert!(start_command.wait().unwrap().success());
+    assert!(
+        !was_released,
+        "port {reservation_port} was free during the start"
+    );
+
+    // A stopped cluster whose ports were taken meanwhile must not join the cluster that has them.
+    let second = ClusterDirectory::new();
+    std::fs::create_dir(second.get_config_path().parent().unwrap()).unwrap();
+    std::fs::copy(first.get_config_path(), second.get_config_path()).unwrap();
+    for command in ["up", "run"] {
+        let output = second.build_command(&[command]).output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            message.contains("is in use by another cluster"),
+            "{command}: {message}"
+        );
+    }
+    assert!(first.build_command(&["status"]).status().unwrap().success());
+}
