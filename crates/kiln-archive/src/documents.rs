@@ -1,4 +1,4 @@
-//! Named, write-once documents.
+//! Named documents.
 
 use bytes::Bytes;
 use object_store::path::Path;
@@ -17,7 +17,7 @@ impl Archive {
         name: &str,
         content: Bytes,
     ) -> Result<Bytes, Error> {
-        let path = Path::from_iter([DOCUMENTS, collection, name]);
+        let path = build_document_path(collection, name);
         if self.put_if_absent(&path, content.clone().into())? {
             return Ok(content);
         }
@@ -27,6 +27,25 @@ impl Archive {
 
     /// Returns a document, or `None` if it does not exist.
     pub fn read_document(&self, collection: &str, name: &str) -> Result<Option<Bytes>, Error> {
-        allow_missing(self.get_object(&Path::from_iter([DOCUMENTS, collection, name])))
+        allow_missing(self.get_object(&build_document_path(collection, name)))
     }
+
+    /// Stores `content` whether or not the document exists. For documents with one writer.
+    pub fn replace_document(
+        &self,
+        collection: &str,
+        name: &str,
+        content: Bytes,
+    ) -> Result<(), Error> {
+        self.put_object(&build_document_path(collection, name), content.into())
+    }
+
+    /// Deletes a document if it exists.
+    pub fn delete_document(&self, collection: &str, name: &str) -> Result<(), Error> {
+        self.delete_object(&build_document_path(collection, name))
+    }
+}
+
+fn build_document_path(collection: &str, name: &str) -> Path {
+    Path::from_iter([DOCUMENTS, collection, name])
 }

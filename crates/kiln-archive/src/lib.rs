@@ -5,7 +5,7 @@
 //! | `packs/…` | A few seconds of the frames of many calls, with an index |
 //! | `calls/…` | One [`Manifest`] for each closed call, which is also its tombstone |
 //! | `changes/…` | The ids of new or erased manifests, which keep search indexes current |
-//! | `documents/…` | Write-once documents, such as the audit records of resolved actions |
+//! | `documents/…` | Named documents, such as the audit records of resolved actions |
 //!
 //! [`Archive`] is blocking and can be shared by threads. An event loop uses [`ArchiveWorker`], and
 //! a simulation uses [`MemoryArchive`].

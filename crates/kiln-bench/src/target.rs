@@ -1,9 +1,11 @@
 //! Access to the cluster under test: its entry points, call logs and ledger.
 
 use std::net::ToSocketAddrs;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use kiln_archive::Archive;
+use kiln_check::{ClusterChecker, Findings, ScanSettings};
 use kiln_claims::ClaimsClient;
 use kiln_claims::api::LedgerEntry;
 use kiln_cluster::{Cluster, NodeKind, Port};
@@ -12,6 +14,9 @@ use kiln_protocol::node::Role;
 use serde::{Deserialize, Serialize};
 
 use crate::transport::{Endpoints, GatewayAddress, TwilioCredentials};
+
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(60);
+const LEDGER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The protocol that callers use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -109,8 +114,8 @@ pub fn open_log_reader(cluster: &Cluster) -> Result<LogReader> {
     ))
 }
 
-/// Reads the whole ledger of the cluster's claims server.
-pub fn read_ledger(cluster: &Cluster) -> Result<Vec<LedgerEntry>> {
+/// Reads the ledger entries that the check of `findings` needs. Retries errors for up to 60 s.
+pub fn read_ledger(cluster: &Cluster, findings: &Findings) -> Result<Vec<LedgerEntry>> {
     let client = ClaimsClient::new(
         &cluster.config.get_claims_url()?,
         cluster.config.file.claims.token.clone(),
@@ -118,9 +123,23 @@ pub fn read_ledger(cluster: &Cluster) -> Result<Vec<LedgerEntry>> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
+    let filter = findings.build_ledger_filter();
+    let search = async {
+        loop {
+            match client
+                .search_ledger(&filter)
+                .await
+                .context("cannot read the claims ledger")
+            {
+                Ok(entries) => return entries,
+                Err(error) => eprintln!("Retrying: {error:#}"),
+            }
+            tokio::time::sleep(LEDGER_RETRY_INTERVAL).await;
+        }
+    };
     runtime
-        .block_on(client.read_ledger())
-        .context("cannot read the claims ledger")
+        .block_on(async { tokio::time::timeout(LEDGER_TIMEOUT, search).await })
+        .with_context(|| format!("cannot read the claims ledger within {LEDGER_TIMEOUT:?}"))
 }
 
 /// Checks one finished call against its log and the ledger, and returns the verdict and the ledger.
@@ -128,10 +147,23 @@ pub fn check_call(
     cluster: &Cluster,
     call: crate::FinishedCall,
 ) -> Result<(kiln_check::Report, Vec<LedgerEntry>)> {
-    let checker = kiln_check::ClusterChecker::start(open_log_reader(cluster)?, false);
+    let settings = ScanSettings {
+        start_unix_ms: kiln_net::read_unix_ms(),
+        shard_index: 0,
+        shard_count: 1,
+        deletion_age: None,
+    };
+    let checker = ClusterChecker::start(open_log_reader(cluster)?, settings);
     checker.register_call(call.call_id);
     checker.submit_call(call.observation);
-    let findings = checker.finish(crate::run::SETTLE_TIMEOUT)?;
-    let ledger = read_ledger(cluster)?;
+    let findings = checker.finish(crate::run::SETTLE_TIMEOUT);
+    let problems = findings.list_problems();
+    ensure!(
+        problems.is_empty(),
+        "{}; {}",
+        problems.join("; "),
+        checker.get_progress()
+    );
+    let ledger = read_ledger(cluster, &findings)?;
     Ok((findings.check_ledger(&ledger), ledger))
 }

@@ -1,8 +1,9 @@
 //! The checker's results, which can be serialized and merged across machines.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use kiln_protocol::CallId;
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::CallFacts;
@@ -188,11 +189,25 @@ pub struct Findings {
     /// What was checked so far.
     pub checked: CheckedCounts,
     /// Calls whose log was checked although it lacked the end of the call.
-    pub unsettled_call_count: u64,
+    pub(crate) unsettled_call_count: u64,
+    /// Calls whose log could not be read. Their ledger entries are not compared with it.
+    pub(crate) unchecked_calls: BTreeSet<CallId>,
     pub(crate) calls: Vec<CallFacts>,
 }
 
 impl Findings {
+    /// Lists the reasons why the check is incomplete.
+    pub fn list_problems(&self) -> Vec<String> {
+        [
+            (self.unsettled_call_count, "call logs still lacked the end of their call, so the check may have read only a prefix"),
+            (self.unchecked_calls.len() as u64, "calls are unchecked, because their logs could not be read back before the timeout"),
+        ]
+        .into_iter()
+        .filter(|(count, _)| *count > 0)
+        .map(|(count, problem)| format!("{count} {problem}"))
+        .collect()
+    }
+
     /// Adds the findings for other calls.
     pub fn merge(&mut self, other: Self) {
         self.unsettled_call_count += other.unsettled_call_count;
@@ -216,6 +231,7 @@ impl Findings {
         self.checked.frames_after_close += other.checked.frames_after_close;
         self.checked.frames_unconfirmed += other.checked.frames_unconfirmed;
         self.checked.agent_packets_lost += other.checked.agent_packets_lost;
+        self.unchecked_calls.extend(other.unchecked_calls);
         self.calls.extend(other.calls);
     }
 }

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use kiln_claims::api::{Claim, LedgerEntry, LedgerEvent, Operation, Payment};
+use kiln_claims::api::{Claim, LedgerEntry, LedgerEvent, LedgerFilter, Operation, Payment};
 use kiln_protocol::CallId;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::AnonymousRequests;
 use crate::findings::ViolationKey::{
     ActionsDuplicated, ActionsMissing, ActionsUncommitted, WrongReplies,
 };
@@ -81,13 +82,32 @@ struct LedgerIndex<'a> {
 }
 
 impl Findings {
+    /// Returns a filter for every ledger entry that the check of these calls does not ignore.
+    pub fn build_ledger_filter(&self) -> LedgerFilter {
+        let call_ids = self.calls.iter().filter_map(|call| call.call_id);
+        let caller_numbers = self.calls.iter().map(|call| call.caller_number.clone());
+        LedgerFilter {
+            call_ids: call_ids.map(|call_id| call_id.to_string()).collect(),
+            caller_numbers: caller_numbers.chain([String::new()]).collect(),
+        }
+    }
+
     /// Completes the check. `self` must cover every call of the run, and `ledger` must have been
     /// read after their logs. Entries of other callers and of earlier runs are ignored.
     pub fn check_ledger(self, ledger: &[LedgerEntry]) -> Report {
+        let (mut report, anonymous_requests) = self.check_shard_ledger(ledger);
+        anonymous_requests.report_unmatched(&mut report.violations);
+        report
+    }
+
+    /// Like [`Self::check_ledger`], for the calls of some of the run's callers. A request that names
+    /// no caller may belong to another shard, so those are returned, to be merged and then judged.
+    pub fn check_shard_ledger(self, ledger: &[LedgerEntry]) -> (Report, AnonymousRequests) {
         let Self {
             mut violations,
             mut checked,
             mut calls,
+            unchecked_calls,
             ..
         } = self;
         calls.sort_by_key(|call| call.call_id);
@@ -106,6 +126,7 @@ impl Findings {
 
         let mut index = LedgerIndex::default();
         let mut reported_requests = FxHashSet::default();
+        let mut anonymous_requests = AnonymousRequests::default();
         for entry in ledger {
             let request = &entry.request;
             let call_id = request.call_id.parse::<CallId>().ok();
@@ -121,7 +142,15 @@ impl Findings {
                 continue;
             }
             checked.payouts += u64::from(entry.parse_payment().is_some());
-            if let Some(problem) = find_commit_problem(entry, call)
+            let is_unchecked = call_id.is_some_and(|call_id| unchecked_calls.contains(&call_id));
+            let is_anonymous = entry.caller_number.is_empty();
+            if is_anonymous && (call.is_some() || is_unchecked) {
+                anonymous_requests
+                    .matched_calls
+                    .insert(request.call_id.clone());
+            }
+            if !is_unchecked
+                && let Some(problem) = find_commit_problem(entry, call)
                 && reported_requests.insert((&request.call_id, &request.idempotency_key))
             {
                 let explanation = format!(
@@ -129,14 +158,23 @@ impl Findings {
                     request.operation.tool_name(),
                     request.idempotency_key
                 );
-                violations.add(ActionsUncommitted, 1, &request.call_id, explanation);
+                if is_anonymous && call.is_none() {
+                    let requests = anonymous_requests
+                        .unmatched_requests
+                        .entry(request.call_id.clone());
+                    requests
+                        .or_default()
+                        .insert(request.idempotency_key.clone(), explanation);
+                } else {
+                    violations.add(ActionsUncommitted, 1, &request.call_id, explanation);
+                }
             }
         }
         for (call_id, call) in calls_by_id {
             index.check_actions(call_id, call, &mut violations);
             index.check_statements(call_id, call, &mut violations);
         }
-        Report {
+        let report = Report {
             violations,
             checked,
             payouts: index.count_payouts(&calls),
@@ -146,7 +184,8 @@ impl Findings {
                 .filter_map(|call| call.unpaid_approval.clone())
                 .take(MAX_EXAMPLES_PER_KEY)
                 .collect(),
-        }
+        };
+        (report, anonymous_requests)
     }
 }
 

@@ -5,9 +5,11 @@
 //! 2. [`Findings::check_call`] compares it with the call's [`LoggedCall`]; both can then be freed.
 //! 3. [`Findings::merge`] joins the findings of several threads or machines.
 //! 4. [`Findings::check_ledger`] adds the checks that need the ledger and returns the [`Report`].
+//!    A shard of a run calls [`Findings::check_shard_ledger`] instead.
 //!
 //! These steps have no I/O. [`ClusterChecker`] runs the second against a live cluster.
 
+mod anonymous;
 mod call;
 mod cluster;
 mod findings;
@@ -15,7 +17,8 @@ mod ledger;
 mod logged;
 mod observation;
 
-pub use cluster::ClusterChecker;
+pub use anonymous::AnonymousRequests;
+pub use cluster::{CheckProgress, ClusterChecker, ScanSettings};
 pub use findings::{
     CheckedCounts, Findings, PayoutCounts, Report, Violation, ViolationKey, Violations,
 };

@@ -210,7 +210,17 @@ pub enum LedgerEvent {
     Rejected(u16),
 }
 
-/// The response of `GET /v1/ledger?offset=N`.
+/// The body of `POST /v1/ledger/search?offset=N`. An entry matches if either list contains its value.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LedgerFilter {
+    /// Values of [`Request::call_id`].
+    pub call_ids: Vec<String>,
+    /// Values of [`LedgerEntry::caller_number`].
+    pub caller_numbers: Vec<String>,
+}
+
+/// The response of `GET /v1/ledger?offset=N` and of a search.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LedgerPage {
     /// Durable entries in order. Empty at the end of the ledger.

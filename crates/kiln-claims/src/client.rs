@@ -5,8 +5,8 @@ use std::time::Duration;
 use reqwest::{Method, RequestBuilder, Url, header};
 
 use crate::api::{
-    CALL_ID_HEADER, IDEMPOTENCY_KEY_HEADER, LatencyFault, LedgerEntry, LedgerPage, Request,
-    Response,
+    CALL_ID_HEADER, IDEMPOTENCY_KEY_HEADER, LatencyFault, LedgerEntry, LedgerFilter, LedgerPage,
+    Request, Response,
 };
 
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -74,20 +74,27 @@ impl ClaimsClient {
 
     /// Reads the stand-in server's whole ledger.
     pub async fn read_ledger(&self) -> Result<Vec<LedgerEntry>, ClientError> {
-        let (mut entries, mut offset) = (Vec::new(), 0);
-        loop {
-            let request = self.build_request(
+        read_pages(|offset| {
+            self.build_request(
                 Method::GET,
                 &format!("/v1/ledger?offset={offset}"),
                 ADMIN_TIMEOUT,
-            );
-            let page: LedgerPage = request.send().await?.error_for_status()?.json().await?;
-            if page.entries.is_empty() {
-                return Ok(entries);
-            }
-            entries.extend(page.entries);
-            offset = page.next_offset;
-        }
+            )
+        })
+        .await
+    }
+
+    /// Reads the entries of the stand-in server's ledger that match `filter`, in order.
+    pub async fn search_ledger(
+        &self,
+        filter: &LedgerFilter,
+    ) -> Result<Vec<LedgerEntry>, ClientError> {
+        read_pages(|offset| {
+            let path = format!("/v1/ledger/search?offset={offset}");
+            self.build_request(Method::POST, &path, ADMIN_TIMEOUT)
+                .json(filter)
+        })
+        .await
     }
 
     /// Makes the stand-in server add `added_latency_ms` to each request. Zero ends the fault.
@@ -110,5 +117,21 @@ impl ClaimsClient {
             Some(token) => request.bearer_auth(token),
             None => request,
         }
+    }
+}
+
+/// Reads ledger pages until an empty one. `build_request` takes a page's offset.
+async fn read_pages(
+    build_request: impl Fn(u64) -> RequestBuilder,
+) -> Result<Vec<LedgerEntry>, ClientError> {
+    let (mut entries, mut offset) = (Vec::new(), 0);
+    loop {
+        let response = build_request(offset).send().await?.error_for_status()?;
+        let page: LedgerPage = response.json().await?;
+        if page.entries.is_empty() {
+            return Ok(entries);
+        }
+        entries.extend(page.entries);
+        offset = page.next_offset;
     }
 }

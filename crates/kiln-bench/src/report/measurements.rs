@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use kiln_check::Violation;
+use kiln_check::{AnonymousRequests, Violation, Violations};
 use kiln_protocol::CallId;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,8 @@ pub struct Measurements {
     pub(crate) series: Vec<UsageSample>,
     pub(crate) violation_examples: Vec<Violation>,
     pub(crate) unpaid_examples: Vec<String>,
+    /// `None` unless the ledger was checked.
+    pub(crate) anonymous_requests: Option<AnonymousRequests>,
     /// Reasons why the run is invalid.
     pub(crate) problems: Vec<String>,
 }
@@ -103,24 +105,30 @@ impl Measurements {
             series: Vec::new(),
             violation_examples: Vec::new(),
             unpaid_examples: Vec::new(),
+            anonymous_requests: None,
             problems: Vec::new(),
         }
     }
 
     /// Adds the verdict of the history check.
     pub(crate) fn add_check(&mut self, check: kiln_check::Report) -> Result<()> {
-        self.totals.violations = convert_counts(&check.violations.counts)?;
+        self.totals.add_violations(&check.violations)?;
         self.totals.checked = convert_counts(&check.checked)?;
         self.totals.payouts = convert_counts(&check.payouts)?;
-        for violation in &check.violations.examples {
-            if let Ok(call_id) = violation.call.parse() {
-                self.totals
-                    .examples
-                    .add_call(&violation.key.to_string(), call_id);
-            }
-        }
         self.violation_examples = check.violations.examples;
         self.unpaid_examples = check.unpaid_examples;
+        Ok(())
+    }
+}
+
+impl Totals {
+    pub(crate) fn add_violations(&mut self, violations: &Violations) -> Result<()> {
+        Merge::merge(&mut self.violations, &convert_counts(&violations.counts)?);
+        for violation in &violations.examples {
+            if let Ok(call_id) = violation.call.parse() {
+                self.examples.add_call(&violation.key.to_string(), call_id);
+            }
+        }
         Ok(())
     }
 }

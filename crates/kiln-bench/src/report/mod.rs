@@ -5,7 +5,7 @@ mod measurements;
 mod summary;
 
 use anyhow::{Context, Result, ensure};
-use kiln_check::Violation;
+use kiln_check::{AnonymousRequests, Violation, Violations};
 
 pub use self::json::describe_callers;
 pub use self::measurements::Measurements;
@@ -114,6 +114,10 @@ impl Report {
             self.unpaid_examples
                 .extend_from_slice(&part.unpaid_examples);
             self.problems.extend(part.list_problems());
+        }
+        if let Some(violations) = find_unmatched_requests(shards) {
+            run.totals.add_violations(&violations)?;
+            self.violation_examples.extend(violations.examples);
         }
         for part in &shards[1..] {
             run.series
@@ -225,6 +229,18 @@ impl Measurements {
         });
         self.problems.iter().cloned().chain(lateness).collect()
     }
+}
+
+/// Returns the violations for claims requests that belong to no shard's call, or `None` if a shard
+/// is missing or did not check the ledger, which makes the run invalid.
+fn find_unmatched_requests(shards: &[Measurements]) -> Option<Violations> {
+    let mut requests = AnonymousRequests::default();
+    for index in 0..shards[0].shard.count as usize {
+        requests.merge(shards.get(index)?.anonymous_requests.clone()?);
+    }
+    let mut violations = Violations::default();
+    requests.report_unmatched(&mut violations);
+    Some(violations)
 }
 
 fn judge_totals(totals: &Totals, problems: &[String]) -> Verdict {

@@ -178,3 +178,29 @@ fn short_replies_are_reported() {
         ["replies averaged 13.9 words (minimum 14)"]
     );
 }
+
+#[test]
+fn request_of_no_shard_is_one_violation_of_the_merged_run() {
+    let ledger = [serde_json::from_value(serde_json::json!({
+        "request": {"operation": "look_up_claim", "idempotency_key": "key", "call_id": "", "body": ""},
+        "caller_number": "",
+        "event": "started",
+    }))
+    .unwrap()];
+    let parts = [0, 1].map(|index| {
+        let mut part = build_part(1, index, 500);
+        part.anonymous_requests = Some(
+            kiln_check::Findings::default()
+                .check_shard_ledger(&ledger)
+                .1,
+        );
+        part
+    });
+    assert_eq!(
+        Report::new(parts[..1].to_vec()).unwrap().get_verdict(),
+        Verdict::Invalid
+    );
+    let report = Report::new(parts.into()).unwrap();
+    assert_eq!(report.get_verdict(), Verdict::Violated);
+    assert_eq!(report.to_json()["violations"]["actions_uncommitted"], 1);
+}

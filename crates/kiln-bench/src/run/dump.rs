@@ -1,12 +1,14 @@
 //! Writes a call's timeline, as the caller experienced it, interleaved with its log records.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::path::Path;
-use std::time::Duration;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use kiln_check::Violation;
-use kiln_log::LogReader;
+use kiln_log::{CallLog, LogReader, ReadError};
 use kiln_protocol::record::Record;
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::{CallId, Message, Timestamp};
@@ -17,6 +19,9 @@ use crate::timeline::Timeline;
 
 /// A record whose client clock is further than this from its frame's time has another machine's clock.
 const MAX_CLOCK_DIFFERENCE: Duration = Duration::from_secs(30);
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+
+type ReadResult = Result<Option<CallLog>, ReadError>;
 
 pub(super) struct CallHistory {
     pub call_id: CallId,
@@ -25,7 +30,7 @@ pub(super) struct CallHistory {
 }
 
 pub(super) struct Dumper<'a> {
-    pub reader: LogReader,
+    pub reader: Arc<LogReader>,
     pub run_start: Timestamp,
     pub violations: &'a [Violation],
 }
@@ -38,17 +43,35 @@ impl Dumper<'_> {
         examples: &Examples,
         histories: &[CallHistory],
     ) -> Result<()> {
+        let logs = self.read_logs(examples.iter().map(|(_, call_id)| call_id).collect());
         for (key, call_id) in examples.iter() {
             if let Some(history) = histories.iter().find(|history| history.call_id == call_id) {
                 let path = directory.join(format!("{key}-{call_id}.txt"));
-                std::fs::write(&path, self.format_call(history)?)
+                std::fs::write(&path, self.format_call(history, logs.get(&call_id))?)
                     .with_context(|| format!("cannot write {}", path.display()))?;
             }
         }
         Ok(())
     }
 
-    fn format_call(&self, history: &CallHistory) -> Result<String> {
+    /// Reads the logs concurrently, and returns the results that arrive within [`READ_TIMEOUT`].
+    fn read_logs(&self, call_ids: BTreeSet<CallId>) -> BTreeMap<CallId, ReadResult> {
+        let deadline = Instant::now() + READ_TIMEOUT;
+        let (sender, receiver) = mpsc::channel();
+        for call_id in call_ids {
+            let (reader, sender) = (Arc::clone(&self.reader), sender.clone());
+            std::thread::spawn(move || drop(sender.send((call_id, reader.read_call(call_id)))));
+        }
+        drop(sender);
+        let receive_result = || {
+            receiver
+                .recv_timeout(deadline.saturating_duration_since(Instant::now()))
+                .ok()
+        };
+        std::iter::from_fn(receive_result).collect()
+    }
+
+    fn format_call(&self, history: &CallHistory, log: Option<&ReadResult>) -> Result<String> {
         let CallHistory {
             call_id,
             answer_time,
@@ -74,8 +97,8 @@ impl Dumper<'_> {
                 )
             })
             .collect();
-        match self.reader.read_call(*call_id) {
-            Ok(Some(log)) => {
+        match log {
+            Some(Ok(Some(log))) => {
                 for logged in &log.records {
                     let record = Record::decode(logged.body.as_ref())?;
                     lines.push((
@@ -84,8 +107,9 @@ impl Dumper<'_> {
                     ));
                 }
             }
-            Ok(None) => writeln!(text, "The call has no log.")?,
-            Err(error) => writeln!(text, "Cannot read the log: {error}")?,
+            None => writeln!(text, "Cannot read the log within {READ_TIMEOUT:?}.")?,
+            Some(Ok(None)) => writeln!(text, "The call has no log.")?,
+            Some(Err(error)) => writeln!(text, "Cannot read the log: {error}")?,
         }
         lines.sort_by_key(|(time, _)| *time);
         for (time, line) in lines {

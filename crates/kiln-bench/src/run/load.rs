@@ -16,6 +16,8 @@ use crate::report::Examples;
 use crate::transport::NetworkTransport;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+/// The time after the last phase within which the transport must release every call.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(60);
 
 define_mergeable! {
     /// A generator's state, for the progress bar and the usage samples.
@@ -41,6 +43,8 @@ pub(super) struct LoadResult {
     pub metrics: Metrics,
     pub examples: Examples,
     pub histories: Vec<CallHistory>,
+    /// Why the thread stopped before all its calls were released.
+    pub problem: Option<String>,
 }
 
 /// Plays `shard` until all its calls are released.
@@ -51,22 +55,35 @@ pub(super) fn generate_load(
     progress: &Mutex<Progress>,
 ) -> Result<LoadResult> {
     let mut result = LoadResult::default();
-    let mut generator = loop {
+    let (mut generator, release_deadline) = loop {
         if context.is_aborted.load(Ordering::Relaxed) {
             return Ok(result);
         }
         if let Some(settings) = context.settings.get() {
-            break Generator::new(&GeneratorSettings {
+            let generator = Generator::new(&GeneratorSettings {
                 shard,
                 ..settings.clone()
             });
+            break (
+                generator,
+                settings.start + settings.schedule.get_end() + RELEASE_TIMEOUT,
+            );
         }
         transport.exchange_io(read_clock() + Duration::from_millis(10))?;
     };
 
     let mut next_progress = Timestamp::ZERO;
     while !generator.is_finished() && !context.is_aborted.load(Ordering::Relaxed) {
-        transport.exchange_io(generator.get_deadline().min(next_progress))?;
+        if next_progress > release_deadline {
+            result.problem = Some(format!(
+                "a generator thread had unreleased calls {RELEASE_TIMEOUT:?} after the last phase"
+            ));
+            break;
+        }
+        if let Err(error) = transport.exchange_io(generator.get_deadline().min(next_progress)) {
+            result.problem = Some(format!("a generator thread failed: {error:#}"));
+            break;
+        }
         generator.advance(transport);
         while let Some(output) = generator.poll_output() {
             match output {

@@ -1,5 +1,6 @@
 //! A benchmark run: the cluster, generator threads, faults, sampling and the history check.
 
+mod check;
 mod dump;
 mod faults;
 mod load;
@@ -20,7 +21,7 @@ use kiln_cluster::{Cluster, FaultRole, LocalCluster, LocalOptions};
 use kiln_net::{read_clock, read_unix_ms};
 use kiln_protocol::Timestamp;
 
-use self::dump::{CallHistory, Dumper};
+use self::dump::CallHistory;
 use self::faults::FaultInjector;
 use self::load::{LoadContext, LoadResult, generate_load};
 use self::monitor::Monitor;
@@ -30,7 +31,7 @@ use crate::generator::GeneratorSettings;
 use crate::metrics::Merge;
 use crate::report::{Measurements, RunDescription};
 use crate::schedule::Schedule;
-use crate::target::{TransportKind, check_running, find_endpoints, open_log_reader, read_ledger};
+use crate::target::{TransportKind, check_running, find_endpoints, open_log_reader};
 use crate::transport::Endpoints;
 use crate::workload::Workload;
 
@@ -40,7 +41,13 @@ const START_DELAY: Duration = Duration::from_millis(300);
 pub const SETTLE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Plays a workload and checks its history. Progress goes to standard error.
-pub fn run_benchmark(options: &RunOptions) -> Result<Measurements> {
+///
+/// `save_measurements` gets the intermediate results before each phase that follows the load, so
+/// that they survive if the process is killed.
+pub fn run_benchmark(
+    options: &RunOptions,
+    save_measurements: &dyn Fn(&Measurements) -> Result<()>,
+) -> Result<Measurements> {
     let workload = options.load_workload()?;
     if let Some(directory) = &options.dump {
         std::fs::create_dir_all(directory)
@@ -49,7 +56,8 @@ pub fn run_benchmark(options: &RunOptions) -> Result<Measurements> {
     if let Some(path) = &options.cluster {
         let cluster = Cluster::load(path)?;
         check_running(&cluster)?;
-        return Run::new(options, &workload, &cluster, None)?.collect_measurements();
+        return Run::new(options, &workload, &cluster, None)?
+            .collect_measurements(save_measurements);
     }
     eprintln!("Starting a local cluster for {} calls", options.calls);
     let local_cluster = LocalCluster::start(&LocalOptions {
@@ -68,7 +76,7 @@ pub fn run_benchmark(options: &RunOptions) -> Result<Measurements> {
         &local_cluster.cluster,
         Some(&local_cluster),
     )?
-    .collect_measurements();
+    .collect_measurements(save_measurements);
     if let Some(directory) = &options.dump {
         copy_node_output(&local_cluster.cluster, &directory.join("output"))?;
     }
@@ -111,33 +119,29 @@ impl<'a> Run<'a> {
         })
     }
 
-    fn collect_measurements(&self) -> Result<Measurements> {
-        let deletes_audio = self.local_cluster.is_some()
-            || (self.options.delete_audio && self.options.get_shard().index == 0);
-        let checker = ClusterChecker::start(open_log_reader(self.cluster)?, deletes_audio);
+    fn collect_measurements(
+        &self,
+        save_measurements: &dyn Fn(&Measurements) -> Result<()>,
+    ) -> Result<Measurements> {
+        let checker =
+            ClusterChecker::start(open_log_reader(self.cluster)?, self.build_scan_settings());
         let mut measurements = Measurements::new(self.describe_run());
-        let (start, histories) = self.play_workload(&checker, &mut measurements)?;
-
-        eprintln!("Checking the call logs and the ledger");
-        let findings = checker
-            .finish(SETTLE_TIMEOUT)
-            .context("cannot read the call logs back")?;
-        if findings.unsettled_call_count > 0 {
-            measurements.problems.push(format!(
-                "{} call logs still lacked the end of their call, so the check may have read only a prefix",
-                findings.unsettled_call_count
-            ));
-        }
-        measurements.add_check(findings.check_ledger(&read_ledger(self.cluster)?))?;
-        if let Some(directory) = &self.options.dump {
-            let dumper = Dumper {
-                reader: open_log_reader(self.cluster)?,
-                run_start: start,
-                violations: &measurements.violation_examples,
-            };
-            dumper.write_examples(directory, &measurements.totals.examples, &histories)?;
-        }
-        Ok(measurements)
+        let result =
+            self.play_workload(&checker, &mut measurements)
+                .and_then(|(start, histories)| {
+                    let mut unchecked = measurements.clone();
+                    unchecked.problems.push(format!(
+                        "generator {} was terminated before its check finished",
+                        measurements.shard.index
+                    ));
+                    save_measurements(&unchecked)?;
+                    self.check_history(&checker, &mut measurements)?;
+                    save_measurements(&measurements)?;
+                    self.write_dump(start, &histories, &measurements)
+                });
+        // Also after a failure, or the other shards' audio could not be deleted.
+        self.release_audio(&checker);
+        result.map(|()| measurements)
     }
 
     fn describe_run(&self) -> RunDescription {
@@ -206,6 +210,7 @@ impl<'a> Run<'a> {
                 let load = join_thread(generator)?;
                 measurements.totals.callers.merge(&load.metrics);
                 measurements.totals.examples.merge(&load.examples);
+                measurements.problems.extend(load.problem);
                 histories.extend(load.histories);
             }
             Ok((result?, histories))
@@ -295,7 +300,7 @@ impl<'a> Run<'a> {
             run_start: start,
         });
         std::thread::scope(|scope| {
-            scope.spawn(|| monitor.show_progress(start));
+            scope.spawn(|| monitor.show_progress(start, checker));
             let sampling = scope.spawn(|| monitor.sample_run(start, &mut sampler));
             let fault_errors = injector
                 .as_ref()

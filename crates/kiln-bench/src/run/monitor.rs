@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressStyle};
+use kiln_check::ClusterChecker;
 use kiln_net::read_clock;
 use kiln_protocol::Timestamp;
 
@@ -39,7 +40,7 @@ impl<'a> Monitor<'a> {
     }
 
     /// Updates the progress bar every second, or prints a line per window without a terminal.
-    pub fn show_progress(&self, start: Timestamp) {
+    pub fn show_progress(&self, start: Timestamp, checker: &ClusterChecker) {
         for second in 1..=self.schedule.get_end().as_secs() {
             if !self.wait_until(start + Duration::from_secs(second)) {
                 break;
@@ -51,8 +52,10 @@ impl<'a> Monitor<'a> {
                 ..
             } = self.sum_progress();
             let message = format!(
-                "{active_calls} calls, {turns} turns, {} refused, {} dropped",
-                calls.refused, calls.dropped
+                "{active_calls} calls, {turns} turns, {} refused, {} dropped; {}",
+                calls.refused,
+                calls.dropped,
+                checker.get_progress()
             );
             if self.progress_bar.is_hidden() && second % WINDOW.as_secs() == 0 {
                 eprintln!("{second:6} s  {message}");

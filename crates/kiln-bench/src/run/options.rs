@@ -78,7 +78,7 @@ pub struct RunOptions {
         help_heading = "Running cluster"
     )]
     pub fault_windows: Vec<FaultWindow>,
-    /// Deletes the audio that the cluster archives during the run, as on a local cluster. For test clusters only
+    /// Deletes the audio that the cluster archives during the run, once every shard has read it. For test clusters only
     #[arg(long, requires = "cluster", help_heading = "Running cluster")]
     pub delete_audio: bool,
 }

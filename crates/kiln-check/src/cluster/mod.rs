@@ -1,89 +1,100 @@
 //! Checks the calls of a running cluster as they end, on background threads.
 
-mod packs;
+mod digests;
+mod exchange;
+mod progress;
+mod scan;
+mod scanner;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use kiln_log::{CallLog, LogReader, ProtocolError, ReadError};
 use kiln_protocol::record::{Record, record::Kind};
 use kiln_protocol::{CallId, Message, Timestamp};
 
-use self::packs::{DigestCache, PackScanner};
-use crate::{CallObservation, FaultHistory, Findings, LoggedCall};
+pub use self::progress::CheckProgress;
+use self::progress::ErrorLog;
+use self::scan::Scan;
+pub use self::scan::ScanSettings;
+use self::scanner::Scanner;
+use crate::{CallObservation, FaultHistory, Findings, LoggedCall, ViolationKey};
 
 /// The interval at which an ended call's manifest is looked up.
-const MANIFEST_POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// After the settle timeout, how much longer a call's log may take to show the end of the call.
-const LOG_END_TIMEOUT: Duration = Duration::from_secs(60);
+const MANIFEST_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Multiples of the settle timeout. Until the first, a log may still show the end of its call. The
+/// check ends at the second, or one settle timeout after both the first and the last checked call.
+const LOG_END_TIMEOUT_FACTOR: u32 = 5;
+const CHECK_TIMEOUT_FACTOR: u32 = 20;
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_THREAD_COUNT: usize = 8;
+const MAX_LOCAL_THREAD_COUNT: usize = 8;
+/// The threads of a sharded run mostly wait for the network.
+const SHARDED_THREAD_COUNT: usize = 16;
 
-/// Reads calls back from a cluster and checks them. No method but [`Self::finish`] waits for I/O.
+/// Reads calls back from a cluster and checks them. Failed reads are retried. Only
+/// [`Self::finish`] and [`Self::release_audio`] wait for I/O.
 pub struct ClusterChecker {
     shared: Arc<SharedState>,
-    threads: Mutex<Vec<JoinHandle<Result<Findings, ReadError>>>>,
-    scanner_thread: Option<JoinHandle<()>>,
+    scanner: Scanner,
 }
 
 struct SharedState {
     reader: LogReader,
-    digests: DigestCache,
+    scan: Arc<Scan>,
+    errors: Arc<ErrorLog>,
     /// Ended calls, ordered by the time of their next lookup.
     queue: Mutex<VecDeque<(Instant, CallObservation)>>,
+    submitted_call_count: AtomicU64,
+    checked_call_count: AtomicU64,
+    findings: Mutex<Findings>,
     faults: Mutex<FaultHistory>,
-    /// After this time, calls are checked whether or not they are closed.
-    settle_deadline: OnceLock<Instant>,
+    /// From its start, calls are checked if their log shows their end, and from its end in any case.
+    log_end_period: OnceLock<Range<Instant>>,
     is_stopped: AtomicBool,
 }
 
 impl ClusterChecker {
-    /// Starts the threads. With `deletes_audio`, every pack that is archived from now on is
-    /// deleted after 45 s, with the audio of all its calls: use that only on a benchmark cluster.
-    pub fn start(reader: LogReader, deletes_audio: bool) -> Self {
-        let mut scanner = PackScanner::new(reader.archive().clone(), deletes_audio);
+    /// Starts the threads.
+    pub fn start(reader: LogReader, settings: ScanSettings) -> Self {
         let shared = Arc::new(SharedState {
+            scan: Arc::new(Scan::new(reader.archive().clone(), settings)),
             reader,
-            digests: DigestCache::default(),
+            errors: Arc::default(),
             queue: Mutex::default(),
+            submitted_call_count: AtomicU64::new(0),
+            checked_call_count: AtomicU64::new(0),
+            findings: Mutex::default(),
             faults: Mutex::default(),
-            settle_deadline: OnceLock::new(),
+            log_end_period: OnceLock::new(),
             is_stopped: AtomicBool::new(false),
         });
-        let thread_count = thread::available_parallelism()
-            .map_or(1, usize::from)
-            .clamp(2, MAX_THREAD_COUNT);
-        let threads = (0..thread_count)
-            .map(|_| Arc::clone(&shared))
-            .map(|shared| thread::spawn(move || shared.check_queued_calls()))
-            .collect();
-        let scanner_state = Arc::clone(&shared);
-        let scanner_thread = thread::spawn(move || {
-            while !scanner_state.is_stopped.load(Ordering::Relaxed) {
-                if let Err(error) = scanner.scan_packs(&scanner_state.digests, thread_count) {
-                    tracing::debug!(%error, "cannot scan the archive's packs");
-                }
-                thread::park_timeout(scanner.get_scan_interval());
-            }
-        });
-        Self {
-            shared,
-            threads: Mutex::new(threads),
-            scanner_thread: Some(scanner_thread),
+        for _ in 0..choose_thread_count(&settings) {
+            let shared = Arc::clone(&shared);
+            thread::Builder::new()
+                .name("check-calls".to_owned())
+                .spawn(move || shared.check_queued_calls())
+                .expect("cannot start the checker's threads");
         }
+        let scanner = Scanner::start(Arc::clone(&shared.scan), Arc::clone(&shared.errors));
+        Self { shared, scanner }
     }
 
     /// Starts to digest the archived audio of an admitted call.
     pub fn register_call(&self, call_id: CallId) {
-        self.shared.digests.register_call(call_id);
+        self.shared.scan.digests.register_call(call_id);
     }
 
-    /// Checks a call that has ended for its caller, once its log is closed.
+    /// Checks a registered call that has ended for its caller, once its log is closed.
     pub fn submit_call(&self, observation: CallObservation) {
+        self.shared
+            .submitted_call_count
+            .fetch_add(1, Ordering::SeqCst);
         self.shared.enqueue_call(observation);
     }
 
@@ -92,28 +103,72 @@ impl ClusterChecker {
         lock_mutex(&self.shared.faults).gateway_faults.push(period);
     }
 
-    /// Waits up to `settle_timeout` for the submitted calls to close, checks the rest as they are,
-    /// and returns the findings. A log that lacks the end of its call gets up to 60 s more, and
-    /// then counts in [`Findings::unsettled_call_count`].
-    pub fn finish(&self, settle_timeout: Duration) -> Result<Findings, ReadError> {
-        self.shared
-            .settle_deadline
-            .get_or_init(|| Instant::now() + settle_timeout);
-        let mut findings = Findings::default();
-        for thread in lock_mutex(&self.threads).drain(..) {
-            findings.merge(thread.join().expect("a checker thread panicked")?);
+    /// Returns the current state of the check.
+    pub fn get_progress(&self) -> CheckProgress {
+        let shared = &self.shared;
+        let checked_call_count = shared.checked_call_count.load(Ordering::SeqCst);
+        CheckProgress {
+            checked_call_count,
+            pending_call_count: shared.submitted_call_count.load(Ordering::SeqCst)
+                - checked_call_count,
+            retained_pack_count: shared.scan.count_retained_packs(),
+            slowest_shard: self
+                .scanner
+                .get_slowest_shard()
+                .filter(|_| shared.scan.settings.shard_count > 1),
+            errors: shared.errors.get_errors(),
         }
-        Ok(findings)
+    }
+
+    /// Waits up to `settle_timeout` for the submitted calls to close, checks the rest as they are,
+    /// and returns the findings. A log that lacks the end of its call or cannot be read gets more
+    /// time, and then appears in [`Findings::list_problems`].
+    pub fn finish(&self, settle_timeout: Duration) -> Findings {
+        let started_at = Instant::now();
+        let log_end_deadline = started_at + settle_timeout * LOG_END_TIMEOUT_FACTOR;
+        self.shared
+            .log_end_period
+            .get_or_init(|| started_at + settle_timeout..log_end_deadline);
+        let (mut checked_call_count, mut progressed_at) = (0, log_end_deadline);
+        while progressed_at.elapsed() < settle_timeout
+            && started_at.elapsed() < settle_timeout * CHECK_TIMEOUT_FACTOR
+        {
+            let progress = self.get_progress();
+            if progress.pending_call_count == 0 {
+                break;
+            }
+            if progress.checked_call_count > checked_call_count {
+                checked_call_count = progress.checked_call_count;
+                progressed_at = Instant::now().max(log_end_deadline);
+            }
+            thread::sleep(IDLE_INTERVAL);
+        }
+        self.shared.is_stopped.store(true, Ordering::Relaxed);
+        let mut findings = lock_mutex(&self.shared.findings);
+        findings
+            .unchecked_calls
+            .extend(self.shared.scan.digests.list_calls());
+        std::mem::take(&mut findings)
+    }
+
+    /// Announces that this shard needs no more audio. Shard 0 also waits for the others to do so,
+    /// and deletes what is left. Returns `false` if that takes longer than `timeout`.
+    pub fn release_audio(&self, timeout: Duration) -> bool {
+        let started_at = Instant::now();
+        while !self.scanner.poll_finish() {
+            if started_at.elapsed() >= timeout {
+                return false;
+            }
+            thread::sleep(IDLE_INTERVAL);
+        }
+        true
     }
 }
 
+/// Does not join the threads, which may be blocked in a request.
 impl Drop for ClusterChecker {
     fn drop(&mut self) {
         self.shared.is_stopped.store(true, Ordering::Relaxed);
-        if let Some(scanner_thread) = self.scanner_thread.take() {
-            scanner_thread.thread().unpark();
-            drop(scanner_thread.join());
-        }
     }
 }
 
@@ -122,59 +177,90 @@ impl SharedState {
         lock_mutex(&self.queue).push_back((Instant::now() + MANIFEST_POLL_INTERVAL, observation));
     }
 
-    fn check_queued_calls(&self) -> Result<Findings, ReadError> {
-        let mut findings = Findings::default();
+    fn check_queued_calls(&self) {
         while !self.is_stopped.load(Ordering::Relaxed) {
-            let settle_deadline = self.settle_deadline.get();
             let Some((due_at, observation)) = lock_mutex(&self.queue).pop_front() else {
-                if settle_deadline.is_some() {
-                    break;
-                }
                 thread::sleep(IDLE_INTERVAL);
                 continue;
             };
             thread::sleep(due_at.saturating_duration_since(Instant::now()));
-            let log = match observation.call_id {
-                None => None,
-                Some(call_id) if settle_deadline.is_some_and(|deadline| due_at >= *deadline) => {
-                    // Replicas that are behind return only a prefix of what is durable.
-                    let result = self.reader.read_call(call_id);
-                    if !matches!(&result, Ok(Some(log)) if has_line_closed(log)) {
-                        if settle_deadline
-                            .is_some_and(|deadline| Instant::now() < *deadline + LOG_END_TIMEOUT)
-                        {
-                            self.enqueue_call(observation);
-                            continue;
-                        }
-                        findings.unsettled_call_count += 1;
-                    }
-                    result?
-                }
-                Some(call_id) => match self.reader.archive().read_manifest(call_id) {
-                    Ok(Some(manifest)) => Some(manifest.into()),
-                    // An error that persists is returned after the deadline.
-                    Ok(None) | Err(_) => {
-                        self.enqueue_call(observation);
-                        continue;
-                    }
-                },
+            let result = self.try_check_call(&observation, due_at);
+            let Ok(Some(call_findings)) = result.map_err(|error| self.errors.record_error(error))
+            else {
+                self.enqueue_call(observation);
+                continue;
             };
-            let logged_call = log.map(|log| self.load_call(&log)).transpose()?;
-            let faults = lock_mutex(&self.faults).clone();
-            findings.check_call(&observation, logged_call.as_ref(), &faults);
+            // Under one lock, so that `finish` sees each call as either checked or registered.
+            let mut findings = lock_mutex(&self.findings);
+            findings.merge(call_findings);
+            if let Some(call_id) = observation.call_id {
+                self.scan.digests.unregister_call(call_id);
+            }
+            self.checked_call_count.fetch_add(1, Ordering::SeqCst);
         }
-        Ok(findings)
     }
 
-    fn load_call(&self, log: &CallLog) -> Result<LoggedCall, ReadError> {
+    /// Returns `None` if the call's log is not ready for the lookup that was due at `due_at`.
+    fn try_check_call(
+        &self,
+        observation: &CallObservation,
+        due_at: Instant,
+    ) -> Result<Option<Findings>, ReadError> {
+        let mut findings = Findings::default();
+        let log_end_period = self
+            .log_end_period
+            .get()
+            .filter(|period| due_at >= period.start);
+        let log = match (observation.call_id, log_end_period) {
+            (None, _) => None,
+            (Some(call_id), None) => match self.reader.archive().read_manifest(call_id)? {
+                Some(manifest) => Some(manifest.into()),
+                None => return Ok(None),
+            },
+            (Some(call_id), Some(period)) => {
+                // Replicas that are behind return only a prefix of what is durable.
+                let log = self.reader.read_call(call_id)?;
+                if !log.as_ref().is_some_and(has_line_closed) {
+                    if Instant::now() < period.end {
+                        return Ok(None);
+                    }
+                    findings.unsettled_call_count += 1;
+                }
+                log
+            }
+        };
+        let logged_call = log
+            .map(|log| self.load_call(&log, &mut findings))
+            .transpose()?;
+        let faults = lock_mutex(&self.faults).clone();
+        findings.check_call(observation, logged_call.as_ref(), &faults);
+        Ok(Some(findings))
+    }
+
+    /// Unreadable audio is a violation by itself, because an exemption could hide the missing frames.
+    fn load_call(&self, log: &CallLog, findings: &mut Findings) -> Result<LoggedCall, ReadError> {
         let records = log
             .records
             .iter()
             .map(|record| Record::decode(record.body.clone()).map_err(ProtocolError::from));
+        let (frames, data_loss) = self
+            .scan
+            .digests
+            .collect_frames(log, self.reader.archive())?;
+        if let Some(error) = data_loss {
+            let explanation = format!(
+                "only {} of {} logged frames can be read back: {error}",
+                frames.len(),
+                log.length.frame_count
+            );
+            findings
+                .violations
+                .add(ViolationKey::FramesLost, 1, log.call_id, explanation);
+        }
         Ok(LoggedCall {
             call_id: log.call_id,
             records: records.collect::<Result<_, _>>()?,
-            frames: self.digests.take_frames(log, self.reader.archive())?,
+            frames,
         })
     }
 }
@@ -185,6 +271,15 @@ fn has_line_closed(log: &CallLog) -> bool {
             Record::decode(record.body.clone())
                 .is_ok_and(|record| matches!(record.kind, Some(Kind::LineClosed(_))))
         })
+}
+
+fn choose_thread_count(settings: &ScanSettings) -> usize {
+    match settings.shard_count {
+        1 => thread::available_parallelism()
+            .map_or(1, usize::from)
+            .clamp(2, MAX_LOCAL_THREAD_COUNT),
+        _ => SHARDED_THREAD_COUNT,
+    }
 }
 
 fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

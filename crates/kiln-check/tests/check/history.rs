@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use kiln_check::{
-    CallObservation, FaultHistory, Findings, LoggedCall, Report, Transport, WordKind,
+    AnonymousRequests, CallObservation, FaultHistory, Findings, LoggedCall, Report, Transport,
+    Violations, WordKind,
 };
 use kiln_claims::api::{
     Claim, Cover, LedgerEntry, LedgerEvent, Offer, Operation, Payment, Request, Response,
@@ -18,6 +19,9 @@ use serde_json::json;
 
 const CALL_ID: CallId = CallId::new(1_800_000_000_000, 0, 1);
 const CALLER_NUMBER: &str = "+441632960001";
+/// The call of another shard, which commits no action.
+pub const OTHER_CALL_ID: CallId = CallId::new(1_800_000_000_005, 0, 9);
+const OTHER_CALLER_NUMBER: &str = "+441632960002";
 pub const FRAME_COUNT: u32 = 1000;
 pub const WORD_FRAMES: u32 = 10;
 pub const OFFER_FRAME: u32 = 100;
@@ -273,7 +277,31 @@ impl History {
             .unwrap()
     }
 
-    pub fn build_report(mut self) -> Report {
+    pub fn build_report(self) -> Report {
+        let (findings, ledger) = self.build_findings();
+        let report = findings.clone().check_ledger(&ledger);
+
+        // The verdict must not change if another shard joins, and each reads only its own entries.
+        let mut other_findings = Findings::default();
+        let other_call = CallObservation::new(
+            Transport::Ingest,
+            OTHER_CALLER_NUMBER,
+            Some(OTHER_CALL_ID),
+            get_frame_time(0),
+        );
+        other_findings.check_call(&other_call, None, &FaultHistory::default());
+        for (key, count) in check_shards([findings, other_findings], &ledger).counts {
+            // Both shards report a request with the call of one and the caller of the other.
+            let expected_count = report.violations.counts[&key];
+            assert!(
+                (expected_count..=2 * expected_count).contains(&count),
+                "{key}: {count}"
+            );
+        }
+        report
+    }
+
+    fn build_findings(mut self) -> (Findings, Vec<LedgerEntry>) {
         let is_ingest = self.transport == Transport::Ingest;
         let mut observation = CallObservation::new(
             self.transport,
@@ -328,6 +356,26 @@ impl History {
         // The path that findings take between generator machines.
         let mut findings = Findings::default();
         findings.merge(serde_json::from_value(json!(call_findings)).unwrap());
-        findings.check_ledger(&self.ledger)
+        (findings, self.ledger)
     }
+}
+
+fn check_shards(shards: [Findings; 2], ledger: &[LedgerEntry]) -> Violations {
+    let (mut violations, mut anonymous_requests) =
+        (Violations::default(), AnonymousRequests::default());
+    for findings in shards {
+        let filter = findings.build_ledger_filter();
+        let mut entries = ledger.to_vec();
+        entries.retain(|entry| {
+            filter.call_ids.contains(&entry.request.call_id)
+                || filter.caller_numbers.contains(&entry.caller_number)
+        });
+        let (report, requests) = findings.check_shard_ledger(&entries);
+        anonymous_requests.merge(requests);
+        for (key, count) in report.violations.counts {
+            *violations.counts.entry(key).or_default() += count;
+        }
+    }
+    anonymous_requests.report_unmatched(&mut violations);
+    violations
 }

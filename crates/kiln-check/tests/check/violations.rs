@@ -451,6 +451,41 @@ fn detects_actions_uncommitted() {
 }
 
 #[test]
+fn request_without_a_caller_number_must_belong_to_a_call() {
+    let add_request = |history: &mut History, call_id: Option<String>| {
+        let mut entry = history.ledger[0].clone();
+        (entry.caller_number, entry.event) = (String::new(), LedgerEvent::Started);
+        entry.request.call_id = call_id.unwrap_or(entry.request.call_id);
+        history.ledger.push(entry);
+    };
+    assert_key(None, |history| add_request(history, None));
+    let unknown_call_id = CallId::new(1_800_000_000_009, 0, 2);
+    for call_id in [
+        String::new(),
+        unknown_call_id.to_string(),
+        OTHER_CALL_ID.to_string(),
+    ] {
+        let report = assert_key(ActionsUncommitted, |history| {
+            add_request(history, Some(call_id.clone()))
+        });
+        assert_eq!(report.violations.count_all(), 1);
+    }
+}
+
+#[test]
+fn detects_an_offer_paid_again_by_a_call_of_another_shard() {
+    let mut history = History::new(Transport::Ingest);
+    let mut entry = history.ledger[1].clone();
+    (entry.request.call_id, entry.request.idempotency_key) =
+        (OTHER_CALL_ID.to_string(), "other".into());
+    history.ledger.push(entry);
+    assert_eq!(
+        history.build_report().violations.counts[&ActionsDuplicated],
+        1
+    );
+}
+
+#[test]
 fn withdrawal_is_a_violation_only_within_the_hold() {
     let hold_end_frame = APPROVAL_FRAME + WORD_FRAMES + 150;
     assert_key(ActionsUncommitted, |history| {

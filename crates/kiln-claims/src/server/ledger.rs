@@ -2,15 +2,29 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, RwLock};
 
+use rustc_hash::FxHashSet;
 use tokio::sync::{Notify, watch};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::api::{LedgerEntry, LedgerPage};
+use crate::api::{LedgerEntry, LedgerFilter, LedgerPage};
 
 const FILE_NAME: &str = "ledger.jsonl";
 const MAX_PAGE_BYTES: u64 = 4 << 20;
+/// A search holds the index's lock, which appends need, for this many entries at a time.
+const SEARCH_CHUNK_ENTRIES: usize = 8192;
+
+/// An entry's line in the file, and the hashes of the values that a [`LedgerFilter`] matches.
+#[derive(Clone, Copy)]
+struct IndexEntry {
+    start_offset: u64,
+    end_offset: u64,
+    call_id_hash: u64,
+    caller_number_hash: u64,
+}
 
 #[derive(Default)]
 struct AppendBuffer {
@@ -23,6 +37,8 @@ pub(super) struct Ledger {
     path: PathBuf,
     file: Arc<File>,
     buffer: Mutex<AppendBuffer>,
+    /// Every entry in file order, including those that are not durable yet.
+    index: RwLock<Vec<IndexEntry>>,
     has_appended: Notify,
     durable_length: watch::Sender<u64>,
 }
@@ -44,9 +60,10 @@ impl Ledger {
             io::Error::other(format!("another claims server uses {FILE_NAME}: {error}"))
         })?;
         let mut reader = BufReader::new(&file);
-        let mut length = 0;
+        let (mut index, mut length) = (Vec::new(), 0);
         while let Some(entry) = read_entry(&mut reader, &mut length)? {
             apply_entry(&entry);
+            index_entry(&mut index, &entry, length);
         }
         // An unterminated last line is a torn write, for which no response was sent.
         file.set_len(length)?;
@@ -59,6 +76,7 @@ impl Ledger {
                 bytes: Vec::new(),
                 end_offset: length,
             }),
+            index: RwLock::new(index),
             has_appended: Notify::new(),
             durable_length: watch::Sender::new(length),
         })
@@ -71,6 +89,8 @@ impl Ledger {
         let mut buffer = self.buffer.lock().expect("no holder of the lock panics");
         buffer.end_offset += line.len() as u64;
         buffer.bytes.append(&mut line);
+        let mut index = self.index.write().expect("no holder of the lock panics");
+        index_entry(&mut index, entry, buffer.end_offset);
         self.has_appended.notify_one();
         buffer.end_offset
     }
@@ -117,6 +137,52 @@ impl Ledger {
         }
         Ok(page)
     }
+
+    /// Reads the durable entries that match `filter`, from the byte `offset`. Blocks.
+    pub(super) fn search_page(&self, offset: u64, filter: &LedgerFilter) -> io::Result<LedgerPage> {
+        let [call_ids, caller_numbers] = [&filter.call_ids, &filter.caller_numbers].map(|values| {
+            FxHashSet::from_iter(values.iter().map(|value| xxh3_64(value.as_bytes())))
+        });
+        let durable_length = *self.durable_length.borrow();
+        let mut page = LedgerPage {
+            entries: Vec::new(),
+            next_offset: offset,
+        };
+        let mut page_bytes = 0;
+        while page_bytes < MAX_PAGE_BYTES {
+            let chunk = self.copy_index_chunk(page.next_offset, durable_length);
+            let Some(last) = chunk.last() else { break };
+            page.next_offset = last.end_offset;
+            for entry in chunk.iter().filter(|entry| {
+                call_ids.contains(&entry.call_id_hash)
+                    || caller_numbers.contains(&entry.caller_number_hash)
+            }) {
+                let mut line = vec![0; (entry.end_offset - entry.start_offset) as usize];
+                self.file.read_exact_at(&mut line, entry.start_offset)?;
+                page_bytes += line.len() as u64;
+                page.entries
+                    .extend(read_entry(&mut &line[..], &mut { entry.start_offset })?);
+            }
+        }
+        Ok(page)
+    }
+
+    fn copy_index_chunk(&self, start_offset: u64, end_offset: u64) -> Vec<IndexEntry> {
+        let index = self.index.read().expect("no holder of the lock panics");
+        let start = index.partition_point(|entry| entry.start_offset < start_offset);
+        let count = index[start..].partition_point(|entry| entry.end_offset <= end_offset);
+        index[start..][..count.min(SEARCH_CHUNK_ENTRIES)].to_vec()
+    }
+}
+
+/// Appends `entry`, whose line ends at `end_offset`, to `index`.
+fn index_entry(index: &mut Vec<IndexEntry>, entry: &LedgerEntry, end_offset: u64) {
+    index.push(IndexEntry {
+        start_offset: index.last().map_or(0, |last| last.end_offset),
+        end_offset,
+        call_id_hash: xxh3_64(entry.request.call_id.as_bytes()),
+        caller_number_hash: xxh3_64(entry.caller_number.as_bytes()),
+    });
 }
 
 /// Reads the next complete line and advances `offset` past it.

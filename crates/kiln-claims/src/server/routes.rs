@@ -14,12 +14,14 @@ use subtle::ConstantTimeEq;
 
 use super::SharedState;
 use crate::api::{
-    CALL_ID_HEADER, IDEMPOTENCY_KEY_HEADER, LatencyFault, LedgerEntry, LedgerPage, Operation,
-    Request, Response,
+    CALL_ID_HEADER, IDEMPOTENCY_KEY_HEADER, LatencyFault, LedgerEntry, LedgerFilter, LedgerPage,
+    Operation, Request, Response,
 };
 use crate::system::{Admission, ClaimsSystem, build_error};
 
 const MAX_BODY_BYTES: usize = 64 << 10;
+/// A ledger filter takes about 60 bytes for each call of a benchmark.
+const MAX_FILTER_BYTES: usize = 256 << 20;
 const MAX_HEADER_BYTES: usize = 255;
 /// A connection whose response is "lost" is released after this long, far past any client timeout.
 const LOST_RESPONSE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -32,7 +34,15 @@ pub(super) fn build_router(state: Arc<SharedState>) -> Router {
         router = router.route(operation.path(), post(handler));
     }
     router
-        .route("/v1/ledger", get(read_ledger))
+        .route(
+            "/v1/ledger",
+            get(|state, query| read_ledger(state, query, None)),
+        )
+        .route(
+            "/v1/ledger/search",
+            post(|state, query, Json(filter)| read_ledger(state, query, Some(filter)))
+                .layer(DefaultBodyLimit::max(MAX_FILTER_BYTES)),
+        )
         .route("/faults/latency", put(set_latency_fault))
         .layer(middleware::from_fn_with_state(
             Arc::clone(&state),
@@ -157,8 +167,13 @@ struct LedgerQuery {
 async fn read_ledger(
     State(state): State<Arc<SharedState>>,
     Query(query): Query<LedgerQuery>,
+    filter: Option<LedgerFilter>,
 ) -> Result<Json<LedgerPage>, Response> {
-    match tokio::task::spawn_blocking(move || state.ledger.read_page(query.offset)).await {
+    let read_page = move || match filter {
+        Some(filter) => state.ledger.search_page(query.offset, &filter),
+        None => state.ledger.read_page(query.offset),
+    };
+    match tokio::task::spawn_blocking(read_page).await {
         Ok(Ok(page)) => Ok(Json(page)),
         Ok(Err(error)) => Err(build_error(400, &error.to_string())),
         Err(error) => Err(build_error(500, &error.to_string())),

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use kiln_agent::ToolCall;
-use kiln_claims::api::{Claim, LedgerEvent, Operation, Request, Response};
+use kiln_claims::api::{Claim, LedgerEvent, LedgerFilter, Operation, Request, Response};
 use kiln_claims::server::{Server, ServerError, Settings};
 use kiln_claims::system::{Admission, Behavior, ClaimsSystem};
 use kiln_claims::{ClaimsClient, ToolSettings, build_toolbox};
@@ -244,4 +244,47 @@ fn tool_recovers_a_lost_response_without_applying_twice() {
         1
     );
     assert_eq!(events.last(), Some(&LedgerEvent::Replayed));
+}
+
+#[test]
+fn ledger_search_returns_the_matching_entries_across_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let offer = TestServer::start(directory.path(), Behavior::default())
+        .unwrap()
+        .open_claim();
+    // More entries than one page holds.
+    let path = directory.path().join("ledger.jsonl");
+    std::fs::write(&path, std::fs::read(&path).unwrap().repeat(10_000)).unwrap();
+    let server = TestServer::start(directory.path(), Behavior::default()).unwrap();
+    server.send_request(
+        Operation::LookUpClaim,
+        "anonymous",
+        r#"{"claim_id":"unknown"}"#,
+    );
+    server.send_request(Operation::PayOffer, "pay", &offer);
+    let ledger = server
+        .runtime
+        .block_on(server.client.read_ledger())
+        .unwrap();
+    let call_id = ledger[0].request.call_id.as_str();
+    for (call_id, caller_number, expected_count) in [
+        ("other", "+441632960001", 20_002),
+        ("other", "", 2),
+        (call_id, "other", 20_004),
+        ("other", "other", 0),
+    ] {
+        let filter = LedgerFilter {
+            call_ids: vec![call_id.into()],
+            caller_numbers: vec![caller_number.into()],
+        };
+        let entries = server
+            .runtime
+            .block_on(server.client.search_ledger(&filter))
+            .unwrap();
+        let expected = ledger.iter().filter(|entry| {
+            entry.request.call_id == call_id || entry.caller_number == caller_number
+        });
+        assert_eq!(entries.len(), expected_count);
+        assert!(entries.iter().eq(expected));
+    }
 }

@@ -38,10 +38,12 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
         .try_for_each(|path| check_writable(path))?;
 
     let parts = if arguments.merge.is_empty() {
-        let measurements = run_benchmark(&arguments.options)?;
-        if let Some(path) = &arguments.measurements {
-            write_file(path, serde_json::to_string(&measurements)?)?;
-        }
+        let save_measurements = |measurements: &Measurements| match &arguments.measurements {
+            Some(path) => write_file(path, serde_json::to_string(measurements)?),
+            None => Ok(()),
+        };
+        let measurements = run_benchmark(&arguments.options, &save_measurements)?;
+        save_measurements(&measurements)?;
         if measurements.is_partial() {
             measurements
                 .list_problems()

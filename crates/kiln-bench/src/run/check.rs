@@ -1,0 +1,134 @@
+//! The phases of a run after its load: the history check, the dump and the deletion of audio.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use kiln_check::{ClusterChecker, ScanSettings};
+use kiln_net::read_unix_ms;
+use kiln_protocol::Timestamp;
+
+use super::dump::{CallHistory, Dumper};
+use super::{Run, SETTLE_TIMEOUT};
+use crate::report::Measurements;
+use crate::target::{open_log_reader, read_ledger};
+
+/// A takeover reads the open utterance from the archive if its replica has restarted, so a run with
+/// faults keeps each pack this long.
+const FAULT_DELETION_AGE: Duration = Duration::from_secs(45);
+/// How long shard 0 waits for the other shards, to delete the remaining audio.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+
+impl Run<'_> {
+    pub(super) fn build_scan_settings(&self) -> ScanSettings {
+        let options = self.options;
+        let has_faults = options.rolling_restart
+            || !options.fault_windows.is_empty()
+            || !self.workload.faults.is_empty();
+        let deletion_age = if has_faults {
+            FAULT_DELETION_AGE
+        } else {
+            Duration::ZERO
+        };
+        ScanSettings {
+            start_unix_ms: options
+                .start_at
+                .map_or_else(read_unix_ms, |seconds| u64::from(seconds) * 1000),
+            shard_index: options.get_shard().index,
+            shard_count: options.get_shard().count,
+            deletion_age: (self.local_cluster.is_some() || options.delete_audio)
+                .then_some(deletion_age),
+        }
+    }
+
+    /// Adds the verdict to `measurements`, with a problem for each part of the check that timed out.
+    pub(super) fn check_history(
+        &self,
+        checker: &ClusterChecker,
+        measurements: &mut Measurements,
+    ) -> Result<()> {
+        let findings = run_phase("Checking the call logs", checker, || {
+            checker.finish(SETTLE_TIMEOUT)
+        });
+        let mut problems: Vec<_> = findings
+            .list_problems()
+            .iter()
+            .map(|problem| format!("{problem} ({})", checker.get_progress()))
+            .collect();
+        let report = match run_phase("Reading the ledger", checker, || {
+            read_ledger(self.cluster, &findings)
+        }) {
+            Ok(ledger) => {
+                let (report, anonymous_requests) = findings.check_shard_ledger(&ledger);
+                measurements.anonymous_requests = Some(anonymous_requests);
+                report
+            }
+            Err(error) => {
+                problems.push(format!("{error:#}"));
+                kiln_check::Report {
+                    violations: findings.violations,
+                    checked: findings.checked,
+                    ..Default::default()
+                }
+            }
+        };
+        let shard_index = measurements.shard.index;
+        measurements.problems.extend(
+            problems
+                .iter()
+                .map(|problem| format!("generator {shard_index}: {problem}")),
+        );
+        measurements.add_check(report)
+    }
+
+    pub(super) fn write_dump(
+        &self,
+        run_start: Timestamp,
+        histories: &[CallHistory],
+        measurements: &Measurements,
+    ) -> Result<()> {
+        let Some(directory) = &self.options.dump else {
+            return Ok(());
+        };
+        let dumper = Dumper {
+            reader: Arc::new(open_log_reader(self.cluster)?),
+            run_start,
+            violations: &measurements.violation_examples,
+        };
+        dumper.write_examples(directory, &measurements.totals.examples, histories)
+    }
+
+    pub(super) fn release_audio(&self, checker: &ClusterChecker) {
+        if !run_phase("Cleaning up the archive", checker, || {
+            checker.release_audio(RELEASE_TIMEOUT)
+        }) {
+            eprintln!(
+                "The cleanup timed out after {RELEASE_TIMEOUT:?}, so objects of this run remain in the archive"
+            );
+        }
+    }
+}
+
+/// Runs `operation`, and prints the checker's progress meanwhile and the duration afterwards.
+fn run_phase<T>(name: &str, checker: &ClusterChecker, operation: impl FnOnce() -> T) -> T {
+    let started_at = Instant::now();
+    // No message is sent: the receiver returns when the sender is dropped.
+    let (running, finished) = mpsc::channel::<()>();
+    let output = std::thread::scope(|scope| {
+        scope.spawn(move || {
+            while finished.recv_timeout(PROGRESS_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                eprintln!(
+                    "{name} for {:.0?}: {}",
+                    started_at.elapsed(),
+                    checker.get_progress()
+                );
+            }
+        });
+        let _running = running;
+        operation()
+    });
+    eprintln!("{name} took {:.1} s", started_at.elapsed().as_secs_f64());
+    output
+}

@@ -1,0 +1,228 @@
+//! The three tasks that follow the archive during a run: cataloging, reading and deleting packs.
+//!
+//! Each step can be repeated after an error. None affects the verdict, because a call's log names
+//! its parts, and a part that was not read in advance is read when the call is checked.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use kiln_archive::{Archive, Error, ObjectId};
+use rayon::prelude::*;
+
+use super::digests::{DigestCache, is_data_loss};
+use super::exchange::{Catalog, CatalogEntry, Exchange, FINISHED};
+use super::lock_mutex;
+
+/// Which packs a checker reads in advance, and with which other checkers it shares them.
+#[derive(Debug, Clone, Copy)]
+pub struct ScanSettings {
+    /// The start of the run, which identifies it to its shards. Older packs are never deleted.
+    pub start_unix_ms: u64,
+    /// This checker's index. Shard 0 lists and deletes the packs for all.
+    pub shard_index: u32,
+    /// The number of checkers in the run.
+    pub shard_count: u32,
+    /// If set, each pack is deleted, with the audio of all its calls, once every shard has read it
+    /// and it is this old, or every shard has finished. Use that only on a benchmark cluster.
+    pub deletion_age: Option<Duration>,
+}
+
+/// The state that the tasks share.
+pub(super) struct Scan {
+    pub settings: ScanSettings,
+    pub digests: DigestCache,
+    archive: Archive,
+    exchange: Exchange,
+    /// The published catalogs that are not deleted, oldest first.
+    published_catalogs: Mutex<VecDeque<PublishedCatalog>>,
+}
+
+#[derive(Clone)]
+struct PublishedCatalog {
+    index: u64,
+    published_at: Instant,
+    pack_ids: Vec<ObjectId>,
+}
+
+impl Scan {
+    pub fn new(archive: Archive, settings: ScanSettings) -> Self {
+        let store = match settings.shard_count {
+            1 => Archive::in_memory(),
+            _ => archive.clone(),
+        };
+        Self {
+            settings,
+            digests: DigestCache::default(),
+            archive,
+            exchange: Exchange::new(store, settings.start_unix_ms),
+            published_catalogs: Mutex::default(),
+        }
+    }
+
+    /// Counts the cataloged packs that a shard has yet to read, or that are too young to delete.
+    pub fn count_retained_packs(&self) -> usize {
+        lock_mutex(&self.published_catalogs)
+            .iter()
+            .map(|catalog| catalog.pack_ids.len())
+            .sum()
+    }
+}
+
+/// Lists the packs and reads their indexes, so that no other shard has to.
+#[derive(Default)]
+pub(super) struct Cataloger {
+    /// The cataloged packs that the last listing found.
+    known_packs: BTreeSet<ObjectId>,
+    /// A failed write may have taken effect, so it is repeated with the same content.
+    unpublished_catalog: Catalog,
+    catalog_count: u64,
+}
+
+impl Cataloger {
+    /// Publishes a catalog if there are new packs.
+    pub fn publish_catalog(&mut self, scan: &Scan) -> Result<(), Error> {
+        let mut result = Ok(());
+        if self.unpublished_catalog.entries.is_empty() {
+            result = self.index_new_packs(scan);
+        }
+        if !self.unpublished_catalog.entries.is_empty() {
+            scan.exchange
+                .write_catalog(self.catalog_count, &self.unpublished_catalog)?;
+            let entries = self.unpublished_catalog.entries.drain(..);
+            let pack_ids: BTreeSet<_> = entries.map(|entry| entry.part.pack_id).collect();
+            lock_mutex(&scan.published_catalogs).push_back(PublishedCatalog {
+                index: self.catalog_count,
+                published_at: Instant::now(),
+                pack_ids: Vec::from_iter(pack_ids),
+            });
+            self.catalog_count += 1;
+        }
+        result
+    }
+
+    /// Adds every new pack whose index can be read, even if another's cannot.
+    fn index_new_packs(&mut self, scan: &Scan) -> Result<(), Error> {
+        let mut pack_ids = scan
+            .archive
+            .list_packs(scan.settings.start_unix_ms..=u64::MAX)?;
+        self.known_packs
+            .retain(|pack_id| pack_ids.binary_search(pack_id).is_ok());
+        pack_ids.retain(|pack_id| !self.known_packs.contains(pack_id));
+        let indexes: Vec<_> = pack_ids
+            .par_iter()
+            .map(|&pack_id| scan.archive.list_pack_parts(pack_id))
+            .collect();
+        let mut result = Ok(());
+        for (pack_id, index) in pack_ids.into_iter().zip(indexes) {
+            match index {
+                Err(error) if !is_data_loss(&error) => result = Err(error),
+                // A pack with a corrupt index is in no catalog, so it is never deleted.
+                index => {
+                    self.known_packs.insert(pack_id);
+                    let parts = index.into_iter().flatten();
+                    self.unpublished_catalog
+                        .entries
+                        .extend(parts.map(|(call_id, part)| CatalogEntry { call_id, part }));
+                }
+            }
+        }
+        result
+    }
+}
+
+/// Digests the parts of this shard's calls, and publishes its progress.
+#[derive(Default)]
+pub(super) struct PartReader {
+    catalog_count: u64,
+}
+
+impl PartReader {
+    /// Reads the parts in the next catalog. Returns `false` if that is not published yet.
+    pub fn read_catalog(&mut self, scan: &Scan) -> Result<bool, Error> {
+        let Some(catalog) = scan.exchange.read_catalog(self.catalog_count)? else {
+            return Ok(false);
+        };
+        // One failed read does not cancel the others, so that a retry has little left to do.
+        catalog
+            .entries
+            .par_iter()
+            .map(|entry| {
+                scan.digests
+                    .digest_part(&scan.archive, entry.call_id, entry.part)
+            })
+            .reduce(|| Ok(()), Result::and)?;
+        scan.exchange
+            .write_progress(scan.settings.shard_index, self.catalog_count + 1)?;
+        self.catalog_count += 1;
+        Ok(true)
+    }
+
+    /// Announces that this shard will read no more audio.
+    pub fn release_all_packs(&self, scan: &Scan) -> Result<(), Error> {
+        scan.exchange
+            .write_progress(scan.settings.shard_index, FINISHED)
+    }
+}
+
+/// Deletes the catalogs, and optionally the packs, that every shard has read.
+pub(super) struct PackDeleter {
+    /// The last marker read from each shard.
+    shard_progress: Vec<u64>,
+}
+
+impl PackDeleter {
+    pub fn new(scan: &Scan) -> Self {
+        Self {
+            shard_progress: vec![0; scan.settings.shard_count as usize],
+        }
+    }
+
+    /// Reads the markers and deletes what they allow. Returns the index of the shard that is
+    /// furthest behind, or `None` if all have finished.
+    pub fn delete_read_packs(&mut self, scan: &Scan) -> Result<Option<u32>, Error> {
+        let marker_result = self.read_markers(scan);
+        let (progress, slowest_shard) = self
+            .shard_progress
+            .iter()
+            .copied()
+            .zip(0..)
+            .min()
+            .expect("shard_count is positive");
+        let min_age = scan
+            .settings
+            .deletion_age
+            .filter(|_| progress != FINISHED)
+            .unwrap_or_default();
+        let catalogs: Vec<_> = lock_mutex(&scan.published_catalogs)
+            .iter()
+            .take_while(|catalog| {
+                catalog.index < progress && catalog.published_at.elapsed() >= min_age
+            })
+            .cloned()
+            .collect();
+        for catalog in catalogs {
+            if scan.settings.deletion_age.is_some() {
+                catalog
+                    .pack_ids
+                    .par_iter()
+                    .try_for_each(|&pack_id| scan.archive.delete_pack(pack_id))?;
+            }
+            scan.exchange.delete_catalog(catalog.index)?;
+            lock_mutex(&scan.published_catalogs).pop_front();
+        }
+        marker_result.map(|()| (progress != FINISHED).then_some(slowest_shard))
+    }
+
+    fn read_markers(&mut self, scan: &Scan) -> Result<(), Error> {
+        self.shard_progress
+            .par_iter_mut()
+            .enumerate()
+            .filter(|(_, progress)| **progress != FINISHED)
+            .map(|(shard_index, progress)| {
+                *progress = scan.exchange.read_progress(shard_index as u32)?;
+                Ok(())
+            })
+            .reduce(|| Ok(()), Result::and)
+    }
+}
