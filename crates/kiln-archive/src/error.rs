@@ -14,6 +14,24 @@ pub enum Error {
     /// The store failed or timed out. A write may still have taken effect.
     #[error("archive is unavailable: {0}")]
     Unavailable(String),
+    /// This directory or S3 URL is not an archive.
+    #[error(
+        "{0} has no kiln-archive marker: the bucket or prefix is wrong, the directory is not mounted, or no log replica has started yet"
+    )]
+    MissingMarker(String),
+    /// The configured location does not hold the archive that the log group has used.
+    #[error(
+        "{location} holds {}, but this log group uses archive {expected}; correct the bucket, prefix or directory in `[archive]`, or copy the whole archive there",
+        actual.map_or("no archive".to_owned(), |id| format!("archive {id}"))
+    )]
+    WrongArchive {
+        /// The directory or S3 URL.
+        location: String,
+        /// The id that the log group has stored.
+        expected: u64,
+        /// The id at `location`.
+        actual: Option<u64>,
+    },
     /// The store is reachable and does not hold the object at this path.
     #[error("archive object {0} does not exist")]
     NotFound(String),

@@ -15,6 +15,7 @@ mod documents;
 mod envelope;
 mod erasure;
 mod error;
+mod identity;
 mod manifest;
 mod object_id;
 mod pack;

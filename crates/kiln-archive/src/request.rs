@@ -10,6 +10,10 @@ use crate::{Archive, AudioPart, Error, Manifest, PackPart};
 /// An archive operation.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
+    /// [`Archive::initialize`].
+    Initialize,
+    /// [`Archive::verify_id`].
+    VerifyId(u64),
     /// [`Archive::put_pack`].
     PutPack {
         /// The pack's content.
@@ -31,6 +35,8 @@ pub enum Request {
 /// The result of a successful [`Request`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Response {
+    /// The archive's id.
+    Id(u64),
     /// The pack is durable. Holds a reference to each part, in request order.
     PackStored(Vec<AudioPart>),
     /// This manifest or an earlier one of the call is durable.
@@ -45,6 +51,8 @@ impl Archive {
     /// Runs `request` on the calling thread.
     pub fn execute(&self, request: Request) -> Result<Response, Error> {
         match request {
+            Request::Initialize => self.initialize().map(Response::Id),
+            Request::VerifyId(id) => self.verify_id(id).map(|()| Response::Id(id)),
             Request::PutPack { parts } => self.put_pack(parts).map(Response::PackStored),
             Request::PutManifest(manifest) => self
                 .put_manifest(&manifest)

@@ -13,10 +13,11 @@ use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{ListResult, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
 
+use crate::error::allow_missing;
 use crate::s3::{S3_RUNTIME, build_s3_store};
 use crate::{Error, Settings};
 
-/// An object whose presence shows that the bucket exists or that the directory is mounted.
+/// An object whose presence shows that a prefix is an archive or that a directory is mounted.
 const MARKER_PATH: &str = "kiln-archive";
 
 /// Holds the packs that are being written to a directory archive.
@@ -32,7 +33,7 @@ pub struct Archive {
 
 enum Backend {
     Directory(PathBuf),
-    S3 { has_marker: AtomicBool },
+    S3 { url: String, has_marker: AtomicBool },
     Memory { next_id: AtomicU64 },
 }
 
@@ -44,7 +45,8 @@ impl Archive {
                 let store = build_s3_store(s3)
                     .map_err(|cause| Error::InvalidSetting { key: "s3", cause })?;
                 let has_marker = AtomicBool::new(false);
-                Ok(Self::new(store, Backend::S3 { has_marker }))
+                let url = format!("s3://{}/{}", s3.bucket, s3.prefix);
+                Ok(Self::new(store, Backend::S3 { url, has_marker }))
             }
             None if settings.must_exist
                 && !settings.directory.join(MARKER_PATH).try_exists()? =>
@@ -126,6 +128,7 @@ impl Archive {
         let Backend::Directory(directory) = &*self.backend else {
             return self.put_object(path, payload);
         };
+        self.check_marker()?;
         let staged = tempfile::NamedTempFile::new_in(directory.join(STAGING_PATH))?;
         kiln_store::write_bulk_file(staged.as_file(), &payload)?;
         let target = directory.join(path.as_ref());
@@ -175,7 +178,7 @@ impl Archive {
     }
 
     pub(crate) fn delete_object(&self, path: &Path) -> Result<(), Error> {
-        crate::error::allow_missing(self.run_operation(self.store.delete(path))).map(drop)
+        allow_missing(self.run_operation(self.store.delete(path))).map(drop)
     }
 
     /// Replaces an object with `update` of its content, without losing a concurrent update.
@@ -246,30 +249,55 @@ impl Archive {
         Ok(())
     }
 
-    /// Checks the marker first: a missing bucket or an unmounted directory must not read as an
-    /// empty archive, or an archived call would appear to have no tombstone.
+    /// Checks the marker: a wrong prefix, a missing bucket or an unmounted directory must not read
+    /// as an empty archive, or an archived call would appear to have no tombstone.
     fn run_operation<T>(
         &self,
         operation: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, Error> {
         match &*self.backend {
-            Backend::Directory(directory) if !directory.join(MARKER_PATH).try_exists()? => {
-                return Err(Error::Unavailable(format!(
-                    "{} has no {MARKER_PATH} file",
-                    directory.display()
-                )));
-            }
-            Backend::S3 { has_marker } if !has_marker.load(Ordering::Relaxed) => {
-                self.put_marker()?;
-                has_marker.store(true, Ordering::Relaxed);
-            }
-            _ => {}
+            Backend::S3 { has_marker, .. } if has_marker.load(Ordering::Relaxed) => {}
+            _ => self.check_marker()?,
         }
-        Ok(self.block_on(operation)?)
+        let result = self.block_on(operation);
+        if let Err(object_store::Error::NotFound { .. }) = result {
+            self.check_marker()?;
+        }
+        Ok(result?)
+    }
+
+    fn check_marker(&self) -> Result<(), Error> {
+        let exists = match &*self.backend {
+            Backend::Directory(directory) => directory.join(MARKER_PATH).try_exists()?,
+            Backend::S3 { has_marker, .. } => {
+                let result = self.block_on(self.store.head(&MARKER_PATH.into()));
+                let exists = allow_missing(result.map_err(Error::from))?.is_some();
+                has_marker.store(exists, Ordering::Relaxed);
+                exists
+            }
+            Backend::Memory { .. } => true,
+        };
+        if exists {
+            Ok(())
+        } else {
+            Err(Error::MissingMarker(self.format_location()))
+        }
+    }
+
+    pub(crate) fn is_s3(&self) -> bool {
+        matches!(*self.backend, Backend::S3 { .. })
+    }
+
+    pub(crate) fn format_location(&self) -> String {
+        match &*self.backend {
+            Backend::Directory(directory) => directory.display().to_string(),
+            Backend::S3 { url, .. } => url.clone(),
+            Backend::Memory { .. } => "memory".to_owned(),
+        }
     }
 
     /// Creates the marker. A second creation must fail, or the store would overwrite tombstones.
-    fn put_marker(&self) -> Result<(), Error> {
+    pub(crate) fn put_marker(&self) -> Result<(), Error> {
         let create_marker = || {
             self.block_on(self.put_conditionally(
                 &MARKER_PATH.into(),

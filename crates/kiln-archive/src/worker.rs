@@ -72,9 +72,7 @@ impl ArchiveWorker {
         let is_queued = match request {
             Request::PutManifest(manifest) => self.manifests.send((id, manifest)).is_ok(),
             Request::PutPack { .. } => self.packs.send((id, request)).is_ok(),
-            Request::HasManifest(_) | Request::ReadFrames { .. } => {
-                self.reads.send((id, request)).is_ok()
-            }
+            _ => self.reads.send((id, request)).is_ok(),
         };
         assert!(is_queued, "archive threads run until the worker is dropped");
     }

@@ -1,5 +1,6 @@
 //! Runs a [`Replica`] on a real network, disk and archive.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use kiln_archive::ArchiveWorker;
@@ -9,6 +10,7 @@ use kiln_protocol::{ConnectionId, Lane, Timestamp};
 use kiln_store::{Journal, Position};
 use serde::{Deserialize, Serialize};
 
+use crate::archive_link::ArchiveLink;
 use crate::{REPLICA_COUNT, Replay, Replica, ReplicaId, ReplicaSettings};
 
 /// A replica is busy if its event loop used more than this share of a core in `LOAD_INTERVAL`.
@@ -18,7 +20,6 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 /// Long enough for two replicas that drain together to learn of each other.
 const MIN_DRAIN_DURATION: Duration = Duration::from_millis(300);
-const ARCHIVE_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// Twice the writers' keepalive interval.
 const MIN_ORPHAN_TIMEOUT_MS: u64 = 1000;
 /// Twice the writers' heartbeat interval.
@@ -63,7 +64,18 @@ pub enum RunError {
     /// The journal could not be opened.
     #[error(transparent)]
     Store(#[from] kiln_store::OpenError),
-    /// The archive could not be opened.
+    /// Both peers use another archive.
+    #[error(
+        "this replica uses archive {archive_id} and neither peer does; give all replicas the same `[archive]`, copy this archive's packs and calls there, and delete {}",
+        id_file.display()
+    )]
+    ArchiveMismatch {
+        /// The id of this replica's archive.
+        archive_id: u64,
+        /// The file that stores `archive_id`.
+        id_file: PathBuf,
+    },
+    /// The archive could not be opened, or is not the group's.
     #[error(transparent)]
     Archive(#[from] kiln_archive::Error),
     /// A disk write or the event loop failed.
@@ -102,7 +114,7 @@ pub fn run(
     let driver = Driver {
         node,
         replica,
-        archive,
+        archive: ArchiveLink::new(archive, &settings.store.directory)?,
         peers: peer_slots
             .map(|slot| PeerDialer {
                 id: ReplicaId { slot, ..id },
@@ -111,7 +123,6 @@ pub fn run(
             })
             .collect(),
         status_deadline: Timestamp::ZERO,
-        archive_warning_deadline: Timestamp::ZERO,
         timed_append: None,
         sync_durations: Histogram::default(),
         load_sample: (read_clock(), read_thread_cpu_time()),
@@ -171,10 +182,9 @@ struct PeerDialer {
 struct Driver {
     node: Node,
     replica: Replica,
-    archive: ArchiveWorker,
+    archive: ArchiveLink,
     peers: Vec<PeerDialer>,
     status_deadline: Timestamp,
-    archive_warning_deadline: Timestamp,
     /// The append whose sync is being timed.
     timed_append: Option<(Position, Timestamp)>,
     sync_durations: Histogram,
@@ -191,19 +201,18 @@ impl Driver {
             while let Some(event) = self.node.next_event() {
                 self.handle_event(event, now);
             }
-            self.handle_archive_responses(now);
+            self.archive.handle_responses(&mut self.replica, now)?;
             self.replica.handle_timeout(now)?;
             while let Some((connection, message)) = self.replica.poll_transmit() {
                 self.node.send_parts(connection, Lane::Bulk, &[message]);
             }
-            while let Some((request_id, request)) = self.replica.poll_archive_request() {
-                self.archive.submit_request(request_id, request);
-            }
+            self.archive.submit_requests(&mut self.replica, now);
             self.time_syncs(now);
             self.dial_peers(now);
             if now >= self.status_deadline {
                 self.status_deadline = now + STATUS_INTERVAL;
                 self.measure_load(now);
+                self.archive.check_peers(&self.replica, now)?;
                 self.node.publish_status(self.build_status());
             }
             if self.node.is_draining() {
@@ -257,19 +266,6 @@ impl Driver {
         self.replica.handle_disconnected(connection);
         for peer in &mut self.peers {
             peer.connection.take_if(|current| *current == connection);
-        }
-    }
-
-    fn handle_archive_responses(&mut self, now: Timestamp) {
-        while let Some((request_id, result)) = self.archive.poll_response() {
-            if let Err(error) = &result
-                && now >= self.archive_warning_deadline
-            {
-                self.archive_warning_deadline = now + ARCHIVE_WARNING_INTERVAL;
-                tracing::warn!(%error, "an archive request failed");
-            }
-            self.replica
-                .handle_archive_response(request_id, result.ok(), now);
         }
     }
 
@@ -334,7 +330,7 @@ impl Driver {
             ("disk_full", usage.is_disk_full.into()),
         ];
         NodeStatus {
-            is_ready: self.replica.is_ready(),
+            is_ready: self.replica.is_ready() && self.archive.is_verified(),
             histograms: [("log_sync".to_owned(), self.sync_durations.clone())].into(),
             counters: self
                 .replica

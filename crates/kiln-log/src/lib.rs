@@ -7,6 +7,7 @@
 //! The state machines do no I/O. They exchange encoded messages over connections that deliver in
 //! order or close.
 
+mod archive_link;
 mod driver;
 mod frame_buffer;
 mod incarnation;

@@ -11,7 +11,34 @@ fn create_archive() -> (TempDir, Settings, Archive) {
         .ok()
         .map(create_s3_settings);
     let archive = Archive::open(&settings).unwrap();
+    archive.initialize().unwrap();
     (root, settings, archive)
+}
+
+#[test]
+fn other_location_is_not_accepted_as_the_archive() {
+    let (root, mut settings, archive) = create_archive();
+    let id = archive.initialize().unwrap();
+    assert_eq!(Archive::open(&settings).unwrap().verify_id(id), Ok(()));
+
+    settings.directory = root.path().join("mistyped");
+    if let Some(s3) = &mut settings.s3 {
+        s3.prefix += "-mistyped";
+    }
+    let other = Archive::open(&settings).unwrap();
+    let message = other.verify_id(id).unwrap_err().to_string();
+    assert!(message.contains("mistyped holds no archive"), "{message}");
+    if settings.s3.is_some() {
+        let result = other.has_manifest(make_call_id(1));
+        assert!(matches!(result, Err(Error::MissingMarker(_))));
+        let result = other.list_calls(0..=u64::MAX);
+        assert!(matches!(result, Err(Error::MissingMarker(_))));
+    }
+    let other_id = other.initialize().unwrap();
+    assert!(matches!(
+        other.verify_id(id),
+        Err(Error::WrongArchive { actual, .. }) if actual == Some(other_id)
+    ));
 }
 
 #[test]
@@ -208,10 +235,10 @@ fn missing_store_is_unavailable_and_not_empty() {
     let call_id = make_call_id(1);
     assert!(matches!(
         archive.has_manifest(call_id),
-        Err(Error::Unavailable(_))
+        Err(Error::MissingMarker(_))
     ));
     assert!(matches!(
         archive.put_pack(vec![make_part(call_id, 0..1)]),
-        Err(Error::Unavailable(_))
+        Err(Error::MissingMarker(_))
     ));
 }

@@ -84,8 +84,6 @@ fn server_without_conditional_puts_is_refused() {
         ..Settings::default()
     })
     .unwrap();
-    let error = archive
-        .put_manifest(&make_manifest(make_call_id(1), "record"))
-        .unwrap_err();
+    let error = archive.initialize().unwrap_err();
     assert!(error.to_string().contains("If-None-Match"), "{error}");
 }

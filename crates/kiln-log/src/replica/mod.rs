@@ -62,6 +62,7 @@ pub struct Replica {
     announced_status: ReplicaStatus,
     catch_up: CatchUp,
     archive: ArchiveQueue,
+    archive_id: Option<u64>,
     outgoing: VecDeque<(ConnectionId, Bytes)>,
     /// Votes, each of which is sent once the journal is synced to its position.
     unsynced_votes: VecDeque<(Position, ConnectionId, Body)>,
@@ -113,6 +114,7 @@ impl Replica {
             announced_status: ReplicaStatus::default(),
             catch_up: CatchUp::default(),
             archive: ArchiveQueue::default(),
+            archive_id: None,
             outgoing: VecDeque::new(),
             unsynced_votes: VecDeque::new(),
             pending_deletion: None,

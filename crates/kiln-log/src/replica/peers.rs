@@ -25,6 +25,7 @@ pub(super) struct Peer {
     heartbeat_deadline: Timestamp,
     is_degraded: bool,
     is_busy: bool,
+    archive_id: Option<u64>,
 }
 
 impl Peer {
@@ -36,6 +37,7 @@ impl Peer {
             heartbeat_deadline: Timestamp::ZERO,
             is_degraded: false,
             is_busy: false,
+            archive_id: None,
         }
     }
 
@@ -69,6 +71,17 @@ impl Replica {
     /// Whether the group keeps a quorum for every call if this replica stops.
     pub fn has_healthy_peers(&self, now: Timestamp) -> bool {
         self.peers.iter().all(|peer| peer.is_healthy(now))
+    }
+
+    /// Sets the archive id that the peers are told.
+    pub(crate) fn set_archive_id(&mut self, archive_id: Option<u64>) {
+        self.archive_id = archive_id;
+    }
+
+    /// Returns the archive id of each reachable peer.
+    pub(crate) fn list_peer_archive_ids(&self, now: Timestamp) -> Vec<Option<u64>> {
+        let peers = self.peers.iter().filter(|peer| peer.is_reachable(now));
+        peers.map(|peer| peer.archive_id).collect()
     }
 
     pub(super) fn is_group_busy(&self, now: Timestamp) -> bool {
@@ -114,6 +127,7 @@ impl Replica {
         peer.heartbeat_deadline = now + PEER_TIMEOUT;
         peer.is_degraded = status.is_degraded;
         peer.is_busy = status.is_busy;
+        peer.archive_id = status.archive_id;
         self.merge_incarnations(&status.incarnations);
         Ok(())
     }
@@ -227,6 +241,7 @@ impl Replica {
             incarnations: self.incarnations.ids().to_vec(),
             archived_count: self.archived_calls.total_count(),
             is_busy: self.is_busy,
+            archive_id: self.archive_id,
             has_capacity: !self.is_draining
                 && !self.is_busy
                 && !usage.is_over_limit()

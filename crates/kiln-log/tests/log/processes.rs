@@ -1,11 +1,16 @@
 //! The driver and the reader, on loopback sockets and real files.
 
+use std::fs;
 use std::net::TcpListener;
+use std::path::Path;
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use kiln_archive::Archive;
-use kiln_log::{CallLog, Flush, LogReader, ReadError, ReplicaId, Settings, Writer, WriterSettings};
-use kiln_net::{ClusterAccess, Event, Lane, Node, NodeOptions, read_clock};
+use kiln_log::{
+    CallLog, Flush, LogReader, ReadError, ReplicaId, RunError, Settings, Writer, WriterSettings,
+};
+use kiln_net::{ClusterAccess, Event, Lane, Node, NodeHandle, NodeOptions, read_clock};
 use kiln_protocol::CallId;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::node::{Member, Role, Service};
@@ -46,13 +51,9 @@ impl WriterNode {
     }
 }
 
-#[test]
-fn call_reads_the_same_live_and_archived() {
-    let directory = tempfile::tempdir().unwrap();
-    let archive_settings = kiln_archive::Settings {
-        directory: directory.path().join("archive"),
-        ..Default::default()
-    };
+type RunningReplica = (NodeHandle, JoinHandle<Result<(), RunError>>);
+
+fn create_cluster_access() -> ClusterAccess {
     let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let seeds = (0..).zip(&listeners).map(|(zone, listener)| Member {
         name: format!("log-{zone}"),
@@ -61,32 +62,103 @@ fn call_reads_the_same_live_and_archived() {
         address: listener.local_addr().unwrap().to_string(),
         ..Default::default()
     });
-    let cluster = ClusterAccess {
+    ClusterAccess {
         seeds: seeds.collect(),
         tls: None,
+    }
+}
+
+fn build_archive_settings(directory: &Path, archive_name: &str) -> kiln_archive::Settings {
+    kiln_archive::Settings {
+        directory: directory.join(archive_name),
+        ..Default::default()
+    }
+}
+
+fn start_replica(
+    cluster: &ClusterAccess,
+    slot: usize,
+    directory: &Path,
+    archive_name: &str,
+) -> RunningReplica {
+    let member = &cluster.seeds[slot];
+    let node = Node::start(NodeOptions {
+        member: member.clone(),
+        listen: member.address.parse().ok(),
+        cluster: cluster.clone(),
+    })
+    .unwrap();
+    let mut settings = Settings::default();
+    settings.store.directory = directory.join(&member.name);
+    settings.store.segment_bytes = 1 << 20;
+    let archive_settings = build_archive_settings(directory, archive_name);
+    (
+        node.handle(),
+        std::thread::spawn(move || kiln_log::run(settings, &archive_settings, node)),
+    )
+}
+
+fn stop_replica((handle, thread): RunningReplica) {
+    handle.request_drain();
+    thread.join().unwrap().unwrap();
+}
+
+fn wait_until(condition: impl Fn() -> bool) {
+    let deadline = read_clock() + Duration::from_secs(60);
+    while !condition() {
+        assert!(read_clock() < deadline, "the condition is false after 60 s");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+fn wait_for_error((_, thread): RunningReplica) -> String {
+    wait_until(|| thread.is_finished());
+    thread.join().unwrap().unwrap_err().to_string()
+}
+
+#[test]
+fn replica_exits_if_its_archive_is_not_the_one_of_its_group() {
+    let root = tempfile::tempdir().unwrap();
+    let (directory, cluster) = (root.path(), create_cluster_access());
+    let start = |slot, archive_name| start_replica(&cluster, slot, directory, archive_name);
+    let build_id_path = |slot: usize| directory.join(format!("log-{slot}/archive-id"));
+    let start_group = |archive_name| {
+        let replicas = [0, 1, 2].map(|slot| start(slot, archive_name));
+        wait_until(|| (0..3).all(|slot| build_id_path(slot).exists()));
+        replicas
     };
+
+    start_group("other").into_iter().for_each(stop_replica);
+    let message = wait_for_error(start(0, "mistyped"));
+    assert!(message.contains("mistyped holds no archive"), "{message}");
+
+    let other_id_file = fs::read(build_id_path(0)).unwrap();
+    (0..3).for_each(|slot| fs::remove_file(build_id_path(slot)).unwrap());
+    let [replaced, peers @ ..] = start_group("archive");
+    stop_replica(replaced);
+    fs::remove_dir_all(directory.join("log-0")).unwrap();
+    let message = wait_for_error(start(0, "other"));
+    assert!(message.contains("other holds archive"), "{message}");
+    assert!(!build_id_path(0).exists());
+
+    fs::write(build_id_path(0), other_id_file).unwrap();
+    let message = wait_for_error(start(0, "other"));
+    assert!(message.contains("neither peer does"), "{message}");
+    peers.into_iter().for_each(stop_replica);
+}
+
+#[test]
+fn call_reads_the_same_live_and_archived() {
+    let directory = tempfile::tempdir().unwrap();
+    let archive_settings = build_archive_settings(directory.path(), "archive");
+    let cluster = create_cluster_access();
     let mut client = WriterNode {
         node: Node::start(NodeOptions::for_client("writer", 0, cluster.clone())).unwrap(),
         writer: Writer::new(WriterSettings::default(), [1; 32]),
     };
     let mut replicas = Vec::new();
-    for (member, listener) in cluster.seeds.iter().zip(listeners) {
-        let listen = listener.local_addr().ok();
-        drop(listener);
-        let node = Node::start(NodeOptions {
-            member: member.clone(),
-            listen,
-            cluster: cluster.clone(),
-        })
-        .unwrap();
-        let mut settings = Settings::default();
-        settings.store.directory = directory.path().join(&member.name);
-        settings.store.segment_bytes = 1 << 20;
-        let archive_settings = archive_settings.clone();
-        replicas.push((
-            node.handle(),
-            std::thread::spawn(move || kiln_log::run(settings, &archive_settings, node)),
-        ));
+    for (slot, member) in cluster.seeds.iter().enumerate() {
+        replicas.push(start_replica(&cluster, slot, directory.path(), "archive"));
         let connection = client.node.connect(&member.address, Service::Log);
         client.writer.handle_connected(
             connection,
@@ -139,12 +211,7 @@ fn call_reads_the_same_live_and_archived() {
         .close_call(call.handle, "close".into())
         .unwrap();
     client.wait_for(|_| read_log().filter(|log| log.is_archived));
-    replicas
-        .iter()
-        .for_each(|(handle, _)| handle.request_drain());
-    replicas
-        .into_iter()
-        .for_each(|(_, thread)| thread.join().unwrap().unwrap());
+    replicas.into_iter().for_each(stop_replica);
     check_log(&read_log().unwrap());
     assert!(matches!(
         reader.read_call(unknown_id),
