@@ -9,7 +9,9 @@ use crossbeam_channel::{Receiver, Sender, unbounded};
 use crate::{Archive, Error, Manifest, Request, Response, Settings};
 
 // Each kind of request has its own threads, so a lookup never queues behind writes.
-const PACK_THREAD_COUNT: usize = 4;
+const S3_PACK_THREAD_COUNT: usize = 4;
+/// A journal's sync on the same disk waits for one write of each thread.
+const DIRECTORY_PACK_THREAD_COUNT: usize = 2;
 const S3_MANIFEST_THREAD_COUNT: usize = 32;
 /// More threads would only spin on the directory's lock.
 const DIRECTORY_MANIFEST_THREAD_COUNT: usize = 2;
@@ -40,12 +42,12 @@ impl ArchiveWorker {
             responses: response_sender,
             wake: Arc::new(wake),
         };
-        let packs = context.spawn_pool("archive-pack", PACK_THREAD_COUNT, Archive::execute)?;
-        let reads = context.spawn_pool("archive-read", READ_THREAD_COUNT, Archive::execute)?;
-        let manifest_thread_count = match settings.s3 {
-            Some(_) => S3_MANIFEST_THREAD_COUNT,
-            None => DIRECTORY_MANIFEST_THREAD_COUNT,
+        let (pack_thread_count, manifest_thread_count) = match settings.s3 {
+            Some(_) => (S3_PACK_THREAD_COUNT, S3_MANIFEST_THREAD_COUNT),
+            None => (DIRECTORY_PACK_THREAD_COUNT, DIRECTORY_MANIFEST_THREAD_COUNT),
         };
+        let packs = context.spawn_pool("archive-pack", pack_thread_count, Archive::execute)?;
+        let reads = context.spawn_pool("archive-read", READ_THREAD_COUNT, Archive::execute)?;
         let announced = context.spawn_pool(
             "archive-call",
             manifest_thread_count,

@@ -7,6 +7,8 @@ use memmap2::MmapMut;
 /// The alignment that direct I/O needs for addresses, offsets and lengths.
 pub(crate) const PAGE_BYTES: usize = 4096;
 pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// The rest of a large buffer is used only during a backlog.
+const PREFAULTED_HUGE_PAGE_COUNT: usize = 2;
 
 /// A byte buffer of fixed capacity whose first byte is page-aligned.
 pub(crate) struct AlignedBuffer {
@@ -40,6 +42,7 @@ impl AlignedBuffer {
             .storage
             .iter_mut()
             .step_by(HUGE_PAGE_BYTES)
+            .take(PREFAULTED_HUGE_PAGE_COUNT)
             .for_each(|byte| *byte = 0);
         buffer
     }

@@ -4,6 +4,7 @@
 //! duplicate uploads, the call id ranks the replicas, and each waits for the healthy ones before it.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use kiln_archive::{AudioPart, Manifest, PackPart, Request, Response};
@@ -15,7 +16,15 @@ use crate::wire::{Body, CallIds, ReadReply, encode_control};
 use crate::{FRAME_SIZE, REPLICA_COUNT};
 
 const MAX_PACK_BYTES: usize = 16 << 20;
-const MAX_PACKS_IN_FLIGHT: usize = 16;
+/// A checkpoint repeats the frames that arrive while its pack is in flight, so the queue is short.
+const MAX_PACKS_IN_FLIGHT: usize = 4;
+/// The archive is slow if a pack is stored while due calls have been waiting for this long.
+const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(1);
+/// How long the archive then counts as slow.
+const SLOW_HOLD: Duration = Duration::from_secs(5);
+/// Multiplies the wait for a replica of a lower rank while the group is busy. That replica is then
+/// probably behind, and a duplicate upload would only add load.
+const BUSY_RANK_FACTOR: u32 = 4;
 const MAX_MANIFESTS_IN_FLIGHT: usize = 1024;
 /// Reads and tombstone lookups are refused while this many requests are in flight.
 const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
@@ -34,9 +43,17 @@ pub(super) struct ArchiveQueue {
     requests: VecDeque<(u64, Request)>,
     jobs: FxHashMap<u64, ArchiveJob>,
     next_request_id: u64,
+    /// Since when due calls have been waiting for `MAX_PACKS_IN_FLIGHT`.
+    backlog_since: Option<Timestamp>,
+    slow_until: Timestamp,
 }
 
 impl ArchiveQueue {
+    /// Whether the archive works, but does not keep up. An outage does not count.
+    pub fn is_slow(&self, now: Timestamp) -> bool {
+        now < self.slow_until
+    }
+
     pub fn try_submit_lookup(&mut self, request: Request, job: ArchiveJob) -> Option<u64> {
         (self.jobs.len() < MAX_REQUESTS_IN_FLIGHT).then(|| self.submit_request(request, job))
     }
@@ -79,6 +96,10 @@ impl Replica {
             (ArchiveJob::Pack(call_ids), response) => {
                 self.clear_archiving_flags(&call_ids);
                 if let Some(Response::PackStored(parts)) = response {
+                    let backlog_since = self.archive.backlog_since;
+                    if backlog_since.is_some_and(|since| now >= since + MAX_BACKLOG_DURATION) {
+                        self.archive.slow_until = now + SLOW_HOLD;
+                    }
                     call_ids
                         .into_iter()
                         .zip(parts)
@@ -111,18 +132,19 @@ impl Replica {
         let part_interval = Duration::from_millis(self.settings.part_interval_ms);
         let ranks: [u32; REPLICA_COUNT] =
             std::array::from_fn(|first_slot| self.compute_rank(first_slot, now));
-        let mut pack_count = self
-            .archive
-            .count_jobs(|job| matches!(job, ArchiveJob::Pack(_)));
+        let rank_factor = if self.is_group_busy(now) {
+            BUSY_RANK_FACTOR
+        } else {
+            1
+        };
         let mut manifest_count = self
             .archive
             .count_jobs(|job| matches!(job, ArchiveJob::Manifest(_)));
-        let mut parts = Vec::new();
-        let mut pack_bytes = 0;
+        let mut due_calls = Vec::new();
         for (&call_id, call) in self.calls.iter_mut().filter(|(_, call)| !call.is_archiving) {
             let log = &call.log;
             let rank = ranks[call_id.to_u128() as u32 as usize % REPLICA_COUNT];
-            let part_delay = part_interval * (rank + 1);
+            let part_delay = part_interval * (1 + rank * rank_factor);
             let is_closing = log.is_close_committed()
                 && now >= call.activity.requested_at + CLOSED_CALL_DELAY * rank;
             let is_due = is_closing || now >= call.archived_at + part_delay;
@@ -147,26 +169,40 @@ impl Replica {
                     manifest_count += 1;
                     call.is_archiving = true;
                 }
-            } else if pack_count < MAX_PACKS_IN_FLIGHT
-                && (is_due || FRAME_DURATION * frames.len() as u32 >= part_delay)
+            } else if is_due || FRAME_DURATION * frames.len() as u32 >= part_delay {
+                due_calls.push((call_id, frames));
+            }
+        }
+        self.submit_packs(due_calls, now);
+    }
+
+    /// The calls with the most frames go first, because they keep the oldest segments in use.
+    fn submit_packs(&mut self, mut due_calls: Vec<(CallId, Range<u32>)>, now: Timestamp) {
+        due_calls.sort_by_key(|(_, frames)| frames.len());
+        let pack_count = self
+            .archive
+            .count_jobs(|job| matches!(job, ArchiveJob::Pack(_)));
+        for _ in pack_count..MAX_PACKS_IN_FLIGHT {
+            let mut parts = Vec::new();
+            let mut pack_bytes = 0;
+            while pack_bytes < MAX_PACK_BYTES
+                && let Some((call_id, frames)) = due_calls.pop()
+                && let Some(call) = self.calls.get_mut(&call_id)
             {
+                call.is_archiving = true;
                 pack_bytes += frames.len() * FRAME_SIZE;
                 parts.push(PackPart {
                     call_id,
                     first_frame: frames.start,
-                    frames: log.frames.share_range(frames),
+                    frames: call.log.frames.share_range(frames),
                 });
-                call.is_archiving = true;
-                if pack_bytes >= MAX_PACK_BYTES {
-                    self.archive.submit_pack(std::mem::take(&mut parts));
-                    pack_count += 1;
-                    pack_bytes = 0;
-                }
+            }
+            if !parts.is_empty() {
+                self.archive.submit_pack(parts);
             }
         }
-        if !parts.is_empty() {
-            self.archive.submit_pack(parts);
-        }
+        self.archive.backlog_since =
+            (!due_calls.is_empty()).then(|| self.archive.backlog_since.unwrap_or(now));
     }
 
     /// Drops calls whose manifests exist.

@@ -72,6 +72,8 @@ pub struct Replica {
     maintenance_deadline: Timestamp,
     seal_deadline: Timestamp,
     is_draining: bool,
+    is_cpu_busy: bool,
+    /// The event loop or the archive does not keep up.
     is_busy: bool,
     statistics: ReplicaStatistics,
 }
@@ -122,6 +124,7 @@ impl Replica {
             maintenance_deadline: now,
             seal_deadline: now,
             is_draining: false,
+            is_cpu_busy: false,
             is_busy: false,
             statistics: ReplicaStatistics::default(),
         }
@@ -189,6 +192,7 @@ impl Replica {
         self.send_synced_votes();
         if now >= self.heartbeat_deadline {
             self.heartbeat_deadline = now + HEARTBEAT_INTERVAL;
+            self.is_busy = self.is_cpu_busy || self.archive.is_slow(now);
             self.send_heartbeats();
         }
         if now >= self.maintenance_deadline {
@@ -215,7 +219,7 @@ impl Replica {
     /// Declares that the event loop has little spare time. The replica then counts as full for new
     /// calls, and catch-up in its group slows down.
     pub fn set_busy(&mut self, is_busy: bool) {
-        self.is_busy = is_busy;
+        self.is_cpu_busy = is_busy;
     }
 
     /// Makes writers prefer other groups. A group with two draining replicas gets no new calls.

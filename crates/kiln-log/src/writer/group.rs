@@ -22,6 +22,11 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A replica that has answered nothing for this long may be stopped, not only slow.
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
+/// A strained group admits as many calls as it has in this time, about a call's duration, so that
+/// its load stays level. Refusing only once it is slow would overshoot during a surge.
+const STRAINED_TURNOVER: Duration = Duration::from_secs(100);
+/// Fewer calls than this are not the cause of a group's latency.
+const MIN_STRAINED_CALL_COUNT: usize = 100;
 const SLOT_PAIRS: [(usize, usize); 3] = [(0, 1), (0, 2), (1, 2)];
 
 /// Runs that have not been sent yet.
@@ -211,6 +216,7 @@ pub(super) struct Group {
     pub batch: BatchBuilder,
     /// The calls of this writer in the group.
     pub call_count: usize,
+    pub last_opened_at: Timestamp,
     /// The union of the sets that the replicas have reported.
     incarnations: IncarnationSet,
 }
@@ -274,6 +280,13 @@ impl Group {
             .min(MAX_QUEUE_DELAY)
     }
 
+    /// Whether every quorum needs a replica that replies slowly.
+    pub fn is_slow(&self, now: Timestamp) -> bool {
+        let mut links = self.links.iter().flatten();
+        links.clone().filter(|link| link.is_responsive(now)).count() <= REPLICA_COUNT / 2
+            && links.any(|link| link.health.is_slow(now))
+    }
+
     pub fn flush_batch(&mut self, outbox: &mut Outbox, now: Timestamp) {
         outbox.send_batch(&mut self.batch, &mut self.links, false, now);
     }
@@ -303,7 +316,9 @@ impl Group {
                 .filter(|&(first, second)| qualifies(first) && qualifies(second))
                 .count()
         };
-        if count_quorums(&|_| true) == 0 {
+        let is_growing = self.call_count >= MIN_STRAINED_CALL_COUNT
+            && now < self.last_opened_at + STRAINED_TURNOVER / self.call_count as u32;
+        if count_quorums(&|link| !(is_growing && link.health.is_strained(now))) == 0 {
             return Err(OpenError::NoQuorum);
         }
         if count_quorums(&|link| link.status.has_capacity) == 0 {

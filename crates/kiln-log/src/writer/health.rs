@@ -4,20 +4,48 @@ use std::time::Duration;
 
 use kiln_protocol::Timestamp;
 
-/// A replica is slow once every reply for `SLOW_WINDOW` has taken longer than this. A single disk
-/// stall does not qualify, because the replies that follow it are fast again.
-const TARGET_LATENCY: Duration = Duration::from_millis(100);
-const SLOW_WINDOW: Duration = Duration::from_millis(500);
-/// How long a replica counts as slow after its last slow reply.
-const SLOW_HOLD: Duration = Duration::from_secs(2);
+/// The disk or the event loop is close to saturation.
+const STRAINED: Threshold = Threshold {
+    latency: Duration::from_millis(40),
+    window: Duration::from_millis(250),
+};
+const SLOW: Threshold = Threshold {
+    latency: Duration::from_millis(100),
+    window: Duration::from_millis(500),
+};
+/// How long a threshold counts as exceeded after the last reply that exceeded it.
+const THRESHOLD_HOLD: Duration = Duration::from_secs(2);
 /// How long a replica counts as lagging after it rejected a large share of a batch.
 const LAG_HOLD: Duration = Duration::from_millis(250);
+
+/// Exceeded once every reply for `window` has taken longer than `latency`. A single disk stall does
+/// not qualify, because the replies that follow it are fast again.
+struct Threshold {
+    latency: Duration,
+    window: Duration,
+}
+
+#[derive(Default)]
+struct ThresholdState {
+    late_since: Option<Timestamp>,
+    exceeded_until: Timestamp,
+}
+
+impl ThresholdState {
+    fn record_latency(&mut self, latency: Duration, threshold: &Threshold, now: Timestamp) {
+        if latency <= threshold.latency {
+            self.late_since = None;
+        } else if now >= *self.late_since.get_or_insert(now) + threshold.window {
+            self.exceeded_until = now + THRESHOLD_HOLD;
+        }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Health {
     pub replied_at: Timestamp,
-    late_since: Option<Timestamp>,
-    slow_until: Timestamp,
+    strained: ThresholdState,
+    slow: ThresholdState,
     lagging_until: Timestamp,
 }
 
@@ -31,18 +59,19 @@ impl Health {
         now: Timestamp,
     ) {
         self.replied_at = now;
-        if latency <= TARGET_LATENCY {
-            self.late_since = None;
-        } else if now >= *self.late_since.get_or_insert(now) + SLOW_WINDOW {
-            self.slow_until = now + SLOW_HOLD;
-        }
+        self.strained.record_latency(latency, &STRAINED, now);
+        self.slow.record_latency(latency, &SLOW, now);
         if gap_count > 1 + run_count / 8 {
             self.lagging_until = now + LAG_HOLD;
         }
     }
 
     pub fn is_slow(&self, now: Timestamp) -> bool {
-        now < self.slow_until
+        now < self.slow.exceeded_until
+    }
+
+    pub fn is_strained(&self, now: Timestamp) -> bool {
+        now < self.strained.exceeded_until
     }
 
     /// A lagging replica replies quickly because it rejects runs, so its replies are few votes.

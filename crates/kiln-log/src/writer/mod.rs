@@ -296,10 +296,16 @@ impl Writer {
         self.choose_group(now).is_ok()
     }
 
+    /// Returns whether any group's replies are slow. A takeover then takes long and adds load.
+    pub fn is_slow(&self, now: Timestamp) -> bool {
+        self.groups.iter().any(|group| group.is_slow(now))
+    }
+
     /// Opens a call in the least loaded healthy group. `unix_ms` only orders call ids.
     pub fn open_call(&mut self, unix_ms: u64, now: Timestamp) -> Result<OpenedCall, OpenError> {
         let log_group = self.choose_group(now)?;
         let group_index = self.intern_group(log_group);
+        self.groups[usize::from(group_index)].last_opened_at = now;
         let call_id = CallId::new(unix_ms, log_group, self.rng.random());
         let resume_token = Bytes::copy_from_slice(&self.rng.random::<[u8; 16]>());
         let origin = Origin {

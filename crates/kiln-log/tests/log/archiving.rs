@@ -1,6 +1,8 @@
+use std::time::Duration;
+
 use kiln_log::{OpenError, TakeoverError};
 
-use crate::cluster::{Cluster, WRITERS};
+use crate::cluster::{Cluster, EntryKind, WRITERS};
 
 #[test]
 fn long_call_keeps_the_journal_flat_and_is_uploaded_once() {
@@ -81,4 +83,29 @@ fn stale_replica_does_not_revive_an_archived_call() {
     );
     cluster.wait_until_ready();
     assert_eq!(cluster.get_replica(2).call_count(), 0);
+}
+
+#[test]
+fn slow_archive_stops_admission_but_not_appends() {
+    let mut cluster = Cluster::start(5);
+    let mut owners = Vec::new();
+    for _ in 0..40 {
+        owners.push(cluster.open_call(WRITERS[0]));
+        cluster.run_for(40);
+    }
+    let append_frames = |cluster: &mut Cluster, round_count| {
+        for _ in 0..round_count {
+            for &owner in &owners {
+                cluster.append_entry(owner, EntryKind::Frame).unwrap();
+            }
+            cluster.run_for(250);
+        }
+    };
+    cluster.pack_interval = Duration::from_millis(700);
+    append_frames(&mut cluster, 60);
+    assert!(!cluster.writers[&WRITERS[1]].can_open(cluster.now));
+    assert_eq!(cluster.count_pending_entries(owners[0]), 0);
+    cluster.pack_interval = Duration::ZERO;
+    append_frames(&mut cluster, 30);
+    assert!(cluster.writers[&WRITERS[1]].can_open(cluster.now));
 }

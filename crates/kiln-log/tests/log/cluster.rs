@@ -76,6 +76,9 @@ pub struct Cluster {
     pub is_paused: [bool; NODE_COUNT],
     /// The probability that a disk completes a write in one step.
     pub sync_probabilities: [f64; 3],
+    /// The shortest time between two packs, of any replicas.
+    pub pack_interval: Duration,
+    next_pack_at: Timestamp,
     pub max_delay_ms: u64,
     pub declares_replay_starts: bool,
     /// If present, collects every delivered message.
@@ -102,6 +105,8 @@ impl Cluster {
             orphans: Vec::new(),
             is_paused: [false; NODE_COUNT],
             sync_probabilities: [1.0; 3],
+            pack_interval: Duration::ZERO,
+            next_pack_at: Timestamp::ZERO,
             max_delay_ms: 0,
             declares_replay_starts: false,
             captured_messages: None,
@@ -389,7 +394,15 @@ impl Cluster {
         for (slot, request_id, operation) in std::mem::take(&mut self.archive_operations) {
             let next_operation = match operation {
                 operation if self.rng.random_bool(0.9) => operation,
+                ArchiveOperation::Execute(Request::PutPack { .. })
+                    if self.now < self.next_pack_at =>
+                {
+                    operation
+                }
                 ArchiveOperation::Execute(request) => {
+                    if let Request::PutPack { .. } = request {
+                        self.next_pack_at = self.now + self.pack_interval;
+                    }
                     ArchiveOperation::Respond(self.archive.execute(request).ok())
                 }
                 operation if slot.is_some_and(|slot| self.is_paused[slot]) => operation,
