@@ -164,6 +164,7 @@ impl ClientConnection {
         &mut self,
         free_call_count: u32,
         is_draining: bool,
+        is_overloaded: bool,
         now: Timestamp,
         outputs: &mut OutputQueue,
     ) {
@@ -175,6 +176,7 @@ impl ClientConnection {
             leg_queries: std::mem::take(&mut self.leg_queries),
             free_call_count: Some(free_call_count),
             is_draining: is_draining.then_some(true),
+            is_overloaded: is_overloaded.then_some(true),
             ..Default::default()
         };
         outputs.push_message(self.connection, Lane::Bulk, &downlink);

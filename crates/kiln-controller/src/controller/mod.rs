@@ -329,6 +329,7 @@ impl Controller {
     /// Agent audio goes first, because it has the tightest deadline.
     fn flush_batches(&mut self, now: Timestamp) {
         let free_call_count = self.count_free_slots(now).unwrap_or(0);
+        let is_overloaded = self.writer.is_slow(now);
         for (_, client) in self
             .clients
             .iter_mut()
@@ -337,6 +338,7 @@ impl Controller {
             client.flush_batch(
                 free_call_count,
                 self.drain.is_some(),
+                is_overloaded,
                 now,
                 &mut self.outputs,
             );

@@ -26,7 +26,7 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
 /// its load stays level. Refusing only once it is slow would overshoot during a surge.
 const STRAINED_TURNOVER: Duration = Duration::from_secs(100);
 /// Fewer calls than this are not the cause of a group's latency.
-const MIN_STRAINED_CALL_COUNT: usize = 100;
+const MIN_STRAINED_CALL_COUNT: usize = 50;
 const SLOT_PAIRS: [(usize, usize); 3] = [(0, 1), (0, 2), (1, 2)];
 
 /// Runs that have not been sent yet.
@@ -305,7 +305,11 @@ impl Group {
 
     /// Returns the cost of opening a call here; the cheapest group is chosen. A group without
     /// three healthy replicas gets calls only while it has a quarter of the load of the others.
-    pub fn compute_open_cost(&self, now: Timestamp) -> Result<usize, OpenError> {
+    pub fn compute_open_cost(
+        &self,
+        limits_growth: bool,
+        now: Timestamp,
+    ) -> Result<usize, OpenError> {
         let count_quorums = |predicate: &dyn Fn(&Link) -> bool| {
             let qualifies = |slot: usize| {
                 self.links[slot]
@@ -316,7 +320,8 @@ impl Group {
                 .filter(|&(first, second)| qualifies(first) && qualifies(second))
                 .count()
         };
-        let is_growing = self.call_count >= MIN_STRAINED_CALL_COUNT
+        let is_growing = limits_growth
+            && self.call_count >= MIN_STRAINED_CALL_COUNT
             && now < self.last_opened_at + STRAINED_TURNOVER / self.call_count as u32;
         if count_quorums(&|link| !(is_growing && link.health.is_strained(now))) == 0 {
             return Err(OpenError::NoQuorum);

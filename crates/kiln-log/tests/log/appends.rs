@@ -164,22 +164,22 @@ fn slow_group_refuses_calls_and_is_not_loaded_further() {
 #[test]
 fn group_near_saturation_admits_calls_only_at_their_replacement_rate() {
     let mut cluster = Cluster::start(10);
-    let owners = [(); 200].map(|()| cluster.open_call(WRITERS[0]));
+    let owners = [(); 80].map(|()| cluster.open_call(WRITERS[0]));
     cluster.run_for(200);
     cluster.sync_probabilities = [0.0; 3];
     let mut admitted_count = 0;
     for round in 0..90 {
         cluster.append_entry(owners[0], EntryKind::Record).unwrap();
-        cluster.run_for(28);
+        cluster.run_for(44);
         cluster
             .disks
             .iter()
             .for_each(|disk| _ = disk.complete_write());
-        if round >= 20 && cluster.writers[&WRITERS[0]].can_open(cluster.now) {
-            cluster.open_call(WRITERS[0]);
+        let writer = cluster.writers.get_mut(&WRITERS[0]).unwrap();
+        if round >= 20 && writer.open_call(0, cluster.now).is_ok() {
             admitted_count += 1;
         }
     }
     assert!(!cluster.writers[&WRITERS[0]].is_slow(cluster.now));
-    assert_eq!(admitted_count, 4);
+    assert_eq!(admitted_count, 3);
 }
