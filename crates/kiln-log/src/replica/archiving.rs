@@ -25,6 +25,10 @@ const SLOW_HOLD: Duration = Duration::from_secs(5);
 /// Multiplies the wait for a replica of a lower rank while the group is busy. That replica is then
 /// probably behind, and a duplicate upload would only add load.
 const BUSY_RANK_FACTOR: u32 = 4;
+/// After a slow sync, parts wait for this long, because the archive may share the journal's disk.
+const DEFERRAL_DURATION: Duration = Duration::from_millis(500);
+/// The longest deferral of a part, in part intervals.
+const MAX_DEFERRED_INTERVALS: u32 = 12;
 const MAX_MANIFESTS_IN_FLIGHT: usize = 1024;
 /// Reads and tombstone lookups are refused while this many requests are in flight.
 const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
@@ -46,6 +50,8 @@ pub(super) struct ArchiveQueue {
     /// Since when due calls have been waiting for `MAX_PACKS_IN_FLIGHT`.
     backlog_since: Option<Timestamp>,
     slow_until: Timestamp,
+    /// When an append last took longer than a heartbeat interval to sync.
+    pub slow_sync_at: Option<Timestamp>,
 }
 
 impl ArchiveQueue {
@@ -140,6 +146,17 @@ impl Replica {
         let mut manifest_count = self
             .archive
             .count_jobs(|job| matches!(job, ArchiveJob::Manifest(_)));
+        let usage = self.journal.usage();
+        let has_slow_sync_within = |duration| {
+            usage.used_bytes < usage.quota_bytes / 4 * 3
+                && (self.archive.slow_sync_at).is_some_and(|time| now < time + duration)
+        };
+        let is_deferring = has_slow_sync_within(DEFERRAL_DURATION);
+        let max_pack_count = if has_slow_sync_within(SLOW_HOLD) {
+            1
+        } else {
+            MAX_PACKS_IN_FLIGHT
+        };
         let mut due_calls = Vec::new();
         for (&call_id, call) in self.calls.iter_mut().filter(|(_, call)| !call.is_archiving) {
             let log = &call.log;
@@ -169,20 +186,30 @@ impl Replica {
                     manifest_count += 1;
                     call.is_archiving = true;
                 }
-            } else if is_due || FRAME_DURATION * frames.len() as u32 >= part_delay {
+                continue;
+            }
+            let duration = FRAME_DURATION * frames.len() as u32;
+            let is_deferred =
+                is_deferring && duration < part_interval * MAX_DEFERRED_INTERVALS + part_delay;
+            if is_closing || (!is_deferred && (is_due || duration >= part_delay)) {
                 due_calls.push((call_id, frames));
             }
         }
-        self.submit_packs(due_calls, now);
+        self.submit_packs(due_calls, max_pack_count, now);
     }
 
     /// The calls with the most frames go first, because they keep the oldest segments in use.
-    fn submit_packs(&mut self, mut due_calls: Vec<(CallId, Range<u32>)>, now: Timestamp) {
+    fn submit_packs(
+        &mut self,
+        mut due_calls: Vec<(CallId, Range<u32>)>,
+        max_pack_count: usize,
+        now: Timestamp,
+    ) {
         due_calls.sort_by_key(|(_, frames)| frames.len());
         let pack_count = self
             .archive
             .count_jobs(|job| matches!(job, ArchiveJob::Pack(_)));
-        for _ in pack_count..MAX_PACKS_IN_FLIGHT {
+        for _ in pack_count..max_pack_count {
             let mut parts = Vec::new();
             let mut pack_bytes = 0;
             while pack_bytes < MAX_PACK_BYTES

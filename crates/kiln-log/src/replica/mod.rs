@@ -69,6 +69,8 @@ pub struct Replica {
     /// The segments below this one can be deleted once the journal is synced to this position.
     pending_deletion: Option<(u32, Position)>,
     heartbeat_deadline: Timestamp,
+    /// The end of the journal at the last heartbeat.
+    heartbeat_position: Position,
     maintenance_deadline: Timestamp,
     seal_deadline: Timestamp,
     is_draining: bool,
@@ -121,6 +123,7 @@ impl Replica {
             unsynced_votes: VecDeque::new(),
             pending_deletion: None,
             heartbeat_deadline: now,
+            heartbeat_position: Position::default(),
             maintenance_deadline: now,
             seal_deadline: now,
             is_draining: false,
@@ -192,6 +195,10 @@ impl Replica {
         self.send_synced_votes();
         if now >= self.heartbeat_deadline {
             self.heartbeat_deadline = now + HEARTBEAT_INTERVAL;
+            if self.journal.synced_position() < self.heartbeat_position {
+                self.archive.slow_sync_at = Some(now);
+            }
+            self.heartbeat_position = self.journal.appended_position();
             self.is_busy = self.is_cpu_busy || self.archive.is_slow(now);
             self.send_heartbeats();
         }

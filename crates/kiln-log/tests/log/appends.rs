@@ -176,7 +176,10 @@ fn group_near_saturation_admits_calls_only_at_their_replacement_rate() {
             .iter()
             .for_each(|disk| _ = disk.complete_write());
         let writer = cluster.writers.get_mut(&WRITERS[0]).unwrap();
-        if round >= 20 && writer.open_call(0, cluster.now).is_ok() {
+        if round >= 20
+            && let Ok(call) = writer.open_call(0, cluster.now)
+        {
+            writer.release_call(call.handle);
             admitted_count += 1;
         }
     }

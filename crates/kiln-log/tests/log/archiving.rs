@@ -109,3 +109,18 @@ fn slow_archive_stops_admission_but_not_appends() {
     append_frames(&mut cluster, 30);
     assert!(cluster.writers[&WRITERS[1]].can_open(cluster.now));
 }
+
+#[test]
+fn parts_are_deferred_while_syncs_are_slow() {
+    let mut cluster = Cluster::start(6);
+    let (owner, _) = cluster.start_call(100);
+    let list_packs = |cluster: &Cluster| cluster.archive.archive.list_packs(0..=0).unwrap();
+    cluster.sync_probabilities = [0.0; 3];
+    for _ in 0..15 {
+        cluster.stream_entries(&[owner], 300);
+        (0..3).for_each(|slot| while cluster.disks[slot].complete_write() {});
+    }
+    assert_eq!(list_packs(&cluster), []);
+    cluster.sync_probabilities = [1.0; 3];
+    cluster.wait_until(2000, |cluster| !list_packs(cluster).is_empty());
+}
