@@ -27,8 +27,8 @@ use crate::{Listeners, Settings};
 
 /// The minimum duration of an iteration, so that a wake-up handles many packets.
 const TICK: Duration = Duration::from_millis(2);
-/// Enough to empty a full RTP socket, which may hold the last frames of a call that is closing.
-const MAX_READS_BEFORE_CLOSE: usize = 32;
+/// Reads of one socket in one iteration. This is enough to empty a full receive buffer.
+const MAX_READ_COUNT: usize = 32;
 /// How long a stalled call's frames and close are retried, long after its caller has gone.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(600);
 const TIMER_INTERVAL: Duration = Duration::from_millis(10);
@@ -46,7 +46,7 @@ pub(crate) struct Gateway {
     indexes_by_leg: FxHashMap<LegId, usize>,
     indexes_by_handle: Vec<usize>,
     ports: PortPool,
-    /// Sockets that reached their read limit for one iteration.
+    /// Sockets that reached the limit of one read.
     unfinished_sockets: Vec<Token>,
     admission: Admission,
     isolation: isolation::Isolation,
@@ -92,19 +92,16 @@ impl Gateway {
         let mut drain = None;
         let (mut commands, mut ready_sockets) = (Vec::new(), Vec::new());
         loop {
-            // Commands and the time for timeouts are taken before the sockets are read. So a BYE
-            // follows the audio sent before it, and a pause of this process times nothing out.
-            let started_at = read_clock();
+            if self.calls.is_empty() && self.commands.is_empty() {
+                self.node
+                    .poll(next_status_at.min(self.context.driver.poll_timeout()))?;
+            }
+            // This iteration reads all carrier input that arrived before `polled_at`, so that is
+            // the time for timeouts and the uplinks' clock. With a later time, a pause of this
+            // process would let the agent start over speech that is still in a socket.
             commands.extend(std::iter::from_fn(|| self.commands.try_recv().ok()));
-            let deadline = if !commands.is_empty() || !self.unfinished_sockets.is_empty() {
-                started_at
-            } else if self.calls.is_empty() {
-                next_status_at
-            } else {
-                next_timer_at
-            };
-            self.node
-                .poll(deadline.min(self.context.driver.poll_timeout()))?;
+            let polled_at = read_clock();
+            self.node.poll(polled_at)?;
             let now = read_clock();
             // Agent audio is written before the carriers' sockets are read, because its stamps expire.
             while let Some(event) = self.node.next_event() {
@@ -116,17 +113,11 @@ impl Gateway {
                 }
             }
             self.handle_client_events();
-            self.read_unfinished_sockets(now);
             for (token, is_closed) in ready_sockets.drain(..) {
                 self.read_socket(now, token, is_closed);
             }
-            if commands
-                .iter()
-                .any(|(_, command)| matches!(command, Command::Close(_)))
-            {
-                for _ in 0..MAX_READS_BEFORE_CLOSE {
-                    self.read_unfinished_sockets(now);
-                }
+            for _ in 1..MAX_READ_COUNT {
+                self.read_unfinished_sockets(now);
             }
             for (leg_id, command) in commands.drain(..) {
                 self.handle_command(now, leg_id, command);
@@ -135,7 +126,7 @@ impl Gateway {
             self.handle_client_events();
             if now >= next_timer_at {
                 next_timer_at = now + TIMER_INTERVAL;
-                self.handle_timeouts(started_at);
+                self.handle_timeouts(polled_at);
             }
             if now >= next_status_at {
                 next_status_at = now + STATUS_INTERVAL;
@@ -150,7 +141,7 @@ impl Gateway {
                     break;
                 }
             }
-            self.context.driver.flush(&mut self.node, now);
+            self.context.driver.flush(&mut self.node, polled_at);
             let ended_at = read_clock();
             self.admission.record_iteration(now, ended_at);
             if self.commands.is_empty() && self.unfinished_sockets.is_empty() {

@@ -1,4 +1,5 @@
-//! Puts a source's packets in sequence order. A packet that is in order is not delayed or copied.
+//! Puts a source's packets in sequence order. After the start, a packet that is in order is not
+//! delayed or copied.
 
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ struct BufferedPacket {
 
 #[derive(Default)]
 pub(super) struct ReorderBuffer {
+    /// A packet has been delivered.
+    pub has_started: bool,
     ssrc: Option<u32>,
     previous_source: Option<(u32, Timestamp)>,
     next_sequence: u16,
@@ -54,6 +57,11 @@ impl ReorderBuffer {
     ) -> Option<()> {
         let packet = RtpPacket::parse(bytes).ok()?;
         let (ssrc, sequence) = (packet.ssrc(), packet.sequence_number());
+        if self.ssrc.is_none() && !self.has_started {
+            // The first packet to arrive may have overtaken others, so it waits for them too.
+            self.ssrc = Some(ssrc);
+            self.next_sequence = sequence.wrapping_sub(MAX_BUFFERED_COUNT as u16);
+        }
         let offset = self.get_offset(sequence);
         let copy_packet = || BufferedPacket {
             sequence,
@@ -142,6 +150,10 @@ impl ReorderBuffer {
         deliver: &mut impl FnMut(&RtpPacket, Continuity),
     ) {
         self.next_sequence = packet.sequence_number().wrapping_add(1);
-        deliver(packet, continuity);
+        if std::mem::replace(&mut self.has_started, true) {
+            deliver(packet, continuity);
+        } else {
+            deliver(packet, Continuity::Restarts);
+        }
     }
 }

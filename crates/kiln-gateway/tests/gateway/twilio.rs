@@ -350,3 +350,20 @@ fn redirect_whose_client_has_left_starts_no_leg() {
     stream.send_audio(0, &[2; 160]);
     cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (1, 2)]);
 }
+
+/// An uplink between two parts of a backlog would claim that the rest had been handled.
+#[test]
+fn backlog_is_read_in_one_iteration() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (mut stream, _) = Twilio::default().start_call(&cluster, &gateway);
+    let payload = STANDARD.encode_to_string([2; 8]);
+    for timestamp_ms in 20..120 {
+        let message = json!({"event": "media", "media": {"timestamp": timestamp_ms.to_string(), "payload": payload}});
+        stream.0.write(message.to_string().into()).unwrap();
+    }
+    stream.0.flush().unwrap();
+    cluster.wait_for_controller(|state| state.frames.len() == 6);
+    let frames = &cluster.lock_controller().frames;
+    assert_eq!({ frames[1].client_clock_us }, { frames[5].client_clock_us });
+}

@@ -17,8 +17,10 @@ struct Line {
 }
 
 impl Line {
+    /// Creates a line whose first packet is not delayed.
     fn new() -> Self {
         let mut receiver = RtpReceiver::default();
+        receiver.reorder_buffer.has_started = true;
         receiver.configure(Timestamp::ZERO, Some(EVENT), true);
         Self {
             receiver,
@@ -90,6 +92,16 @@ fn reordered_and_duplicated_packets_are_logged_once_in_order() {
         line.send_audio(sequence, sequence.into(), label);
     }
     assert_eq!(line.take_summary(), "abcd");
+}
+
+#[test]
+fn first_packet_is_logged_after_the_second_overtook_it() {
+    let mut line = Line::new();
+    line.receiver.reorder_buffer = ReorderBuffer::default();
+    for (sequence, label) in [(1, 'b'), (0, 'a'), (2, 'c')] {
+        line.send_audio(sequence, sequence.into(), label);
+    }
+    assert_eq!(line.take_summary(), "abc");
 }
 
 #[test]
