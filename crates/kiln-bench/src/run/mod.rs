@@ -3,6 +3,7 @@
 mod check;
 mod dump;
 mod faults;
+mod interfaces;
 mod load;
 mod monitor;
 mod options;
@@ -23,6 +24,7 @@ use kiln_protocol::Timestamp;
 
 use self::dump::CallHistory;
 use self::faults::FaultInjector;
+use self::interfaces::DropCounts;
 use self::load::{LoadContext, LoadResult, generate_load};
 use self::monitor::Monitor;
 pub use self::options::{FaultWindow, RunOptions};
@@ -292,6 +294,7 @@ impl<'a> Run<'a> {
                 .record_gateway_fault(start + window.interval.start..start + window.interval.end);
         }
         let is_first_shard = measurements.shard.index == 0;
+        let initial_drop_counts = DropCounts::read()?;
         let mut sampler = Sampler::new(is_first_shard.then_some(self.cluster), self.local_cluster);
         let injector = self.local_cluster.map(|cluster| FaultInjector {
             cluster,
@@ -316,6 +319,10 @@ impl<'a> Run<'a> {
             measurements.problems.extend(fault_errors);
             join_thread(sampling)
         })?;
+        if self.options.transport == TransportKind::Sip && self.local_cluster.is_none() {
+            let drops = DropCounts::read()?.describe_drops_since(&initial_drop_counts);
+            measurements.problems.extend(drops);
+        }
         measurements.totals.cluster = sampler.compute_metrics();
         measurements.series = sampler.series;
         Ok(())

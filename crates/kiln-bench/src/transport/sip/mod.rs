@@ -246,7 +246,17 @@ impl SipTransport {
             key.and_then(|key| Some((key, self.calls.get_mut(key.0)?))),
         ) {
             ("ACK", _) => {}
-            (_, None) => respond("481 Call/Transaction Does Not Exist", None),
+            (
+                _,
+                None
+                | Some((
+                    _,
+                    Call {
+                        state: State::Inviting { .. },
+                        ..
+                    },
+                )),
+            ) => respond("481 Call/Transaction Does Not Exist", None),
             (_, Some((_, call))) if sequence < call.remote_sequence => {
                 respond("500 Server Internal Error", None)
             }
