@@ -17,7 +17,9 @@ impl Replica {
         now: Timestamp,
     ) -> Result<(), ProtocolError> {
         let is_probe = fence.term == 0;
-        if !is_probe {
+        if is_probe {
+            self.defer_orphan_report(fence.call_id);
+        } else {
             self.create_call_if_initial(fence.call_id, &Origin::parse(&fence.origin)?, now);
         }
         let mut reply = FenceReply {

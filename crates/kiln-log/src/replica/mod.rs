@@ -137,6 +137,7 @@ impl Replica {
     pub fn handle_disconnected(&mut self, connection: ConnectionId) {
         if let Some(writer) = self.find_writer(connection) {
             writer.is_closed = true;
+            self.maintenance_deadline = self.maintenance_deadline.min(self.get_link_deadline());
         }
         for peer in &mut self.peers {
             peer.connection.take_if(|current| *current == connection);

@@ -13,6 +13,8 @@ use crate::wire::{Body, CallIds};
 const GRANT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A silent writer whose connection is open may only be short of CPU, and adoption parks payouts.
 const OPEN_CONNECTION_TIMEOUT_FACTOR: u32 = 3;
+/// The time in which a writer reconnects, or its clients start to resume their calls elsewhere.
+const CLOSED_CONNECTION_TIMEOUT: Duration = Duration::from_millis(250);
 /// Doubles with each report of a call, up to `MAX_REPORT_INTERVAL`.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(3);
@@ -52,11 +54,28 @@ pub(super) struct WriterLink {
     pub connection: ConnectionId,
     pub writer_id: u64,
     pub heard_at: Timestamp,
-    /// A closed link is kept for `writer_timeout_ms`, in which the writer may reconnect.
+    /// A closed link is kept for `CLOSED_CONNECTION_TIMEOUT`.
     pub is_closed: bool,
 }
 
 impl Replica {
+    /// Returns when the next closed link expires.
+    pub(super) fn get_link_deadline(&self) -> Timestamp {
+        let closed_links = self.writers.iter().filter(|writer| writer.is_closed);
+        closed_links
+            .map(|writer| writer.heard_at + CLOSED_CONNECTION_TIMEOUT)
+            .fold(Timestamp::MAX, Timestamp::min)
+    }
+
+    /// Gives a takeover that has probed the call `writer_timeout_ms`, so that no adoption competes
+    /// with a client's resume.
+    pub(super) fn defer_orphan_report(&mut self, call_id: CallId) {
+        if let Some(activity) = self.calls.get_mut(&call_id).map(|call| &mut call.activity) {
+            let timeout = Duration::from_millis(self.settings.writer_timeout_ms);
+            activity.next_report_at = activity.next_report_at.max(activity.requested_at + timeout);
+        }
+    }
+
     /// Whether a call's writer is alive and still uses the call.
     pub(super) fn is_active(&self, activity: &Activity, now: Timestamp) -> bool {
         let timeout = if activity.is_grant {
@@ -67,24 +86,22 @@ impl Replica {
         let writer_timeout = Duration::from_millis(self.settings.writer_timeout_ms);
         let is_alive = |connection| {
             self.writers.iter().any(|writer| {
-                writer.connection == connection
-                    && now
-                        <= writer.heard_at
-                            + writer_timeout
-                                * if writer.is_closed {
-                                    1
-                                } else {
-                                    OPEN_CONNECTION_TIMEOUT_FACTOR
-                                }
+                let timeout = if writer.is_closed {
+                    CLOSED_CONNECTION_TIMEOUT
+                } else {
+                    writer_timeout * OPEN_CONNECTION_TIMEOUT_FACTOR
+                };
+                writer.connection == connection && now <= writer.heard_at + timeout
             })
         };
         now < activity.requested_at + timeout && activity.connection.is_none_or(is_alive)
     }
 
     pub(super) fn report_orphans(&mut self, now: Timestamp) {
-        let writer_timeout = Duration::from_millis(self.settings.writer_timeout_ms);
-        self.writers
-            .retain(|writer| !writer.is_closed || now < writer.heard_at + writer_timeout);
+        self.writers.retain(|writer| {
+            !writer.is_closed || now < writer.heard_at + CLOSED_CONNECTION_TIMEOUT
+        });
+        self.maintenance_deadline = self.maintenance_deadline.min(self.get_link_deadline());
         let orphans = self.calls.iter().filter(|(_, call)| {
             now >= call.activity.next_report_at
                 && !self.is_active(&call.activity, now)

@@ -11,8 +11,8 @@ pub struct ReplicaSettings {
     /// The shortest time between two checkpoints of a call. A checkpoint writes all the call's
     /// records again, so that older segments can be deleted. Disk use grows with it.
     pub checkpoint_interval_ms: u64,
-    /// The calls of a writer whose connection is closed are orphans this long after its last
-    /// message; with an open connection, after three times as long. At least 500.
+    /// How long a resume may take after a writer's last request before the call is an orphan. A
+    /// silent writer with an open connection gets three times as long. At least 500.
     pub writer_timeout_ms: u64,
     /// A call that its writer has not used for this long is an orphan. At least 1000.
     pub orphan_timeout_ms: u64,

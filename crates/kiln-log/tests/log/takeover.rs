@@ -156,7 +156,7 @@ fn orphan_is_adopted_and_can_still_be_resumed() {
         "an idle call with a live writer is not an orphan"
     );
     cluster.kill_node(WRITERS[0], false);
-    cluster.wait_until(1000, |cluster| cluster.orphans.len() == 3);
+    cluster.wait_until(350, |cluster| cluster.orphans.len() == 3);
     assert_eq!(
         cluster.orphans,
         [(cluster.orphans[0].0, call_id); 3],
