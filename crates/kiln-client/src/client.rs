@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use kiln_protocol::frame::{AgentFrame, CallerFrame, SILENCE};
-use kiln_protocol::ingest::{Close, TransferFailed, Uplink, client_control};
+use kiln_protocol::ingest::{Close, Open, TransferFailed, Uplink, client_control};
 use kiln_protocol::record::CloseReason;
 use kiln_protocol::{Audio, CallId, Timestamp, prefetch_bytes};
 use rand::SeedableRng;
@@ -79,13 +79,17 @@ impl<Id: Copy + Eq> Client<Id> {
 
     /// Opens a call, on a controller in `zone` if one has room. `Opened` or `Ended` follows.
     pub fn open_call(&mut self, now: Timestamp, caller_number: &str, zone: u32) -> CallHandle {
-        let handle = self.insert_call(
-            now,
-            Identity::New {
-                caller_number: caller_number.to_owned(),
-                zone,
-            },
-        );
+        let request = Open {
+            caller_number: caller_number.to_owned(),
+            carrier_state: None,
+        };
+        self.open_call_with(now, request, zone)
+    }
+
+    /// Like [`Self::open_call`], with every field of the `request`.
+    pub fn open_call_with(&mut self, now: Timestamp, request: Open, zone: u32) -> CallHandle {
+        let request = Box::new(request);
+        let handle = self.insert_call(now, Identity::New { request, zone });
         self.start_attempt(now, handle);
         handle
     }

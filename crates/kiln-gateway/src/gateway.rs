@@ -246,17 +246,17 @@ impl Gateway {
         events: mpsc::Sender<LegEvent>,
     ) {
         let (handle, credentials) = match source {
-            CallSource::New { .. }
+            CallSource::New(_)
                 if self.node.is_draining() || !self.admission.admit_call(now, self.calls.len()) =>
             {
                 self.context.metrics.refused_count += 1;
                 return drop(events.try_send(LegEvent::Ended(LegOutcome::GatewayFull)));
             }
-            CallSource::New { caller_number } => (
+            CallSource::New(request) => (
                 self.context
                     .driver
                     .client
-                    .open_call(now, &caller_number, self.node.member().zone),
+                    .open_call_with(now, request, self.node.member().zone),
                 None,
             ),
             CallSource::Handover(credentials) => (

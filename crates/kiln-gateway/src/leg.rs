@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use bytes::Bytes;
 use kiln_client::CallCredentials;
 use kiln_net::NodeHandle;
+use kiln_protocol::ingest::Open;
 use kiln_protocol::record::CloseReason;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
@@ -32,15 +33,19 @@ pub(crate) enum CarrierState {
 }
 
 impl CarrierState {
+    pub fn encode(&self) -> Bytes {
+        serde_json::to_vec(self)
+            .expect("the state has only string keys")
+            .into()
+    }
+
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         serde_json::from_slice(bytes).ok()
     }
 }
 
 pub(crate) enum CallSource {
-    New {
-        caller_number: String,
-    },
+    New(Open),
     Adopted(CallCredentials),
     /// A SIP call of another gateway. Its audio is retained, and it is adopted at `ClaimLeg`.
     Handover(CallCredentials),
@@ -207,8 +212,7 @@ impl Leg {
     }
 
     pub async fn save_state(&self, state: &CarrierState) {
-        let bytes = serde_json::to_vec(state).expect("the state has only string keys");
-        self.send_command(Command::SaveState(bytes.into())).await;
+        self.send_command(Command::SaveState(state.encode())).await;
     }
 
     /// Returns the local RTP port, or `None` if no port is free or the call has ended.

@@ -104,7 +104,9 @@ impl Controller {
 
     /// Handles a call whose client has disconnected or is silent.
     pub(super) fn handle_client_loss(&mut self, index: usize) {
-        if self.calls[index].takeover.is_some() {
+        // Any other takeover continues, because the replicas take seconds to report a call that a
+        // live controller has removed.
+        if (self.calls[index].takeover.as_ref()).is_some_and(|takeover| takeover.is_replacement) {
             // The client may have resumed elsewhere, and a later claim of a new leg would supersede it.
             self.remove_call(index);
         } else {
@@ -120,6 +122,13 @@ impl Controller {
                 .entry(index)
                 .or_insert(self.context.now + SCAN_INTERVAL);
         }
+    }
+
+    /// Requests the adoption of an orphan at once, because its gateway has had time to resume it.
+    pub(super) fn request_orphan_adoption(&mut self, index: usize) {
+        self.adoption_deadlines
+            .insert(index, self.context.now + ADOPTION_RETRY_INTERVAL);
+        self.request_adoption(index);
     }
 
     /// Logs the carrier state with the resume token, which the owner of an orphan has no other source for.

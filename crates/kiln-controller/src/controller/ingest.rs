@@ -182,6 +182,11 @@ impl Controller {
                     open.caller_number.len(),
                     MAX_CALLER_NUMBER_BYTES,
                 )?;
+                check_length(
+                    "carrier_state",
+                    open.carrier_state().len(),
+                    MAX_CARRIER_STATE_BYTES,
+                )?;
                 _ = self.open_call(route, open);
             }
             (Kind::Resume(resume), _) => {
@@ -255,8 +260,14 @@ impl Controller {
         self.append_host_record(
             index,
             record::Kind::CallOpened(call_opened),
-            Some(Continuation::ConfirmOpen),
+            open.carrier_state
+                .is_none()
+                .then_some(Continuation::ConfirmOpen),
         )?;
+        if let Some(state) = &open.carrier_state {
+            self.calls[index].carrier_state = Some(Bytes::copy_from_slice(state));
+            self.append_carrier_state(index, Some(Continuation::ConfirmOpen))?;
+        }
         self.append_term_start(index, opened.term)?;
         self.calls[index].accepts_frames = true;
         self.calls[index].call = Some(Box::new(Call::open(

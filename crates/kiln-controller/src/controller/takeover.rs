@@ -32,7 +32,7 @@ pub(super) struct Takeover {
     /// The resuming client's position; `None` for an orphan.
     played: Option<PlayoutPosition>,
     /// The client is a replacement gateway, which needs the carrier state.
-    is_replacement: bool,
+    pub is_replacement: bool,
     /// Present while the call is in `restoration_queue`.
     adopted_log: Option<AdoptedLog>,
     term: u32,
@@ -271,7 +271,10 @@ impl Controller {
             takeover.played,
             &mut self.context,
         )));
-        self.schedule_adoption(index);
+        match takeover.played {
+            Some(_) => self.schedule_adoption(index),
+            None => self.request_orphan_adoption(index),
+        }
         self.drive_call(index, |call, context| {
             if starts_leg {
                 call.handle_new_leg(context);

@@ -59,6 +59,40 @@ fn another_gateway_is_asked_to_adopt_a_call_without_a_live_gateway() {
 }
 
 #[test]
+fn adoption_is_prompt_when_the_gateway_fails_during_its_resume() {
+    for failure_delay_ms in (0..30).step_by(2) {
+        let (mut cluster, gateway, call) = start_carrier_call();
+        let [reconnected, spare] = [1, 1].map(|index| cluster.connect_client(index, Role::Gateway));
+        cluster.run_request(gateway, 0, Request::Detach(Detach::default()));
+        cluster.send_request(reconnected, 0, build_resume(&call, Some(0), 1));
+        cluster.advance_time(failure_delay_ms);
+        cluster.disconnect_client(reconnected);
+        cluster.advance_time(500);
+        let adoptions = &cluster.clients[spare].adoptions;
+        assert_eq!(adoptions.len(), 1, "failure after {failure_delay_ms} ms");
+    }
+}
+
+#[test]
+fn carrier_state_of_an_open_is_durable_before_the_reply() {
+    let mut cluster = Cluster::start(10);
+    let [gateway, spare] = [0, 1].map(|index| cluster.connect_client(index, Role::Gateway));
+    let open = Open {
+        carrier_state: Some(DIALOG_STATE.into()),
+        ..Default::default()
+    };
+    let Response::Opened(call) = cluster.run_request(gateway, 0, Request::Open(open)) else {
+        panic!("expected Opened");
+    };
+    cluster.send_request(gateway, 0, Request::Detach(Detach::default()));
+    let response = cluster.run_request(spare, 0, build_resume(&call, None, 1));
+    assert!(
+        matches!(&response, Response::Resumed(resumed) if resumed.carrier_state() == DIALOG_STATE),
+        "{response:?}"
+    );
+}
+
+#[test]
 fn fenced_owner_requests_no_adoption() {
     let (mut cluster, gateway, call) = start_carrier_call();
     let [spare, reconnected] =

@@ -9,6 +9,7 @@ mod transfer;
 use std::sync::Arc;
 
 use kiln_protocol::CallId;
+use kiln_protocol::ingest::Open;
 use kiln_protocol::record::CloseReason;
 use rsipstack::sip::{Header, Method, Request, Response, SipMessage, StatusCode, StatusCodeKind};
 use rsipstack::transaction::Transaction;
@@ -24,7 +25,7 @@ use super::sdp::Negotiation;
 use super::server::{DialogQueue, SipServer, send_capabilities, send_reply, wait_for_request};
 use super::session_timer::SessionTimer;
 use super::transport::Protocol;
-use crate::leg::{CallSource, Command, Leg, LegEvent, LegOutcome};
+use crate::leg::{CallSource, CarrierState, Command, Leg, LegEvent, LegOutcome};
 
 /// How long RTP is still accepted after a BYE, which may have overtaken it.
 const LAST_PACKET_DELAY: std::time::Duration = std::time::Duration::from_millis(150);
@@ -95,10 +96,16 @@ pub(super) async fn answer_call(server: Arc<SipServer>, mut transaction: Box<Tra
     if transaction.send_trying().await.is_err() {
         return;
     }
-    let mut leg = server
-        .link
-        .start_leg(CallSource::New { caller_number })
-        .await;
+    // The RTP port is not known yet, but a re-INVITE must have a higher SDP version than the answer.
+    let mut answered_state = Box::new(state.clone());
+    answered_state
+        .negotiation
+        .build_description((server.transport.public_ip, 0).into(), false);
+    let request = Open {
+        caller_number,
+        carrier_state: Some(CarrierState::Sip(answered_state).encode()),
+    };
+    let mut leg = server.link.start_leg(CallSource::New(request)).await;
     let admission = tokio::select! {
         biased;
         _ = wait_for_request(&mut transaction, Method::Cancel) => None,
