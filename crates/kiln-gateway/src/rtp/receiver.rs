@@ -18,6 +18,11 @@ const UNANNOUNCED_SILENCE_DELAY: Duration = Duration::from_millis(200);
 /// The same directly after speech. A sender's detector keeps sending for a while after speech, so
 /// this is far more likely a stall of the network, in which the agent must not take the turn.
 const INTERRUPTED_SPEECH_DELAY: Duration = Duration::from_secs(2);
+/// The same for a source that sends its silence. Delayed packets are logged after the silence that
+/// replaced them, so filling a stall would count a pause twice.
+const CONTINUOUS_SOURCE_DELAY: Duration = Duration::from_secs(5);
+/// A source that sends this many quiet samples (1 s) in a row does not suppress silence.
+const MAX_HANGOVER_SAMPLE_COUNT: u32 = 8000;
 /// If the logged silence exceeds the sender's own by this many samples (200 ms), its packets were
 /// delayed. That silence is then reported as a gap, so that it cannot release a payout.
 const MAX_EXCESS_SILENCE: u32 = 1600;
@@ -137,6 +142,9 @@ struct Depacketizer {
     filled_sample_count: u32,
     is_silence_announced: bool,
     is_in_speech: bool,
+    /// The samples received since the last speech or suppressed silence.
+    quiet_sample_count: u32,
+    is_source_continuous: bool,
     last_event: Option<TelephoneEvent>,
     counts: PacketCounts,
 }
@@ -206,6 +214,7 @@ impl Depacketizer {
             timeline.push_loss(skipped_count.saturating_sub(self.filled_sample_count) as usize);
         } else {
             if skipped_count > 0 {
+                (self.quiet_sample_count, self.is_source_continuous) = (0, false);
                 // Silence counts toward a payout's hold, so it cannot exceed the time that passed.
                 let elapsed = now - self.next_audio_at.unwrap_or(now) + JITTER_ALLOWANCE;
                 let silent_count = skipped_count.min(
@@ -232,6 +241,12 @@ impl Depacketizer {
         self.filled_sample_count = 0;
         self.is_silence_announced = false;
         self.is_in_speech = timeline.is_in_speech();
+        self.quiet_sample_count = if self.is_in_speech {
+            0
+        } else {
+            self.quiet_sample_count.saturating_add(payload.len() as u32)
+        };
+        self.is_source_continuous |= self.quiet_sample_count >= MAX_HANGOVER_SAMPLE_COUNT;
     }
 
     /// All packets of one press have the same timestamp, whatever their marker and end bits.
@@ -278,7 +293,9 @@ impl Depacketizer {
             None => Timestamp::MAX,
             Some(due_at) if self.filled_sample_count == 0 && !self.is_silence_announced => {
                 due_at
-                    + if self.is_in_speech {
+                    + if self.is_source_continuous {
+                        CONTINUOUS_SOURCE_DELAY
+                    } else if self.is_in_speech {
                         INTERRUPTED_SPEECH_DELAY
                     } else {
                         UNANNOUNCED_SILENCE_DELAY

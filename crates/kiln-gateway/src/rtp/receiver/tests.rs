@@ -204,6 +204,23 @@ fn stall_in_speech_inserts_no_silence_for_two_seconds() {
 }
 
 #[test]
+fn stall_of_a_continuous_source_does_not_lengthen_a_pause() {
+    let mut line = Line::new();
+    for sequence in 0..100 {
+        if sequence == 50 {
+            line.advance_ms(4900);
+        }
+        line.send_audio(sequence, sequence.into(), 'a');
+    }
+    assert_eq!(line.take_summary(), "a".repeat(100));
+
+    // The source starts to suppress silence.
+    line.send_audio(100, 102, 'b');
+    line.advance_ms(200);
+    assert!(line.take_summary().ends_with("b........"));
+}
+
+#[test]
 fn timestamp_jump_adds_no_more_silence_than_the_time_that_passed() {
     let mut line = Line::new();
     line.send_audio(0, 0, 'a');
