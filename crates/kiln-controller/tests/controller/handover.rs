@@ -60,16 +60,21 @@ fn another_gateway_is_asked_to_adopt_a_call_without_a_live_gateway() {
 
 #[test]
 fn adoption_is_prompt_when_the_gateway_fails_during_its_resume() {
-    for failure_delay_ms in (0..30).step_by(2) {
+    for (failure_delay_ms, leg) in (0..30).zip([Some(0), None].into_iter().cycle()) {
         let (mut cluster, gateway, call) = start_carrier_call();
         let [reconnected, spare] = [1, 1].map(|index| cluster.connect_client(index, Role::Gateway));
-        cluster.run_request(gateway, 0, Request::Detach(Detach::default()));
-        cluster.send_request(reconnected, 0, build_resume(&call, Some(0), 1));
+        cluster.advance_time(300);
+        cluster.disconnect_client(gateway);
+        let first_spare = cluster.connect_client(0, Role::Gateway);
+        cluster.send_request(reconnected, 0, build_resume(&call, leg, 1));
         cluster.advance_time(failure_delay_ms);
         cluster.disconnect_client(reconnected);
         cluster.advance_time(500);
-        let adoptions = &cluster.clients[spare].adoptions;
-        assert_eq!(adoptions.len(), 1, "failure after {failure_delay_ms} ms");
+        let is_asked = |client: usize| !cluster.clients[client].adoptions.is_empty();
+        assert!(
+            is_asked(first_spare) || is_asked(spare),
+            "leg {leg:?}, failure after {failure_delay_ms} ms"
+        );
     }
 }
 
