@@ -8,7 +8,7 @@ use std::ops::Range;
 use kiln_protocol::dialogue::{ActionResult, AnswerKind, Ending, Expectation, StepInput, Trigger};
 use kiln_protocol::hash_transcript;
 use kiln_protocol::record::{
-    PlayoutPosition, Record, StepCommitted, UtteranceFinalized, record::Kind,
+    PlayoutPosition, Record, StepCommitted, UtteranceFinalized, Word, record::Kind,
 };
 
 use crate::commit::StepId;
@@ -41,6 +41,7 @@ pub(crate) struct History {
     pub gaps: Vec<Range<u32>>,
     /// The index after the caller's last final word other than a backchannel.
     pub word_end_frame: u32,
+    last_word: String,
     /// The index after the frames of the last turn.
     pub committed_end_frame: u32,
     /// Every sound below this index has a logged transcript.
@@ -129,6 +130,7 @@ impl History {
                 self.pauses.add_pause(pause_frames.saturating_mul(FRAME_MS));
             }
             self.word_end_frame = self.word_end_frame.max(last_word.end_frame);
+            self.last_word.clone_from(&last_word.text);
         }
         self.utterances.push(utterance.clone());
     }
@@ -162,6 +164,15 @@ impl History {
             .retain(|result| !input.results.contains(result));
         self.replies
             .push(Reply::new(self.last_step, commit.reply.clone()));
+    }
+
+    /// Returns whether `word` is the remainder of the last final word, which a stall interrupted.
+    pub fn is_word_remainder(&self, word: &Word) -> bool {
+        self.gaps.iter().any(|gap| {
+            gap.start < self.word_end_frame
+                && gap.end == word.first_frame
+                && self.word_end_frame + gap.len() as u32 == word.end_frame
+        }) && word.text == self.last_word
     }
 
     /// Returns whether the caller has neither spoken nor, at `played`, heard the greeting.

@@ -30,7 +30,7 @@ pub struct Settings {
     pub final_timeout_ms: u32,
     /// A `reasoning` or `tts` request without a response for this long is sent again.
     pub stage_timeout_ms: u32,
-    /// Silence before a filler while a reply or an action is late. Later fillers wait twice this.
+    /// Silence before a filler while a reply or an action is late. From the third, it doubles.
     pub filler_delay_ms: u32,
     /// Silence on both sides before the caller is prompted.
     pub reprompt_delay_ms: u32,
@@ -67,7 +67,7 @@ impl Default for Settings {
             detector_window_ms: 640,
             final_timeout_ms: 240,
             stage_timeout_ms: 10_000,
-            filler_delay_ms: 2_200,
+            filler_delay_ms: 1_800,
             reprompt_delay_ms: 5_000,
             max_reprompts: 3,
             reply_timeout_ms: 45_000,

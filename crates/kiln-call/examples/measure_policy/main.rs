@@ -8,12 +8,16 @@ mod host;
 mod transport;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context as _;
 use clap::Parser;
 use kiln_bench::metrics::{Merge, Metrics};
-use kiln_bench::{Generator, GeneratorSettings, Schedule, Shard, Workload};
+use kiln_bench::{
+    Generator, GeneratorOutput, GeneratorSettings, LatencyHistogram, Schedule, Shard, Workload,
+};
 use kiln_call::Settings;
+use kiln_check::{FaultHistory, Findings, ViolationKey};
 use kiln_models::Profile;
 use kiln_protocol::Timestamp;
 use kiln_protocol::node::Stage;
@@ -34,12 +38,21 @@ struct Arguments {
     /// Seeds the callers and the models.
     #[arg(long, default_value_t = 1)]
     seed: u16,
+    /// Each of the workload's faults leaves every call without a gateway for this long.
+    #[arg(long, default_value_t = 400)]
+    gateway_outage_ms: u64,
     /// Threads.
     #[arg(long, default_value = "8")]
     threads: std::num::NonZeroUsize,
     /// Comma-separated TOML assignments, such as 'turn.preset="fast",commit_lead_ms=40'.
     #[arg(default_value = "")]
     settings: Vec<String>,
+}
+
+struct ShardResult {
+    metrics: Metrics,
+    slot_time: SlotTime,
+    talk_over_count: u64,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -49,7 +62,7 @@ fn main() -> anyhow::Result<()> {
         ..Workload::load(&arguments.workload)?
     };
     println!(
-        "turns,p50_ms,p90_ms,p99_ms,over_700_ms_percent,cut_off_percent,early_start_percent,stutter_percent,reasoning_ms_per_turn,tts_ms_per_turn,dead_work_percent,settings"
+        "turns,p50_ms,p90_ms,p99_ms,over_700_ms_percent,cut_off_percent,early_start_percent,stutter_percent,reasoning_ms_per_turn,tts_ms_per_turn,dead_work_percent,dead_air_over_2_s_percent,failover_dead_air_p99_ms,failover_dead_air_over_2_s_percent,fault_cut_off_percent,talk_overs,settings"
     );
     for text in &arguments.settings {
         let settings: Settings = toml::from_str(&text.replace(',', "\n"))
@@ -62,7 +75,7 @@ fn main() -> anyhow::Result<()> {
                 .map(|index| {
                     run_shard(
                         &workload,
-                        arguments.calls,
+                        &arguments,
                         Shard {
                             index,
                             count: shard_count,
@@ -88,14 +101,14 @@ fn main() -> anyhow::Result<()> {
 
 fn run_shard(
     workload: &Workload,
-    call_count: u32,
+    arguments: &Arguments,
     shard: Shard,
     settings: &Settings,
-) -> (Metrics, SlotTime) {
+) -> ShardResult {
     let (profile, start) = (Profile::reference(), Timestamp::from_millis(100_000));
     let mut generator = Generator::new(&GeneratorSettings {
         workload: workload.clone(),
-        schedule: Schedule::new(workload, call_count, 1.0),
+        schedule: Schedule::new(workload, arguments.calls, 1.0),
         scores: profile.end_of_turn_score.clone(),
         start,
         shard,
@@ -103,19 +116,41 @@ fn run_shard(
     });
     let seed = workload.seed << 20 | u64::from(shard.index);
     let mut transport = VirtualTransport::new(settings.clone(), profile, seed, start);
+    transport.gateway_outages = (workload.faults.iter())
+        .map(|fault| start + Duration::from_secs_f64(fault.at_s))
+        .map(|time| time..time + Duration::from_millis(arguments.gateway_outage_ms))
+        .collect();
+    let mut findings = Findings::default();
     while !generator.is_finished() {
         transport.advance_clock(generator.get_deadline());
         generator.advance(&mut transport);
-        while generator.poll_output().is_some() {}
+        while let Some(output) = generator.poll_output() {
+            if let GeneratorOutput::Finished(call) = output {
+                let log = transport.logs.remove(&call.call_id);
+                findings.check_call(&call.observation, log.as_ref(), &FaultHistory::default());
+            }
+        }
     }
-    (generator.get_metrics().clone(), transport.slot_time)
+    ShardResult {
+        metrics: generator.get_metrics().clone(),
+        slot_time: transport.slot_time,
+        talk_over_count: findings.check_ledger(&[]).violations.counts[&ViolationKey::TalkOvers],
+    }
 }
 
-fn print_row(results: &[(Metrics, SlotTime)], settings: &str) {
+fn compute_percent_above(histogram: &LatencyHistogram, limit_ms: f64) -> f64 {
+    let exceeds_limit = |index: &u32| {
+        let latency_ms = histogram.get_quantile_ms(f64::from(*index) / 1e4);
+        histogram.get_count() > 0 && latency_ms.is_none_or(|latency_ms| latency_ms > limit_ms)
+    };
+    (0..10_000).filter(exceeds_limit).count() as f64 / 100.0
+}
+
+fn print_row(results: &[ShardResult], settings: &str) {
     let mut metrics = Metrics::default();
     results
         .iter()
-        .for_each(|(shard_metrics, _)| metrics.merge(shard_metrics));
+        .for_each(|result| metrics.merge(&result.metrics));
     let turns = &metrics.steady_turns;
     let get_latency_ms = |quantile| {
         turns
@@ -124,24 +159,34 @@ fn print_row(results: &[(Metrics, SlotTime)], settings: &str) {
             .unwrap_or(f64::INFINITY)
     };
     let [p50, p90, p99] = [0.5, 0.9, 0.99].map(get_latency_ms);
-    let late = (0..10_000)
-        .filter(|index| get_latency_ms(f64::from(*index) / 1e4) > 700.0)
-        .count() as f64
-        / 100.0;
+    let late = compute_percent_above(&turns.voice_to_voice, 700.0);
+    let [dead_air, failover_dead_air] = [&turns.dead_air, &metrics.failover_dead_air]
+        .map(|histogram| compute_percent_above(histogram, 2_000.0));
+    let failover_p99 = metrics
+        .failover_dead_air
+        .get_quantile_ms(0.99)
+        .unwrap_or(0.0);
+    let fault_cut_off =
+        100.0 * metrics.fault_turns.cut_offs as f64 / metrics.fault_turns.count.max(1) as f64;
+    let talk_overs: u64 = results.iter().map(|result| result.talk_over_count).sum();
     let [cut_off, early_start, stutter] = [turns.cut_offs, turns.early_starts, turns.stutters]
         .map(|count| 100.0 * count as f64 / turns.count as f64);
     let busy_us = [Stage::Reasoning, Stage::Tts].map(|stage| {
         results
             .iter()
-            .map(|(_, time)| time.busy_us[stage as usize])
+            .map(|result| result.slot_time.busy_us[stage as usize])
             .sum::<u64>() as f64
     });
-    let dead = 100.0 * results.iter().map(|(_, time)| time.dead_us).sum::<u64>() as f64
+    let dead = 100.0
+        * results
+            .iter()
+            .map(|result| result.slot_time.dead_us)
+            .sum::<u64>() as f64
         / busy_us.iter().sum::<f64>();
     let [reasoning, tts] =
         busy_us.map(|busy_us| busy_us / 1e3 / metrics.get_all_turns().count as f64);
     println!(
-        "{},{p50:.0},{p90:.0},{p99:.0},{late:.2},{cut_off:.2},{early_start:.2},{stutter:.2},{reasoning:.0},{tts:.0},{dead:.2},{}",
+        "{},{p50:.0},{p90:.0},{p99:.0},{late:.2},{cut_off:.2},{early_start:.2},{stutter:.2},{reasoning:.0},{tts:.0},{dead:.2},{dead_air:.2},{failover_p99:.0},{failover_dead_air:.2},{fault_cut_off:.2},{talk_overs},{}",
         turns.count,
         settings.replace(',', " ").replace('"', "")
     );

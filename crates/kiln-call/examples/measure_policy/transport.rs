@@ -1,17 +1,19 @@
 //! Connects the benchmark's callers to one [`Host`] each.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use kiln_bench::transport::{
     CallKey, Disconnection, Transport, TransportEvent, TransportEventKind,
 };
 use kiln_call::Settings;
+use kiln_check::LoggedCall;
 use kiln_claims::system::Behavior;
 use kiln_models::Profile;
 use kiln_models::script::{ScriptEncoder, ScriptFrame};
 use kiln_protocol::frame::{CallerFrame, SILENCE};
-use kiln_protocol::{Audio, Timestamp};
+use kiln_protocol::{Audio, CallId, Timestamp};
 
 use crate::host::Host;
 
@@ -28,6 +30,11 @@ pub struct SlotTime {
 pub struct VirtualTransport {
     pub now: Timestamp,
     pub slot_time: SlotTime,
+    /// Caller frames in these intervals reach no gateway. Each call gets a new leg afterwards.
+    pub gateway_outages: Vec<Range<Timestamp>>,
+    /// The logs of disconnected calls.
+    pub logs: BTreeMap<CallId, LoggedCall>,
+    calls_without_leg: BTreeSet<usize>,
     settings: Settings,
     profile: Profile,
     next_seed: u64,
@@ -41,6 +48,9 @@ impl VirtualTransport {
         Self {
             now,
             slot_time: SlotTime::default(),
+            gateway_outages: Vec::new(),
+            logs: BTreeMap::new(),
+            calls_without_leg: BTreeSet::new(),
             settings,
             profile,
             next_seed: seed << 16,
@@ -126,6 +136,24 @@ impl Transport for VirtualTransport {
 
     fn send_frame(&mut self, now: Timestamp, call: CallKey, audio: Option<&Audio>) -> bool {
         let (deadline, host) = self.hosts.get_mut(&call.0).expect("the call is answered");
+        host.is_uplink_stalled = self
+            .gateway_outages
+            .iter()
+            .any(|outage| outage.contains(&now));
+        if host.is_uplink_stalled {
+            self.calls_without_leg.insert(call.0);
+            return false;
+        }
+        if self.calls_without_leg.remove(&call.0) {
+            host.run_until(now);
+            host.replace_gateway();
+            let kind = TransportEventKind::LegReplaced;
+            self.events.push_back(TransportEvent {
+                call,
+                time: now,
+                kind,
+            });
+        }
         let flags = if audio.is_some() {
             0
         } else {
@@ -143,6 +171,8 @@ impl Transport for VirtualTransport {
             *busy_us += load.total_busy_us;
             self.slot_time.dead_us += load.total_dead_us;
         }
+        self.logs.insert(host.call_id, host.build_log());
+        self.calls_without_leg.remove(&call.0);
         self.push_event(call, TransportEventKind::Released("closed".into()));
     }
 

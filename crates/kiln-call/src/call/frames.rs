@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kiln_audio::vad;
+use kiln_protocol::UNKNOWN_WORD;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::{GapDetected, PlayoutPosition, UtteranceFinalized, record::Kind};
 
@@ -142,7 +143,12 @@ impl Call {
     }
 
     pub(super) fn log_final_utterances(&mut self, context: &mut Context) {
-        while let Some(utterance) = self.recognizer.pop_final() {
+        while let Some(mut utterance) = self.recognizer.pop_final() {
+            if let Some(word) = utterance.words.first_mut()
+                && self.history.is_word_remainder(word)
+            {
+                word.text = UNKNOWN_WORD.into();
+            }
             let is_backchannel = utterance.is_backchannel();
             if !utterance.words.is_empty() && !is_backchannel {
                 self.silence.note_words();

@@ -12,6 +12,8 @@ use crate::{Context, PromptKind};
 
 /// No filler starts this soon after a turn's wait, when the reply is about to be ready.
 const FILLER_GRACE: Duration = Duration::from_millis(600);
+/// After this many fillers for one reply, their interval doubles.
+const FILLERS_BEFORE_BACKOFF: u32 = 2;
 /// Silence after a sound without words before the caller is asked to repeat.
 const UNRECOGNIZED_SOUND_WAIT_MS: u32 = 2_500;
 /// Silence after a gap before the caller is asked to repeat.
@@ -31,6 +33,8 @@ pub(super) struct Silence {
     reprompt_count: u32,
     /// When the first filler since the last reply audio was due.
     late_since: Option<Timestamp>,
+    /// Fillers since `late_since`.
+    filler_count: u32,
 }
 
 impl Silence {
@@ -105,7 +109,10 @@ impl Call {
         silent_since: Timestamp,
         context: &mut Context,
     ) -> Option<PromptKind> {
-        let is_repeated = self.silence.late_since.is_some();
+        if self.silence.late_since.is_none() {
+            self.silence.filler_count = 0;
+        }
+        let is_repeated = self.silence.filler_count >= FILLERS_BEFORE_BACKOFF;
         let mut due =
             silent_since + to_duration(context.settings.filler_delay_ms << u32::from(is_repeated));
         if let Some(wait) = self.find_gate_wait(turn) {
@@ -135,6 +142,7 @@ impl Call {
             // A filler cannot start inside a clip, so the reply restarts at its next word.
             self.raise_epoch(EpochCause::StageFailure, context.now, context);
         }
+        self.silence.filler_count += 1;
         context.metrics.fillers += 1;
         Some(PromptKind::Filler)
     }

@@ -11,7 +11,7 @@ use crate::line::Line;
 use crate::{Context, Output, PromptKind, Receipt};
 
 /// The previous owner may have been silent for this long already.
-const ASSUMED_DEAD_AIR: Duration = Duration::from_secs(2);
+const ASSUMED_DEAD_AIR: Duration = Duration::from_millis(1_400);
 
 /// What a new owner has recovered of a call's log. All of it is durable on a quorum.
 #[derive(Clone, Copy, Debug)]

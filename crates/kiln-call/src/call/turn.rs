@@ -1,5 +1,7 @@
 //! Assesses the caller's open turn and when the agent may speak.
 
+use std::ops::Range;
+
 use kiln_protocol::Timestamp;
 use kiln_protocol::dialogue::StepInput;
 use kiln_protocol::record::{PlayoutPosition, Word};
@@ -7,13 +9,14 @@ use kiln_protocol::record::{PlayoutPosition, Word};
 use super::Call;
 use crate::Context;
 use crate::history::TurnText;
-use crate::policy::{MAX_WAIT_MS, Pause};
-use crate::timing::{FRAME_MS, to_duration};
+use crate::policy::{GapPosition, MAX_WAIT_MS, Pause};
+use crate::recognizer::MAX_SOUNDLESS_FRAMES;
+use crate::timing::{FRAME_MS, to_duration, to_frame_count};
 
 /// Frames of a wait that may still be in transit when it ends.
 const FRAMES_IN_TRANSIT: u32 = 2;
-/// The shortest wait after a gap, in which the caller may have been in the middle of a sentence.
-const MIN_WAIT_AFTER_GAP_MS: u32 = 1_200;
+/// The shortest wait after a gap, in which the caller may have resumed.
+const MIN_WAIT_AFTER_GAP_MS: u32 = 500;
 /// Speculation assumes this score until the detector answers.
 const ASSUMED_SCORE: f32 = 0.95;
 
@@ -25,6 +28,24 @@ pub(super) struct Wait {
 }
 
 impl Wait {
+    /// Returns what remains of the wait after the last of `gaps`. A gap is not silence, and its
+    /// frames may stand for time that delayed packets then account for again.
+    fn skip_gaps(self, gaps: impl Iterator<Item = Range<u32>>) -> Self {
+        gaps.fold(self, |wait, gap| {
+            let elapsed_ms = gap
+                .start
+                .saturating_sub(wait.start_frame)
+                .saturating_mul(FRAME_MS);
+            Self {
+                start_frame: wait.start_frame.max(gap.end),
+                duration_ms: wait
+                    .shorten(elapsed_ms)
+                    .duration_ms
+                    .max(MIN_WAIT_AFTER_GAP_MS),
+            }
+        })
+    }
+
     /// Returns the wait that ends `lead_ms` earlier.
     pub fn shorten(self, lead_ms: u32) -> Self {
         Self {
@@ -70,7 +91,10 @@ impl Call {
                     score = words_score;
                 }
             };
+        let ending_frame_count = to_frame_count(context.settings.utterance_silence_ms);
+        let mut sound_end_frame = 0;
         for utterance in self.history.iter_turn_utterances() {
+            sound_end_frame = utterance.end_frame.saturating_sub(ending_frame_count);
             let score = utterance
                 .score
                 .or_else(|| self.recognizer.get_score(utterance.first_frame));
@@ -87,6 +111,7 @@ impl Call {
             is_at_pause &=
                 utterance.is_final || (is_recognized && utterance.silent_frame_count > 0);
             if !utterance.may_be_backchannel() {
+                sound_end_frame = utterance.sound_end_frame;
                 let score = self
                     .recognizer
                     .get_score(utterance.first_frame)
@@ -104,34 +129,45 @@ impl Call {
 
         let text = text?;
         let input = self.history.build_turn_input(&text, self.playout.played);
+        let gaps = self
+            .history
+            .gaps
+            .iter()
+            .cloned()
+            .chain(self.line.get_open_gap());
+        let gap = match gaps.clone().last() {
+            Some(gap) if gap.end >= sound_end_frame.min(word_end_frame) => {
+                Some(if gap.start < word_end_frame {
+                    GapPosition::OverLastWordEnd
+                } else {
+                    GapPosition::AfterLastWord
+                })
+            }
+            _ => input.has_gap.then_some(GapPosition::Earlier),
+        };
         let pause = Pause {
             transcript: &input.transcript,
             score,
             expectation: self.history.get_expectation(&text),
             is_keypad: text.is_keypad,
-            has_gap: input.has_gap,
+            gap,
+            may_have_split_word: input.has_gap
+                && gaps
+                    .clone()
+                    .any(|gap| gap.len() as u32 >= MAX_SOUNDLESS_FRAMES),
         };
         let decision = context
             .settings
             .turn
             .decide_wait(&pause, self.history.pauses);
-        let last_gap = self
-            .line
-            .get_open_gap()
-            .or_else(|| self.history.gaps.last().cloned());
         let word_wait = Wait {
             start_frame: word_end_frame,
             duration_ms: decision.wait_ms,
         };
-        let wait = last_gap
-            .map(|gap| Wait {
-                start_frame: gap.end,
-                duration_ms: MIN_WAIT_AFTER_GAP_MS,
-            })
-            .filter(|gap_wait| {
-                self.estimate_wait_end(*gap_wait) > self.estimate_wait_end(word_wait)
-            })
-            .unwrap_or(word_wait);
+        let wait = match gap {
+            None | Some(GapPosition::Earlier) => word_wait,
+            Some(_) => word_wait.skip_gaps(gaps),
+        };
         Some(OpenTurn {
             input,
             continues_previous_turn: self.history.is_continuation(&text),

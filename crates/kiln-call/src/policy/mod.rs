@@ -18,6 +18,12 @@ use crate::settings::{SettingsError, check_range};
 /// The wait inside a number or after a word that cannot end a sentence. No wait is longer.
 pub const MAX_WAIT_MS: u32 = 4_200;
 
+/// The longest wait in a turn with a gap, except after an unfinished phrase or number.
+const MAX_GAP_WAIT_MS: u32 = 1_800;
+
+/// The wait if only silence follows a gap. The caller also waits through the gap itself.
+const TRAILING_GAP_WAIT_MS: u32 = 1_200;
+
 /// The score that stands in for a missing one.
 const NEUTRAL_SCORE: f32 = 0.3;
 
@@ -79,8 +85,21 @@ pub struct Pause<'a> {
     pub expectation: Expectation,
     /// The last word is a key press.
     pub is_keypad: bool,
-    /// Words may be missing from `transcript`.
-    pub has_gap: bool,
+    /// The turn's last gap, if words may be missing from `transcript`.
+    pub gap: Option<GapPosition>,
+    /// A gap was long enough to end an utterance, so one word may appear as two.
+    pub may_have_split_word: bool,
+}
+
+/// Where a gap lies in a turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GapPosition {
+    /// Speech follows the gap.
+    Earlier,
+    /// The gap hides the end of the last word, and any words that followed it.
+    OverLastWordEnd,
+    /// The last word is logged in full, and only silence follows the gap.
+    AfterLastWord,
 }
 
 /// The policy's verdict on a pause.
@@ -141,8 +160,16 @@ impl TurnSettings {
         } else {
             0.0
         };
+        let wait_ms = (base_wait + extra_wait) as u32;
+        // She must repeat a turn with a gap, so only an unfinished phrase justifies a long wait.
+        let wait_ms = match pause.gap {
+            Some(GapPosition::OverLastWordEnd) => TRAILING_GAP_WAIT_MS,
+            Some(GapPosition::AfterLastWord) if odds > 0.0 => TRAILING_GAP_WAIT_MS,
+            Some(GapPosition::Earlier) if odds > 0.0 => wait_ms.min(MAX_GAP_WAIT_MS),
+            _ => wait_ms,
+        };
         Decision {
-            wait_ms: ((base_wait + extra_wait) as u32).min(MAX_WAIT_MS),
+            wait_ms: wait_ms.max(base_wait as u32).min(MAX_WAIT_MS),
             confidence: odds / (1.0 + odds),
         }
     }
@@ -169,9 +196,16 @@ impl TurnSettings {
         let score = pause.score.unwrap_or(NEUTRAL_SCORE);
         let expected_kind = pause.expectation.kind();
         let digit_count = count_trailing_digits(pause.transcript);
-        let word_factor = if digit_count == 0 {
+        // Lost digits cannot complete one number, but a gap can join parts of two.
+        let is_number_complete = match pause.gap {
+            None => digit_count.is_multiple_of(self.number_length),
+            Some(_) => digit_count == self.number_length && !pause.may_have_split_word,
+        };
+        let word_factor = if pause.may_have_split_word && pause.transcript.ends_with(UNKNOWN_WORD) {
+            0.0
+        } else if digit_count == 0 {
             weigh_ending(pause.transcript)
-        } else if digit_count.is_multiple_of(self.number_length) && !pause.has_gap {
+        } else if is_number_complete {
             30.0
         } else {
             // Even a single digit may begin a number.

@@ -28,7 +28,7 @@ const SOFT_MAX_UTTERANCE_FRAMES: u32 = to_frame_count(20_000);
 /// An utterance this long ends even inside a word. This bounds its memory.
 const MAX_UTTERANCE_FRAMES: u32 = to_frame_count(90_000);
 /// Loss and stalls do not count as silence, but this long without sound ends an utterance.
-const MAX_SOUNDLESS_FRAMES: u32 = to_frame_count(2_000);
+pub(crate) const MAX_SOUNDLESS_FRAMES: u32 = to_frame_count(2_000);
 /// Scores are kept for this many utterances.
 const MAX_SCORES: usize = 4;
 

@@ -6,16 +6,10 @@ use kiln_call::PromptKind;
 use kiln_check::WordKind;
 use kiln_models::script::ScriptFrame::Silence;
 use kiln_protocol::dialogue::{ActionStatus, Trigger};
-use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::frame::{CallerFrame, SILENCE};
 
-use crate::host::Host;
 use crate::host::stages::get_prompt_text;
 use crate::session::{Session, assert_contains};
-
-fn replace_gateway(host: &mut Host) {
-    host.take_over(true, false);
-    host.call.handle_new_leg(&mut host.context);
-}
 
 #[test]
 fn lost_frames_anywhere_in_a_turn_lose_no_logged_word() {
@@ -107,7 +101,7 @@ fn carrier_hold_pauses_the_reply_and_the_prompts() {
 fn new_leg_inside_a_turn_marks_it_as_a_fragment() {
     let mut session = Session::start_after_offer();
     session.say_words("yes", 0.98, WordKind::Speech);
-    replace_gateway(&mut session.host);
+    session.host.replace_gateway();
     assert_contains(&session.listen_to_reply(), "line broke up");
     assert_eq!(session.finish_call(), 0);
 }
@@ -119,7 +113,7 @@ fn new_leg_inside_a_word_does_not_split_it() {
         let mut indexes = 0..;
         session.before_frame = Box::new(move |host| {
             if indexes.next() == Some(gap_index) {
-                replace_gateway(host);
+                host.replace_gateway();
             }
             0
         });
@@ -137,15 +131,109 @@ fn new_leg_does_not_restart_a_long_wait() {
     let mut session = Session::start_after_greeting();
     session.say_words("four one five", 0.1, WordKind::InsideNumber);
     session.send_silence(2_900);
-    replace_gateway(&mut session.host);
+    session.host.replace_gateway();
     assert!((1_100..1_400).contains(&session.wait_for_agent()));
     session.finish_call();
 }
 
 #[test]
+fn gap_over_the_end_of_the_last_word_shortens_the_wait() {
+    for word in ["two", "the", "floor"] {
+        for frame_count in 1..=18 {
+            for is_new_leg in [false, true] {
+                let mut session = Session::start_after_greeting();
+                session.say_words("four one five", 0.002, WordKind::Speech);
+                session.send_word_part(word, 0..frame_count);
+                if is_new_leg {
+                    session.host.replace_gateway();
+                } else {
+                    session.send_frames(Silence, CallerFrame::LOST, 400);
+                }
+                let is_protected = frame_count == 18 && word != "floor";
+                let expected_ms = if is_protected {
+                    4_000..4_300
+                } else {
+                    1_100..1_500
+                };
+                let latency_ms = session.wait_for_agent();
+                assert!(
+                    expected_ms.contains(&latency_ms),
+                    "{frame_count} frames of {word}: {latency_ms}"
+                );
+                assert_contains(&session.listen_to_reply(), "line broke up");
+                assert!(session.host.stages.ledger.is_empty());
+            }
+        }
+    }
+}
+
+#[test]
+fn number_after_a_gap_gets_the_long_wait_only_if_it_may_be_incomplete() {
+    for (remainder, expected_ms) in [
+        ("two six three seven eight nine zero", 600..700),
+        ("six three seven eight nine zero", 4_000..4_300),
+    ] {
+        let mut session = Session::start_after_greeting();
+        session.say_words("four one five", 0.002, WordKind::InsideNumber);
+        session.host.replace_gateway();
+        session.say_sentence(remainder);
+        let latency_ms = session.wait_for_agent();
+        assert!(
+            expected_ms.contains(&latency_ms),
+            "{remainder}: {latency_ms}"
+        );
+        assert_contains(&session.listen_to_reply(), "line broke up");
+        assert!(session.host.stages.ledger.is_empty());
+        session.finish_call();
+    }
+}
+
+/// Sends what a gateway logs for `duration_ms` without packets, which then arrive late.
+fn stall_carrier(session: &mut Session, duration_ms: u32) {
+    session.send_frames(Silence, CallerFrame::SUPPRESSED, duration_ms);
+    let mut flags = CallerFrame::REVEALS_LOSS;
+    session.before_frame = Box::new(move |_| std::mem::take(&mut flags));
+}
+
+#[test]
+fn delayed_packets_do_not_count_twice_toward_a_wait() {
+    let mut session = Session::start_after_greeting();
+    session.say_words("four one five", 0.002, WordKind::InsideNumber);
+    let (word_end, played_count) = (session.get_time(), session.host.played_frames.len());
+    session.send_silence(300);
+    stall_carrier(&mut session, 1_500);
+    let (host, mut flags) = (&mut session.host, CallerFrame::REVEALS_LOSS);
+    let mut intervals_ms = std::iter::repeat_n(0, 75);
+    while host.played_frames.len() == played_count {
+        let time = host.context.now + Duration::from_millis(intervals_ms.next().unwrap_or(20));
+        host.submit_frame(time, SILENCE, std::mem::take(&mut flags), 0);
+        host.run_until(time);
+    }
+    let latency_ms = (session.get_time() - word_end).as_millis();
+    assert!((4_000..5_000).contains(&latency_ms), "{latency_ms}");
+}
+
+#[test]
+fn word_that_a_long_stall_splits_is_committed_once_and_keeps_its_wait() {
+    for split_position in 1..18 {
+        let mut session = Session::start_with_open_claim();
+        session.say_words("it ruined", 0.002, WordKind::Speech);
+        session.send_word_part("the", 0..split_position);
+        stall_carrier(&mut session, 2_040);
+        session.send_word_part("the", split_position..18);
+        assert!(
+            session.wait_for_agent() >= 4_000,
+            "position {split_position}"
+        );
+        let transcript = &session.get_last_turn().input.transcript;
+        assert_eq!(transcript.matches("the").count(), 1, "{transcript}");
+    }
+}
+
+#[test]
 fn new_leg_during_her_silence_asks_again() {
     let mut session = Session::start_after_offer();
-    replace_gateway(&mut session.host);
+    session.host.replace_gateway();
     assert!(session.wait_for_agent() < 1_000);
     assert_eq!(
         session.listen_to_reply(),
@@ -160,7 +248,7 @@ fn new_leg_during_her_silence_asks_again() {
 fn new_leg_in_the_hold_needs_a_new_approval() {
     let mut session = Session::start_at_approval();
     session.send_silence(2_000);
-    replace_gateway(&mut session.host);
+    session.host.replace_gateway();
     session.wait_for_words("Do you approve?");
     session.finish_call();
     assert_eq!(

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiln_call::Settings;
-use kiln_check::{CallObservation, FaultHistory, Findings, LoggedCall, Transport, WordKind};
+use kiln_check::{CallObservation, FaultHistory, Findings, Transport, WordKind};
 use kiln_claims::api::{LedgerEntry, LedgerEvent, Operation};
 use kiln_claims::system::Behavior;
 use kiln_models::script::{CallerWordFrame, ScriptEncoder, ScriptFrame, WordText};
@@ -181,6 +181,20 @@ impl Session {
         }
     }
 
+    /// Sends the frames at `positions` of an 18-frame word, which the history check does not see.
+    pub fn send_word_part(&mut self, text: &str, positions: std::ops::Range<u8>) {
+        for position in positions {
+            let word = CallerWordFrame {
+                text: WordText::new(text),
+                mishearing: None,
+                position,
+                frame_count: 18,
+                score: 0.002,
+            };
+            self.send_frame(ScriptFrame::Caller(word), 0, 0);
+        }
+    }
+
     pub fn say_sentence(&mut self, text: &str) {
         self.say_words(text, 0.98, WordKind::Speech);
     }
@@ -314,18 +328,7 @@ impl Session {
             self.observation
                 .record_agent_frame(frame.time, &frame.word, Some(envelope));
         }
-        let records = host
-            .records
-            .iter()
-            .map(|(_, record)| record.clone())
-            .collect();
-        let mut log = LoggedCall {
-            call_id: host.call_id,
-            records,
-            ..Default::default()
-        };
-        log.frames
-            .append_frames(&host.frames[..frame_count as usize]);
+        let log = host.build_log();
         let mut findings = Findings::default();
         findings.check_call(&self.observation, Some(&log), &FaultHistory::default());
         let report = findings.check_ledger(&host.stages.ledger);

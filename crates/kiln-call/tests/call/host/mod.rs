@@ -8,6 +8,7 @@ use std::time::Duration;
 use kiln_call::{
     Call, Context, Output, Receipt, RequestBody, RequestId, RestoredLog, Settings, StageRequest,
 };
+use kiln_check::LoggedCall;
 use kiln_claims::api::Request;
 use kiln_claims::system::Behavior;
 use kiln_models::Profile;
@@ -201,6 +202,24 @@ impl Host {
             frames,
         };
         self.call = Call::restore(log, (!is_orphan).then_some(self.played), &mut self.context);
+    }
+
+    /// Starts a new leg under a new owner.
+    pub fn replace_gateway(&mut self) {
+        self.take_over(true, false);
+        self.call.handle_new_leg(&mut self.context);
+    }
+
+    pub fn build_log(&self) -> LoggedCall {
+        let records = self.records.iter().map(|(_, record)| record.clone());
+        let mut log = LoggedCall {
+            call_id: self.call_id,
+            records: records.collect(),
+            ..Default::default()
+        };
+        log.frames
+            .append_frames(&self.frames[..self.call.get_frame_count() as usize]);
+        log
     }
 
     fn schedule_event(&mut self, delay: Duration, event: Event) {
