@@ -20,6 +20,8 @@ pub struct Context {
     /// The newest client clock value up to which the call's input has been handled, including the
     /// input being passed. It stamps agent frames and records.
     pub client_clock_us: u64,
+    /// The last time that the host was paused or had no log quorum, which explains a silent client.
+    pub last_outage_at: Timestamp,
     /// The state of the worker pools.
     pub load: LoadHint,
     /// Settings of all calls.

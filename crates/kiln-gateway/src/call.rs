@@ -1,5 +1,7 @@
 //! One call on the event loop. This logic is the same for both carrier protocols.
 
+mod apology;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +12,7 @@ use kiln_protocol::record::CloseReason;
 use kiln_protocol::{Audio, FRAME_DURATION, Timestamp};
 use tokio::sync::mpsc;
 
+use self::apology::{Apology, Step};
 use crate::leg::{Command, LegEvent, LegId, LegOutcome, StartedCall};
 use crate::media::{Media, MediaEnd};
 use crate::metrics::Metrics;
@@ -24,15 +27,21 @@ const STREAM_IDLE_TIMEOUT: Duration = Duration::from_millis(200);
 /// After the carrier has moved, its last RTP packets have arrived once none does for this long.
 const RTP_IDLE_TIMEOUT: Duration = Duration::from_millis(60);
 
-/// The gateway cannot tell where a sentence ends, so the apology waits for a long silence.
-const SILENCE_BEFORE_APOLOGY: Duration = Duration::from_millis(4100);
-const MAX_APOLOGY_DELAY: Duration = Duration::from_secs(30);
+/// For this long after it was cut off, a gateway may not know that its SIP calls were adopted.
+const UNCERTAIN_OWNERSHIP_PERIOD: Duration = Duration::from_secs(60);
+/// The apology then plays only this soon after a packet. It is less than the silence that the
+/// apology waits for, so the end of a stream that has moved does not start it.
+const MAX_PACKET_AGE: Duration = Duration::from_secs(4);
+/// With no packet for this long, the call is released without a request to the carrier.
+const MOVED_CALL_TIMEOUT: Duration = Duration::from_secs(40);
 
 /// What all calls share.
 pub(crate) struct Context {
     pub driver: ClientDriver,
     pub metrics: Metrics,
     pub apology: Vec<Audio>,
+    /// The last time that this gateway was cut off or paused.
+    pub last_cut_off_at: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,10 +55,7 @@ enum Phase {
     /// The media path is gone. The call is left open once its frames are acknowledged.
     Disconnected,
     /// The call cannot continue, and the local prompt is playing. Frames are still sent.
-    Apologizing {
-        next_index: usize,
-        due_at: Timestamp,
-    },
+    Apologizing(Apology),
     Finished,
 }
 
@@ -74,7 +80,6 @@ pub(crate) struct Call {
     unsaved_state_position: Option<u32>,
     last_caller_speech_at: Timestamp,
     last_agent_frame_at: Timestamp,
-    latest_apology_at: Timestamp,
     /// The latest of the leg's start, the carrier's last audio and the first claim of an RTP leg.
     idle_since: Timestamp,
     is_leg_requested: bool,
@@ -104,7 +109,6 @@ impl Call {
             unsaved_state_position: None,
             last_caller_speech_at: Timestamp::ZERO,
             last_agent_frame_at: Timestamp::ZERO,
-            latest_apology_at: Timestamp::ZERO,
             idle_since: Timestamp::ZERO,
             is_leg_requested: false,
         }
@@ -115,7 +119,7 @@ impl Call {
     }
 
     fn is_apologizing(&self) -> bool {
-        matches!(self.phase, Phase::Apologizing { .. })
+        matches!(self.phase, Phase::Apologizing(_))
     }
 
     /// Returns whether the ingest client still accepts frames and a close for the call.
@@ -129,7 +133,8 @@ impl Call {
             return;
         }
         match self.phase {
-            _ if !self.has_started => {
+            // A handover that has retained audio continues to claim its leg.
+            _ if !self.has_started && self.sent_frame_count == 0 => {
                 self.end_leg(LegOutcome::Failed);
                 context.driver.client.abandon_call(self.handle);
             }
@@ -138,17 +143,13 @@ impl Call {
                 self.release_carrier(LegOutcome::Aborted)
             }
             Phase::Closing(_) => self.release_carrier(LegOutcome::Completed),
-            Phase::Disconnected | Phase::Apologizing { .. } | Phase::Finished => {}
+            Phase::Disconnected | Phase::Apologizing(_) | Phase::Finished => {}
         }
     }
 
     fn start_apology(&mut self, now: Timestamp, context: &mut Context) {
         context.metrics.failed_count += 1;
-        self.latest_apology_at = now + MAX_APOLOGY_DELAY;
-        self.phase = Phase::Apologizing {
-            next_index: 0,
-            due_at: now,
-        };
+        self.phase = Phase::Apologizing(Apology::new(now));
     }
 
     fn release_carrier(&mut self, outcome: LegOutcome) {
@@ -372,46 +373,55 @@ impl Call {
     pub fn handle_timeout(&mut self, now: Timestamp, context: &mut Context) {
         self.timeline.handle_timeout(now);
         let result = self.media.handle_timeout(now, &mut self.timeline);
-        if let Phase::Apologizing { next_index, due_at } = &mut self.phase
-            && *next_index < context.apology.len()
+        self.advance_apology(now, context);
+        self.handle_media_result(now, context, result);
+    }
+
+    fn advance_apology(&mut self, now: Timestamp, context: &mut Context) {
+        let Phase::Apologizing(apology) = &mut self.phase else {
+            return;
+        };
+        if let Media::Rtp(session) = &self.media
+            && let packet_age = now - session.last_received_at
+            && packet_age > MAX_PACKET_AGE
+            && context
+                .last_cut_off_at
+                .is_some_and(|time| now - time < UNCERTAIN_OWNERSHIP_PERIOD)
         {
-            // Her speech pauses the prompt. If she does not stop, the rest is skipped.
-            let silent_at = self.last_caller_speech_at + SILENCE_BEFORE_APOLOGY;
-            if silent_at > self.latest_apology_at {
-                (*next_index, *due_at) = (context.apology.len(), now);
-            } else {
-                *due_at = silent_at.max(*due_at);
+            // The prompt and the BYE would disturb a call that another gateway now serves.
+            apology.due_at = now + FRAME_DURATION;
+            if packet_age >= MOVED_CALL_TIMEOUT {
+                self.release_carrier(LegOutcome::Moved);
             }
+            return;
         }
-        if let Phase::Apologizing { next_index, due_at } = self.phase
-            && due_at <= now
-        {
-            self.phase = Phase::Apologizing {
-                next_index: next_index + 1,
-                due_at: due_at + FRAME_DURATION,
-            };
-            match next_index.checked_sub(context.apology.len()) {
-                None => self.media.play_frame(now, &context.apology[next_index]),
-                Some(_) if self.is_handle_released => return self.finish(LegOutcome::Failed),
-                Some(0) => {
+        match apology.poll_step(now, self.last_caller_speech_at, context.apology.len()) {
+            None => {}
+            Some(Step::Play { frame_index }) => {
+                self.media.play_frame(now, &context.apology[frame_index])
+            }
+            Some(Step::Finished {
+                elapsed_frame_count,
+            }) => match elapsed_frame_count {
+                _ if self.is_handle_released => self.finish(LegOutcome::Failed),
+                0 => {
                     self.end_leg(LegOutcome::Failed);
                     if let Media::Twilio(stream) = &mut self.media {
                         stream.start_close(now);
                     }
                 }
-                Some(1..FRAMES_IN_FLIGHT_AT_HANG_UP) => {}
-                Some(..REDIRECT_FRAME_COUNT) if !matches!(self.media, Media::Rtp(_)) => {}
-                Some(_) => self.close(now, context, CloseReason::PlatformFailure),
-            }
+                ..FRAMES_IN_FLIGHT_AT_HANG_UP => {}
+                ..REDIRECT_FRAME_COUNT if !matches!(self.media, Media::Rtp(_)) => {}
+                _ => self.close(now, context, CloseReason::PlatformFailure),
+            },
         }
-        self.handle_media_result(now, context, result);
     }
 
     #[inline]
     pub fn poll_timeout(&self) -> Timestamp {
         let deadline = self.media.poll_timeout().min(self.timeline.poll_timeout());
         match self.phase {
-            Phase::Apologizing { due_at, .. } => deadline.min(due_at),
+            Phase::Apologizing(apology) => deadline.min(apology.due_at),
             _ => deadline,
         }
     }
@@ -457,7 +467,7 @@ impl Call {
             }
             (_, Phase::Closing(CloseReason::PlatformFailure)) => LegOutcome::Aborted,
             (_, Phase::Closing(_)) => LegOutcome::Completed,
-            (_, Phase::Apologizing { .. }) => return,
+            (_, Phase::Apologizing(_)) => return,
             _ if has_media && self.has_started => return self.start_apology(now, context),
             (CallOutcome::Lost, _) => LegOutcome::Failed,
             (CallOutcome::Closed | CallOutcome::UnknownCall, _) => LegOutcome::Completed,

@@ -73,6 +73,7 @@ impl Gateway {
                 }),
                 metrics: Metrics::default(),
                 apology,
+                last_cut_off_at: None,
             },
             signalling,
             commands,

@@ -102,7 +102,8 @@ impl Call {
     }
 
     pub(super) fn detect_lost_client(&mut self, context: &mut Context) {
-        let timeout_at = self.last_frame_at + to_duration(context.settings.resume_timeout_ms);
+        let timeout_at = self.last_frame_at.max(context.last_outage_at)
+            + to_duration(context.settings.resume_timeout_ms);
         if !self.phase.is_line_closed() && self.wakeup.has_passed(timeout_at, context.now) {
             self.close_line(CloseReason::Lost, context);
         }

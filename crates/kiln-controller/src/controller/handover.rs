@@ -9,6 +9,7 @@ use kiln_protocol::{Message, Timestamp};
 use super::Controller;
 use super::host::Removed;
 use super::table::{Continuation, HostedCall};
+use crate::clients::CLIENT_TIMEOUT;
 
 /// Interval between scans for calls to move.
 pub(super) const SCAN_INTERVAL: Duration = Duration::from_millis(100);
@@ -57,6 +58,16 @@ impl Controller {
         for index in indexes {
             self.metrics.calls_drained += 1;
             self.remove_call(index);
+        }
+    }
+
+    /// Restarts the timeout of silent clients if the fault may be this controller's.
+    pub(super) fn detect_outage(&mut self) {
+        let now = self.context.now;
+        if now >= self.next_scan_at
+            && (now - self.next_scan_at >= CLIENT_TIMEOUT || !self.writer.has_quorum(now))
+        {
+            self.context.last_outage_at = now;
         }
     }
 

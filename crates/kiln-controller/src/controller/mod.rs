@@ -219,6 +219,7 @@ impl Controller {
     /// speech which has already arrived closes the playout gate before a result opens it.
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.context.now = now;
+        self.detect_outage();
         self.scheduler.handle_timeout(now);
         self.context.load = self.scheduler.compute_load_hint();
         self.deliver_log_events();

@@ -306,3 +306,15 @@ fn failed_gateway_delays_a_new_leg_by_at_most_its_timeout() {
         );
     }
 }
+
+#[test]
+fn controller_that_was_cut_off_keeps_the_call_open_for_the_retained_frames() {
+    let mut harness = Harness::start();
+    for is_cut_off in [true, false] {
+        harness.cluster.stalled_disk_count = if is_cut_off { 3 } else { 0 };
+        harness.gateways[0].is_sending_blocked = is_cut_off;
+        harness.gateways[0].is_receiving_blocked = is_cut_off;
+        harness.run_for(14_000);
+    }
+    harness.assert_all_frames_logged(0, None);
+}

@@ -15,6 +15,8 @@ use kiln_protocol::{Message, Timestamp};
 use super::Gateway;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(750);
+/// A longer interval between checks means a pause, in which controllers may have moved calls.
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub(super) struct Isolation {
@@ -23,14 +25,40 @@ pub(super) struct Isolation {
     peers: Vec<ConnectionId>,
     /// Status requests to controllers. An answer shows that this gateway can still send.
     controllers: Vec<ConnectionId>,
-    /// Whether any peer that answered the last probe has a live controller.
-    answer: Option<bool>,
+    answers: ProbeAnswers,
+    last_checked_at: Option<Timestamp>,
+}
+
+#[derive(Default)]
+struct ProbeAnswers {
+    /// Whether any node that answered the last probe reported a live controller.
+    latest: Option<bool>,
     /// In the previous probe, a peer had a live controller and this gateway had none.
     had_mismatch: bool,
 }
 
+impl ProbeAnswers {
+    fn record_answer(&mut self, peer_has_controller: bool) {
+        self.latest = self.latest.max(Some(peer_has_controller));
+    }
+
+    /// Ends a probe, and returns whether it shows that this gateway is cut off.
+    fn evaluate_probe(&mut self, has_controller: bool) -> bool {
+        let answer = self.latest.take();
+        // One answer may predate the failure of every controller, so a mismatch must repeat.
+        let has_mismatch = answer == Some(true) && !has_controller;
+        let had_mismatch = std::mem::replace(&mut self.had_mismatch, has_mismatch);
+        answer.is_none() || (has_mismatch && had_mismatch)
+    }
+}
+
 impl Gateway {
     pub(super) fn check_isolation(&mut self, now: Timestamp) {
+        if (self.isolation.last_checked_at.replace(now))
+            .is_some_and(|time| now - time > PAUSE_THRESHOLD)
+        {
+            self.context.last_cut_off_at = Some(now);
+        }
         let has_controller = self.context.driver.client.count_live_controllers(now) > 0;
         // A gateway that can receive but not send still hears heartbeats.
         let is_suspect = !has_controller
@@ -48,18 +76,16 @@ impl Gateway {
         {
             return;
         }
-        let probe = std::mem::take(&mut self.isolation);
-        // One answer may predate the failure of every controller, so a mismatch must repeat.
-        let has_mismatch = probe.answer == Some(true) && !has_controller;
-        self.isolation.had_mismatch = has_mismatch;
-        let is_cut_off = is_suspect
-            && !probe.peers.is_empty()
-            && (probe.answer.is_none() || (has_mismatch && probe.had_mismatch));
+        let probe = &mut self.isolation;
+        probe.next_probe_at = None;
+        let is_cut_off =
+            probe.answers.evaluate_probe(has_controller) && is_suspect && !probe.peers.is_empty();
         self.signalling.link.set_cut_off(is_cut_off);
-        for peer in probe.peers.into_iter().chain(probe.controllers) {
+        for peer in probe.peers.drain(..).chain(probe.controllers.drain(..)) {
             self.node.close(peer);
         }
         if is_cut_off {
+            self.context.last_cut_off_at = Some(now);
             for index in 0..self.deadlines.len() {
                 self.update_call(now, index, |call, _| drop(call.start_handover(now)));
             }
@@ -92,7 +118,7 @@ impl Gateway {
     }
 
     pub(super) fn handle_controller_status(&mut self) {
-        self.isolation.answer.get_or_insert(false);
+        self.isolation.answers.record_answer(false);
     }
 
     pub(super) fn handle_peer_message(
@@ -124,10 +150,48 @@ impl Gateway {
                 );
             }
             Ok(Some(Kind::HasController(has_controller))) => {
-                self.isolation.answer = self.isolation.answer.max(Some(has_controller))
+                self.isolation.answers.record_answer(has_controller)
             }
             Ok(None) => {}
             Err(_) => self.node.close(connection),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn evaluate_probes<const N: usize>(has_controller: bool, probes: [&[bool]; N]) -> [bool; N] {
+        let mut answers = ProbeAnswers::default();
+        probes.map(|probe| {
+            probe
+                .iter()
+                .for_each(|answer| answers.record_answer(*answer));
+            answers.evaluate_probe(has_controller)
+        })
+    }
+
+    #[test]
+    fn gateway_that_hears_heartbeats_but_cannot_send_is_cut_off() {
+        assert_eq!(evaluate_probes(true, [&[], &[true]]), [true, false]);
+    }
+
+    #[test]
+    fn outage_of_the_log_or_of_every_controller_is_not_isolation() {
+        assert_eq!(evaluate_probes(true, [&[true], &[true]]), [false; 2]);
+        // The first answer predates the outage.
+        assert_eq!(
+            evaluate_probes(false, [&[true], &[false], &[false]]),
+            [false; 3]
+        );
+    }
+
+    #[test]
+    fn gateway_is_cut_off_if_only_its_peers_hear_controllers_in_two_probes() {
+        assert_eq!(
+            evaluate_probes(false, [&[true, false], &[false, true]]),
+            [false, true]
+        );
     }
 }

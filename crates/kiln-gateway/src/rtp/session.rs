@@ -42,7 +42,7 @@ pub(crate) struct RtpSession {
     next_frame_at: Timestamp,
     sent_packet_count: u32,
     next_report_at: Timestamp,
-    last_received_at: Timestamp,
+    pub last_received_at: Timestamp,
 }
 
 impl RtpSession {

@@ -26,9 +26,10 @@ pub struct ControllerState {
     pub close_reason: Option<CloseReason>,
     pub transfer_failure_count: usize,
     pub carrier_state: Bytes,
-    /// New legs do not wait for the owner, as if its gateway had failed.
-    ignores_owner: bool,
     pub leg_query_count: u64,
+    /// The gateway that must agree to a new leg.
+    leg_holder: Option<ConnectionId>,
+    pending_claim: Option<((ConnectionId, u32), Resume)>,
     leg: u32,
     owner: Option<(ConnectionId, u32)>,
     /// Each gateway's connection, name and pending batch.
@@ -65,8 +66,9 @@ impl ControllerState {
         }
     }
 
+    /// Acts as if the call's gateway had failed.
     pub fn request_adoption(&mut self, gateway_name: &str) {
-        self.ignores_owner = true;
+        self.leg_holder = None;
         let (_, _, downlink) = self
             .gateways
             .iter_mut()
@@ -126,14 +128,42 @@ impl ControllerState {
             }
         }
         for ClientControl { stream, kind } in uplink.controls {
-            if let Err(reason) = self.handle_request((connection, stream), kind.unwrap()) {
-                self.push_control(
-                    (connection, stream),
-                    Reply::Refused(Refused {
-                        reason: reason.into(),
-                    }),
-                );
+            let result = self.handle_request((connection, stream), kind.unwrap());
+            self.send_refusal_on_error((connection, stream), result);
+        }
+        for answer in uplink.leg_answers {
+            if answer.query_id == self.leg_query_count
+                && let Some((route, resume)) = self.pending_claim.take()
+            {
+                let result = if answer.objection.is_some() {
+                    Err(answer.objection())
+                } else {
+                    self.leg_holder = None;
+                    self.handle_request(route, Request::Resume(resume))
+                };
+                self.send_refusal_on_error(route, result);
             }
+        }
+    }
+
+    fn send_refusal_on_error(
+        &mut self,
+        route: (ConnectionId, u32),
+        result: Result<(), RefusalReason>,
+    ) {
+        if let Err(reason) = result {
+            self.push_control(
+                route,
+                Reply::Refused(Refused {
+                    reason: reason.into(),
+                }),
+            );
+        }
+    }
+
+    fn refuse_pending_claim(&mut self) {
+        if let Some((route, _)) = self.pending_claim.take() {
+            self.send_refusal_on_error(route, Err(RefusalReason::Unavailable));
         }
     }
 
@@ -146,6 +176,7 @@ impl ControllerState {
             Request::Open(_) if self.is_full => return Err(RefusalReason::Overloaded),
             Request::Open(open) => {
                 (self.owner, self.caller_number) = (Some(route), open.caller_number);
+                self.leg_holder = Some(route.0);
                 self.send_control(Reply::Opened(Opened {
                     call_id: CALL_ID,
                     resume_token: TOKEN,
@@ -161,11 +192,10 @@ impl ControllerState {
             Request::Resume(resume) if resume.leg.is_some_and(|leg| leg < self.leg) => {
                 return Err(RefusalReason::Superseded);
             }
-            Request::Resume(resume)
-                if resume.leg.is_none() && self.owner.is_some() && !self.ignores_owner =>
-            {
+            Request::Resume(resume) if resume.leg.is_none() && self.leg_holder.is_some() => {
+                self.refuse_pending_claim();
                 self.leg_query_count += 1;
-                let (connection, _) = self.owner.unwrap();
+                let connection = self.leg_holder.unwrap();
                 let query = LegQuery {
                     query_id: self.leg_query_count,
                     call_id: CALL_ID,
@@ -176,12 +206,12 @@ impl ControllerState {
                     .unwrap()
                     .leg_queries
                     .push(query);
-                // A gateway that has a stream always objects.
-                return Err(RefusalReason::Unavailable);
+                self.pending_claim = Some((route, resume));
             }
             Request::Resume(resume) => {
                 self.release_owner(false);
                 (self.owner, self.next_frame_index) = (Some(route), resume.played_frame_count);
+                self.leg_holder = Some(route.0);
                 self.leg += u32::from(resume.leg.is_none());
                 let next_sequence = self
                     .frames
@@ -194,6 +224,14 @@ impl ControllerState {
                     carrier_state: Some(self.carrier_state.clone()),
                     ..Default::default()
                 }));
+            }
+            Request::Detach(_)
+                if self
+                    .pending_claim
+                    .as_ref()
+                    .is_some_and(|claim| claim.0 == route) =>
+            {
+                self.refuse_pending_claim()
             }
             _ if self.owner != Some(route) => {}
             Request::Close(close) => {
@@ -225,6 +263,10 @@ pub fn run_controller(mut node: Node, state: Arc<Mutex<ControllerState>>) {
                     payload,
                     ..
                 } => state.handle_uplink(connection, Uplink::decode(payload).unwrap()),
+                Event::Disconnected { connection, .. } if state.leg_holder == Some(connection) => {
+                    state.leg_holder = None;
+                    state.refuse_pending_claim();
+                }
                 _ => {}
             }
         }

@@ -402,3 +402,22 @@ fn frames_of_a_stalled_call_are_logged_after_the_gateway_has_hung_up() {
     cluster.wait_for_controller(|state| state.close_reason == Some(CloseReason::PlatformFailure));
     assert_eq!(cluster.lock_controller().list_audio(), [(0, 1), (0, 2)]);
 }
+
+#[test]
+fn gateway_that_is_cut_off_apologizes_only_if_the_carrier_still_sends_to_it() {
+    let mut cluster = Cluster::start();
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut carrier, answer) = start_call(&cluster, &gateways[1]);
+    for node in &cluster.nodes[..2] {
+        node.request_drain();
+    }
+    let get_counter = |name: &str| gateways[1].node.get_status().counters[name];
+    wait_until(|| get_counter("carrier_calls_failed") == 1);
+    // The apology would end the call, and its suppressed frames, well within these 50.
+    let frame_count = get_counter("carrier_frames");
+    wait_until(|| get_counter("carrier_frames") > frame_count + 50);
+
+    carrier.send_audio(parse_media_address(&answer), 1, 0xFF);
+    assert_eq!(carrier.receive_rtp().0[12..], [APOLOGY_SAMPLE; 160]);
+    carrier.answer_request("BYE", "200 OK", "");
+}

@@ -367,3 +367,21 @@ fn backlog_is_read_in_one_iteration() {
     let frames = &cluster.lock_controller().frames;
     assert_eq!({ frames[1].client_clock_us }, { frames[5].client_clock_us });
 }
+
+#[test]
+fn redirect_after_an_apology_continues_the_call_once_the_retained_frames_are_logged() {
+    let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    cluster.lock_controller().is_log_stalled = true;
+    let (mut stream, redirect) = twilio.start_call(&cluster, &gateways[0]);
+    // The call has left the controller, so only the gateway has the next frame.
+    wait_until(|| gateways[0].node.get_status().counters["failovers"] == 1);
+    stream.send_audio(20, &[2; 160]);
+    assert_eq!(std::iter::from_fn(|| stream.receive_audio()).count(), 2);
+
+    cluster.lock_controller().is_log_stalled = false;
+    let twiml = twilio.post_form(&gateways[1], &redirect, VOICE_FORM);
+    let mut stream = twilio.open_stream(&gateways[1], &twiml).unwrap();
+    stream.send_audio(0, &[3; 160]);
+    cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (0, 2), (1, 3)]);
+}

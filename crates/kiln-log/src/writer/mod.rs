@@ -301,6 +301,11 @@ impl Writer {
         self.groups.iter().any(|group| group.is_slow(now))
     }
 
+    /// Returns whether any group has two responsive replicas.
+    pub fn has_quorum(&self, now: Timestamp) -> bool {
+        self.choose_group(false, now) != Err(OpenError::NoQuorum)
+    }
+
     /// Opens a call in the least loaded healthy group. `unix_ms` only orders call ids.
     pub fn open_call(&mut self, unix_ms: u64, now: Timestamp) -> Result<OpenedCall, OpenError> {
         let log_group = self.choose_group(true, now)?;

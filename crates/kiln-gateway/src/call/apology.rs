@@ -1,0 +1,107 @@
+//! The timing of the local prompt that plays when no controller can continue a call.
+
+use std::time::Duration;
+
+use kiln_protocol::{FRAME_DURATION, Timestamp};
+
+/// The gateway cannot tell where a sentence ends, so the prompt waits for a long silence.
+const MIN_SILENCE: Duration = Duration::from_millis(4100);
+const MAX_DELAY: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Apology {
+    pub due_at: Timestamp,
+    next_index: usize,
+    deadline: Timestamp,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Step {
+    Play { frame_index: usize },
+    Finished { elapsed_frame_count: usize },
+}
+
+impl Apology {
+    pub fn new(now: Timestamp) -> Self {
+        Self {
+            due_at: now,
+            next_index: 0,
+            deadline: now + MAX_DELAY,
+        }
+    }
+
+    /// Returns the step that is due in a prompt of `frame_count` frames. Speech pauses the prompt,
+    /// and speech that continues until `MAX_DELAY` skips the rest.
+    pub fn poll_step(
+        &mut self,
+        now: Timestamp,
+        last_speech_at: Timestamp,
+        frame_count: usize,
+    ) -> Option<Step> {
+        if self.next_index < frame_count {
+            let silent_at = last_speech_at + MIN_SILENCE;
+            if silent_at > self.deadline {
+                (self.next_index, self.due_at) = (frame_count, now);
+            } else {
+                self.due_at = self.due_at.max(silent_at);
+            }
+        }
+        if now < self.due_at {
+            return None;
+        }
+        let frame_index = self.next_index;
+        self.next_index += 1;
+        self.due_at += FRAME_DURATION;
+        Some(match frame_index.checked_sub(frame_count) {
+            None => Step::Play { frame_index },
+            Some(elapsed_frame_count) => Step::Finished {
+                elapsed_frame_count,
+            },
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START_MS: u64 = 100_000;
+
+    /// Returns the times of a three-frame prompt's frames, and then of its end.
+    fn list_step_times_ms(is_speaking: impl Fn(u64) -> bool) -> Vec<u64> {
+        let mut apology = Apology::new(Timestamp::from_millis(START_MS));
+        let (mut times_ms, mut last_speech_at) = (Vec::new(), Timestamp::ZERO);
+        for time_ms in (0..60_000).step_by(10) {
+            let now = Timestamp::from_millis(START_MS + time_ms);
+            if is_speaking(time_ms) {
+                last_speech_at = now;
+            }
+            if let Some(
+                Step::Play { .. }
+                | Step::Finished {
+                    elapsed_frame_count: 0,
+                },
+            ) = apology.poll_step(now, last_speech_at, 3)
+            {
+                times_ms.push(time_ms);
+            }
+        }
+        times_ms
+    }
+
+    #[test]
+    fn prompt_plays_in_real_time_on_a_silent_line() {
+        assert_eq!(list_step_times_ms(|_| false), [0, 20, 40, 60]);
+    }
+
+    #[test]
+    fn speech_pauses_the_prompt_and_a_pause_inside_a_number_does_not_resume_it() {
+        let times_ms = list_step_times_ms(|time_ms| matches!(time_ms, 30..=1000 | 5000..=6000));
+        assert_eq!(times_ms, [0, 20, 10_100, 10_120]);
+    }
+
+    #[test]
+    fn continuous_speech_skips_the_prompt() {
+        assert_eq!(list_step_times_ms(|_| true), [25_910]);
+    }
+}
