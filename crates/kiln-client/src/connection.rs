@@ -17,6 +17,9 @@ const ACTIVE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
 const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Eight of the controller's heartbeats.
 const SILENCE_THRESHOLD: Duration = Duration::from_millis(160);
+/// After this much silence the client stops sending. If it alone cannot receive, the controller
+/// then takes it for failed and has its calls adopted.
+const SEND_SUSPENSION_THRESHOLD: Duration = Duration::from_secs(1);
 /// The size at which a batch is completed and another is started.
 const BATCH_BYTES: usize = 256 * 1024;
 const BATCH_CONTROL_COUNT: usize = 256;
@@ -113,6 +116,9 @@ impl<Id> Connection<Id> {
 
     /// Returns when the next batch or heartbeat is due.
     pub fn get_send_deadline(&self, batch_interval: Duration) -> Timestamp {
+        if self.last_sent_at - self.last_received_at >= SEND_SUSPENSION_THRESHOLD {
+            return Timestamp::MAX;
+        }
         let interval = if !self.controls.is_empty()
             || !self.leg_answers.is_empty()
             || !self.full_batches.is_empty()

@@ -318,3 +318,15 @@ fn controller_that_was_cut_off_keeps_the_call_open_for_the_retained_frames() {
     }
     harness.assert_all_frames_logged(0, None);
 }
+
+#[test]
+fn call_of_a_gateway_that_can_send_but_not_receive_is_offered_for_adoption() {
+    let mut harness = Harness::start();
+    let gateway = &mut harness.gateways[0];
+    gateway
+        .client
+        .save_carrier_state(harness.cluster.now, gateway.call.unwrap(), "dialog".into());
+    gateway.is_receiving_blocked = true;
+    harness.run_for(2000);
+    assert_eq!(harness.cluster.sum_counter("adoption_requests"), 1);
+}
