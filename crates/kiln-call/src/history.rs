@@ -142,7 +142,7 @@ impl History {
             .take()
             .filter(|_| commit.continues_previous_turn());
         if commit.step == 0 {
-            if plan.actions.is_empty() && plan.withdrawn_keys.is_empty() && !input.has_gap {
+            if plan.actions.is_empty() && plan.withdrawn_keys.is_empty() {
                 let expectation =
                     revoked_turn.map_or(self.expectation, |(_, expectation)| expectation);
                 self.revocable_turn = Some((input.clone(), expectation));
@@ -231,7 +231,7 @@ impl History {
         } else {
             Trigger::Speech
         });
-        input.has_gap = self
+        input.has_gap |= self
             .gaps
             .iter()
             .any(|gap| gap.end.saturating_add(GAP_REACH_FRAMES) >= text.first_frame);

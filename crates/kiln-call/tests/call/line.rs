@@ -9,7 +9,7 @@ use kiln_protocol::dialogue::{ActionStatus, Trigger};
 use kiln_protocol::frame::{CallerFrame, SILENCE};
 
 use crate::host::stages::get_prompt_text;
-use crate::session::{Session, assert_contains};
+use crate::session::{POLICY_NUMBER, Session, assert_contains};
 
 #[test]
 fn lost_frames_anywhere_in_a_turn_lose_no_logged_word() {
@@ -186,6 +186,19 @@ fn number_after_a_gap_gets_the_long_wait_only_if_it_may_be_incomplete() {
         assert!(session.host.stages.ledger.is_empty());
         session.finish_call();
     }
+}
+
+#[test]
+fn words_that_continue_a_turn_with_a_gap_are_also_a_fragment() {
+    let mut session = Session::start_after_greeting();
+    session.take_turn(POLICY_NUMBER);
+    let request_count = session.host.stages.ledger.len();
+    session.say_sentence("plaster fell");
+    session.host.replace_gateway();
+    session.wait_for_agent();
+    assert_contains(&session.take_turn("off the wall"), "line broke up");
+    assert_eq!(session.host.stages.ledger.len(), request_count);
+    session.finish_call();
 }
 
 /// Sends what a gateway logs for `duration_ms` without packets, which then arrive late.
