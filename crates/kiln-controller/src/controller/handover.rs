@@ -115,11 +115,11 @@ impl Controller {
 
     /// Handles a call whose client has disconnected or is silent.
     pub(super) fn handle_client_loss(&mut self, index: usize) {
-        // Only an unconfirmed claim of a leg is dropped. Any other takeover continues, because the
+        // Only a new leg that is not granted is dropped. Any other takeover continues, because the
         // replicas take seconds to report a call that a live controller has removed.
-        if (self.calls[index].takeover.as_ref())
-            .is_some_and(|takeover| self.leg_claims.is_pending(takeover.leg_query_id))
-        {
+        if (self.calls[index].takeover.as_ref()).is_some_and(|takeover| {
+            takeover.is_replacement && !self.writer.has_fenced(self.calls[index].handle)
+        }) {
             self.remove_call(index);
         } else {
             self.schedule_adoption(index);

@@ -39,10 +39,6 @@ impl LegClaims {
         self.reconnect_deadline = now + RECONNECT_TIMEOUT;
     }
 
-    pub fn is_pending(&self, query_id: u64) -> bool {
-        self.pending.contains_key(&query_id)
-    }
-
     pub fn remove_claim(&mut self, query_id: u64) {
         self.pending.remove(&query_id);
     }

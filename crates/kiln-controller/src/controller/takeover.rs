@@ -32,7 +32,7 @@ pub(super) struct Takeover {
     /// The resuming client's position; `None` for an orphan.
     played: Option<PlayoutPosition>,
     /// The client is a replacement gateway, which needs the carrier state.
-    is_replacement: bool,
+    pub is_replacement: bool,
     /// Present while the call is in `restoration_queue`.
     adopted_log: Option<AdoptedLog>,
     term: u32,
