@@ -7,6 +7,7 @@ use kiln_net::{Event, Node, read_clock, read_unix_ms};
 use kiln_protocol::Timestamp;
 use kiln_protocol::node::Service;
 
+use crate::cpu_sampler::CpuSampler;
 use crate::{Controller, Output, Settings};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
@@ -27,10 +28,14 @@ pub fn run(settings: Settings, mut node: Node, prompts: &kiln_agent::Prompts) ->
         read_clock(),
     );
     let (mut next_status_at, mut was_ready) = (Timestamp::ZERO, false);
+    let mut cpu_sampler = CpuSampler::new(read_clock())?;
     while !controller.is_drained() {
         node.poll(controller.poll_timeout())?;
         let now = read_clock();
         controller.set_unix_ms(read_unix_ms());
+        if let Some(sample) = cpu_sampler.poll_sample(now)? {
+            controller.record_cpu_sample(sample);
+        }
         if node.is_draining() {
             controller.start_draining(now);
         }
@@ -50,7 +55,10 @@ pub fn run(settings: Settings, mut node: Node, prompts: &kiln_agent::Prompts) ->
                     service,
                     ..
                 } => controller.handle_disconnected(connection, service, now),
-                Event::MembersChanged => controller.set_members(node.members()),
+                Event::MembersChanged => {
+                    controller.set_members(node.members());
+                    cpu_sampler.set_members(node.member(), node.members());
+                }
                 Event::Socket { .. } => {}
             }
         }

@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `controller` | Routes input to each call's state machine and carries out its outputs |
 //! | `admission` | Reserves capacity for new calls |
+//! | `cpu_sampler` | Measures the machine's idle CPU for admission |
 //! | `scheduler` | Chooses workers; hedges, resends and cancels requests |
 //! | `clients` | Batches the traffic of ingest connections |
 //! | `prompts` | Synthesizes the fixed prompts at start-up |
@@ -14,6 +15,7 @@
 mod admission;
 mod clients;
 mod controller;
+mod cpu_sampler;
 mod driver;
 mod error;
 mod log_dialer;
@@ -22,8 +24,11 @@ mod prompts;
 mod scheduler;
 mod settings;
 
+pub use admission::CpuSample;
 pub use controller::Controller;
 pub use driver::run;
 pub use error::SettingsError;
 pub use output::Output;
-pub use settings::{AdmissionSettings, ProcessSettings, SchedulerSettings, Settings, WorkerChoice};
+pub use settings::{
+    AdmissionSettings, ProcessSettings, SchedulerSettings, Settings, SlotsPerCall, WorkerChoice,
+};

@@ -28,6 +28,34 @@ pub struct AdmissionSettings {
     pub rated_call_count: u32,
     /// New calls are refused while a model pool's utilization, averaged over 3 s, is at least this.
     pub max_utilization: f64,
+    /// Calls are admitted until their expected requests, without hedges, fill this share of a model pool.
+    pub planned_utilization: f64,
+    /// What a call is expected to need until measurements replace it.
+    pub initial_slots_per_call: SlotsPerCall,
+    /// The idle CPU that a call reserves on the controller's machine until it reaches its full cost.
+    pub cores_per_new_call: f64,
+}
+
+/// The mean number of each pool's slots that one call occupies.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+#[allow(missing_docs)]
+pub struct SlotsPerCall {
+    pub asr: f64,
+    pub turn_detector: f64,
+    pub reasoning: f64,
+    pub tts: f64,
+}
+
+impl Default for SlotsPerCall {
+    fn default() -> Self {
+        Self {
+            asr: 0.35,
+            turn_detector: 0.006,
+            reasoning: 0.04,
+            tts: 0.16,
+        }
+    }
 }
 
 impl Default for AdmissionSettings {
@@ -35,6 +63,9 @@ impl Default for AdmissionSettings {
         Self {
             rated_call_count: 100,
             max_utilization: 0.95,
+            planned_utilization: 0.85,
+            initial_slots_per_call: SlotsPerCall::default(),
+            cores_per_new_call: 0.0006,
         }
     }
 }
@@ -134,10 +165,10 @@ impl Settings {
     /// Checks that every value is in its valid range.
     pub fn validate(&self) -> Result<(), SettingsError> {
         macro_rules! check_ranges {
-            ($($section:ident.$key:ident: $minimum:literal..=$maximum:literal,)*) => {$(
-                let (value, minimum, maximum) = (self.$section.$key as f64, $minimum as f64, $maximum as f64);
+            ($($section:ident$(.$key:ident)+: $minimum:literal..=$maximum:literal,)*) => {$(
+                let (value, minimum, maximum) = (self.$section$(.$key)+ as f64, $minimum as f64, $maximum as f64);
                 if !(minimum..=maximum).contains(&value) {
-                    let key = concat!(stringify!($section), ".", stringify!($key));
+                    let key = concat!(stringify!($section)$(, ".", stringify!($key))+);
                     return Err(SettingsError::OutOfRange { key, value, minimum, maximum });
                 }
             )*};
@@ -145,6 +176,12 @@ impl Settings {
         check_ranges! {
             admission.rated_call_count: 1..=100_000,
             admission.max_utilization: 0.1..=100,
+            admission.planned_utilization: 0.1..=100,
+            admission.initial_slots_per_call.asr: 0..=10,
+            admission.initial_slots_per_call.turn_detector: 0..=10,
+            admission.initial_slots_per_call.reasoning: 0..=10,
+            admission.initial_slots_per_call.tts: 0..=10,
+            admission.cores_per_new_call: 0.000_001..=1,
             process.poll_interval_us: 0..=10_000,
             process.drain_timeout_ms: 0..=600_000,
             scheduler.asr_packing: 0..=1,

@@ -18,10 +18,10 @@ pub(super) struct Removed;
 
 impl Controller {
     pub(super) fn insert_call(&mut self, hosted: HostedCall) -> usize {
-        self.admission.reserved_count += u32::from(hosted.has_reservation);
         let route = hosted.route;
         let index = self.calls.insert(hosted);
         if let Some(route) = route {
+            self.admission.reserve_slot(index, self.context.now);
             self.clients[route.client_index as usize].set_call_index(route.stream, Some(index));
         }
         index
@@ -30,7 +30,7 @@ impl Controller {
     /// Sends the stream's terminal message and frees the call's reservation.
     pub(super) fn release_stream(&mut self, index: usize, terminal: Control) {
         let hosted = &mut self.calls[index];
-        self.admission.reserved_count -= u32::from(std::mem::take(&mut hosted.has_reservation));
+        self.admission.release_slot(index);
         hosted.accepts_frames = false;
         if let Some(route) = hosted.route.take() {
             let client = &mut self.clients[route.client_index as usize];

@@ -28,7 +28,7 @@ use self::status::Metrics;
 use self::table::CallTable;
 use self::takeover::AdoptedLog;
 use crate::Settings;
-use crate::admission::Admission;
+use crate::admission::{Admission, CpuSample};
 use crate::clients::ClientConnection;
 use crate::error::ProtocolError;
 use crate::log_dialer::LogDialer;
@@ -96,7 +96,7 @@ impl Controller {
             log_dialer: LogDialer::default(),
             prompts: PromptSynthesis::start(prompts, &mut scheduler, now),
             scheduler,
-            admission: Admission::new(settings.admission),
+            admission: Admission::new(settings.admission, now),
             adoption_deadlines: BTreeMap::new(),
             restoration_queue: VecDeque::new(),
             leg_claims: LegClaims::default(),
@@ -116,6 +116,11 @@ impl Controller {
     /// Sets the cluster's members, of which the controller dials the log replicas.
     pub fn set_members(&mut self, members: &[Member]) {
         self.log_dialer.set_members(members);
+    }
+
+    /// Records the machine's load, which limits admission.
+    pub fn record_cpu_sample(&mut self, sample: CpuSample) {
+        self.admission.record_cpu_sample(sample);
     }
 
     /// Calls `connect` with the address of each log replica that is due a connection attempt.
@@ -231,12 +236,17 @@ impl Controller {
             self.next_scan_at = now + SCAN_INTERVAL;
             self.advance_adoptions();
             self.advance_drain();
+            let samples = self
+                .scheduler
+                .sample_pools(|index| self.admission.is_established(index, now));
+            self.admission.update_limits(&samples, SCAN_INTERVAL, now);
         }
         self.advance_leg_claims();
         self.advance_restorations();
         self.writer.handle_timeout(now);
         self.deliver_log_events();
         self.flush_batches(now);
+        self.admission.record_pass(now, self.poll_timeout());
     }
 
     /// Returns when [`Self::handle_timeout`] is next due.
@@ -330,7 +340,7 @@ impl Controller {
     /// Agent audio goes first, because it has the tightest deadline.
     fn flush_batches(&mut self, now: Timestamp) {
         let free_call_count = self.count_free_slots(now).unwrap_or(0);
-        let is_overloaded = self.writer.is_slow(now);
+        let is_overloaded = self.writer.is_slow(now) || self.admission.is_starved();
         for (_, client) in self
             .clients
             .iter_mut()

@@ -92,7 +92,11 @@ impl Controller {
                 .insert(format!("refusals{{reason=\"{reason}\"}}"), count);
         }
         let gauges = [
-            ("calls_active", f64::from(self.admission.reserved_count)),
+            (
+                "calls_active",
+                f64::from(self.admission.get_reserved_count()),
+            ),
+            ("call_limit", f64::from(self.admission.compute_limit().0)),
             ("calls_hosted", self.calls.len() as f64),
             ("call_capacity", f64::from(self.admission.get_rated_count())),
             (

@@ -45,8 +45,6 @@ pub(super) struct HostedCall {
     pub call: Option<Box<Call>>,
     pub takeover: Option<Box<Takeover>>,
     pub call_id: CallId,
-    /// Whether the call counts toward the admission limit.
-    pub has_reservation: bool,
     /// The client clock for records while there is no `route`.
     pub detached_clock_us: u64,
     pub resume_token: Bytes,
@@ -73,7 +71,6 @@ impl HostedCall {
             call: None,
             takeover: None,
             call_id,
-            has_reservation: route.is_some(),
             detached_clock_us: 0,
             resume_token,
             carrier_state: None,

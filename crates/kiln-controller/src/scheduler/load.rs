@@ -4,6 +4,7 @@ use kiln_call::LoadHint;
 use kiln_protocol::node::{NodeStatus, Stage};
 
 use super::Scheduler;
+use crate::admission::{PoolSample, PoolSamples};
 
 /// Utilization range over which the confidence needed to speculate rises from 0 to 1.
 const SPECULATION_RAMP: f64 = 0.15;
@@ -22,6 +23,20 @@ impl Scheduler {
         stages
             .map(|stage| self.pools[stage as usize].sustained_utilization)
             .fold(0.0, f64::max)
+    }
+
+    /// Samples each pool, counting the requests of the call indexes that `is_established` accepts.
+    pub fn sample_pools(&self, is_established: impl Fn(usize) -> bool) -> PoolSamples {
+        let mut samples = self.pools.each_ref().map(|pool| PoolSample {
+            slot_count: pool.own_slot_count,
+            request_count: 0.0,
+        });
+        for (_, job) in &self.jobs {
+            if !job.dispatches.is_empty() && is_established(job.call_index) {
+                samples[job.stage as usize].request_count += 1.0;
+            }
+        }
+        samples
     }
 
     pub fn compute_load_hint(&self) -> LoadHint {

@@ -57,6 +57,8 @@ pub(super) struct Pool {
     /// Requests of all controllers at the last check, plus this controller's changes since.
     request_count: f64,
     slot_count: f64,
+    /// This controller's share of `slot_count`.
+    pub own_slot_count: f64,
     /// Requests of all controllers per slot, averaged over `RECENT_TIME_CONSTANT`. Above 1, requests queue.
     pub recent_utilization: f64,
     /// The same, averaged over `SUSTAINED_TIME_CONSTANT`.
@@ -194,11 +196,13 @@ impl Pool {
         let (mut request_count, mut slot_count) = (0.0, 0.0);
         let (mut silent, mut unresponsive, mut penalty_expired) =
             (Vec::new(), Vec::new(), Vec::new());
+        self.own_slot_count = 0.0;
         for (index, worker) in &self.workers {
             if worker.is_available() {
                 request_count +=
                     f64::from(worker.in_flight_count) + f64::from(worker.foreign_count);
                 slot_count += f64::from(worker.load.slot_count);
+                self.own_slot_count += worker.count_own_slots();
             }
             if worker.penalized_until.is_some_and(|until| until <= now) {
                 penalty_expired.push(index);

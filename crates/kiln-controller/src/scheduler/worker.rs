@@ -66,11 +66,15 @@ impl Worker {
         !self.is_unresponsive && !self.load.is_draining && self.load.slot_count > 0
     }
 
+    /// Returns this controller's share of the slots.
+    pub fn count_own_slots(&self) -> f64 {
+        f64::from(self.load.slot_count) / f64::from(self.load.controller_count.max(1))
+    }
+
     /// The pool prefers the lowest rank. Below the fraction `packing` of their slots, workers rank
     /// by process id, so that all controllers fill the same ones.
     pub fn compute_rank(&self, packing: f64) -> (u32, u64) {
-        let packed_count = f64::from(self.load.slot_count) * packing
-            / f64::from(self.load.controller_count.max(1));
+        let packed_count = self.count_own_slots() * packing;
         if f64::from(self.in_flight_count + 1) <= packed_count
             && self.penalized_until.is_none()
             && !self.is_full()

@@ -108,6 +108,7 @@ impl Cluster {
         let mut settings = Settings::default();
         settings.admission.rated_call_count = rated_call_count;
         settings.admission.max_utilization = 100.0;
+        settings.admission.planned_utilization = 100.0;
         let mut cluster = Self {
             now,
             controllers: [0, 1].map(|index| {
