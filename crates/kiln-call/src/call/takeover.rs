@@ -8,10 +8,13 @@ use kiln_protocol::record::{EpochCause, PlayoutPosition, Record, record::Kind};
 
 use super::{Call, Client, Phase};
 use crate::line::Line;
+use crate::timing::to_frame_count;
 use crate::{Context, Output, PromptKind, Receipt};
 
 /// The previous owner may have been silent for this long already.
 const ASSUMED_DEAD_AIR: Duration = Duration::from_millis(1_400);
+/// A failed gateway may have reported this much audio as played that never reached the carrier.
+const UNDELIVERED_FRAMES: u32 = to_frame_count(500);
 
 /// What a new owner has recovered of a call's log. All of it is durable on a quorum.
 #[derive(Clone, Copy, Debug)]
@@ -114,6 +117,12 @@ impl Call {
         // The previous gateway can no longer report a loss in its suppressed frames.
         self.log_gap(self.line.verified_frame_count..frame_count, context);
         self.silence.note_gap(frame_count);
+        let played = &mut self.playout.played;
+        if (self.history.replies.iter())
+            .any(|reply| reply.count_heard_words(*played) < reply.word_count)
+        {
+            played.frame_count = played.frame_count.saturating_sub(UNDELIVERED_FRAMES);
+        }
         self.needs_takeover_epoch = true;
         self.advance_state(context);
     }

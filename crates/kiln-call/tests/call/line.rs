@@ -258,6 +258,16 @@ fn new_leg_during_her_silence_asks_again() {
 }
 
 #[test]
+fn new_leg_repeats_the_words_that_may_not_have_left_the_failed_gateway() {
+    let mut session = Session::start_with_open_claim();
+    session.say_sentence("i would like the payout");
+    session.wait_for_words("pounds");
+    session.host.replace_gateway();
+    assert_contains(&session.listen_to_reply(), "00 pounds. Do you approve?");
+    session.finish_call();
+}
+
+#[test]
 fn new_leg_in_the_hold_needs_a_new_approval() {
     let mut session = Session::start_at_approval();
     session.send_silence(2_000);

@@ -206,6 +206,7 @@ impl Host {
 
     /// Starts a new leg under a new owner.
     pub fn replace_gateway(&mut self) {
+        self.played = PlayoutPosition::default();
         self.take_over(true, false);
         self.call.handle_new_leg(&mut self.context);
     }
