@@ -32,7 +32,7 @@ pub struct Manifest {
     /// Number of frames in the call.
     #[prost(uint32, required, tag = 2)]
     pub frame_count: u32,
-    /// Parts that cover all frames, ordered by `first_frame`. They may overlap.
+    /// Parts that cover all frames, ordered by their ends. They may overlap.
     #[prost(message, repeated, tag = 3)]
     pub parts: Vec<AudioPart>,
     /// The control records, in log order.

@@ -109,7 +109,7 @@ impl Archive {
     }
 
     /// Returns `frames` of a call as an array of [`CallerFrame`]. `parts` are ordered by
-    /// `first_frame` and may overlap.
+    /// their ends and may overlap.
     pub fn read_frames(&self, parts: &[AudioPart], mut frames: Range<u32>) -> Result<Bytes, Error> {
         let mut output = Vec::new();
         for part in parts {

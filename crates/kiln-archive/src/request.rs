@@ -25,7 +25,7 @@ pub enum Request {
     HasManifest(CallId),
     /// [`Archive::read_frames`].
     ReadFrames {
-        /// The call's parts, ordered by `first_frame`.
+        /// The call's parts, ordered by their ends.
         parts: Vec<AudioPart>,
         /// The frame indexes to read.
         frames: Range<u32>,

@@ -7,7 +7,7 @@ use kiln_archive::ArchiveWorker;
 use kiln_net::{Event, Node, read_clock};
 use kiln_protocol::node::{Histogram, NodeStatus, Service};
 use kiln_protocol::{ConnectionId, Lane, Timestamp};
-use kiln_store::{Journal, Position};
+use kiln_store::{JournalPair, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::archive_link::ArchiveLink;
@@ -95,17 +95,14 @@ pub fn run(
     let wake = move || handle.wake();
     let archive = ArchiveWorker::spawn(archive, wake.clone())?;
     let mut replay = Replay::default();
-    let (journal, report) = Journal::open(&settings.store, wake, |location, blob| {
-        replay.apply_blob(location, blob)
+    let journals = JournalPair::open(&settings.store, wake, |kind, location, blob| {
+        replay.apply_blob(kind, location, blob)
     })?;
-    if !report.corrupt_ranges.is_empty() {
-        tracing::warn!(ranges = ?report.corrupt_ranges, "the journal is corrupt; recovery copies the lost data from the peers");
-    }
     let replica = Replica::new(
         id,
         settings.replica,
         rand::random(),
-        journal,
+        journals,
         replay,
         read_clock(),
     );
@@ -271,7 +268,7 @@ impl Driver {
 
     /// Measures the time from an append to its sync, for one append at a time.
     fn time_syncs(&mut self, now: Timestamp) {
-        let journal = self.replica.journal();
+        let journal = &self.replica.journals().entries;
         if let Some((_, appended_at)) = self
             .timed_append
             .take_if(|(position, _)| *position <= journal.synced_position())
@@ -317,7 +314,7 @@ impl Driver {
     }
 
     fn build_status(&self) -> NodeStatus {
-        let usage = self.replica.journal().usage();
+        let usage = self.replica.journals().usage();
         let gauges = [
             ("calls", self.replica.call_count() as u64),
             (

@@ -11,8 +11,8 @@ use crate::run::{Payload, Run};
 use crate::wire::{CallState, ClientClaim, LogSuffix, LogVersion};
 use crate::{FRAME_SIZE, LogLength, LoggedRecord};
 
-/// A replay of up to 30 s is kept in memory even if it is archived.
-const MAX_REPLAY_FRAMES: u32 = 1500;
+/// A replay of up to 2 minutes is kept in memory even if it is archived.
+const MAX_REPLAY_FRAMES: u32 = 6000;
 
 /// Why a run was not appended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,7 +86,7 @@ impl StoredLog {
     }
 
     pub fn archived_frame_count(&self) -> u32 {
-        count_archived_frames(&self.parts)
+        self.parts.last().map_or(0, AudioPart::end_frame)
     }
 
     /// Appends the part of `run` that is new. Repeating a run changes nothing.
@@ -129,8 +129,8 @@ impl StoredLog {
     /// Takes from `state` whatever is newer.
     pub fn merge_state(&mut self, state: &CallState) {
         self.claim = self.claim.max(state.claim);
-        if count_archived_frames(&state.parts) > self.archived_frame_count() {
-            self.parts.clone_from(&state.parts);
+        for part in &state.parts {
+            self.add_part(part);
         }
         if let Some(suffix) = state
             .suffix
@@ -148,6 +148,19 @@ impl StoredLog {
             .max(state.promised_term)
             .max(self.last_term);
         self.replay_start = self.replay_start.max(state.replay_start);
+        self.drop_archived_frames();
+    }
+
+    /// Adds `part` if it extends the archived frames without a gap, and returns whether it does.
+    pub fn add_part(&mut self, part: &AudioPart) -> bool {
+        let is_next = (part.first_frame..part.end_frame()).contains(&self.archived_frame_count());
+        if is_next {
+            self.parts.push(*part);
+        }
+        is_next
+    }
+
+    pub fn drop_archived_frames(&mut self) {
         let mut first_frame = self.find_first_retained_frame();
         if self.replay_start > self.frames.end().saturating_sub(MAX_REPLAY_FRAMES) {
             first_frame = first_frame.min(self.replay_start);
@@ -190,6 +203,42 @@ impl StoredLog {
             parts: self.parts.clone(),
             suffix,
             ..self.build_promise(call_id)
+        }
+    }
+
+    /// Returns the committed prefix that ends with the last archived frame.
+    pub fn find_archived_prefix(&self) -> LogLength {
+        let frame_count = (self.archived_frame_count()).min(self.committed_length().frame_count);
+        let mut records = self.records.iter();
+        let last_record = records.rposition(|record| record.frame_count < frame_count);
+        LogLength {
+            frame_count,
+            record_count: last_record.map_or(0, |index| index as u32 + 1),
+        }
+    }
+
+    /// Like [`Self::build_state`], for a log that ends after [`Self::find_archived_prefix`].
+    pub fn build_archived_state(&self, call_id: CallId, first_index: u32) -> CallState {
+        let (start, end) = (
+            self.split_entry_count(first_index),
+            self.find_archived_prefix(),
+        );
+        let first_frame = self.find_first_retained_frame();
+        CallState {
+            version: LogVersion {
+                last_term: self.last_term,
+                entry_count: end.entry_count(),
+            },
+            committed_count: end.entry_count(),
+            suffix: Some(LogSuffix {
+                first_record: start.record_count,
+                records: self.records[start.record_count as usize..end.record_count as usize]
+                    .to_vec(),
+                first_frame,
+                frames: self.frames.copy_range(first_frame..end.frame_count),
+                is_closed: false,
+            }),
+            ..self.build_state(call_id, None)
         }
     }
 
@@ -264,8 +313,4 @@ impl StoredLog {
         self.last_term = last_term;
         self.committed_count = self.committed_count.min(self.entry_count());
     }
-}
-
-fn count_archived_frames(parts: &[AudioPart]) -> u32 {
-    parts.last().map_or(0, AudioPart::end_frame)
 }

@@ -129,9 +129,10 @@ impl FileDevice {
             return Ok(());
         }
         match rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, length) {
-            Err(rustix::io::Errno::OPNOTSUPP) => file.set_len(length),
-            result => Ok(result?),
+            Err(rustix::io::Errno::OPNOTSUPP) => file.set_len(length)?,
+            result => result?,
         }
+        file.sync_all()
     }
 
     fn get_file(&self, segment: u32) -> io::Result<Arc<SegmentFile>> {
@@ -165,7 +166,6 @@ impl Device for FileDevice {
         let file = self.open_file(&path)?;
         let result = self
             .preallocate_file(&file)
-            .and_then(|()| file.sync_all())
             .and_then(|()| self.directory.sync_all());
         if let Err(error) = result {
             fs::remove_file(&path)?;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -12,25 +13,38 @@ use rand::{Rng, SeedableRng};
 
 use crate::format::Batch;
 use crate::journal::{Completion, Queues};
+use crate::journal_pair::CHECKPOINT_SEGMENT_DIVISOR;
 use crate::scan::scan_device;
 use crate::segments::Device;
 use crate::settings::Limits;
-use crate::{Journal, Location, OpenError, ScanReport};
+use crate::{Journal, JournalKind, JournalPair, Location, OpenError, ScanReport};
 
 /// The unit of a torn write. Small, so that the short batches of a simulation can tear.
 const BLOCK_BYTES: u32 = 64;
 
-/// A simulated disk. I/O completes only when its owner steps it. Clones share the disk.
+/// While the first partition has writes, the second one completes one in this many.
+const SECOND_PARTITION_PERIOD: u32 = 4;
+
+/// A simulated disk with a partition for each journal of a [`JournalPair`]. I/O completes only when
+/// its owner steps it. Clones share the disk.
 #[derive(Clone)]
 pub struct MemoryDisk {
+    partitions: Arc<[Partition; 2]>,
+    step_count: Arc<AtomicU32>,
+}
+
+struct Partition {
     limits: Limits,
     device: Arc<MemoryDevice>,
-    executor: Arc<Mutex<Option<Executor>>>,
+    executor: Mutex<Option<Executor>>,
 }
 
 /// The durable content of a [`MemoryDisk`]. The default is an empty disk.
 #[derive(Clone, Default)]
-pub struct DiskSnapshot(BTreeMap<u32, Vec<u8>>);
+pub struct DiskSnapshot([Content; 2]);
+
+#[derive(Clone, Default)]
+struct Content(BTreeMap<u32, Vec<u8>>);
 
 impl Journal {
     /// Opens the journal on `disk`, and calls `visit` for every valid blob in append order.
@@ -39,14 +53,19 @@ impl Journal {
         disk: &MemoryDisk,
         visit: impl FnMut(Location, &[u8]),
     ) -> Result<(Self, ScanReport), OpenError> {
-        let (segments, report) = scan_device(disk.device.clone(), BLOCK_BYTES, visit)?;
-        let (journal, queues) = Self::new(disk.limits, segments, report.end);
-        *disk.executor.lock() = Some(Executor {
-            queues,
-            batches: VecDeque::new(),
-            deletion: None,
-        });
-        Ok((journal, report))
+        disk.partitions[0].open_journal(visit)
+    }
+}
+
+impl JournalPair {
+    /// Like [`Self::open`], on a simulated disk.
+    pub fn open_in_memory(
+        disk: &MemoryDisk,
+        visit: impl FnMut(JournalKind, Location, &[u8]),
+    ) -> Result<Self, OpenError> {
+        Self::open_with(visit, |kind, visit| {
+            disk.partitions[kind as usize].open_journal(visit)
+        })
     }
 }
 
@@ -59,28 +78,106 @@ impl Default for MemoryDisk {
 impl MemoryDisk {
     /// Creates an empty disk. `segment_bytes` is rounded up to a multiple of 64.
     pub fn new(segment_bytes: u32, quota_bytes: u64) -> Self {
-        let limits = Limits {
-            block_bytes: BLOCK_BYTES,
-            segment_bytes: segment_bytes.next_multiple_of(BLOCK_BYTES),
-            quota_bytes,
-            max_backlog_bytes: quota_bytes,
-        };
-        Self {
-            limits,
+        let partitions = [1, CHECKPOINT_SEGMENT_DIVISOR].map(|divisor| Partition {
+            limits: Limits {
+                block_bytes: BLOCK_BYTES,
+                segment_bytes: (segment_bytes / divisor).next_multiple_of(BLOCK_BYTES),
+                quota_bytes,
+                max_backlog_bytes: quota_bytes,
+            },
             device: Arc::default(),
-            executor: Arc::default(),
+            executor: Mutex::default(),
+        });
+        Self {
+            partitions: Arc::new(partitions),
+            step_count: Arc::default(),
         }
     }
 
     /// Whether a committed batch or a deletion awaits [`Self::complete_write`].
     pub fn has_pending_write(&self) -> bool {
-        self.lock_executor()
-            .is_some_and(|executor| !executor.batches.is_empty() || executor.deletion.is_some())
+        let mut executors = self.partitions.iter().filter_map(Partition::lock_executor);
+        executors.any(|executor| !executor.batches.is_empty() || executor.deletion.is_some())
     }
 
-    /// Runs the pending deletions, then writes and syncs the oldest committed batch.
-    /// Returns `false` if no batch was written.
+    /// Runs the pending deletions, then writes and syncs the oldest committed batch. The second
+    /// partition is slower. Returns `false` if no batch was written.
     pub fn complete_write(&self) -> bool {
+        let [first, second] = &*self.partitions;
+        let step_count = self.step_count.fetch_add(1, Ordering::Relaxed);
+        let mut is_written = first.complete_write();
+        if !is_written || step_count.is_multiple_of(SECOND_PARTITION_PERIOD) {
+            is_written |= second.complete_write();
+        }
+        is_written
+    }
+
+    /// Simulates a power loss. Depending on `seed`, none, some or all blocks of each batch in
+    /// flight reach the disk. All other unsynced data and pending deletions are dropped.
+    pub fn crash(&self, seed: u64) {
+        let mut random = StdRng::seed_from_u64(seed);
+        for partition in self.partitions.iter() {
+            partition.crash(&mut random);
+        }
+    }
+
+    /// Inverts one non-zero byte of durable data, chosen by `seed`. Returns `false` if there is none.
+    pub fn corrupt(&self, seed: u64) -> bool {
+        let mut contents =
+            (self.partitions.each_ref()).map(|partition| partition.device.content.lock());
+        let segments = contents
+            .iter_mut()
+            .flat_map(|content| content.0.values_mut());
+        let bytes = segments.flatten().filter(|byte| **byte != 0);
+        bytes
+            .choose(&mut StdRng::seed_from_u64(seed))
+            .map(|byte| *byte = !*byte)
+            .is_some()
+    }
+
+    /// While `is_full` is set, creating a segment fails as it does on a full file system.
+    pub fn set_full(&self, is_full: bool) {
+        for partition in self.partitions.iter() {
+            *partition.device.is_full.lock() = is_full;
+        }
+    }
+
+    /// Copies the durable content.
+    pub fn snapshot(&self) -> DiskSnapshot {
+        let partitions = self.partitions.each_ref();
+        DiskSnapshot(partitions.map(|partition| partition.device.content.lock().clone()))
+    }
+
+    /// Drops all pending I/O and rolls the disk back to `snapshot`.
+    pub fn restore(&self, snapshot: &DiskSnapshot) {
+        for (partition, content) in self.partitions.iter().zip(&snapshot.0) {
+            *partition.executor.lock() = None;
+            partition.device.content.lock().clone_from(content);
+        }
+    }
+
+    /// Drops all pending I/O and all content.
+    pub fn wipe(&self) {
+        self.restore(&DiskSnapshot::default());
+    }
+}
+
+impl Partition {
+    fn open_journal(
+        &self,
+        visit: impl FnMut(Location, &[u8]),
+    ) -> Result<(Journal, ScanReport), OpenError> {
+        let (segments, report) = scan_device(self.device.clone(), BLOCK_BYTES, visit)?;
+        let (journal, queues) = Journal::new(self.limits, segments, report.end);
+        *self.executor.lock() = Some(Executor {
+            queues,
+            batches: VecDeque::new(),
+            deletion: None,
+        });
+        Ok((journal, report))
+    }
+
+    fn complete_write(&self) -> bool {
         let Some(mut executor) = self.lock_executor() else {
             return false;
         };
@@ -105,15 +202,12 @@ impl MemoryDisk {
         is_written
     }
 
-    /// Simulates a power loss. Depending on `seed`, none, some or all blocks of the batch in
-    /// flight reach the disk. All other unsynced data and pending deletions are dropped.
-    pub fn crash(&self, seed: u64) {
+    fn crash(&self, random: &mut StdRng) {
         if let Some(mut executor) = self.lock_executor()
             && let Some(mut batch) = executor.batches.pop_front()
             && executor.queues.segments.write_batch(&mut batch).is_ok()
             && let Some(content) = self.device.content.lock().0.get_mut(&batch.start.segment)
         {
-            let mut random = StdRng::seed_from_u64(seed);
             let loss_probability = [0.0, 0.3, 1.0][random.random_range(0..3)];
             for block in content[batch.start.offset as usize..].chunks_mut(BLOCK_BYTES as usize) {
                 if random.random_bool(loss_probability) {
@@ -122,37 +216,6 @@ impl MemoryDisk {
             }
         }
         *self.executor.lock() = None;
-    }
-
-    /// Inverts one non-zero byte of durable data, chosen by `seed`. Returns `false` if there is none.
-    pub fn corrupt(&self, seed: u64) -> bool {
-        let mut content = self.device.content.lock();
-        let bytes = content.0.values_mut().flatten().filter(|byte| **byte != 0);
-        bytes
-            .choose(&mut StdRng::seed_from_u64(seed))
-            .map(|byte| *byte = !*byte)
-            .is_some()
-    }
-
-    /// While `is_full` is set, creating a segment fails as it does on a full file system.
-    pub fn set_full(&self, is_full: bool) {
-        *self.device.is_full.lock() = is_full;
-    }
-
-    /// Copies the durable content.
-    pub fn snapshot(&self) -> DiskSnapshot {
-        self.device.content.lock().clone()
-    }
-
-    /// Drops all pending I/O and rolls the disk back to `snapshot`.
-    pub fn restore(&self, snapshot: &DiskSnapshot) {
-        *self.executor.lock() = None;
-        self.device.content.lock().clone_from(snapshot);
-    }
-
-    /// Drops all pending I/O and all content.
-    pub fn wipe(&self) {
-        self.restore(&DiskSnapshot::default());
     }
 
     /// Locks the open journal's executor, after receiving its new requests.
@@ -179,7 +242,7 @@ struct Executor {
 /// Memory is never recycled, so a segment's number serves as its salt.
 #[derive(Default)]
 struct MemoryDevice {
-    content: Mutex<DiskSnapshot>,
+    content: Mutex<Content>,
     is_full: Mutex<bool>,
 }
 

@@ -18,7 +18,7 @@ use kiln_protocol::ingest::{
 use kiln_protocol::node::{Hello, Member, Role, Service, Stage, WorkerLoad};
 use kiln_protocol::worker::FromWorker;
 use kiln_protocol::{ConnectionId, Message, Timestamp};
-use kiln_store::{Journal, MemoryDisk};
+use kiln_store::{JournalPair, MemoryDisk};
 use kiln_worker::Worker;
 use zerocopy::{FromZeros, IntoBytes};
 
@@ -124,14 +124,14 @@ impl Cluster {
             stalled_disk_count: 0,
             replicas: [0, 1, 2].map(|slot| {
                 let disk = MemoryDisk::default();
-                let (journal, _) = Journal::open_in_memory(&disk, |_, _| {}).unwrap();
+                let journals = JournalPair::open_in_memory(&disk, |_, _, _| {}).unwrap();
                 let id = ReplicaId { group: 0, slot };
                 (
                     Replica::new(
                         id,
                         Default::default(),
                         (slot + 1).into(),
-                        journal,
+                        journals,
                         Replay::default(),
                         now,
                     ),

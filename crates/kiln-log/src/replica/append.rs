@@ -11,6 +11,9 @@ use crate::run::{Payload, Run};
 use crate::stored_log::Rejection;
 use crate::wire::{AppendReply, BatchHeader, Body};
 
+/// The precision with which a replica knows the segment of a frame.
+const FRAMES_PER_MARK: u32 = 32;
+
 impl Replica {
     pub(super) fn handle_append(
         &mut self,
@@ -23,7 +26,7 @@ impl Replica {
             sequence: header.sequence,
             ..Default::default()
         };
-        let can_catch_up = !self.journal.usage().is_over_limit();
+        let can_catch_up = !self.journals.usage().is_over_limit();
         self.append_runs(Some(connection), runs, now, |replica, rejected| {
             reply.rejected_runs.push(rejected.index);
             if rejected.rejection == Rejection::Fenced {
@@ -54,7 +57,7 @@ impl Replica {
         now: Timestamp,
         mut handle_rejection: impl FnMut(&mut Self, RejectedRun<'_>),
     ) -> Result<(), ProtocolError> {
-        let has_capacity = !self.journal.usage().is_over_limit();
+        let has_capacity = !self.journals.usage().is_over_limit();
         let mut remaining = runs;
         let mut span_start = 0;
         for index in 0.. {
@@ -111,6 +114,12 @@ impl Replica {
         }
         let previous_frame_count = call.log.frames.end();
         call.log.apply_run(run)?;
+        if let Payload::TermStart(_) = run.payload {
+            call.checkpoints.clear_append_marks();
+        } else if call.log.frames.end() / FRAMES_PER_MARK > previous_frame_count / FRAMES_PER_MARK {
+            let segment = self.journals.entries.active_segment();
+            (call.checkpoints).push_append_mark(call.log.entry_count(), segment);
+        }
         self.statistics.appended_frames +=
             u64::from(call.log.frames.end().saturating_sub(previous_frame_count));
         Ok(())

@@ -7,24 +7,24 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use kiln_archive::{AudioPart, Manifest, PackPart, Request, Response};
+use kiln_archive::{Manifest, PackPart, Request, Response};
 use kiln_protocol::{CallId, ConnectionId, FRAME_DURATION, Timestamp};
 use rustc_hash::FxHashMap;
 
 use super::Replica;
-use crate::wire::{Body, CallIds, ReadReply, encode_control};
+use super::catch_up::Priority;
+use crate::wire::{Body, CallIds, ReadReply, StoredParts};
 use crate::{FRAME_SIZE, REPLICA_COUNT};
 
 const MAX_PACK_BYTES: usize = 16 << 20;
-/// A checkpoint repeats the frames that arrive while its pack is in flight, so the queue is short.
 const MAX_PACKS_IN_FLIGHT: usize = 4;
-/// The archive is slow if a pack is stored while due calls have been waiting for this long.
-const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(1);
-/// How long the archive then counts as slow.
-const SLOW_HOLD: Duration = Duration::from_secs(5);
+/// The archive is slow if due calls have been waiting for this long, other than in an outage.
+const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(1500);
+/// How long the archive counts as slow after its backlog has ended.
+const SLOW_HOLD: Duration = Duration::from_secs(2);
 /// Multiplies the wait for a replica of a lower rank while the group is busy. That replica is then
 /// probably behind, and a duplicate upload would only add load.
-const BUSY_RANK_FACTOR: u32 = 4;
+const BUSY_RANK_FACTOR: u32 = 16;
 /// After a slow sync, parts wait for this long, because the archive may share the journal's disk.
 const DEFERRAL_DURATION: Duration = Duration::from_millis(500);
 /// The longest deferral of a part, in part intervals.
@@ -58,6 +58,12 @@ impl ArchiveQueue {
     /// Whether the archive works, but does not keep up. An outage does not count.
     pub fn is_slow(&self, now: Timestamp) -> bool {
         now < self.slow_until
+    }
+
+    fn check_backlog(&mut self, now: Timestamp) {
+        if (self.backlog_since).is_some_and(|since| now >= since + MAX_BACKLOG_DURATION) {
+            self.slow_until = now + SLOW_HOLD;
+        }
     }
 
     pub fn try_submit_lookup(&mut self, request: Request, job: ArchiveJob) -> Option<u64> {
@@ -102,14 +108,12 @@ impl Replica {
             (ArchiveJob::Pack(call_ids), response) => {
                 self.clear_archiving_flags(&call_ids);
                 if let Some(Response::PackStored(parts)) = response {
-                    let backlog_since = self.archive.backlog_since;
-                    if backlog_since.is_some_and(|since| now >= since + MAX_BACKLOG_DURATION) {
-                        self.archive.slow_until = now + SLOW_HOLD;
-                    }
-                    call_ids
-                        .into_iter()
-                        .zip(parts)
-                        .for_each(|(call_id, part)| self.add_part(call_id, part, now));
+                    self.archive.check_backlog(now);
+                    let frame_counts = parts.iter().map(|part| u64::from(part.frame_count));
+                    self.statistics.archived_frames += frame_counts.sum::<u64>();
+                    let stored = StoredParts { call_ids, parts };
+                    self.add_parts(&stored, now);
+                    self.send_to_peers(Body::StoredParts(stored));
                 }
             }
             (ArchiveJob::Manifest(call_id), Some(Response::ManifestStored)) => {
@@ -146,18 +150,19 @@ impl Replica {
         let mut manifest_count = self
             .archive
             .count_jobs(|job| matches!(job, ArchiveJob::Manifest(_)));
-        let usage = self.journal.usage();
-        let has_slow_sync_within = |duration| {
-            usage.used_bytes < usage.quota_bytes / 4 * 3
-                && (self.archive.slow_sync_at).is_some_and(|time| now < time + duration)
-        };
-        let is_deferring = has_slow_sync_within(DEFERRAL_DURATION);
-        let max_pack_count = if has_slow_sync_within(SLOW_HOLD) {
+        let usage = self.journals.usage();
+        let can_defer = usage.used_bytes < usage.quota_bytes / 4 * 3;
+        let slow_sync_at = self.archive.slow_sync_at;
+        let has_slow_sync_within =
+            |duration| slow_sync_at.is_some_and(|time| now < time + duration);
+        let is_deferring = can_defer && has_slow_sync_within(DEFERRAL_DURATION);
+        let max_pack_count = if can_defer && has_slow_sync_within(DEFERRAL_DURATION * 2) {
             1
         } else {
             MAX_PACKS_IN_FLIGHT
         };
         let mut due_calls = Vec::new();
+        let mut has_backlog = false;
         for (&call_id, call) in self.calls.iter_mut().filter(|(_, call)| !call.is_archiving) {
             let log = &call.log;
             let rank = ranks[call_id.to_u128() as u32 as usize % REPLICA_COUNT];
@@ -191,20 +196,24 @@ impl Replica {
             let duration = FRAME_DURATION * frames.len() as u32;
             let is_deferred =
                 is_deferring && duration < part_interval * MAX_DEFERRED_INTERVALS + part_delay;
-            if is_closing || (!is_deferred && (is_due || duration >= part_delay)) {
-                due_calls.push((call_id, frames));
+            if is_due || duration >= part_delay {
+                if is_deferred && !is_closing {
+                    has_backlog = true;
+                } else {
+                    due_calls.push((call_id, frames));
+                }
             }
         }
-        self.submit_packs(due_calls, max_pack_count, now);
+        self.submit_packs(&mut due_calls, max_pack_count);
+        self.archive.backlog_since = (has_backlog || !due_calls.is_empty())
+            .then(|| self.archive.backlog_since.unwrap_or(now));
+        if has_slow_sync_within(DEFERRAL_DURATION) || self.archive.is_slow(now) {
+            self.archive.check_backlog(now);
+        }
     }
 
     /// The calls with the most frames go first, because they keep the oldest segments in use.
-    fn submit_packs(
-        &mut self,
-        mut due_calls: Vec<(CallId, Range<u32>)>,
-        max_pack_count: usize,
-        now: Timestamp,
-    ) {
+    fn submit_packs(&mut self, due_calls: &mut Vec<(CallId, Range<u32>)>, max_pack_count: usize) {
         due_calls.sort_by_key(|(_, frames)| frames.len());
         let pack_count = self
             .archive
@@ -228,8 +237,6 @@ impl Replica {
                 self.archive.submit_pack(parts);
             }
         }
-        self.archive.backlog_since =
-            (!due_calls.is_empty()).then(|| self.archive.backlog_since.unwrap_or(now));
     }
 
     /// Drops calls whose manifests exist.
@@ -241,7 +248,7 @@ impl Replica {
             self.calls.remove(&call_id).is_some()
         });
         if !call_ids.is_empty() {
-            self.append_to_journal(&[&encode_control(Body::Archived(CallIds { call_ids }))]);
+            self.append_to_checkpoints(Body::Archived(CallIds { call_ids }));
         }
     }
 
@@ -253,7 +260,7 @@ impl Replica {
             .peers
             .iter()
             .filter(|peer| compute_distance(peer.slot) < compute_distance(self.id.slot));
-        earlier_peers.filter(|peer| peer.is_healthy(now)).count() as u32
+        earlier_peers.filter(|peer| peer.is_archiving(now)).count() as u32
     }
 
     fn clear_archiving_flags(&mut self, call_ids: &[CallId]) {
@@ -264,17 +271,21 @@ impl Replica {
         }
     }
 
-    fn add_part(&mut self, call_id: CallId, part: AudioPart, now: Timestamp) {
-        self.statistics.archived_frames += u64::from(part.frame_count);
-        let Some(call) = self.calls.get(&call_id) else {
-            return;
-        };
-        if part.first_frame + part.frame_count > call.log.archived_frame_count() {
-            let mut state = call.log.build_state(call_id, None);
-            state.parts.push(part);
-            state.promised_term = 0;
-            self.send_to_peers(Body::State(state.clone()));
-            self.merge_state(state, now);
+    pub(super) fn add_parts(&mut self, stored: &StoredParts, now: Timestamp) {
+        for (&call_id, part) in stored.call_ids.iter().zip(&stored.parts) {
+            let Some(call) = self.calls.get_mut(&call_id) else {
+                continue;
+            };
+            if call.log.add_part(part) {
+                call.log.drop_archived_frames();
+                call.archived_at = now;
+                if !call.log.is_closed() {
+                    self.write_checkpoint(call_id, now);
+                }
+            } else if part.first_frame > call.log.archived_frame_count() {
+                // This replica has missed an earlier part.
+                self.request_catch_up(call_id, Priority::Idle, &[], now);
+            }
         }
     }
 }

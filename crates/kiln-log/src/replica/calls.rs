@@ -5,9 +5,10 @@ use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
 use kiln_protocol::{CallId, Timestamp};
-use kiln_store::Location;
+use kiln_store::{JournalKind, Location};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::checkpoints::Checkpoints;
 use super::orphans::Activity;
 use crate::ProtocolError;
 use crate::incarnation::Origin;
@@ -24,9 +25,7 @@ pub(super) struct Call {
     pub is_trusted: bool,
     /// An archive request for the call is in flight.
     pub is_archiving: bool,
-    /// The oldest segment that a replay of the call needs.
-    pub first_segment: u32,
-    pub checkpointed_at: Timestamp,
+    pub checkpoints: Checkpoints,
     /// When the last part was archived.
     pub archived_at: Timestamp,
     pub activity: Activity,
@@ -36,18 +35,17 @@ pub(super) struct Call {
 }
 
 impl Call {
-    pub fn new(log: StoredLog, is_trusted: bool, first_segment: u32, now: Timestamp) -> Self {
-        Self {
+    pub fn new(log: StoredLog, is_trusted: bool, first_segment: u32, now: Timestamp) -> Box<Self> {
+        Box::new(Self {
             log,
             is_trusted,
             is_archiving: false,
-            first_segment,
-            checkpointed_at: now,
+            checkpoints: Checkpoints::new(first_segment, now),
             archived_at: now,
             activity: Activity::new(None, now),
             summary: Bytes::new(),
             summarized_record_count: 0,
-        }
+        })
     }
 }
 
@@ -90,21 +88,21 @@ impl ArchivedCalls {
 /// replica does not vote on these calls until it has recovered them from its peers.
 #[derive(Default)]
 pub struct Replay {
-    /// Each log with the oldest segment that it needs.
-    pub(super) logs: FxHashMap<CallId, (StoredLog, u32)>,
+    /// Each log with the segment of its first checkpoint.
+    pub(super) logs: FxHashMap<CallId, (StoredLog, Option<u32>)>,
     pub(super) archived_calls: ArchivedCalls,
 }
 
 impl Replay {
-    /// Applies the next blob of the journal.
-    pub fn apply_blob(&mut self, location: Location, blob: &[u8]) {
-        if let Err(error) = self.try_apply_blob(location.segment, blob) {
-            tracing::warn!(?location, %error, "skipped an invalid journal entry");
+    /// Applies the next blob of the journals.
+    pub fn apply_blob(&mut self, kind: JournalKind, location: Location, blob: &[u8]) {
+        let segment = (kind == JournalKind::Checkpoints).then_some(location.segment);
+        if let Err(error) = self.try_apply_blob(segment, blob) {
+            tracing::warn!(?kind, ?location, %error, "skipped an invalid journal entry");
         }
     }
 
-    /// A run whose predecessors were in a deleted segment is skipped: a later checkpoint has it.
-    fn try_apply_blob(&mut self, segment: u32, blob: &[u8]) -> Result<(), ProtocolError> {
+    fn try_apply_blob(&mut self, segment: Option<u32>, blob: &[u8]) -> Result<(), ProtocolError> {
         match decode_message(Bytes::copy_from_slice(blob))? {
             Message::Append(_, runs) => {
                 let mut runs = &runs[..];
@@ -112,13 +110,17 @@ impl Replay {
                     let run = Run::parse(&mut runs)?;
                     let (log, _) = match (self.logs.entry(run.call_id), run.payload) {
                         (Entry::Occupied(entry), _) => entry.into_mut(),
-                        (Entry::Vacant(entry), Payload::TermStart(start)) => {
+                        (Entry::Vacant(entry), Payload::TermStart(start))
+                            if !self.archived_calls.contains(run.call_id) =>
+                        {
                             entry.insert((StoredLog::new(start.origin), segment))
                         }
                         (Entry::Vacant(_), _) => continue,
                     };
                     let _ = log.apply_run(&run);
                 }
+            }
+            Message::Control(Body::State(state)) if self.archived_calls.contains(state.call_id) => {
             }
             Message::Control(Body::State(state)) => {
                 let origin = Origin::parse(&state.origin)?;

@@ -15,7 +15,7 @@ use super::{PEER_COUNT, Replica};
 use crate::ProtocolError;
 use crate::incarnation::Origin;
 use crate::stored_log::{Rejection, StoredLog};
-use crate::wire::{Body, Fetch, FetchReply};
+use crate::wire::{Body, CallState, Fetch, FetchReply, encode_control};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The limits on jobs that are waiting for a peer.
@@ -150,7 +150,7 @@ impl Replica {
     }
 
     pub(super) fn start_catch_up_jobs(&mut self, now: Timestamp) {
-        let usage = self.journal.usage();
+        let usage = self.journals.usage();
         self.catch_up.is_throttled = now < self.catch_up.throttled_until;
         for priority in [Priority::Urgent, Priority::Live, Priority::Idle] {
             let max_job_count = match priority {
@@ -255,6 +255,31 @@ impl Replica {
         Ok(())
     }
 
+    /// Merges a peer's `state`, and writes it if it changes anything.
+    fn merge_state(&mut self, state: CallState, now: Timestamp) {
+        let Some(call) = self.calls.get_mut(&state.call_id) else {
+            return;
+        };
+        let summarize = |log: &StoredLog| {
+            (
+                log.archived_frame_count(),
+                log.version(),
+                log.committed_count(),
+                log.promised_term,
+                log.claim,
+            )
+        };
+        let previous = summarize(&call.log);
+        call.log.merge_state(&state);
+        if call.log.archived_frame_count() > previous.0 {
+            call.archived_at = now;
+        }
+        if summarize(&call.log) != previous {
+            call.checkpoints.clear_append_marks();
+            self.append_to_journal(&[&encode_control(Body::State(state))]);
+        }
+    }
+
     /// `is_archived` is `None` if the archive could not be reached.
     pub(super) fn handle_tombstone_result(
         &mut self,
@@ -333,12 +358,13 @@ impl Replica {
         if let Some(call) = self.calls.get_mut(&call_id) {
             call.is_trusted = true;
         } else if let Some(log) = job.staged_log {
+            let state = encode_control(Body::State(log.build_state(call_id, Some(0))));
             self.insert_trusted_call(call_id, *log, now);
-            self.write_checkpoint(call_id, now);
+            self.append_to_journal(&[&state]);
         }
         if was_unrecovered {
             self.statistics.recovered_calls += 1;
-            self.recovered_position = self.journal.appended_position();
+            self.recovered_position = self.journals.entries.appended_position();
         }
         self.apply_buffered_runs(&job.buffered_runs, now);
     }

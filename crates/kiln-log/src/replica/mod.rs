@@ -6,8 +6,8 @@ mod append;
 mod archiving;
 mod calls;
 mod catch_up;
+mod checkpoints;
 mod fence;
-mod maintenance;
 mod orphans;
 mod peers;
 mod read;
@@ -20,13 +20,14 @@ use std::time::Duration;
 use bytes::Bytes;
 pub use calls::Replay;
 use kiln_protocol::{CallId, ConnectionId, Timestamp};
-use kiln_store::{Journal, Position};
+use kiln_store::{JournalPair, Position};
 use rustc_hash::{FxHashMap, FxHashSet};
 pub use settings::{ReplicaSettings, ReplicaStatistics};
 
 use self::archiving::ArchiveQueue;
 use self::calls::{ArchivedCalls, Call};
-use self::catch_up::CatchUp;
+use self::catch_up::{CatchUp, Priority};
+use self::checkpoints::PendingDeletion;
 use self::orphans::WriterLink;
 use self::peers::Peer;
 use crate::incarnation::{IncarnationSet, Origin, build_incarnation};
@@ -49,8 +50,8 @@ pub struct Replica {
     settings: ReplicaSettings,
     incarnation: u64,
     incarnations: IncarnationSet,
-    journal: Journal,
-    calls: FxHashMap<CallId, Call>,
+    journals: JournalPair,
+    calls: FxHashMap<CallId, Box<Call>>,
     /// The calls known to exist on which this incarnation may not vote yet.
     unrecovered_calls: FxHashSet<CallId>,
     /// The journal position after the latest recovered call.
@@ -66,8 +67,7 @@ pub struct Replica {
     outgoing: VecDeque<(ConnectionId, Bytes)>,
     /// Votes, each of which is sent once the journal is synced to its position.
     unsynced_votes: VecDeque<(Position, ConnectionId, Body)>,
-    /// The segments below this one can be deleted once the journal is synced to this position.
-    pending_deletion: Option<(u32, Position)>,
+    pending_deletion: Option<PendingDeletion>,
     heartbeat_deadline: Timestamp,
     /// The end of the journal at the last heartbeat.
     heartbeat_position: Position,
@@ -81,13 +81,13 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Creates a replica from `journal`, whose blobs have been applied to `replay`. `incarnation`
+    /// Creates a replica from `journals`, whose blobs have been applied to `replay`. `incarnation`
     /// must be drawn at random for each start.
     pub fn new(
         id: ReplicaId,
         settings: ReplicaSettings,
         incarnation: u64,
-        journal: Journal,
+        journals: JournalPair,
         replay: Replay,
         now: Timestamp,
     ) -> Self {
@@ -102,13 +102,15 @@ impl Replica {
             settings,
             incarnation,
             incarnations,
-            journal,
+            journals,
             unrecovered_calls: replay.logs.keys().copied().collect(),
             calls: replay
                 .logs
                 .into_iter()
-                .map(|(call_id, (log, first_segment))| {
-                    (call_id, Call::new(log, false, first_segment, now))
+                .map(|(call_id, (log, checkpoint_segment))| {
+                    let mut call = Call::new(log, false, 0, now);
+                    call.checkpoints.first_segment = checkpoint_segment;
+                    (call_id, call)
                 })
                 .collect(),
             recovered_position: Position::default(),
@@ -173,9 +175,13 @@ impl Replica {
             }
             Body::ListCalls(request) => self.handle_list_calls(connection, request.incarnation),
             Body::CallList(list) => self.handle_call_list(connection, &list),
-            Body::State(state) => self.merge_state(state, now),
+            Body::StoredParts(stored) => self.add_parts(&stored, now),
             Body::Archived(archived) => self.drop_archived_calls(archived.call_ids),
-            Body::AppendReply(_) | Body::FenceReply(_) | Body::ReadReply(_) | Body::Orphans(_) => {
+            Body::State(_)
+            | Body::AppendReply(_)
+            | Body::FenceReply(_)
+            | Body::ReadReply(_)
+            | Body::Orphans(_) => {
                 return Err(ProtocolError::Unexpected);
             }
         }
@@ -188,18 +194,23 @@ impl Replica {
     /// # Errors
     /// The disk failed. Discard the replica and start a new incarnation.
     pub fn handle_timeout(&mut self, now: Timestamp) -> io::Result<()> {
-        while let Some(event) = self.journal.poll_event() {
+        let JournalPair {
+            entries,
+            checkpoints,
+        } = &mut self.journals;
+        while let Some(event) = entries.poll_event().or_else(|| checkpoints.poll_event()) {
             if let kiln_store::Event::Failed(error) = event {
                 return Err(error);
             }
         }
         self.send_synced_votes();
+        self.delete_replaced_segments();
         if now >= self.heartbeat_deadline {
             self.heartbeat_deadline = now + HEARTBEAT_INTERVAL;
-            if self.journal.synced_position() < self.heartbeat_position {
+            if self.journals.entries.synced_position() < self.heartbeat_position {
                 self.archive.slow_sync_at = Some(now);
             }
-            self.heartbeat_position = self.journal.appended_position();
+            self.heartbeat_position = self.journals.entries.appended_position();
             self.is_busy = self.is_cpu_busy || self.archive.is_slow(now);
             self.send_heartbeats();
         }
@@ -208,7 +219,7 @@ impl Replica {
             self.run_maintenance(now);
         }
         self.start_catch_up_jobs(now);
-        self.journal.commit();
+        self.journals.entries.commit();
         Ok(())
     }
 
@@ -238,7 +249,7 @@ impl Replica {
     /// Whether both peers have listed their calls and every call is recovered and synced.
     pub fn is_ready(&self) -> bool {
         self.unrecovered_calls.is_empty()
-            && self.journal.synced_position() >= self.recovered_position
+            && self.journals.entries.synced_position() >= self.recovered_position
             && self.peers.iter().all(|peer| peer.has_listed_calls)
     }
 
@@ -257,14 +268,25 @@ impl Replica {
         self.incarnation
     }
 
-    /// The journal.
-    pub fn journal(&self) -> &Journal {
-        &self.journal
+    /// The journals.
+    pub fn journals(&self) -> &JournalPair {
+        &self.journals
     }
 
     /// Totals since the replica started.
     pub fn statistics(&self) -> ReplicaStatistics {
         self.statistics
+    }
+
+    fn run_maintenance(&mut self, now: Timestamp) {
+        self.catch_up.cancel_expired_jobs(now);
+        for call_id in Vec::from_iter(self.unrecovered_calls.iter().copied()) {
+            self.request_catch_up(call_id, Priority::Idle, &[], now);
+        }
+        self.update_summaries();
+        self.report_orphans(now);
+        self.archive_due_calls(now);
+        self.reclaim_segments(now);
     }
 
     /// Whether this incarnation is certain that it has lost nothing of a call that it has no state
@@ -295,12 +317,12 @@ impl Replica {
         self.unrecovered_calls.remove(&call_id);
         self.calls.insert(
             call_id,
-            Call::new(log, true, self.journal.active_segment(), now),
+            Call::new(log, true, self.journals.entries.active_segment(), now),
         );
     }
 
     fn append_to_journal(&mut self, slices: &[&[u8]]) {
-        let location = self.journal.append(slices);
+        let location = self.journals.entries.append(slices);
         self.statistics.journal_bytes += u64::from(location.length);
     }
 
@@ -310,12 +332,12 @@ impl Replica {
 
     /// Sends `vote` once everything that is in memory now is on disk.
     fn send_after_sync(&mut self, connection: ConnectionId, vote: Body) {
-        self.unsynced_votes
-            .push_back((self.journal.appended_position(), connection, vote));
+        let position = self.journals.entries.appended_position();
+        self.unsynced_votes.push_back((position, connection, vote));
     }
 
     fn send_synced_votes(&mut self) {
-        let synced_position = self.journal.synced_position();
+        let synced_position = self.journals.entries.synced_position();
         while let Some((_, connection, mut vote)) = self
             .unsynced_votes
             .pop_front_if(|vote| vote.0 <= synced_position)

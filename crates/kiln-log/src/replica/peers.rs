@@ -45,6 +45,11 @@ impl Peer {
         self.connection.is_some() && now < self.heartbeat_deadline
     }
 
+    /// Whether the peer can be expected to archive its share of the calls.
+    pub fn is_archiving(&self, now: Timestamp) -> bool {
+        self.is_healthy(now) || (self.is_reachable(now) && self.is_busy)
+    }
+
     pub fn is_healthy(&self, now: Timestamp) -> bool {
         self.is_reachable(now) && !self.is_degraded
     }
@@ -229,7 +234,7 @@ impl Replica {
     }
 
     fn build_status(&self) -> ReplicaStatus {
-        let usage = self.journal.usage();
+        let usage = self.journals.usage();
         // Each call reserves what it writes in one part interval, the shortest checkpoint period.
         // The last quarter of the quota lets admitted calls continue while the archive is down.
         let reserved_bytes =

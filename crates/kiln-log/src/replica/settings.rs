@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 pub struct ReplicaSettings {
     /// How often a call's audio moves from memory to the archive. Memory grows with it.
     pub part_interval_ms: u64,
-    /// The shortest time between two checkpoints of a call. A checkpoint writes all the call's
-    /// records again, so that older segments can be deleted. Disk use grows with it.
+    /// The time between two full checkpoints of a call. One writes all the call's records again,
+    /// so that its older checkpoints can be deleted. Disk use grows with it.
     pub checkpoint_interval_ms: u64,
     /// How long a resume may take after a writer's last request before the call is an orphan. A
     /// silent writer with an open connection gets three times as long. At least 500.
@@ -24,7 +24,7 @@ impl Default for ReplicaSettings {
     fn default() -> Self {
         Self {
             part_interval_ms: 5000,
-            checkpoint_interval_ms: 8000,
+            checkpoint_interval_ms: 60_000,
             writer_timeout_ms: 700,
             orphan_timeout_ms: 5000,
             catch_up_bytes_per_s: 128 << 20,

@@ -18,8 +18,8 @@ const THRESHOLD_HOLD: Duration = Duration::from_secs(2);
 /// How long a replica counts as lagging after it rejected a large share of a batch.
 const LAG_HOLD: Duration = Duration::from_millis(250);
 
-/// Exceeded once every reply for `window` has taken longer than `latency`. A single disk stall does
-/// not qualify, because the replies that follow it are fast again.
+/// Exceeded once replies have been later than `latency` for `window` longer than they have been on
+/// time. A single disk stall counts as at most half of `window`.
 struct Threshold {
     latency: Duration,
     window: Duration,
@@ -27,15 +27,21 @@ struct Threshold {
 
 #[derive(Default)]
 struct ThresholdState {
-    late_since: Option<Timestamp>,
+    replied_at: Timestamp,
+    late_duration: Duration,
     exceeded_until: Timestamp,
 }
 
 impl ThresholdState {
     fn record_latency(&mut self, latency: Duration, threshold: &Threshold, now: Timestamp) {
+        let elapsed =
+            (now - std::mem::replace(&mut self.replied_at, now)).min(threshold.window / 2);
         if latency <= threshold.latency {
-            self.late_since = None;
-        } else if now >= *self.late_since.get_or_insert(now) + threshold.window {
+            self.late_duration = self.late_duration.saturating_sub(elapsed);
+            return;
+        }
+        self.late_duration = threshold.window.min(self.late_duration + elapsed);
+        if self.late_duration == threshold.window {
             self.exceeded_until = now + THRESHOLD_HOLD;
         }
     }

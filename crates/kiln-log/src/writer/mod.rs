@@ -371,7 +371,7 @@ impl Writer {
     }
 
     /// Declares that a new owner needs no frame before `frame`, given the entries appended so far.
-    /// The replicas keep up to 30 s of later frames in memory and return them with a takeover.
+    /// The replicas keep up to 2 minutes of later frames in memory and return them with a takeover.
     #[inline]
     pub fn set_replay_start(&mut self, handle: CallHandle, frame: u32) {
         if let Some(Call {

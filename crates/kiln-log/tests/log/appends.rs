@@ -86,7 +86,7 @@ fn stalled_disks_cause_backpressure_instead_of_retransmissions() {
     let (owner, _) = cluster.start_call(100);
     cluster.sync_probabilities = [0.0; 3];
     cluster.stream_entries(&[owner], 5000);
-    assert!(cluster.get_replica(0).journal().usage().backlog_bytes < 32 << 10);
+    assert!(cluster.get_replica(0).journals().usage().backlog_bytes < 32 << 10);
     cluster.sync_probabilities = [1.0; 3];
     cluster.finish_call(owner);
     assert_eq!(cluster.writers[&owner.0].statistics().retransmissions, 0);

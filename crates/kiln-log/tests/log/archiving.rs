@@ -11,7 +11,7 @@ fn long_call_keeps_the_journal_flat_and_is_uploaded_once() {
     let (_idle_owner, _) = cluster.start_call(100);
     for _ in 0..60 {
         cluster.stream_entries(&[owner], 1000);
-        let used_bytes = cluster.get_replica(0).journal().usage().used_bytes;
+        let used_bytes = cluster.get_replica(0).journals().usage().used_bytes;
         assert!(
             used_bytes <= 128 << 10,
             "the journal has {used_bytes} bytes"
@@ -32,7 +32,7 @@ fn idle_journal_becomes_empty() {
     let (owner, _) = cluster.start_call(500);
     cluster.finish_call(owner);
     cluster.wait_until(70_000, |cluster| {
-        (0..3).all(|slot| cluster.get_replica(slot).journal().usage().used_bytes == 0)
+        (0..3).all(|slot| cluster.get_replica(slot).journals().usage().used_bytes == 0)
     });
 }
 
@@ -123,4 +123,30 @@ fn parts_are_deferred_while_syncs_are_slow() {
     assert_eq!(list_packs(&cluster), []);
     cluster.sync_probabilities = [1.0; 3];
     cluster.wait_until(2000, |cluster| !list_packs(cluster).is_empty());
+}
+
+#[test]
+fn checkpoints_do_not_repeat_the_frames_that_arrive_during_a_slow_upload() {
+    let mut cluster = Cluster::start(7);
+    let (owner, _) = cluster.start_call(100);
+    cluster.pack_interval = Duration::from_millis(2900);
+    cluster.stream_entries(&[owner], 20_000);
+    let statistics = cluster.get_replica(0).statistics();
+    assert!((1..statistics.journal_bytes / 20).contains(&statistics.checkpoint_bytes));
+}
+
+#[test]
+fn call_survives_a_power_loss_at_any_point_between_its_checkpoints() {
+    let mut cluster = Cluster::start(8);
+    let (mut owner, call_id) = cluster.start_call(100);
+    for round in 1..=40 {
+        cluster.stream_entries(&[owner], round * 220);
+        (0..3).for_each(|slot| cluster.kill_node(slot, false));
+        cluster.release_call(owner);
+        (0..3).for_each(|slot| cluster.start_node(slot));
+        cluster.wait_until_ready();
+        let claim = cluster.build_resume(call_id, 0, round as u32);
+        owner = cluster.take_over(WRITERS[0], call_id, claim).unwrap();
+    }
+    cluster.finish_call(owner);
 }

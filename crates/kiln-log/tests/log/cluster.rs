@@ -9,7 +9,7 @@ use kiln_log::{
     TakeoverError, Writer, WriterEvent, WriterSettings,
 };
 use kiln_protocol::{CallId, Timestamp};
-use kiln_store::{Journal, MemoryDisk};
+use kiln_store::{JournalPair, MemoryDisk};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -129,13 +129,14 @@ impl Cluster {
                 .or_insert_with(|| Writer::new(settings, self.rng.random()));
         } else if self.replicas[node].is_none() {
             let mut replay = Replay::default();
-            let (journal, _) = Journal::open_in_memory(&self.disks[node], |location, blob| {
-                replay.apply_blob(location, blob)
-            })
-            .unwrap();
+            let journals =
+                JournalPair::open_in_memory(&self.disks[node], |kind, location, blob| {
+                    replay.apply_blob(kind, location, blob)
+                })
+                .unwrap();
             let settings = ReplicaSettings {
                 part_interval_ms: 1500,
-                checkpoint_interval_ms: 2000,
+                checkpoint_interval_ms: 4000,
                 orphan_timeout_ms: 2000,
                 ..Default::default()
             };
@@ -147,7 +148,7 @@ impl Cluster {
                 id,
                 settings,
                 self.rng.random(),
-                journal,
+                journals,
                 replay,
                 self.now,
             ));

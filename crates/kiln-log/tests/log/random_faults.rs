@@ -243,7 +243,7 @@ fn run_seed(seed: u64) -> usize {
             (
                 replica.call_count(),
                 replica.is_ready(),
-                replica.journal().usage(),
+                replica.journals().usage(),
             )
         })
         .collect();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kiln_log::{Replay, Replica, ReplicaId};
 use kiln_protocol::node::Service;
 use kiln_protocol::{Lane, Timestamp, ZONE_COUNT};
-use kiln_store::{Journal, MemoryDisk};
+use kiln_store::{JournalPair, MemoryDisk};
 use rand::Rng;
 
 use super::dialer::Dialer;
@@ -34,9 +34,10 @@ impl ReplicaProcess {
         let environment = &mut *context.environment;
         let disk = environment.disks[zone as usize].device.clone();
         let mut replay = Replay::default();
-        let (journal, _) =
-            Journal::open_in_memory(&disk, |location, blob| replay.apply_blob(location, blob))
-                .expect("a journal opens after any simulated damage");
+        let journals = JournalPair::open_in_memory(&disk, |kind, location, blob| {
+            replay.apply_blob(kind, location, blob)
+        })
+        .expect("a journal opens after any simulated damage");
         let (id, settings) = (
             ReplicaId {
                 group: 0,
@@ -57,7 +58,7 @@ impl ReplicaProcess {
                 id,
                 settings,
                 environment.rng.random(),
-                journal,
+                journals,
                 replay,
                 context.now,
             ),
