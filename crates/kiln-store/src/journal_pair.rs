@@ -2,7 +2,7 @@
 //! the segments of short-lived data in use.
 
 use crate::aligned_buffer::PAGE_BYTES;
-use crate::{Journal, Location, OpenError, ScanReport, Settings, Usage};
+use crate::{Journal, Location, OpenError, Settings, Usage};
 
 /// The checkpoint journal gets few bytes, so its segments are this many times smaller.
 pub(crate) const CHECKPOINT_SEGMENT_DIVISOR: u32 = 8;
@@ -37,26 +37,21 @@ impl JournalPair {
                 .next_multiple_of(PAGE_BYTES as u32),
             ..settings.clone()
         };
-        Self::open_with(visit, |kind, visit| match kind {
-            JournalKind::Entries => Journal::open(settings, wake.clone(), visit),
-            JournalKind::Checkpoints => Journal::open(&checkpoint_settings, wake.clone(), visit),
+        Self::open_with(visit, |kind, visit| {
+            let settings = [settings, &checkpoint_settings][kind as usize];
+            let (journal, report) = Journal::open(settings, wake.clone(), visit)?;
+            if !report.corrupt_ranges.is_empty() {
+                tracing::warn!(?kind, ranges = ?report.corrupt_ranges, "the journal is corrupt; recovery copies the lost data from the peers");
+            }
+            Ok(journal)
         })
     }
 
     pub(crate) fn open_with(
         mut visit: impl FnMut(JournalKind, Location, &[u8]),
-        open: impl Fn(
-            JournalKind,
-            &mut dyn FnMut(Location, &[u8]),
-        ) -> Result<(Journal, ScanReport), OpenError>,
+        open: impl Fn(JournalKind, &mut dyn FnMut(Location, &[u8])) -> Result<Journal, OpenError>,
     ) -> Result<Self, OpenError> {
-        let mut open_journal = |kind| {
-            let (journal, report) = open(kind, &mut |location, blob| visit(kind, location, blob))?;
-            if !report.corrupt_ranges.is_empty() {
-                tracing::warn!(?kind, ranges = ?report.corrupt_ranges, "the journal is corrupt; recovery copies the lost data from the peers");
-            }
-            Ok::<_, OpenError>(journal)
-        };
+        let mut open_journal = |kind| open(kind, &mut |location, blob| visit(kind, location, blob));
         Ok(Self {
             checkpoints: open_journal(JournalKind::Checkpoints)?,
             entries: open_journal(JournalKind::Entries)?,

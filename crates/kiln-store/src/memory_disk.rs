@@ -64,7 +64,7 @@ impl JournalPair {
         visit: impl FnMut(JournalKind, Location, &[u8]),
     ) -> Result<Self, OpenError> {
         Self::open_with(visit, |kind, visit| {
-            disk.partitions[kind as usize].open_journal(visit)
+            Ok(disk.partitions[kind as usize].open_journal(visit)?.0)
         })
     }
 }

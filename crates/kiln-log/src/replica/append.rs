@@ -9,7 +9,7 @@ use super::orphans::Activity;
 use crate::ProtocolError;
 use crate::run::{Payload, Run};
 use crate::stored_log::Rejection;
-use crate::wire::{AppendReply, BatchHeader, Body};
+use crate::wire::{AppendReply, BatchHeader, Body, CallState};
 
 /// The precision with which a replica knows the segment of a frame.
 const FRAMES_PER_MARK: u32 = 32;
@@ -108,6 +108,16 @@ impl Replica {
         };
         if connection.is_some() {
             call.activity = Activity::new(connection, now);
+        }
+        if !has_capacity && run.term == call.log.version().last_term {
+            // Readers and archiving need the committed count. It cannot rise above the stored entries.
+            let state = CallState {
+                version: call.log.version(),
+                committed_count: run.committed_count,
+                ..call.log.build_promise(run.call_id)
+            };
+            self.merge_state(state, now);
+            return Err(Rejection::Gap);
         }
         if !call.is_trusted || !has_capacity {
             return Err(Rejection::Gap);

@@ -255,8 +255,8 @@ impl Replica {
         Ok(())
     }
 
-    /// Merges a peer's `state`, and writes it if it changes anything.
-    fn merge_state(&mut self, state: CallState, now: Timestamp) {
+    /// Merges `state`, and writes it if it changes anything.
+    pub(super) fn merge_state(&mut self, state: CallState, now: Timestamp) {
         let Some(call) = self.calls.get_mut(&state.call_id) else {
             return;
         };
@@ -274,8 +274,10 @@ impl Replica {
         if call.log.archived_frame_count() > previous.0 {
             call.archived_at = now;
         }
-        if summarize(&call.log) != previous {
+        if call.log.version() != previous.1 {
             call.checkpoints.clear_append_marks();
+        }
+        if summarize(&call.log) != previous {
             self.append_to_journal(&[&encode_control(Body::State(state))]);
         }
     }

@@ -50,6 +50,11 @@ fn archive_outage_stops_admission_then_appends_and_loses_nothing() {
     cluster.wait_until_durable(owners[0]);
     cluster.stream_entries(&owners, 10_000);
     assert!(cluster.count_pending_entries(owners[0]) > 100);
+    for ownership in cluster.owners.values() {
+        let logs = (0..3).filter_map(|slot| cluster.get_replica(slot).read_call(ownership.call_id));
+        let readable_count = logs.map(|log| log.length.entry_count()).max();
+        assert_eq!(readable_count, Some(ownership.durable_count));
+    }
     cluster.archive.is_unavailable = false;
     owners
         .into_iter()
