@@ -33,6 +33,7 @@ pub struct AdmissionSettings {
     /// What a call is expected to need until measurements replace it.
     pub initial_slots_per_call: SlotsPerCall,
     /// The idle CPU that a call reserves on the controller's machine until it reaches its full cost.
+    /// With 0, admission ignores the idle CPU.
     pub cores_per_new_call: f64,
 }
 
@@ -181,7 +182,7 @@ impl Settings {
             admission.initial_slots_per_call.turn_detector: 0..=10,
             admission.initial_slots_per_call.reasoning: 0..=10,
             admission.initial_slots_per_call.tts: 0..=10,
-            admission.cores_per_new_call: 0.000_001..=1,
+            admission.cores_per_new_call: 0..=1,
             process.poll_interval_us: 0..=10_000,
             process.drain_timeout_ms: 0..=600_000,
             scheduler.asr_packing: 0..=1,

@@ -132,7 +132,9 @@ impl Admission {
     }
 
     pub fn record_cpu_sample(&mut self, sample: CpuSample) {
-        self.cpu.record_sample(sample);
+        if self.settings.cores_per_new_call > 0.0 {
+            self.cpu.record_sample(sample);
+        }
     }
 
     /// Records a pass of the event loop that started at `now`.
