@@ -34,9 +34,5 @@ does not protect calls on an oversubscribed machine.
 
 ## Violations at 100,000 calls
 Only that run reported violations: 397,155 `frames_lost`, 407 `actions_uncommitted` and 21 `wrong_replies`.
-Its histories were not kept. After its 15 s settling time the checker read logs that were not closed yet,
-and such a read returns only what the replicas know to be committed. Pausing all replicas across that
-deadline at 500 calls gave 3 `actions_uncommitted`, and none with a 75 s settling time. Pausing all controllers to
-the end, which withholds their last commit notices, gave 65 `frames_lost` in 20 calls. `wrong_replies` did
-not reproduce. The checker now waits up to 60 s more for each log's end, and otherwise marks the run invalid.
-The 100,000-call run was not repeated, so this cause is likely but not proven.
+Its histories were not kept. [Violations under starvation](starvation.md) reproduces all three kinds as reads of
+unfinished logs.

@@ -205,6 +205,30 @@ fn lasting_archive_outage_leaves_the_call_unchecked_without_violations() {
 }
 
 #[test]
+fn log_without_its_end_is_awaited_and_then_invalidates_the_run() {
+    let observation = CallObservation::new(
+        Transport::Carrier,
+        "+1",
+        Some(build_call_id(0)),
+        Timestamp::ZERO,
+    );
+    for (log_end_timeout, expected_count) in [(SETTLE_TIMEOUT, None), (Duration::ZERO, Some(1))] {
+        let checker = start_checker(&Archive::in_memory(), build_settings(0, 1, None));
+        let now = Instant::now();
+        checker
+            .shared
+            .log_end_period
+            .set(now..now + log_end_timeout)
+            .unwrap();
+        let findings = checker.shared.try_check_call(&observation, now).unwrap();
+        assert_eq!(
+            findings.map(|findings| findings.unsettled_call_count),
+            expected_count
+        );
+    }
+}
+
+#[test]
 fn first_shard_waits_for_the_others_until_the_timeout() {
     let archive = Archive::in_memory();
     let [first, second] =
