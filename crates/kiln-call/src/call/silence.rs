@@ -167,8 +167,9 @@ impl Call {
         context.metrics.reprompts += 1;
         Some(match missed_answer {
             _ if self.silence.has_said_goodbye(context) => PromptKind::Goodbye,
-            Some(_) => PromptKind::SayAgain,
-            None => PromptKind::StillThere,
+            // Repeated sounds without words may be noise on a line that she has left.
+            Some(_) if self.silence.reprompt_count != 2 => PromptKind::SayAgain,
+            _ => PromptKind::StillThere,
         })
     }
 }

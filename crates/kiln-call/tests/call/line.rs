@@ -268,6 +268,16 @@ fn new_leg_repeats_the_words_that_may_not_have_left_the_failed_gateway() {
 }
 
 #[test]
+fn noisy_line_is_asked_whether_she_is_there_before_the_goodbye() {
+    use PromptKind::{SayAgain, StillThere};
+    let mut session = Session::start_after_greeting();
+    for expected in [SayAgain, StillThere, SayAgain] {
+        session.send_noise();
+        assert_eq!(session.listen_to_reply(), get_prompt_text(expected));
+    }
+}
+
+#[test]
 fn new_leg_in_the_hold_needs_a_new_approval() {
     let mut session = Session::start_at_approval();
     session.send_silence(2_000);
