@@ -66,6 +66,18 @@ pub(crate) struct TurnText {
     pub is_keypad: bool,
 }
 
+/// Moves each key press in `words` behind the spoken words that began before it. A key press is
+/// final at once, so it overtakes them. `locate_word` returns a word's first frame and whether it is
+/// a key press. Spoken words keep their order, because their frames may overlap around a gap.
+pub(crate) fn order_key_presses<T>(words: &mut Vec<T>, locate_word: impl Fn(&T) -> (u32, bool)) {
+    let key_presses: Vec<T> = words.extract_if(.., |word| locate_word(word).1).collect();
+    for key_press in key_presses {
+        let (frame, _) = locate_word(&key_press);
+        let previous_index = words.iter().rposition(|word| locate_word(word).0 <= frame);
+        words.insert(previous_index.map_or(0, |index| index + 1), key_press);
+    }
+}
+
 impl History {
     pub fn apply_record(&mut self, record: &Record) {
         match &record.kind {
@@ -188,6 +200,23 @@ impl History {
         self.utterances
             .iter()
             .filter(|utterance| !utterance.is_backchannel)
+    }
+
+    /// Removes the uncommitted utterances and returns their words in order.
+    pub fn take_words(&mut self) -> Vec<Word> {
+        let mut words = Vec::new();
+        for utterance in self.utterances.drain(..) {
+            words.extend(
+                utterance
+                    .words
+                    .into_iter()
+                    .map(|word| (word, utterance.is_keypad)),
+            );
+        }
+        order_key_presses(&mut words, |(word, is_keypad)| {
+            (word.first_frame, *is_keypad)
+        });
+        words.into_iter().map(|(word, _)| word).collect()
     }
 
     /// Returns the last turn if speech that began with the client at `played` continues it.

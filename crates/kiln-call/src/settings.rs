@@ -67,7 +67,7 @@ impl Default for Settings {
             detector_window_ms: 640,
             final_timeout_ms: 240,
             stage_timeout_ms: 10_000,
-            filler_delay_ms: 1_800,
+            filler_delay_ms: 1_600,
             reprompt_delay_ms: 5_000,
             max_reprompts: 3,
             reply_timeout_ms: 45_000,

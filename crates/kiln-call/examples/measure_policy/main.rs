@@ -62,7 +62,7 @@ fn main() -> anyhow::Result<()> {
         ..Workload::load(&arguments.workload)?
     };
     println!(
-        "turns,p50_ms,p90_ms,p99_ms,over_700_ms_percent,cut_off_percent,early_start_percent,stutter_percent,reasoning_ms_per_turn,tts_ms_per_turn,dead_work_percent,dead_air_over_2_s_percent,failover_dead_air_p99_ms,failover_dead_air_over_2_s_percent,fault_cut_off_percent,talk_overs,settings"
+        "turns,p50_ms,p90_ms,p99_ms,over_700_ms_percent,cut_off_percent,early_start_percent,stutter_percent,reasoning_ms_per_turn,tts_ms_per_turn,dead_work_percent,dead_air_over_2_s_percent,dead_air_after_fault_p99_ms,dead_air_after_fault_over_2_s_percent,fault_cut_off_percent,talk_overs,settings"
     );
     for text in &arguments.settings {
         let settings: Settings = toml::from_str(&text.replace(',', "\n"))
@@ -160,10 +160,10 @@ fn print_row(results: &[ShardResult], settings: &str) {
     };
     let [p50, p90, p99] = [0.5, 0.9, 0.99].map(get_latency_ms);
     let late = compute_percent_above(&turns.voice_to_voice, 700.0);
-    let [dead_air, failover_dead_air] = [&turns.dead_air, &metrics.failover_dead_air]
+    let [dead_air, dead_air_after_fault] = [&turns.dead_air, &metrics.dead_air_after_fault]
         .map(|histogram| compute_percent_above(histogram, 2_000.0));
     let failover_p99 = metrics
-        .failover_dead_air
+        .dead_air_after_fault
         .get_quantile_ms(0.99)
         .unwrap_or(0.0);
     let fault_cut_off =
@@ -186,7 +186,7 @@ fn print_row(results: &[ShardResult], settings: &str) {
     let [reasoning, tts] =
         busy_us.map(|busy_us| busy_us / 1e3 / metrics.get_all_turns().count as f64);
     println!(
-        "{},{p50:.0},{p90:.0},{p99:.0},{late:.2},{cut_off:.2},{early_start:.2},{stutter:.2},{reasoning:.0},{tts:.0},{dead:.2},{dead_air:.2},{failover_p99:.0},{failover_dead_air:.2},{fault_cut_off:.2},{talk_overs},{}",
+        "{},{p50:.0},{p90:.0},{p99:.0},{late:.2},{cut_off:.2},{early_start:.2},{stutter:.2},{reasoning:.0},{tts:.0},{dead:.2},{dead_air:.2},{failover_p99:.0},{dead_air_after_fault:.2},{fault_cut_off:.2},{talk_overs},{}",
         turns.count,
         settings.replace(',', " ").replace('"', "")
     );

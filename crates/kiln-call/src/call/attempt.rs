@@ -245,12 +245,7 @@ impl Call {
         };
         if let Some(turn) = turn {
             commit.end_frame = self.line.frame_count;
-            commit.words = self
-                .history
-                .utterances
-                .drain(..)
-                .flat_map(|utterance| utterance.words)
-                .collect();
+            commit.words = self.history.take_words();
             commit.continues_previous_turn = turn.continues_previous_turn.then_some(true);
             self.committed_wait = Some(turn.wait);
             context.metrics.turns += 1;

@@ -8,11 +8,11 @@ use kiln_protocol::record::{EpochCause, PlayoutPosition, Record, record::Kind};
 
 use super::{Call, Client, Phase};
 use crate::line::Line;
-use crate::timing::to_frame_count;
+use crate::timing::{to_duration, to_frame_count};
 use crate::{Context, Output, PromptKind, Receipt};
 
-/// The previous owner may have been silent for this long already.
-const ASSUMED_DEAD_AIR: Duration = Duration::from_millis(1_400);
+/// An interrupted reply has this long to continue under the new owner before a filler plays.
+const REPLY_RESTART_MS: u32 = 400;
 /// A failed gateway may have reported this much audio as played that never reached the carrier.
 const UNDELIVERED_FRAMES: u32 = to_frame_count(500);
 
@@ -131,11 +131,14 @@ impl Call {
     pub(super) fn start_streaming(&mut self, played: PlayoutPosition, context: &mut Context) {
         self.client = Client::Streaming;
         self.line.reset_clock(context.now);
-        self.silence.counted_from = context.now - ASSUMED_DEAD_AIR;
         self.playout.update_position(played, self.line.frame_count);
         if std::mem::take(&mut self.needs_takeover_epoch) {
             self.raise_epoch(EpochCause::Takeover, context.now, context);
         }
+        // The previous owner may have been about to play a filler.
+        let restart_ms = REPLY_RESTART_MS * u32::from(self.has_unfinished_speech());
+        self.silence.counted_from =
+            context.now + to_duration(restart_ms) - to_duration(context.settings.filler_delay_ms);
         self.playout.rewind(0, context);
         if let Phase::Ending { reason, .. } = self.phase {
             context.outputs.push(Output::EndCall(reason));

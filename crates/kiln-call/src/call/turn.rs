@@ -8,7 +8,7 @@ use kiln_protocol::record::{PlayoutPosition, Word};
 
 use super::Call;
 use crate::Context;
-use crate::history::TurnText;
+use crate::history::{TurnText, order_key_presses};
 use crate::policy::{GapPosition, MAX_WAIT_MS, Pause};
 use crate::recognizer::MAX_SOUNDLESS_FRAMES;
 use crate::timing::{FRAME_MS, to_duration, to_frame_count};
@@ -70,26 +70,11 @@ pub(super) struct OpenTurn {
 
 impl Call {
     /// Returns the open turn, if the caller has said a word since the last commit.
-    pub(super) fn assess_turn(&mut self, context: &Context) -> Option<OpenTurn> {
-        let mut text: Option<TurnText> = None;
-        let (mut word_end_frame, mut score) = (0, None);
+    pub(super) fn assess_turn<'a>(&'a mut self, context: &Context) -> Option<OpenTurn> {
+        let mut turn_words = Vec::new();
         let mut add_words =
-            |words: &[Word], played: PlayoutPosition, is_keypad: bool, words_score: Option<f32>| {
-                for word in words {
-                    let text = text.get_or_insert_with(|| TurnText {
-                        transcript: String::with_capacity(128),
-                        first_frame: word.first_frame,
-                        played,
-                        is_keypad,
-                    });
-                    if !text.transcript.is_empty() {
-                        text.transcript.push(' ');
-                    }
-                    text.transcript.push_str(&word.text);
-                    text.is_keypad = is_keypad;
-                    word_end_frame = word.end_frame.max(word_end_frame);
-                    score = words_score;
-                }
+            |words: &'a [Word], played: PlayoutPosition, is_keypad: bool, score: Option<f32>| {
+                turn_words.extend(words.iter().map(|word| (word, is_keypad, played, score)));
             };
         let ending_frame_count = to_frame_count(context.settings.utterance_silence_ms);
         let mut sound_end_frame = 0;
@@ -127,7 +112,25 @@ impl Call {
             }
         }
 
-        let text = text?;
+        order_key_presses(&mut turn_words, |(word, is_keypad, ..)| {
+            (word.first_frame, *is_keypad)
+        });
+        let (&(first_word, _, played, _), &(_, is_keypad, _, score)) =
+            (turn_words.first()?, turn_words.last()?);
+        let (mut transcript, mut word_end_frame) = (String::with_capacity(128), 0);
+        for (word, ..) in turn_words {
+            if !transcript.is_empty() {
+                transcript.push(' ');
+            }
+            transcript.push_str(&word.text);
+            word_end_frame = word.end_frame.max(word_end_frame);
+        }
+        let text = TurnText {
+            transcript,
+            first_frame: first_word.first_frame,
+            played,
+            is_keypad,
+        };
         let input = self.history.build_turn_input(&text, self.playout.played);
         let gaps = self
             .history

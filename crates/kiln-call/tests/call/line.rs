@@ -312,3 +312,29 @@ fn typed_number_is_one_turn_even_across_a_takeover() {
         }
     }
 }
+
+#[test]
+fn key_press_follows_the_speech_that_awaits_its_final_transcript() {
+    for pause_ms in (0..400).step_by(20) {
+        let mut session = Session::start_after_greeting();
+        session.say_sentence("four eight");
+        session.send_silence(pause_ms);
+        session.send_frame(Silence, 0, b'9');
+        session.take_turn("two");
+        let turn = session.get_last_turn();
+        let words: Vec<_> = turn.words.iter().map(|word| word.text.as_str()).collect();
+        assert_eq!(words, ["four", "eight", "9", "two"]);
+        assert_eq!(turn.input.transcript, words.join(" "));
+        session.finish_call();
+    }
+}
+
+#[test]
+fn filler_that_is_due_follows_a_new_leg_at_once() {
+    let mut session = Session::start_at_approval();
+    session.listen_to_reply();
+    session.send_silence(1_100);
+    session.host.replace_gateway();
+    assert!(session.wait_for_agent() < 60);
+    session.finish_call();
+}
