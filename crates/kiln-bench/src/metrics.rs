@@ -87,6 +87,8 @@ define_mergeable! {
         pub leg_outage: LatencyHistogram,
         /// Longest dead air of the exchange in which a call changed its controller or gateway.
         pub failover_dead_air: LatencyHistogram,
+        /// The same, without the silences that ended before the fault began.
+        pub dead_air_after_fault: LatencyHistogram,
         /// Time from dialling to admission.
         pub admission: LatencyHistogram,
         /// Time from dialling to refusal.
@@ -169,6 +171,7 @@ impl Metrics {
     pub(crate) fn record_turn(&mut self, turn: &TurnMeasurement, labels: &TurnLabels) {
         if turn.has_failover {
             self.failover_dead_air.record(turn.dead_air);
+            self.dead_air_after_fault.record(turn.dead_air_after_fault);
         }
         let latency = turn.get_voice_to_voice();
         self.series

@@ -33,6 +33,8 @@ pub(crate) struct TurnMeasurement {
     pub is_answer_missing: bool,
     pub barge_in_silence: Option<Duration>,
     pub dead_air: Duration,
+    /// `dead_air` without the silences that ended before any fault or failover.
+    pub dead_air_after_fault: Duration,
     pub is_cut_off: bool,
     pub is_early_start: bool,
     pub has_overlap: bool,
@@ -65,6 +67,7 @@ impl TurnMeasurement {
             is_answer_missing: false,
             barge_in_silence: None,
             dead_air: Duration::ZERO,
+            dead_air_after_fault: Duration::ZERO,
             is_cut_off: false,
             is_early_start: false,
             has_overlap: false,
@@ -282,7 +285,11 @@ impl TurnMeter {
     fn note_dead_air(&mut self, last_audio_time: Option<Duration>, time: Duration) {
         if let Some(turn) = self.open_turns.last_mut() {
             let start = turn.end_time.max(last_audio_time.unwrap_or_default());
-            turn.dead_air = turn.dead_air.max(time.saturating_sub(start));
+            let silence = time.saturating_sub(start);
+            turn.dead_air = turn.dead_air.max(silence);
+            if turn.has_failover || self.schedule.get_fault_age(time).is_some() {
+                turn.dead_air_after_fault = turn.dead_air_after_fault.max(silence);
+            }
         }
     }
 
@@ -347,4 +354,29 @@ fn finish_turn(
         timeline.push((turn.end_time, CallEvent::Unanswered));
     }
     finished_turns.push(turn);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dead_air_after_a_fault_omits_only_silences_that_ended_before_it() {
+        for (fault_start_s, expected_s) in [(1, 3), (3, 3), (4, 0)] {
+            let mut schedule = Schedule::default();
+            schedule.add_fault(Duration::from_secs(fault_start_s)..Duration::from_secs(5));
+            let mut meter = TurnMeter::new(Rc::new(schedule), Duration::ZERO);
+            let utterance = Utterance {
+                kind: TurnKind::Detail,
+                words: Vec::new(),
+            };
+            meter.start_turn(Duration::ZERO, &utterance, false, &mut Timeline::new());
+            meter.end_turn(Duration::ZERO);
+            meter.handle_audio_start(Duration::from_secs(3), None, &mut Timeline::new());
+            meter.note_failover();
+            let turn = &meter.open_turns[0];
+            assert_eq!(turn.dead_air.as_secs(), 3);
+            assert_eq!(turn.dead_air_after_fault.as_secs(), expected_s);
+        }
+    }
 }

@@ -36,6 +36,7 @@ impl Report {
             "frame_ack_fault_ms": describe_latency(&callers.frame_ack_fault),
             "failover_ms": describe_latency(failover),
             "failover_dead_air_ms": describe_latency(&callers.failover_dead_air),
+            "dead_air_after_fault_ms": describe_latency(&callers.dead_air_after_fault),
             "leg_outage_ms": describe_latency(&callers.leg_outage),
             "admission_ms": describe_latency(&callers.admission),
             "refusal_ms": describe_latency(&callers.refusal),

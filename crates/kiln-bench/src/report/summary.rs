@@ -6,13 +6,14 @@ use serde_json::Value;
 
 use super::{Report, Verdict};
 
-const LATENCY_ROWS: [(&str, &str); 12] = [
+const LATENCY_ROWS: [(&str, &str); 13] = [
     ("Voice-to-voice", "voice_to_voice_ms"),
     ("  in fault windows", "voice_to_voice_fault_ms"),
     ("Answer on tool turns", "answer_ms"),
     ("Barge-in to silence", "barge_in_silence_ms"),
     ("Dead air", "dead_air_ms"),
     ("  at a failover", "failover_dead_air_ms"),
+    ("    after the fault", "dead_air_after_fault_ms"),
     ("Frame acknowledgement", "frame_ack_ms"),
     ("  in fault windows", "frame_ack_fault_ms"),
     ("Failover", "failover_ms"),
