@@ -18,6 +18,7 @@ use slab::Slab;
 
 use crate::call::{Call, Identity, Route, State};
 use crate::connection::Connection;
+use crate::delay::DelayEstimator;
 use crate::{
     CallCredentials, CallHandle, CallOutcome, ClientEvent, ClientMetrics, ClientSettings,
     RESUME_TIMEOUT,
@@ -45,6 +46,7 @@ pub struct Client<Id> {
     metrics: ClientMetrics,
     rng: SmallRng,
     last_scan_at: Timestamp,
+    delay_estimator: DelayEstimator,
     /// How many more calls may move for late audio before the next scan.
     move_allowance: usize,
     /// How many more stalled calls may leave live controllers.
@@ -69,6 +71,7 @@ impl<Id: Copy + Eq> Client<Id> {
             metrics: ClientMetrics::default(),
             rng: SmallRng::seed_from_u64(seed),
             last_scan_at: Timestamp::ZERO,
+            delay_estimator: DelayEstimator::default(),
             move_allowance: 0,
             trial_allowance: 0,
             last_trial_at: Timestamp::ZERO,

@@ -1,6 +1,6 @@
 //! One connection to a controller: its streams, its pending batch and its health.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -20,6 +20,8 @@ const SILENCE_THRESHOLD: Duration = Duration::from_millis(160);
 /// After this much silence the client stops sending. If it alone cannot receive, the controller
 /// then takes it for failed and has its calls adopted.
 const SEND_SUSPENSION_THRESHOLD: Duration = Duration::from_secs(1);
+/// Under CPU starvation the controllers are late in turn, so a short time on time shows nothing.
+const MIN_ON_TIME_DURATION: Duration = Duration::from_secs(2);
 /// The size at which a batch is completed and another is started.
 const BATCH_BYTES: usize = 256 * 1024;
 const BATCH_CONTROL_COUNT: usize = 256;
@@ -35,9 +37,12 @@ pub(crate) struct Connection<Id> {
     /// The controller's last report, less the opens sent since.
     pub free_call_count: u32,
     pub is_draining: bool,
-    /// When an agent frame from this controller last played.
-    pub last_played_at: Timestamp,
-    /// The first and the latest rewind since then.
+    pub is_overloaded: bool,
+    /// The names of the gateways that the controller hears.
+    pub live_gateways: BTreeSet<String>,
+    /// When an agent frame from this controller was last late.
+    pub last_late_at: Option<Timestamp>,
+    /// The first and the latest rewind since an agent frame from this controller last played.
     pub late_period: Option<(Timestamp, Timestamp)>,
     /// Other controllers are preferred until this time, because a call timed out here.
     pub suspect_until: Timestamp,
@@ -60,7 +65,9 @@ impl<Id> Connection<Id> {
             backlog_until: Timestamp::ZERO,
             free_call_count: u32::MAX,
             is_draining: false,
-            last_played_at: Timestamp::ZERO,
+            is_overloaded: false,
+            live_gateways: BTreeSet::new(),
+            last_late_at: None,
             late_period: None,
             suspect_until: Timestamp::ZERO,
             released_streams: Vec::new(),
@@ -74,6 +81,16 @@ impl<Id> Connection<Id> {
 
     pub fn is_silent(&self, now: Timestamp) -> bool {
         now - self.last_received_at >= SILENCE_THRESHOLD
+    }
+
+    /// Returns whether calls should move here from a controller that is slow but live.
+    pub fn has_headroom(&self, now: Timestamp) -> bool {
+        !self.is_silent(now)
+            && !self.is_draining
+            && !self.is_overloaded
+            && self
+                .last_late_at
+                .is_none_or(|time| now - time >= MIN_ON_TIME_DURATION)
     }
 
     #[inline]

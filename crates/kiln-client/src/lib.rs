@@ -8,6 +8,7 @@
 mod call;
 mod client;
 mod connection;
+mod delay;
 mod driver;
 mod event;
 mod fence;

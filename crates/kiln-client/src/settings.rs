@@ -16,6 +16,7 @@ pub struct ClientSettings {
     /// How far ahead of real time the user plays audio. It is subtracted from [`MAX_STAMP_AGE`].
     pub playout_lead: Duration,
     /// The wait for a reply or an acknowledgement from a controller that sends nothing at all.
+    /// It grows while messages are often delayed.
     pub silent_controller_timeout: Duration,
     /// The same wait for a controller that still sends heartbeats. It is longer because the usual
     /// cause is a slow log, which a takeover would load further.

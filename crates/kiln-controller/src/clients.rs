@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use kiln_protocol::frame::{AgentFrame, FrameAck};
-use kiln_protocol::ingest::{Adopt, ControllerControl, Downlink, LegQuery, controller_control};
+use kiln_protocol::ingest::{
+    Adopt, ControllerControl, Downlink, LegQuery, LiveGateways, controller_control,
+};
 use kiln_protocol::{ConnectionId, Lane, Timestamp};
 use zerocopy::IntoBytes;
 
@@ -19,8 +21,6 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 const ACK_LINGER: Duration = Duration::from_millis(4);
 /// A client that has sent nothing for this long is presumed to have failed.
 pub(crate) const CLIENT_TIMEOUT: Duration = Duration::from_millis(500);
-/// A gateway that sends but answers no `LegQuery` for this long is presumed unable to receive.
-const LEG_ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// A call's stream on an ingest connection.
 #[derive(Clone, Copy)]
@@ -29,38 +29,48 @@ pub(crate) struct Route {
     pub stream: u32,
 }
 
+/// A gateway's part in the claims of new legs.
+#[derive(Default)]
+pub(crate) struct GatewayLink {
+    pub name: String,
+    /// Whether the gateway is in the latest `LiveGateways`.
+    pub is_listed: bool,
+    /// The ids of the unanswered queries are in this range.
+    pub unanswered_query_ids: Range<u64>,
+}
+
 pub(crate) struct ClientConnection {
     pub connection: ConnectionId,
-    pub is_gateway: bool,
+    pub gateway: Option<GatewayLink>,
     /// The clock of the latest uplink.
     pub clock_us: u64,
-    last_heard_at: Timestamp,
+    pub last_heard_at: Timestamp,
     /// The call index of each stream.
     streams: Vec<Option<u32>>,
     controls: Vec<ControllerControl>,
     adoptions: Vec<Adopt>,
     leg_queries: Vec<LegQuery>,
-    /// The ids of the unanswered queries are in this range.
-    unanswered_query_ids: Range<u64>,
-    leg_answer_deadline: Timestamp,
+    live_gateways: Option<LiveGateways>,
     acks: BytesMut,
     frames: BytesMut,
     pub flush_at: Timestamp,
 }
 
 impl ClientConnection {
-    pub fn new(connection: ConnectionId, is_gateway: bool, now: Timestamp) -> Self {
+    pub fn new(connection: ConnectionId, gateway_name: Option<String>, now: Timestamp) -> Self {
         Self {
             connection,
-            is_gateway,
+            gateway: gateway_name.map(|name| GatewayLink {
+                name,
+                ..Default::default()
+            }),
             clock_us: 0,
             last_heard_at: now,
             streams: Vec::new(),
             controls: Vec::new(),
             adoptions: Vec::new(),
             leg_queries: Vec::new(),
-            unanswered_query_ids: 0..0,
-            leg_answer_deadline: Timestamp::ZERO,
+            live_gateways: None,
             acks: BytesMut::new(),
             frames: BytesMut::new(),
             flush_at: Timestamp::ZERO,
@@ -69,17 +79,6 @@ impl ClientConnection {
 
     pub fn is_live(&self, now: Timestamp) -> bool {
         now - self.last_heard_at < CLIENT_TIMEOUT
-    }
-
-    /// Returns whether the uplink ends a silence.
-    #[inline]
-    pub fn record_uplink(&mut self, now: Timestamp) -> bool {
-        let was_silent = !self.is_live(now);
-        if was_silent {
-            self.leg_answer_deadline = now + LEG_ANSWER_TIMEOUT;
-        }
-        self.last_heard_at = now;
-        was_silent
     }
 
     #[inline]
@@ -125,27 +124,28 @@ impl ClientConnection {
         self.flush_at = Timestamp::ZERO;
     }
 
-    pub fn push_leg_query(&mut self, query: LegQuery, now: Timestamp) {
-        if self.unanswered_query_ids.is_empty() {
-            self.unanswered_query_ids.start = query.query_id;
-            self.leg_answer_deadline = now + LEG_ANSWER_TIMEOUT;
+    /// Does nothing unless the client is a listed gateway.
+    pub fn push_leg_query(&mut self, query: LegQuery) {
+        if let Some(GatewayLink {
+            is_listed: true,
+            unanswered_query_ids: ids,
+            ..
+        }) = &mut self.gateway
+        {
+            if Range::is_empty(ids) {
+                ids.start = query.query_id;
+            }
+            ids.end = query.query_id + 1;
+            self.leg_queries.push(query);
+            self.flush_at = Timestamp::ZERO;
         }
-        self.unanswered_query_ids.end = query.query_id + 1;
-        self.leg_queries.push(query);
-        self.flush_at = Timestamp::ZERO;
     }
 
-    pub fn record_leg_answer(&mut self, query_id: u64, now: Timestamp) {
-        self.unanswered_query_ids.start = query_id.saturating_add(1);
-        self.leg_answer_deadline = now + LEG_ANSWER_TIMEOUT;
-    }
-
-    /// Returns the lowest query id that may be unanswered, unless the client has presumably failed.
-    pub fn get_first_awaited_query_id(&self, now: Timestamp) -> Option<u64> {
-        (!self.unanswered_query_ids.is_empty()
-            && self.is_live(now)
-            && now < self.leg_answer_deadline)
-            .then_some(self.unanswered_query_ids.start)
+    pub fn push_live_gateways(&mut self, gateways: &LiveGateways) {
+        if self.gateway.is_some() {
+            self.live_gateways = Some(gateways.clone());
+            self.flush_at = Timestamp::ZERO;
+        }
     }
 
     #[inline]
@@ -174,6 +174,7 @@ impl ClientConnection {
             frames: self.frames.split().freeze(),
             adoptions: std::mem::take(&mut self.adoptions),
             leg_queries: std::mem::take(&mut self.leg_queries),
+            live_gateways: self.live_gateways.take(),
             free_call_count: Some(free_call_count),
             is_draining: is_draining.then_some(true),
             is_overloaded: is_overloaded.then_some(true),

@@ -430,7 +430,7 @@ impl Call {
     fn send_frames(&mut self, now: Timestamp, context: &mut Context) {
         let is_logging = self.is_logging();
         for frame in self.timeline.drain_frames().filter(|_| is_logging) {
-            if frame.is_speech {
+            if frame.is_speech || frame.keypad != 0 {
                 self.last_caller_speech_at = now;
             }
             self.sent_frame_count += 1;

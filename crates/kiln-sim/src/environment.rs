@@ -14,6 +14,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::fault::ActiveFaults;
 use crate::network::EndpointId;
+use crate::process::Carrier;
 use crate::{NodeKind, Outcome, Scenario, TraceEntry, TraceEvent, Trigger};
 
 pub(crate) type SimulationRng = rand::rngs::SmallRng;
@@ -49,6 +50,7 @@ pub(crate) struct Environment<'a> {
     pub(crate) archive: Archive,
     pub(crate) ledger: Vec<LedgerEntry>,
     pub(crate) finished_calls: Vec<FinishedCall>,
+    pub(crate) carrier: Carrier,
     pub(crate) outcome: Outcome,
     events: BinaryHeap<Reverse<(Timestamp, Event)>>,
     /// Indexes of the scenario's faults whose trigger has not occurred.
@@ -71,6 +73,7 @@ impl<'a> Environment<'a> {
             archive: Archive::in_memory(),
             ledger: Vec::new(),
             finished_calls: Vec::new(),
+            carrier: Carrier::default(),
             outcome: Outcome::new(scenario.seed, scenario.class),
             events: BinaryHeap::new(),
             untriggered_faults: (0..scenario.faults.len()).collect(),
@@ -112,6 +115,21 @@ impl<'a> Environment<'a> {
 
     pub(crate) fn get_elapsed_time(&self) -> Duration {
         self.true_time - Timestamp::ZERO
+    }
+
+    /// Returns whether a fault of `node` was in effect at any time from `start` until now.
+    pub(crate) fn has_had_fault_since(&self, node: NodeKind, start: Timestamp) -> bool {
+        let mut active_count = 0;
+        for entry in self.outcome.trace.iter().filter(|entry| entry.node == node) {
+            match entry.event {
+                TraceEvent::FaultStarted(_) => active_count += 1,
+                TraceEvent::FaultEnded(_) if Timestamp::ZERO + entry.time < start => {
+                    active_count -= 1
+                }
+                _ => {}
+            }
+        }
+        active_count > 0
     }
 
     pub(crate) fn record_event(&mut self, node: NodeKind, event: TraceEvent) {

@@ -9,6 +9,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::environment::SimulationRng;
+use crate::topology::GATEWAY_COUNT;
 use crate::{Action, Fault, NodeKind, ScenarioClass, Target, Trigger};
 
 /// Faults that stop or isolate their targets, and that the other two zones must mask.
@@ -50,6 +51,28 @@ pub(crate) fn draw_faults(
         ScenarioClass::LogStress if rng.random() => draw_quorum_races(rng, period),
         ScenarioClass::LogStress => draw_overlapping_faults(rng, period, 15..70, 10..2500, false),
     }
+}
+
+/// Draws faults of one gateway, which delay its claims. The other must lose no frame.
+pub(crate) fn draw_gateway_faults(rng: &mut SimulationRng, period: Duration) -> Vec<Fault> {
+    const ACTIONS: [Action; 6] = [
+        Action::Pause,
+        Action::Partition,
+        Action::PartitionOutbound,
+        Action::PartitionInbound,
+        Action::ResetConnections,
+        Action::Delay,
+    ];
+    let gateway = NodeKind::Gateway(rng.random_range(0..GATEWAY_COUNT));
+    (0..rng.random_range(0..8))
+        .map(|_| Fault {
+            trigger: Trigger::Start,
+            delay: rng.random_range(FIRST_FAULT_TIME..period),
+            duration: draw_duration(rng, 50..5000),
+            action: choose_item(rng, &ACTIONS),
+            target: Target::Nodes(vec![gateway]),
+        })
+        .collect()
 }
 
 fn draw_sequential_faults(rng: &mut SimulationRng, period: Duration) -> Vec<Fault> {

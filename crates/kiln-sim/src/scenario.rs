@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::Fault;
 use crate::environment::SimulationRng;
-use crate::fault_schedule::draw_faults;
+use crate::fault_schedule::{draw_faults, draw_gateway_faults};
 
 /// Callers continue for this long after the last fault.
 const QUIET_PERIOD: Duration = Duration::from_secs(25);
@@ -47,6 +47,8 @@ pub struct Scenario {
     pub fault_period: Duration,
     /// Concurrent calls.
     pub call_count: u32,
+    /// Whether the gateways compete for one more call.
+    pub has_carrier_call: bool,
     /// The callers, their lines and the claims system.
     pub workload: Workload,
     /// The simulated models.
@@ -80,6 +82,7 @@ impl Scenario {
             faults: Vec::new(),
             fault_period,
             call_count: 1,
+            has_carrier_call: false,
             workload,
             profile: Arc::new(profile),
             replica_settings: ReplicaSettings::default(),
@@ -114,6 +117,12 @@ impl Scenario {
         }
         if class == ScenarioClass::Overlapping && rng.random() {
             scenario.degrade_dependencies(&mut rng);
+        }
+        scenario.has_carrier_call = rng.random();
+        if scenario.has_carrier_call {
+            scenario
+                .faults
+                .extend(draw_gateway_faults(&mut rng, scenario.fault_period));
         }
         scenario
     }

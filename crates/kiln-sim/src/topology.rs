@@ -5,6 +5,8 @@ use std::fmt;
 use kiln_protocol::ZONE_COUNT;
 use kiln_protocol::node::{Member, Role, Stage};
 
+pub(crate) const GATEWAY_COUNT: u32 = 2;
+
 /// Identifies a simulated process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum NodeKind {
@@ -12,6 +14,8 @@ pub enum NodeKind {
     Client,
     /// The claims system.
     Claims,
+    /// The ingest client of a gateway.
+    Gateway(u32),
     /// The controller of a zone.
     Controller(u32),
     /// The replica in a zone of the only log group.
@@ -29,6 +33,7 @@ impl NodeKind {
             .flat_map(|stage| (0..ZONE_COUNT).map(move |zone| Self::Worker(stage, zone)));
         [Self::Client, Self::Claims]
             .into_iter()
+            .chain((0..GATEWAY_COUNT).map(Self::Gateway))
             .chain(zones.clone().map(Self::Controller))
             .chain(zones.map(Self::Log))
             .chain(workers)
@@ -38,17 +43,18 @@ impl NodeKind {
         let (row, zone) = match self {
             Self::Client => return 0,
             Self::Claims => return 1,
+            Self::Gateway(index) => return 2 + index as usize,
             Self::Controller(zone) => (0, zone),
             Self::Log(zone) => (1, zone),
             Self::Worker(stage, zone) => (2 + stage as u32, zone),
         };
-        (2 + row * ZONE_COUNT + zone) as usize
+        (2 + GATEWAY_COUNT + row * ZONE_COUNT + zone) as usize
     }
 
     /// The node's zone, or `None` outside the cluster.
     pub(crate) fn zone(self) -> Option<u32> {
         match self {
-            Self::Client | Self::Claims => None,
+            Self::Client | Self::Claims | Self::Gateway(_) => None,
             Self::Controller(zone) | Self::Log(zone) | Self::Worker(_, zone) => Some(zone),
         }
     }
@@ -57,6 +63,7 @@ impl NodeKind {
     pub(crate) fn build_member(self) -> Member {
         let role = match self {
             Self::Client | Self::Claims => Role::Client,
+            Self::Gateway(_) => Role::Gateway,
             Self::Controller(_) => Role::Controller,
             Self::Log(_) => Role::Log,
             Self::Worker(..) => Role::Worker,
@@ -76,6 +83,7 @@ impl fmt::Display for NodeKind {
         match self {
             Self::Client => write!(formatter, "client"),
             Self::Claims => write!(formatter, "claims"),
+            Self::Gateway(index) => write!(formatter, "gateway-{index}"),
             Self::Controller(zone) => write!(formatter, "controller-{zone}"),
             Self::Log(zone) => write!(formatter, "log-{zone}"),
             Self::Worker(stage, zone) => write!(formatter, "{}-{zone}", stage.name()),

@@ -43,15 +43,18 @@ impl<Id: Copy + Eq> Client<Id> {
             return Ok(());
         };
         let connection = &mut self.connections[connection_index];
-        if connection.last_received_at != Timestamp::ZERO
-            && now - connection.last_received_at >= ADOPTION_LIFETIME
-        {
-            connection.backlog_until = now + BACKLOG_DURATION;
+        if connection.last_received_at != Timestamp::ZERO {
+            let interval = now - connection.last_received_at;
+            self.delay_estimator.record_interval(now, interval);
+            if interval >= ADOPTION_LIFETIME {
+                connection.backlog_until = now + BACKLOG_DURATION;
+            }
         }
         let is_backlog = now < connection.backlog_until;
         connection.last_received_at = now;
         connection.free_call_count = downlink.free_call_count.unwrap_or(u32::MAX);
         connection.is_draining = downlink.is_draining();
+        connection.is_overloaded = downlink.is_overloaded();
 
         // Controls that end a call or a stream follow the batch's acknowledgements and audio.
         let is_ending = |control: &&ControllerControl| {
@@ -90,8 +93,12 @@ impl<Id: Copy + Eq> Client<Id> {
         for control in downlink.controls.iter().filter(is_ending) {
             self.handle_control(now, connection_index, control);
         }
-        for query in &downlink.leg_queries {
-            self.answer_leg_query(now, connection_index, query);
+        if let Some(gateways) = &downlink.live_gateways {
+            self.connections[connection_index].live_gateways =
+                gateways.names.iter().cloned().collect();
+        }
+        if !downlink.leg_queries.is_empty() {
+            self.answer_leg_queries(now, connection_index, &downlink.leg_queries);
         }
         for adoption in downlink.adoptions.iter().filter(|_| !is_backlog) {
             self.push_event(ClientEvent::AdoptionRequested {
@@ -121,8 +128,7 @@ impl<Id: Copy + Eq> Client<Id> {
         };
         match verdict {
             Verdict::Play => {
-                let connection = &mut self.connections[route.connection_index];
-                (connection.last_played_at, connection.late_period) = (now, None);
+                self.connections[route.connection_index].late_period = None;
                 call.late_since = None;
                 self.metrics.played_frame_count += 1;
                 return true;
@@ -136,11 +142,16 @@ impl<Id: Copy + Eq> Client<Id> {
                 self.metrics.rewind_count += 1;
                 self.connections[route.connection_index]
                     .push_control(route.stream, client_control::Kind::Rewind(rewind));
-                if self.record_late_audio(now, route) {
-                    self.leave_controller(now, handle, route);
-                } else if !self.has_run_since(now, late_since) {
+                let is_controller_late = self.record_late_audio(now, route);
+                let has_run = self.has_run_since(now, late_since);
+                if !has_run {
                     self.calls[handle.index()].late_since = None;
-                } else if now - late_since >= timeout && is_repeated && self.move_allowance > 0 {
+                }
+                let is_call_late = has_run && is_repeated && now - late_since >= timeout;
+                if (is_controller_late || is_call_late)
+                    && self.move_allowance > 0
+                    && self.has_alternative(now, route)
+                {
                     self.move_allowance -= 1;
                     self.leave_controller(now, handle, route);
                 }
@@ -150,20 +161,17 @@ impl<Id: Copy + Eq> Client<Id> {
         false
     }
 
-    /// Returns whether all of the controller's audio has been late while another's was on time.
+    /// Returns whether all of the controller's audio has been late for `LATE_AUDIO_TIMEOUT`.
     /// Its calls then leave at their first late frame.
     fn record_late_audio(&mut self, now: Timestamp, route: Route) -> bool {
-        let period = &mut self.connections[route.connection_index].late_period;
+        let connection = &mut self.connections[route.connection_index];
+        connection.last_late_at = Some(now);
+        let period = &mut connection.late_period;
         let start = period
             .filter(|(_, end)| now - *end < LATE_AUDIO_TIMEOUT)
             .map_or(now, |(start, _)| start);
         *period = Some((start, now));
-        now - start >= LATE_AUDIO_TIMEOUT
-            && self.has_run_since(now, start)
-            && self
-                .connections
-                .iter()
-                .any(|(_, other)| now - other.last_played_at <= MAX_STAMP_AGE)
+        now - start >= LATE_AUDIO_TIMEOUT && self.has_run_since(now, start)
     }
 
     fn handle_control(

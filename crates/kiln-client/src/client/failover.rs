@@ -20,9 +20,13 @@ const SUSPICION_DURATION: Duration = Duration::from_secs(1);
 const REFUSAL_DEADLINE: Duration = Duration::from_millis(35);
 /// Capacity reports can be stale, so this many controllers are asked whatever they reported.
 const MIN_OPEN_ATTEMPT_COUNT: usize = 2;
-/// The share of the calls that may move for late audio in one second. Under a general overload
-/// every controller is slow, and each takeover adds to the load.
-const MAX_MOVE_RATE: f64 = 0.2;
+/// The share of the calls that may move for late audio in one second. If the moves overload their
+/// targets, that shows before many more have followed.
+const MAX_MOVE_RATE: f64 = 0.5;
+/// The longest interval between a controller's messages on an idle machine: two heartbeats.
+const NOMINAL_MESSAGE_INTERVAL: Duration = Duration::from_millis(40);
+/// The timeout of a silent controller grows by this multiple of any recurring excess over that.
+const DELAY_MARGIN_FACTOR: u32 = 8;
 /// A takeover cannot help if the log is slow, so only one stalled call in this interval leaves a
 /// live controller, as a trial. Each trial that succeeds quickly lets more calls follow.
 const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -77,8 +81,14 @@ impl<Id: Copy + Eq> Client<Id> {
             })
             .map(|(index, _)| CallHandle(index as u32))
             .collect();
+        let delay = self
+            .delay_estimator
+            .estimate_interval()
+            .saturating_sub(NOMINAL_MESSAGE_INTERVAL);
+        let silence_timeout = (shortest_timeout + delay * DELAY_MARGIN_FACTOR)
+            .min(self.settings.live_controller_timeout);
         for handle in candidates {
-            self.check_timeouts(now, handle);
+            self.check_timeouts(now, handle, silence_timeout);
         }
     }
 
@@ -87,7 +97,7 @@ impl<Id: Copy + Eq> Client<Id> {
         self.unpaused_at <= start && now - self.last_scan_at <= PAUSE_THRESHOLD
     }
 
-    fn check_timeouts(&mut self, now: Timestamp, handle: CallHandle) {
+    fn check_timeouts(&mut self, now: Timestamp, handle: CallHandle, silence_timeout: Duration) {
         let call = &self.calls[handle.index()];
         let (total_timeout, outcome) = if call.is_admitted() {
             (self.settings.resume_timeout, CallOutcome::Lost)
@@ -101,11 +111,14 @@ impl<Id: Copy + Eq> Client<Id> {
             State::Backoff { retry_at } if retry_at <= now => self.start_attempt(now, handle),
             State::Requested(route) | State::Attached(route) => {
                 let wait = now - call.waiting_since.max(self.isolated_at);
-                if self.connections[route.connection_index].is_silent(now) {
-                    if wait >= self.settings.silent_controller_timeout {
+                let connection = &self.connections[route.connection_index];
+                if connection.is_silent(now) {
+                    if wait.min(now - connection.last_received_at) >= silence_timeout {
                         self.leave_controller(now, handle, route);
                     }
-                } else if wait >= self.settings.live_controller_timeout && self.trial_allowance > 0
+                } else if wait >= self.settings.live_controller_timeout
+                    && self.trial_allowance > 0
+                    && !self.are_all_controllers_overloaded(now)
                 {
                     self.trial_allowance -= 1;
                     self.last_trial_at = now;
@@ -115,6 +128,19 @@ impl<Id: Copy + Eq> Client<Id> {
             }
             State::Backoff { .. } | State::Ended => {}
         }
+    }
+
+    /// Returns whether another controller is likely to serve a call better than that of `route`.
+    pub(super) fn has_alternative(&self, now: Timestamp, route: Route) -> bool {
+        self.connections
+            .iter()
+            .any(|(index, other)| index != route.connection_index && other.has_headroom(now))
+    }
+
+    fn are_all_controllers_overloaded(&self, now: Timestamp) -> bool {
+        self.connections
+            .iter()
+            .all(|(_, connection)| connection.is_overloaded || connection.is_silent(now))
     }
 
     /// Moves the call away from a controller that is connected but does not serve it.

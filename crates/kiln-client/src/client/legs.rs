@@ -1,5 +1,7 @@
 //! Answers the query that precedes each new leg. A leg ends only when its client has let it go.
 
+use std::time::Duration;
+
 use kiln_protocol::Timestamp;
 use kiln_protocol::ingest::{LegAnswer, LegQuery, RefusalReason};
 use smallvec::SmallVec;
@@ -8,13 +10,39 @@ use super::Client;
 use crate::call::State;
 use crate::{CallHandle, ClientEvent};
 
+/// How long a silent controller's last `LiveGateways` counts.
+const LIVE_GATEWAYS_LIFETIME: Duration = Duration::from_millis(500);
+
 impl<Id: Copy + Eq> Client<Id> {
-    pub(super) fn answer_leg_query(
+    pub(super) fn answer_leg_queries(
+        &mut self,
+        now: Timestamp,
+        connection_index: usize,
+        queries: &[LegQuery],
+    ) {
+        let queried_gateways = &self.connections[connection_index].live_gateways;
+        let omits_live_gateway = self.connections.iter().any(|(_, other)| {
+            now - other.last_received_at < LIVE_GATEWAYS_LIFETIME
+                && !other.live_gateways.is_subset(queried_gateways)
+        });
+        for query in queries {
+            let objection = self
+                .handle_leg_query(now, connection_index, query)
+                .or(omits_live_gateway.then_some(RefusalReason::Unavailable));
+            self.connections[connection_index].push_leg_answer(LegAnswer {
+                query_id: query.query_id,
+                objection: objection.map(Into::into),
+            });
+        }
+    }
+
+    /// Returns the strongest objection of the calls with the query's id.
+    fn handle_leg_query(
         &mut self,
         now: Timestamp,
         connection_index: usize,
         query: &LegQuery,
-    ) {
+    ) -> Option<RefusalReason> {
         let claimant = query
             .claimant_stream
             .and_then(|stream| self.connections[connection_index].get_call(stream));
@@ -24,14 +52,10 @@ impl<Id: Copy + Eq> Client<Id> {
             .map(|(_, handle)| *handle)
             .filter(|handle| Some(*handle) != claimant)
             .collect();
-        let objection = handles
+        handles
             .into_iter()
             .filter_map(|handle| self.handle_competing_claim(now, handle, query.carrier_sequence))
-            .max_by_key(|reason| *reason == RefusalReason::Superseded);
-        self.connections[connection_index].push_leg_answer(LegAnswer {
-            query_id: query.query_id,
-            objection: objection.map(Into::into),
-        });
+            .max_by_key(|reason| *reason == RefusalReason::Superseded)
     }
 
     /// Returns the call's objection to another client's claim of a new leg.
@@ -59,8 +83,9 @@ impl<Id: Copy + Eq> Client<Id> {
             (State::Requested(_), None) => Some(RefusalReason::Unavailable),
             (_, None) => {
                 let has_earlier_frames = is_older_claim && carrier_sequence != Some(0);
-                (!call.unacknowledged_frames.is_empty() && !has_earlier_frames)
-                    .then_some(RefusalReason::Unavailable)
+                let has_media =
+                    call.carrier_sequence > Some(0) || !call.unacknowledged_frames.is_empty();
+                (has_media && !has_earlier_frames).then_some(RefusalReason::Unavailable)
             }
         }
     }

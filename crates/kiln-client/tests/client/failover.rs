@@ -191,3 +191,37 @@ fn adoption_request_in_a_backlog_is_ignored() {
         assert_eq!(harness.client.poll_event(harness.now).is_some(), expected);
     }
 }
+
+#[test]
+fn recurring_delays_lengthen_the_timeout_only_while_they_last() {
+    let mut harness = Harness::new(3, 10);
+    let calls = harness.open_calls(1);
+    let mut stall_controller = |index: usize, stalled_frame_count, running_frame_count| {
+        harness.controllers[index].is_delayed = true;
+        harness.send_audio(&calls, stalled_frame_count);
+        harness.controllers[index].is_delayed = false;
+        harness.send_audio(&calls, running_frame_count);
+        harness.client.metrics().failover_count
+    };
+    for index in 0..3 {
+        stall_controller(index, 5, 10);
+    }
+    assert_eq!(stall_controller(0, 20, 200), 0);
+    // One long fault is not a recurring delay.
+    stall_controller(1, 100, 5);
+    assert_eq!(stall_controller(0, 10, 0), 1);
+}
+
+#[test]
+fn stalled_call_stays_while_every_controller_is_overloaded() {
+    let mut harness = Harness::new(2, 10);
+    let calls = harness.open_calls(1);
+    for controller in &mut harness.controllers {
+        (controller.is_log_unavailable, controller.is_overloaded) = (true, true);
+    }
+    harness.send_audio(&calls, 300);
+    assert_eq!(harness.client.metrics().failover_count, 0);
+    harness.controllers[1].is_overloaded = false;
+    harness.send_audio(&calls, 1);
+    assert_eq!(harness.client.metrics().failover_count, 1);
+}

@@ -119,3 +119,25 @@ fn call_leaves_at_its_first_late_frame_if_only_its_controller_is_late() {
     }
     assert_eq!(harness.controllers[1].streams.len(), 3);
 }
+
+#[test]
+fn late_audio_moves_no_call_to_a_controller_that_was_late_or_is_overloaded() {
+    for is_overloaded in [false, true] {
+        let harness = &mut Harness::new(2, 1);
+        harness.open_calls(2);
+        harness.controllers[1].is_overloaded = is_overloaded;
+        if !is_overloaded {
+            harness.controllers[1].frames.push(AgentFrame {
+                stream: 0,
+                epoch: EPOCH,
+                index: 0,
+                stamp_us: 0,
+                audio: SILENCE,
+            });
+        }
+        for _ in 0..50 {
+            assert!(!deliver_frame(harness, EPOCH, 0, 200));
+        }
+        assert_eq!(harness.client.metrics().failover_count, 0);
+    }
+}

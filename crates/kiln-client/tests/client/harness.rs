@@ -17,6 +17,9 @@ pub struct Controller {
     pub streams: BTreeMap<u32, usize>,
     pub capacity: usize,
     pub is_silent: bool,
+    /// Handles its input but sends nothing.
+    pub is_delayed: bool,
+    pub is_overloaded: bool,
     pub is_log_unavailable: bool,
     pub rewinds: Vec<Rewind>,
     pub controls: Vec<ControllerControl>,
@@ -111,7 +114,7 @@ impl Harness {
             }
             self.now += Duration::from_millis(1);
             for (index, controller) in self.controllers.iter_mut().enumerate() {
-                if !controller.is_silent {
+                if !controller.is_silent && !controller.is_delayed {
                     self.client
                         .handle_downlink(self.now, index, &controller.take_downlink())
                         .unwrap();
@@ -226,6 +229,7 @@ impl Controller {
             controls: std::mem::take(&mut self.controls),
             acks: std::mem::take(&mut self.acks).as_bytes().to_vec().into(),
             frames: std::mem::take(&mut self.frames).as_bytes().to_vec().into(),
+            is_overloaded: Some(self.is_overloaded),
             free_call_count: Some(self.capacity.saturating_sub(self.streams.len()) as u32),
             ..Default::default()
         }

@@ -160,7 +160,7 @@ impl Controller {
         }
         let now = self.context.now;
         let mut gateways: Vec<_> = (self.clients.iter_mut().map(|(_, client)| client))
-            .filter(|client| client.is_gateway && client.is_live(now))
+            .filter(|client| client.gateway.is_some() && client.is_live(now))
             .collect();
         if let Some(position) = self
             .metrics

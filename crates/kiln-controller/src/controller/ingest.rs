@@ -109,9 +109,7 @@ impl Controller {
     ) -> Result<(), ProtocolError> {
         let uplink = Uplink::decode(payload)?;
         let frames = parse_packed::<UplinkFrame>(&uplink.frames)?;
-        if self.clients[client_index].record_uplink(self.context.now) {
-            self.leg_claims.record_connectivity_change(self.context.now);
-        }
+        self.clients[client_index].last_heard_at = self.context.now;
         for answer in uplink.leg_answers {
             self.handle_leg_answer(client_index, answer);
         }

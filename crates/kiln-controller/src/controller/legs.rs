@@ -1,14 +1,18 @@
 //! Asks every gateway before a new leg is claimed, so that the claim supersedes no unlogged frame.
+//!
+//! A controller that does not hear a gateway may itself be at fault. So it tells the gateways whom
+//! it hears, and they object if another controller hears more.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use kiln_protocol::Timestamp;
-use kiln_protocol::ingest::{LegAnswer, LegQuery};
+use kiln_protocol::ingest::{LegAnswer, LegQuery, LiveGateways, RefusalReason};
 
 use super::Controller;
 use super::ingest::build_refusal;
-use crate::clients::{CLIENT_TIMEOUT, Route};
+use crate::clients::{CLIENT_TIMEOUT, GatewayLink, Route};
 
 /// The time in which a running gateway replaces a closed connection: two reconnect intervals.
 const RECONNECT_TIMEOUT: Duration = Duration::from_millis(200);
@@ -35,7 +39,7 @@ pub(super) struct LegClaims {
 
 impl LegClaims {
     /// Records evidence that a network fault may just have ended.
-    pub fn record_connectivity_change(&mut self, now: Timestamp) {
+    fn record_connectivity_change(&mut self, now: Timestamp) {
         self.reconnect_deadline = now + RECONNECT_TIMEOUT;
     }
 
@@ -58,7 +62,10 @@ impl Controller {
     /// Queries the gateways, once the log has fixed the number of the leg that the call claims.
     pub(super) fn start_leg_query(&mut self, call_index: usize) {
         let (now, hosted) = (self.context.now, &mut self.calls[call_index]);
-        let (Some(claimant), Some(takeover)) = (hosted.route, &mut hosted.takeover) else {
+        let route = hosted
+            .route
+            .filter(|route| self.clients[route.client_index as usize].is_live(now));
+        let (Some(claimant), Some(takeover)) = (route, &mut hosted.takeover) else {
             self.remove_call(call_index);
             return;
         };
@@ -83,45 +90,99 @@ impl Controller {
             },
         };
         for (client_index, client) in &mut self.clients {
-            if client.is_gateway {
-                client.push_leg_query(claim.build_query(client_index), now);
-            }
+            client.push_leg_query(claim.build_query(client_index));
         }
         claims.pending.insert(claims.last_query_id, claim);
     }
 
-    /// Sends the pending queries to a gateway that has just connected.
-    pub(super) fn handle_gateway_connected(&mut self, client_index: usize, now: Timestamp) {
-        self.leg_claims.record_connectivity_change(now);
-        for claim in self.leg_claims.pending.values() {
-            self.clients[client_index].push_leg_query(claim.build_query(client_index), now);
-        }
+    pub(super) fn handle_gateway_disconnected(&mut self, gateway: GatewayLink) {
+        self.leg_claims.record_connectivity_change(self.context.now);
+        self.refuse_leg_claims(gateway.unanswered_query_ids, RefusalReason::Unavailable);
+        self.publish_live_gateways();
     }
 
     pub(super) fn handle_leg_answer(&mut self, client_index: usize, answer: LegAnswer) {
-        self.clients[client_index].record_leg_answer(answer.query_id, self.context.now);
-        if answer.objection.is_some()
-            && let Some(claim) = self.leg_claims.pending.remove(&answer.query_id)
-        {
-            self.release_stream(claim.call_index, build_refusal(answer.objection()));
-            self.remove_call(claim.call_index);
+        let next_id = answer.query_id.saturating_add(1);
+        if let Some(gateway) = &mut self.clients[client_index].gateway {
+            gateway.unanswered_query_ids.start = next_id;
+        }
+        if answer.objection.is_some() {
+            self.refuse_leg_claims(answer.query_id..next_id, answer.objection());
         }
     }
 
-    /// Confirms each claim that every responsive gateway has answered without an objection.
+    fn refuse_leg_claims(&mut self, query_ids: Range<u64>, reason: RefusalReason) {
+        for query_id in query_ids {
+            if let Some(claim) = self.leg_claims.pending.remove(&query_id) {
+                self.release_stream(claim.call_index, build_refusal(reason));
+                self.remove_call(claim.call_index);
+            }
+        }
+    }
+
+    fn update_live_gateways(&mut self) {
+        let now = self.context.now;
+        let (mut has_changed, mut unanswered_ranges) = (false, Vec::new());
+        for (client_index, client) in &mut self.clients {
+            let is_live = client.is_live(now);
+            let Some(gateway) = client
+                .gateway
+                .as_mut()
+                .filter(|gateway| gateway.is_listed != is_live)
+            else {
+                continue;
+            };
+            (gateway.is_listed, has_changed) = (is_live, true);
+            if is_live {
+                self.leg_claims.record_connectivity_change(now);
+                for claim in self.leg_claims.pending.values() {
+                    client.push_leg_query(claim.build_query(client_index));
+                }
+            } else {
+                unanswered_ranges.push(std::mem::take(&mut gateway.unanswered_query_ids));
+            }
+        }
+        // The other gateways answered these queries while the silent one was still listed.
+        for query_ids in unanswered_ranges {
+            self.refuse_leg_claims(query_ids, RefusalReason::Unavailable);
+        }
+        if has_changed {
+            self.publish_live_gateways();
+        }
+    }
+
+    fn iter_live_gateways(&self) -> impl Iterator<Item = &GatewayLink> {
+        self.clients
+            .iter()
+            .filter_map(|(_, client)| client.gateway.as_ref())
+            .filter(|gateway| gateway.is_listed)
+    }
+
+    fn publish_live_gateways(&mut self) {
+        let gateways = LiveGateways {
+            names: self
+                .iter_live_gateways()
+                .map(|gateway| gateway.name.clone())
+                .collect(),
+        };
+        for (_, client) in &mut self.clients {
+            client.push_live_gateways(&gateways);
+        }
+    }
+
+    /// Confirms each claim that every live gateway has answered without an objection.
     pub(super) fn advance_leg_claims(&mut self) {
+        self.update_live_gateways();
+        let first_awaited_id = self
+            .iter_live_gateways()
+            .filter_map(|gateway| gateway.unanswered_query_ids.clone().next())
+            .min()
+            .unwrap_or(u64::MAX);
         let (now, claims) = (self.context.now, &mut self.leg_claims);
         if now - std::mem::replace(&mut claims.last_advanced_at, now) >= RECONNECT_TIMEOUT {
             // This process was paused.
             claims.record_connectivity_change(now);
         }
-        if claims.pending.is_empty() {
-            return;
-        }
-        let first_awaited_id = (self.clients.iter())
-            .filter_map(|(_, client)| client.get_first_awaited_query_id(now))
-            .min()
-            .unwrap_or(u64::MAX);
         let reconnect_deadline = claims.reconnect_deadline;
         let is_due = |_: &u64, claim: &mut PendingClaim| {
             now >= claim.earliest_confirmation_at

@@ -132,14 +132,10 @@ impl Controller {
     pub fn handle_accepted(&mut self, connection: ConnectionId, hello: &Hello, now: Timestamp) {
         match Service::try_from(hello.service) {
             Ok(Service::Ingest) => {
-                let is_gateway = hello.role() == Role::Gateway;
-                let client_index = self
-                    .clients
-                    .insert(ClientConnection::new(connection, is_gateway, now));
-                self.client_indexes.insert(connection, client_index);
-                if is_gateway {
-                    self.handle_gateway_connected(client_index, now);
-                }
+                let gateway_name = (hello.role() == Role::Gateway).then(|| hello.name.clone());
+                let client = ClientConnection::new(connection, gateway_name, now);
+                self.client_indexes
+                    .insert(connection, self.clients.insert(client));
             }
             Ok(Service::Worker) => self
                 .scheduler
@@ -200,13 +196,13 @@ impl Controller {
                     return;
                 };
                 let client = self.clients.remove(client_index);
-                if client.is_gateway {
-                    self.leg_claims.record_connectivity_change(now);
-                }
                 for index in client.list_call_indexes() {
                     let hosted = &mut self.calls[index];
                     (hosted.route, hosted.detached_clock_us) = (None, client.clock_us);
                     self.handle_client_loss(index);
+                }
+                if let Some(gateway) = client.gateway {
+                    self.handle_gateway_disconnected(gateway);
                 }
             }
             Service::Worker => self.scheduler.handle_disconnected(connection, now),

@@ -13,7 +13,8 @@ use kiln_protocol::frame::{AgentFrame, CallerFrame, FrameAck, SILENCE, UplinkFra
 pub use kiln_protocol::ingest::client_control::Kind as Request;
 pub use kiln_protocol::ingest::controller_control::Kind as Response;
 use kiln_protocol::ingest::{
-    Adopt, ClientControl, Downlink, Open, Opened, RefusalReason, Refused, Released, Resume, Uplink,
+    Adopt, ClientControl, Downlink, LegAnswer, Open, Opened, RefusalReason, Refused, Released,
+    Resume, Uplink,
 };
 use kiln_protocol::node::{Hello, Member, Role, Service, Stage, WorkerLoad};
 use kiln_protocol::worker::FromWorker;
@@ -331,7 +332,23 @@ impl Cluster {
         }
         for client in 0..self.clients.len() {
             if !self.clients[client].is_paused {
-                self.send_uplink(client, Uplink::default());
+                let queries = self.clients[client]
+                    .downlinks
+                    .drain(..)
+                    .flat_map(|downlink| downlink.leg_queries);
+                let leg_answers = queries
+                    .map(|query| LegAnswer {
+                        query_id: query.query_id,
+                        objection: None,
+                    })
+                    .collect();
+                self.send_uplink(
+                    client,
+                    Uplink {
+                        leg_answers,
+                        ..Default::default()
+                    },
+                );
             }
         }
     }
@@ -355,6 +372,15 @@ impl Cluster {
 
     /// Returns the new client's index.
     pub fn connect_client(&mut self, controller_index: usize, role: Role) -> usize {
+        self.connect_named_client(controller_index, role, "")
+    }
+
+    pub fn connect_named_client(
+        &mut self,
+        controller_index: usize,
+        role: Role,
+        name: &str,
+    ) -> usize {
         let client = self.clients.len();
         let connection = add_connection(
             &mut self.connections,
@@ -366,6 +392,7 @@ impl Cluster {
         let hello = Hello {
             service: Service::Ingest.into(),
             role: role.into(),
+            name: name.to_owned(),
             ..Default::default()
         };
         self.controllers[controller_index].handle_accepted(connection, &hello, self.now);

@@ -72,7 +72,11 @@ impl Harness {
 
     fn connect_gateway(&mut self, index: usize) {
         for controller_index in 0..2 {
-            let connection = self.cluster.connect_client(controller_index, Role::Gateway);
+            let connection = self.cluster.connect_named_client(
+                controller_index,
+                Role::Gateway,
+                &index.to_string(),
+            );
             // The client sends its own heartbeats.
             self.cluster.clients[connection].is_paused = true;
             let gateway = &mut self.gateways[index];
@@ -285,7 +289,7 @@ fn simultaneous_adoptions_start_one_leg() {
 }
 
 #[test]
-fn failed_gateway_delays_a_new_leg_by_at_most_its_timeout() {
+fn failed_gateway_delays_a_new_leg_by_at_most_its_timeout_and_one_backoff() {
     type Fault = fn(&mut Harness);
     let cases: [(Fault, u64); 3] = [
         (|harness| harness.disconnect_gateway(0), 200),
@@ -301,7 +305,7 @@ fn failed_gateway_delays_a_new_leg_by_at_most_its_timeout() {
         harness.claim_leg(1, None);
         let elapsed = harness.wait_for_leg(1);
         assert!(
-            elapsed <= Duration::from_millis(timeout_ms + 50),
+            elapsed <= Duration::from_millis(timeout_ms + timeout_ms / 4 + 50),
             "{elapsed:?}"
         );
     }
@@ -329,4 +333,19 @@ fn call_of_a_gateway_that_can_send_but_not_receive_is_offered_for_adoption() {
     gateway.is_receiving_blocked = true;
     harness.run_for(2000);
     assert_eq!(harness.cluster.sum_counter("adoption_requests"), 1);
+}
+
+#[test]
+fn controller_that_alone_has_lost_the_gateway_grants_no_leg() {
+    for controller_index in 0..2 {
+        let mut harness = Harness::start();
+        let connection = harness.gateways[0].connections.remove(controller_index);
+        harness.cluster.disconnect_client(connection);
+        harness.gateways[0]
+            .client
+            .handle_disconnected(harness.cluster.now, connection);
+        harness.claim_leg(1, None);
+        harness.run_for(3000);
+        assert_eq!(harness.gateways[1].leg, None);
+    }
 }

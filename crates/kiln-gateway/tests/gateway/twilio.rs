@@ -385,3 +385,21 @@ fn redirect_after_an_apology_continues_the_call_once_the_retained_frames_are_log
     stream.send_audio(0, &[3; 160]);
     cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (0, 2), (1, 3)]);
 }
+
+#[test]
+fn apology_waits_for_a_pause_after_a_key_press() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let twilio = Twilio::default();
+    let twiml = twilio.post_form(&gateway, "/twilio/voice", VOICE_FORM);
+    let mut stream = twilio.open_stream(&gateway, &twiml).unwrap();
+    let pressed_at = std::time::Instant::now();
+    stream.send_json(json!({"event": "dtmf", "dtmf": {"digit": "5"}}));
+    stream.send_audio(0, &[0xFF; 160]);
+    cluster.wait_for_controller(|state| state.frames.len() == 1);
+    cluster
+        .lock_controller()
+        .send_control(Kind::Released(Released { is_closed: true }));
+    assert!(stream.receive_audio().is_some());
+    assert!(pressed_at.elapsed().as_secs() >= 4);
+}

@@ -5,15 +5,13 @@ use std::time::Duration;
 use kiln_bench::transport::ingest::{ClientHost, IngestTransport};
 use kiln_bench::{Generator, GeneratorOutput, GeneratorSettings, Schedule, Shard};
 use kiln_client::{Client, ClientSettings};
-use kiln_protocol::ingest::Downlink;
-use kiln_protocol::node::Service;
-use kiln_protocol::{ConnectionId, Lane, Message, Timestamp, ZONE_COUNT};
+use kiln_protocol::{ConnectionId, Timestamp};
 use rand::Rng;
 
-use super::dialer::Dialer;
+use super::ingest::IngestConnections;
 use super::{Context, Process};
-use crate::network::{Input, Segment};
-use crate::{Coverage, NodeKind};
+use crate::Coverage;
+use crate::network::Input;
 
 /// When the workload starts. By then the controllers have usually synthesized their prompts.
 pub(crate) const CALLER_START_TIME: Duration = Duration::from_millis(1500);
@@ -38,7 +36,7 @@ impl ClientHost for SimulatedHost {
 pub(super) struct ClientProcess {
     generator: Generator,
     transport: IngestTransport<SimulatedHost>,
-    dialer: Dialer,
+    connections: IngestConnections,
 }
 
 impl ClientProcess {
@@ -59,39 +57,15 @@ impl ClientProcess {
                 client,
                 now: context.now,
             }),
-            dialer: Dialer::new(Service::Ingest, (0..ZONE_COUNT).map(NodeKind::Controller)),
+            connections: IngestConnections::new(),
         }
     }
 }
 
 impl Process for ClientProcess {
-    fn handle_input(
-        &mut self,
-        context: &mut Context,
-        Input {
-            connection,
-            segment,
-            ..
-        }: Input,
-    ) {
-        let (client, now) = (&mut self.transport.host.client, context.now);
-        match segment {
-            Segment::Open(_) => unreachable!("no node dials the client"),
-            Segment::Established => {
-                client.handle_connected(now, connection, self.dialer.get_zone(connection))
-            }
-            Segment::Message(payload) => {
-                let downlink =
-                    Downlink::decode(payload).expect("a controller sends valid protobuf");
-                if let Err(error) = client.handle_downlink(now, connection, &downlink) {
-                    context.report_protocol_error(error);
-                }
-            }
-            Segment::Close => {
-                self.dialer.handle_disconnected(context, connection);
-                client.handle_disconnected(now, connection);
-            }
-        }
+    fn handle_input(&mut self, context: &mut Context, input: Input) {
+        self.connections
+            .handle_input(context, &mut self.transport.host.client, input);
     }
 
     fn run_iteration(&mut self, context: &mut Context) -> Option<Timestamp> {
@@ -104,13 +78,9 @@ impl Process for ClientProcess {
             }
         }
         let client = &mut self.transport.host.client;
-        while let Some((connection, uplink)) = client.poll_uplink(context.now) {
-            context.send_message(connection, Lane::Bulk, uplink.encode_to_vec());
-        }
         Some(
-            self.dialer
-                .dial_nodes(context)
-                .min(client.poll_timeout())
+            self.connections
+                .flush_uplinks(context, client)
                 .min(self.generator.get_deadline()),
         )
     }

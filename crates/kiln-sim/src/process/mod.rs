@@ -4,6 +4,8 @@ mod claims;
 mod client;
 mod controller;
 mod dialer;
+mod gateway;
+mod ingest;
 mod replica;
 mod tool;
 mod worker;
@@ -14,6 +16,7 @@ use kiln_protocol::node::{Service, Stage};
 use kiln_protocol::{ConnectionId, Lane, Timestamp};
 
 pub(crate) use self::client::CALLER_START_TIME;
+pub(crate) use self::gateway::Carrier;
 use crate::environment::Environment;
 use crate::network::{Input, Network};
 use crate::{Coverage, NodeKind};
@@ -89,6 +92,7 @@ impl Context<'_, '_> {
 pub(crate) fn start_process(context: &mut Context) -> Box<dyn Process> {
     match context.node {
         NodeKind::Client => Box::new(client::ClientProcess::new(context)),
+        NodeKind::Gateway(_) => Box::new(gateway::GatewayProcess::new(context)),
         NodeKind::Claims => Box::new(claims::ClaimsProcess::new(context)),
         NodeKind::Controller(_) => Box::new(controller::ControllerProcess::new(context)),
         NodeKind::Log(zone) => Box::new(replica::ReplicaProcess::new(context, zone)),
