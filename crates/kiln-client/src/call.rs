@@ -36,7 +36,7 @@ pub(crate) enum State {
 pub(crate) enum Identity {
     /// Not yet admitted.
     New {
-        request: Box<Open>,
+        caller_number: String,
         zone: u32,
     },
     Admitted(CallCredentials),
@@ -146,7 +146,9 @@ impl Call {
     /// Builds the open or the resume for the next attempt.
     pub fn build_request(&mut self) -> client_control::Kind {
         match &self.identity {
-            Identity::New { request, .. } => client_control::Kind::Open(Open::clone(request)),
+            Identity::New { caller_number, .. } => client_control::Kind::Open(Open {
+                caller_number: caller_number.clone(),
+            }),
             Identity::Admitted(credentials) => {
                 self.resume_counter += 1;
                 client_control::Kind::Resume(Resume {

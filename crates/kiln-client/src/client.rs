@@ -9,16 +9,15 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use kiln_protocol::frame::{AgentFrame, CallerFrame, SILENCE};
-use kiln_protocol::ingest::{Close, Open, TransferFailed, Uplink, client_control};
+use kiln_protocol::ingest::{Close, TransferFailed, Uplink, client_control};
 use kiln_protocol::record::CloseReason;
-use kiln_protocol::{Audio, CallId, Timestamp, prefetch_bytes};
+use kiln_protocol::{Audio, CallId, DelayEstimator, Timestamp, prefetch_bytes};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use slab::Slab;
 
 use crate::call::{Call, Identity, Route, State};
 use crate::connection::Connection;
-use crate::delay::DelayEstimator;
 use crate::{
     CallCredentials, CallHandle, CallOutcome, ClientEvent, ClientMetrics, ClientSettings,
     RESUME_TIMEOUT,
@@ -82,17 +81,14 @@ impl<Id: Copy + Eq> Client<Id> {
 
     /// Opens a call, on a controller in `zone` if one has room. `Opened` or `Ended` follows.
     pub fn open_call(&mut self, now: Timestamp, caller_number: &str, zone: u32) -> CallHandle {
-        let request = Open {
-            caller_number: caller_number.to_owned(),
-            carrier_state: None,
-        };
-        self.open_call_with(now, request, zone)
-    }
-
-    /// Like [`Self::open_call`], with every field of the `request`.
-    pub fn open_call_with(&mut self, now: Timestamp, request: Open, zone: u32) -> CallHandle {
-        let request = Box::new(request);
-        let handle = self.insert_call(now, Identity::New { request, zone });
+        let caller_number = caller_number.to_owned();
+        let handle = self.insert_call(
+            now,
+            Identity::New {
+                caller_number,
+                zone,
+            },
+        );
         self.start_attempt(now, handle);
         handle
     }

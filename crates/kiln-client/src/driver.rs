@@ -11,6 +11,7 @@ use kiln_protocol::{Message, Timestamp};
 
 use crate::{Client, ClientSettings};
 
+/// The shortest time between two attempts. An older connection is replaced at once.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 
 struct Controller {
@@ -90,6 +91,7 @@ impl ClientDriver {
         for (address, controller) in &mut self.controllers {
             if controller.connection.is_none() && controller.reconnect_at <= now {
                 controller.connection = Some(node.connect(address, Service::Ingest));
+                controller.reconnect_at = now + RECONNECT_INTERVAL;
             }
         }
         while let Some((connection, uplink)) = self.client.poll_uplink(now) {
@@ -130,7 +132,6 @@ impl ClientDriver {
     fn handle_disconnected(&mut self, now: Timestamp, connection: ConnectionId) {
         if let Some(controller) = self.find_controller(connection) {
             controller.connection = None;
-            controller.reconnect_at = now + RECONNECT_INTERVAL;
         }
         self.client.handle_disconnected(now, connection);
     }

@@ -47,6 +47,8 @@ pub enum ClientEvent {
         leg: u16,
         carrier_state: Bytes,
     },
+    /// A carrier state is durable, so another gateway could adopt the call. The event can repeat.
+    Adoptable { call: CallHandle },
     /// The call failed over to the controller that owns `term`.
     Resumed { call: CallHandle, term: u32 },
     /// The first `frame_count` frames of the leg are durable.
@@ -88,6 +90,7 @@ impl ClientEvent {
         match self {
             Self::Opened { call, .. }
             | Self::Adopted { call, .. }
+            | Self::Adoptable { call }
             | Self::Resumed { call, .. }
             | Self::Acknowledged { call, .. }
             | Self::AgentFrame { call, .. }

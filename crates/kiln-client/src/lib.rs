@@ -8,7 +8,6 @@
 mod call;
 mod client;
 mod connection;
-mod delay;
 mod driver;
 mod event;
 mod fence;

@@ -8,7 +8,7 @@ use kiln_protocol::frame::{AgentFrame, FrameAck};
 use kiln_protocol::ingest::{
     Adopt, ControllerControl, Downlink, LegQuery, LiveGateways, controller_control,
 };
-use kiln_protocol::{ConnectionId, Lane, Timestamp};
+use kiln_protocol::{ConnectionId, DelayEstimator, Lane, Timestamp};
 use zerocopy::IntoBytes;
 
 use crate::error::ProtocolError;
@@ -21,6 +21,12 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 const ACK_LINGER: Duration = Duration::from_millis(4);
 /// A client that has sent nothing for this long is presumed to have failed.
 pub(crate) const CLIENT_TIMEOUT: Duration = Duration::from_millis(500);
+/// An idle client's heartbeat interval, with a margin.
+const NOMINAL_UPLINK_INTERVAL: Duration = Duration::from_millis(120);
+/// A gateway that is wrongly presumed failed loses frames. So the timeout grows by this multiple of
+/// any recent excess over that interval, which includes this controller's own stalls.
+const DELAY_MARGIN_FACTOR: u32 = 12;
+const MAX_CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A call's stream on an ingest connection.
 #[derive(Clone, Copy)]
@@ -44,7 +50,9 @@ pub(crate) struct ClientConnection {
     pub gateway: Option<GatewayLink>,
     /// The clock of the latest uplink.
     pub clock_us: u64,
-    pub last_heard_at: Timestamp,
+    last_heard_at: Timestamp,
+    live_until: Timestamp,
+    delay_estimator: DelayEstimator,
     /// The call index of each stream.
     streams: Vec<Option<u32>>,
     controls: Vec<ControllerControl>,
@@ -66,6 +74,8 @@ impl ClientConnection {
             }),
             clock_us: 0,
             last_heard_at: now,
+            live_until: now + CLIENT_TIMEOUT,
+            delay_estimator: DelayEstimator::default(),
             streams: Vec::new(),
             controls: Vec::new(),
             adoptions: Vec::new(),
@@ -78,7 +88,18 @@ impl ClientConnection {
     }
 
     pub fn is_live(&self, now: Timestamp) -> bool {
-        now - self.last_heard_at < CLIENT_TIMEOUT
+        now < self.live_until
+    }
+
+    pub fn record_uplink(&mut self, now: Timestamp) {
+        let interval = now - std::mem::replace(&mut self.last_heard_at, now);
+        self.delay_estimator.record_interval(now, interval);
+        let delay = self
+            .delay_estimator
+            .estimate_interval(1)
+            .saturating_sub(NOMINAL_UPLINK_INTERVAL);
+        self.live_until =
+            now + MAX_CLIENT_TIMEOUT.min(CLIENT_TIMEOUT + delay * DELAY_MARGIN_FACTOR);
     }
 
     #[inline]

@@ -189,7 +189,12 @@ impl Call {
             ClientEvent::Opened { credentials, .. } => {
                 context.metrics.admitted_count += 1;
                 self.credentials = Some(credentials);
-                self.notify_started(now, 0, Bytes::new());
+                if self.carrier_state.is_empty() {
+                    self.notify_started(now, 0, Bytes::new());
+                }
+            }
+            ClientEvent::Adoptable { .. } if !self.has_started => {
+                self.notify_started(now, 0, Bytes::new())
             }
             ClientEvent::Adopted {
                 leg, carrier_state, ..
@@ -208,6 +213,7 @@ impl Call {
             ClientEvent::LegRequested { .. } => self.yield_leg_if_idle(now, context),
             ClientEvent::Ended { outcome, .. } => self.handle_ended(now, context, outcome),
             ClientEvent::EndRequested { .. }
+            | ClientEvent::Adoptable { .. }
             | ClientEvent::Resumed { .. }
             | ClientEvent::AdoptionRequested { .. } => {}
         }

@@ -246,18 +246,18 @@ impl Gateway {
         source: CallSource,
         events: mpsc::Sender<LegEvent>,
     ) {
-        let (handle, credentials) = match source {
-            CallSource::New(_)
+        let (handle, credentials) = match &source {
+            CallSource::New { .. }
                 if self.node.is_draining() || !self.admission.admit_call(now, self.calls.len()) =>
             {
                 self.context.metrics.refused_count += 1;
                 return drop(events.try_send(LegEvent::Ended(LegOutcome::GatewayFull)));
             }
-            CallSource::New(request) => (
+            CallSource::New { caller_number, .. } => (
                 self.context
                     .driver
                     .client
-                    .open_call_with(now, request, self.node.member().zone),
+                    .open_call(now, caller_number, self.node.member().zone),
                 None,
             ),
             CallSource::Handover(credentials) => (
@@ -265,14 +265,14 @@ impl Gateway {
                     .driver
                     .client
                     .prepare_adoption(now, credentials.clone()),
-                Some(credentials),
+                Some(credentials.clone()),
             ),
             CallSource::Adopted(credentials) => (
                 self.context
                     .driver
                     .client
                     .adopt_call(now, credentials.clone()),
-                Some(credentials),
+                Some(credentials.clone()),
             ),
         };
         let index = self
@@ -284,6 +284,13 @@ impl Gateway {
             .resize(self.indexes_by_handle.len().max(handle.index() + 1), 0);
         self.indexes_by_handle[handle.index()] = index;
         self.indexes_by_leg.insert(leg_id, index);
+        if let CallSource::New {
+            carrier_state: Some(state),
+            ..
+        } = source
+        {
+            self.calls[index].handle_command(now, &mut self.context, Command::SaveState(state));
+        }
     }
 
     fn configure_rtp(

@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use bytes::Bytes;
 use kiln_client::CallCredentials;
 use kiln_net::NodeHandle;
-use kiln_protocol::ingest::Open;
 use kiln_protocol::record::CloseReason;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
@@ -45,7 +44,12 @@ impl CarrierState {
 }
 
 pub(crate) enum CallSource {
-    New(Open),
+    /// The call starts once `carrier_state` is durable. That is logged only after the admission,
+    /// because an open that was retried leaves a second call, which must not be adopted.
+    New {
+        caller_number: String,
+        carrier_state: Option<Bytes>,
+    },
     Adopted(CallCredentials),
     /// A SIP call of another gateway. Its audio is retained, and it is adopted at `ClaimLeg`.
     Handover(CallCredentials),

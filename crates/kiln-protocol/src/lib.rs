@@ -4,6 +4,7 @@
 //! of the fixed-size structs in [`frame`].
 
 mod connection;
+mod delay;
 pub mod frame;
 mod histogram;
 mod ids;
@@ -12,6 +13,7 @@ mod prefetch;
 mod time;
 
 pub use connection::{ConnectionId, Lane};
+pub use delay::DelayEstimator;
 pub use frame::{Audio, FRAME_BYTES, FRAME_DURATION};
 pub use ids::{CallId, Epoch, ParseCallIdError};
 pub use prefetch::prefetch_bytes;

@@ -196,6 +196,7 @@ impl<Id: Copy + Eq> Client<Id> {
             (Kind::Resumed(resumed), State::Requested(route)) => {
                 self.handle_resumed(now, handle, route, resumed)
             }
+            (Kind::Adoptable(_), _) => self.push_event(ClientEvent::Adoptable { call: handle }),
             (Kind::Refused(refused), _) => self.handle_refusal(now, handle, refused.reason()),
             (Kind::Released(released), _) if released.is_closed => {
                 call.state = State::Backoff { retry_at: now };

@@ -27,6 +27,8 @@ const MAX_MOVE_RATE: f64 = 0.5;
 const NOMINAL_MESSAGE_INTERVAL: Duration = Duration::from_millis(40);
 /// The timeout of a silent controller grows by this multiple of any recurring excess over that.
 const DELAY_MARGIN_FACTOR: u32 = 8;
+/// A delay must recur this often, so that one fault does not slow the next failover.
+const MIN_DELAY_OCCURRENCE_COUNT: usize = 3;
 /// A takeover cannot help if the log is slow, so only one stalled call in this interval leaves a
 /// live controller, as a trial. Each trial that succeeds quickly lets more calls follow.
 const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -83,7 +85,7 @@ impl<Id: Copy + Eq> Client<Id> {
             .collect();
         let delay = self
             .delay_estimator
-            .estimate_interval()
+            .estimate_interval(MIN_DELAY_OCCURRENCE_COUNT)
             .saturating_sub(NOMINAL_MESSAGE_INTERVAL);
         let silence_timeout = (shortest_timeout + delay * DELAY_MARGIN_FACTOR)
             .min(self.settings.live_controller_timeout);

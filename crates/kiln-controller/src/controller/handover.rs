@@ -13,6 +13,9 @@ use crate::clients::CLIENT_TIMEOUT;
 
 /// Interval between scans for calls to move.
 pub(super) const SCAN_INTERVAL: Duration = Duration::from_millis(100);
+/// A gateway that has only lost its connection usually resumes the call in this time, which fences
+/// the append that precedes an adoption request.
+const ADOPTION_DELAY: Duration = Duration::from_millis(25);
 const ADOPTION_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A drain takes at least this many scans, so that its takeovers delay no other call.
 const MIN_DRAIN_SCAN_COUNT: usize = 20;
@@ -115,24 +118,24 @@ impl Controller {
 
     /// Handles a call whose client has disconnected or is silent.
     pub(super) fn handle_client_loss(&mut self, index: usize) {
-        // Only a new leg that is not granted is dropped. Any other takeover continues, because the
+        // Only an unconfirmed claim of a leg is dropped. Any other takeover continues, because the
         // replicas take seconds to report a call that a live controller has removed.
-        if (self.calls[index].takeover.as_ref()).is_some_and(|takeover| {
-            takeover.is_replacement && !self.writer.has_fenced(self.calls[index].handle)
-        }) {
+        if (self.calls[index].takeover.as_ref())
+            .is_some_and(|takeover| self.leg_claims.is_pending(takeover.leg_query_id))
+        {
             self.remove_call(index);
         } else {
             self.schedule_adoption(index);
         }
     }
 
-    /// The first request waits for one scan: a gateway that has only lost its connection resumes
-    /// the call in that time, which fences the append that precedes the request.
     pub(super) fn schedule_adoption(&mut self, index: usize) {
         if self.needs_adoption(&self.calls[index]) {
-            self.adoption_deadlines
+            let deadline = *self
+                .adoption_deadlines
                 .entry(index)
-                .or_insert(self.context.now + SCAN_INTERVAL);
+                .or_insert(self.context.now + ADOPTION_DELAY);
+            self.next_scan_at = self.next_scan_at.min(deadline);
         }
     }
 

@@ -4,7 +4,7 @@ use kiln_call::{Call, Context, Output};
 use kiln_log::{AppendError, Flush, LogLength};
 use kiln_protocol::frame::FrameAck;
 use kiln_protocol::ingest::controller_control::Kind as Control;
-use kiln_protocol::ingest::{EndCall, Opened, Released};
+use kiln_protocol::ingest::{Adoptable, EndCall, Opened, Released};
 use kiln_protocol::record::{EpochCause, Record, record};
 use kiln_protocol::worker::StreamAudio;
 use kiln_protocol::{Message, Timestamp};
@@ -268,6 +268,9 @@ impl Controller {
                         ..Default::default()
                     };
                     self.send_control(index, Control::Opened(opened));
+                }
+                Continuation::ConfirmAdoptable => {
+                    self.send_control(index, Control::Adoptable(Adoptable {}))
                 }
                 Continuation::Redeem(receipt) => {
                     self.drive_call(index, |call, context| call.handle_durable(receipt, context))?

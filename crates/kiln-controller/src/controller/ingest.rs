@@ -109,7 +109,7 @@ impl Controller {
     ) -> Result<(), ProtocolError> {
         let uplink = Uplink::decode(payload)?;
         let frames = parse_packed::<UplinkFrame>(&uplink.frames)?;
-        self.clients[client_index].last_heard_at = self.context.now;
+        self.clients[client_index].record_uplink(self.context.now);
         for answer in uplink.leg_answers {
             self.handle_leg_answer(client_index, answer);
         }
@@ -180,11 +180,6 @@ impl Controller {
                     open.caller_number.len(),
                     MAX_CALLER_NUMBER_BYTES,
                 )?;
-                check_length(
-                    "carrier_state",
-                    open.carrier_state().len(),
-                    MAX_CARRIER_STATE_BYTES,
-                )?;
                 _ = self.open_call(route, open);
             }
             (Kind::Resume(resume), _) => {
@@ -216,8 +211,13 @@ impl Controller {
             (Kind::CarrierState(state), Some(index)) => {
                 check_length("carrier_state", state.len(), MAX_CARRIER_STATE_BYTES)?;
                 // A slice would keep the receive buffer allocated for the whole call.
-                self.calls[index].carrier_state = Some(Bytes::copy_from_slice(&state));
-                _ = self.append_carrier_state(index, None);
+                let previous_state = self.calls[index]
+                    .carrier_state
+                    .replace(Bytes::copy_from_slice(&state));
+                let continuation = previous_state
+                    .is_none()
+                    .then_some(Continuation::ConfirmAdoptable);
+                _ = self.append_carrier_state(index, continuation);
             }
         }
         Ok(())
@@ -258,14 +258,8 @@ impl Controller {
         self.append_host_record(
             index,
             record::Kind::CallOpened(call_opened),
-            open.carrier_state
-                .is_none()
-                .then_some(Continuation::ConfirmOpen),
+            Some(Continuation::ConfirmOpen),
         )?;
-        if let Some(state) = &open.carrier_state {
-            self.calls[index].carrier_state = Some(Bytes::copy_from_slice(state));
-            self.append_carrier_state(index, Some(Continuation::ConfirmOpen))?;
-        }
         self.append_term_start(index, opened.term)?;
         self.calls[index].accepts_frames = true;
         self.calls[index].call = Some(Box::new(Call::open(

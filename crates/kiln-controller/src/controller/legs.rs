@@ -14,7 +14,9 @@ use super::Controller;
 use super::ingest::build_refusal;
 use crate::clients::{CLIENT_TIMEOUT, GatewayLink, Route};
 
-/// The time in which a running gateway replaces a closed connection: two reconnect intervals.
+/// The time in which a running gateway replaces a connection that was reset.
+const REDIAL_TIMEOUT: Duration = Duration::from_millis(50);
+/// The time in which every gateway connects after a fault: two reconnect intervals.
 const RECONNECT_TIMEOUT: Duration = Duration::from_millis(200);
 
 struct PendingClaim {
@@ -41,6 +43,10 @@ impl LegClaims {
     /// Records evidence that a network fault may just have ended.
     fn record_connectivity_change(&mut self, now: Timestamp) {
         self.reconnect_deadline = now + RECONNECT_TIMEOUT;
+    }
+
+    pub fn is_pending(&self, query_id: u64) -> bool {
+        self.pending.contains_key(&query_id)
     }
 
     pub fn remove_claim(&mut self, query_id: u64) {
@@ -96,7 +102,8 @@ impl Controller {
     }
 
     pub(super) fn handle_gateway_disconnected(&mut self, gateway: GatewayLink) {
-        self.leg_claims.record_connectivity_change(self.context.now);
+        let deadline = &mut self.leg_claims.reconnect_deadline;
+        *deadline = (self.context.now + REDIAL_TIMEOUT).max(*deadline);
         self.refuse_leg_claims(gateway.unanswered_query_ids, RefusalReason::Unavailable);
         self.publish_live_gateways();
     }

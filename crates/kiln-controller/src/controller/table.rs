@@ -18,6 +18,8 @@ use crate::clients::Route;
 pub(super) enum Continuation {
     /// Answer the client's `Open`.
     ConfirmOpen,
+    /// Tell the gateway that it may answer the carrier.
+    ConfirmAdoptable,
     /// Pass the receipt to the call.
     Redeem(Receipt),
     /// Ask another gateway to adopt the call, which this controller evidently still owns.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kiln_call::{Call, RestoredLog};
 use kiln_log::{Claim, LogLength, LoggedRecord, TakeoverError};
 use kiln_protocol::frame::{CallerFrame, parse_packed};
-use kiln_protocol::ingest::{Adopt, RefusalReason, Resume, Resumed, controller_control};
+use kiln_protocol::ingest::{Adopt, Adoptable, RefusalReason, Resume, Resumed, controller_control};
 use kiln_protocol::record::{LegStarted, PlayoutPosition, Record, record::Kind};
 use kiln_protocol::{CallId, FRAME_DURATION, Message, Timestamp};
 
@@ -32,7 +32,7 @@ pub(super) struct Takeover {
     /// The resuming client's position; `None` for an orphan.
     played: Option<PlayoutPosition>,
     /// The client is a replacement gateway, which needs the carrier state.
-    pub is_replacement: bool,
+    is_replacement: bool,
     /// Present while the call is in `restoration_queue`.
     adopted_log: Option<AdoptedLog>,
     term: u32,
@@ -232,6 +232,9 @@ impl Controller {
         } else {
             self.calls[index].accepts_frames = true;
             self.send_control(index, controller_control::Kind::Resumed(resumed));
+            if self.calls[index].carrier_state.is_some() && !takeover.is_replacement {
+                self.send_control(index, controller_control::Kind::Adoptable(Adoptable {}));
+            }
         }
         if starts_leg {
             // An estimate from wall clocks; the call treats every change of leg as a gap.

@@ -10,7 +10,7 @@ fn start_carrier_call() -> (Cluster, usize, Opened) {
     let mut cluster = Cluster::start(10);
     let gateway = cluster.connect_client(0, Role::Gateway);
     let call = cluster.open_call(gateway, 0);
-    cluster.send_request(gateway, 0, Request::CarrierState(DIALOG_STATE.into()));
+    cluster.run_request(gateway, 0, Request::CarrierState(DIALOG_STATE.into()));
     cluster.advance_time(200);
     (cluster, gateway, call)
 }
@@ -79,16 +79,19 @@ fn adoption_is_prompt_when_the_gateway_fails_during_its_resume() {
 }
 
 #[test]
-fn carrier_state_of_an_open_is_durable_before_the_reply() {
+fn carrier_state_is_durable_before_the_call_is_reported_adoptable() {
     let mut cluster = Cluster::start(10);
     let [gateway, spare] = [0, 1].map(|index| cluster.connect_client(index, Role::Gateway));
-    let open = Open {
-        carrier_state: Some(DIALOG_STATE.into()),
-        ..Default::default()
-    };
-    let Response::Opened(call) = cluster.run_request(gateway, 0, Request::Open(open)) else {
-        panic!("expected Opened");
-    };
+    let call = cluster.open_call(gateway, 0);
+    cluster.stalled_disk_count = 2;
+    cluster.send_request(gateway, 0, Request::CarrierState(DIALOG_STATE.into()));
+    cluster.advance_time(200);
+    assert_eq!(cluster.clients[gateway].responses, []);
+    cluster.stalled_disk_count = 0;
+    assert!(matches!(
+        cluster.receive_response(gateway, 0),
+        Response::Adoptable(_)
+    ));
     cluster.send_request(gateway, 0, Request::Detach(Detach::default()));
     let response = cluster.run_request(spare, 0, build_resume(&call, None, 1));
     assert!(
@@ -140,4 +143,20 @@ fn drain_refuses_new_work_and_releases_every_call_for_a_resume() {
         ));
     }
     assert!(cluster.controllers[0].is_drained());
+}
+
+#[test]
+fn gateway_that_has_been_slow_gets_a_longer_timeout() {
+    let (mut cluster, gateway, _) = start_carrier_call();
+    cluster.connect_client(0, Role::Gateway);
+    let mut pause_gateway = |pause_ms, running_ms| {
+        for (is_paused, duration_ms) in [(true, pause_ms), (false, running_ms)] {
+            cluster.clients[gateway].is_paused = is_paused;
+            cluster.advance_time(duration_ms);
+        }
+        cluster.sum_counter("adoption_requests")
+    };
+    pause_gateway(300, 10);
+    assert_eq!(pause_gateway(1500, 3500), 0);
+    assert_eq!(pause_gateway(800, 0), 1);
 }

@@ -226,7 +226,7 @@ fn adoption_is_refused_while_the_gateway_is_running() {
         harness.claim_leg(1, Some(0));
         if resets_connections {
             harness.disconnect_gateway(0);
-            harness.run_for(120);
+            harness.run_for(32);
             harness.connect_gateway(0);
         }
         harness.run_for(1000);
@@ -292,7 +292,7 @@ fn simultaneous_adoptions_start_one_leg() {
 fn failed_gateway_delays_a_new_leg_by_at_most_its_timeout_and_one_backoff() {
     type Fault = fn(&mut Harness);
     let cases: [(Fault, u64); 3] = [
-        (|harness| harness.disconnect_gateway(0), 200),
+        (|harness| harness.disconnect_gateway(0), 50),
         (|harness| harness.gateways[0].is_sending_blocked = true, 500),
         (
             |harness| harness.gateways[0].is_receiving_blocked = true,

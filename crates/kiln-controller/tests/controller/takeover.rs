@@ -176,8 +176,12 @@ fn pending_takeover_of_a_lost_client_does_not_supersede_the_live_leg() {
 #[test]
 fn pending_takeover_of_a_silent_client_is_abandoned() {
     let (mut cluster, [_, second], call) = start_call();
-    cluster.stalled_disk_count = 3;
     cluster.send_request(second, 0, build_resume(&call, None, 1));
     cluster.clients[second].is_paused = true;
+    // A gateway that is live but does not answer keeps the claim pending.
+    let gateway = cluster.connect_client(1, Role::Gateway);
+    cluster.clients[gateway].is_paused = true;
+    cluster.advance_time(300);
+    cluster.send_uplink(gateway, Default::default());
     assert_eq!(cluster.receive_response(second, 0), build_release(false));
 }

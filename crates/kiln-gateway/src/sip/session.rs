@@ -9,7 +9,6 @@ mod transfer;
 use std::sync::Arc;
 
 use kiln_protocol::CallId;
-use kiln_protocol::ingest::Open;
 use kiln_protocol::record::CloseReason;
 use rsipstack::sip::{Header, Method, Request, Response, SipMessage, StatusCode, StatusCodeKind};
 use rsipstack::transaction::Transaction;
@@ -101,11 +100,11 @@ pub(super) async fn answer_call(server: Arc<SipServer>, mut transaction: Box<Tra
     answered_state
         .negotiation
         .build_description((server.transport.public_ip, 0).into(), false);
-    let request = Open {
+    let source = CallSource::New {
         caller_number,
         carrier_state: Some(CarrierState::Sip(answered_state).encode()),
     };
-    let mut leg = server.link.start_leg(CallSource::New(request)).await;
+    let mut leg = server.link.start_leg(source).await;
     let admission = tokio::select! {
         biased;
         _ = wait_for_request(&mut transaction, Method::Cancel) => None,

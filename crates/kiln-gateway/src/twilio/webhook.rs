@@ -7,7 +7,6 @@ use aws_lc_rs::constant_time::verify_slices_are_equal;
 use hyper::StatusCode;
 use kiln_client::CallCredentials;
 use kiln_protocol::CallId;
-use kiln_protocol::ingest::Open;
 use kiln_protocol::record::CloseReason;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -236,11 +235,9 @@ impl Webhooks {
 }
 
 fn build_new_source(caller_number: &str) -> Option<CallSource> {
-    (caller_number.len() <= MAX_CALLER_NUMBER_LENGTH).then(|| {
-        CallSource::New(Open {
-            caller_number: caller_number.to_owned(),
-            carrier_state: None,
-        })
+    (caller_number.len() <= MAX_CALLER_NUMBER_LENGTH).then(|| CallSource::New {
+        caller_number: caller_number.to_owned(),
+        carrier_state: None,
     })
 }
 

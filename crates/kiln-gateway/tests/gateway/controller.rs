@@ -239,7 +239,10 @@ impl ControllerState {
                 self.release_owner(true);
             }
             Request::Detach(_) => self.release_owner(false),
-            Request::CarrierState(state) => self.carrier_state = state,
+            Request::CarrierState(state) => {
+                self.carrier_state = state;
+                self.send_control(Reply::Adoptable(Adoptable {}));
+            }
             Request::TransferFailed(_) => self.transfer_failure_count += 1,
             Request::Rewind(_) => {}
         }

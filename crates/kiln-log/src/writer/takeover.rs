@@ -181,11 +181,6 @@ impl Writer {
         }
     }
 
-    /// Returns whether a quorum has granted the term of a takeover, which excludes the old owner.
-    pub fn has_fenced(&self, handle: CallHandle) -> bool {
-        self.calls[handle.index()].tail.is_some()
-    }
-
     pub(super) fn handle_fence_reply(
         &mut self,
         slot: usize,

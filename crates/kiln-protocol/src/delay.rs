@@ -2,22 +2,21 @@
 
 use std::time::Duration;
 
-use kiln_protocol::Timestamp;
+use crate::Timestamp;
 
 const WINDOW_DURATION: Duration = Duration::from_millis(250);
 const WINDOW_COUNT: usize = 12;
-/// A delay is normal once this many windows had it, so one fault does not slow the next failover.
-const MIN_OCCURRENCE_COUNT: usize = 3;
 
-/// The longest intervals between a controller's messages. They include this process's own stalls.
+/// The longest intervals between a peer's messages. They include this process's own stalls.
 #[derive(Default)]
-pub(crate) struct DelayEstimator {
+pub struct DelayEstimator {
     /// The current window is first.
     window_maxima: [Duration; WINDOW_COUNT],
     window_end: Timestamp,
 }
 
 impl DelayEstimator {
+    /// Records the interval before a message that arrived at `now`.
     #[inline]
     pub fn record_interval(&mut self, now: Timestamp, interval: Duration) {
         if now >= self.window_end {
@@ -28,11 +27,11 @@ impl DelayEstimator {
         self.window_maxima[0] = self.window_maxima[0].max(interval);
     }
 
-    /// Returns the longest interval that has recurred.
-    pub fn estimate_interval(&self) -> Duration {
+    /// Returns the longest interval that occurred in `occurrence_count` of the 12 latest windows.
+    pub fn estimate_interval(&self, occurrence_count: usize) -> Duration {
         let mut maxima = self.window_maxima;
         *maxima
-            .select_nth_unstable(WINDOW_COUNT - MIN_OCCURRENCE_COUNT)
+            .select_nth_unstable(WINDOW_COUNT - occurrence_count)
             .1
     }
 }
