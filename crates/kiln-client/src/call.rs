@@ -1,6 +1,7 @@
 //! The client's state for one call.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::ingest::{Open, Resume, client_control};
@@ -12,6 +13,11 @@ use crate::{CallCredentials, ClientMetrics};
 
 /// The capacity that the retention buffer shrinks to after a backlog.
 const STEADY_FRAME_CAPACITY: usize = 16;
+
+/// No other gateway can have adopted a call this soon after its last durable frame.
+const MIN_ADOPTION_DELAY: Duration = Duration::from_millis(250);
+/// A carrier that has sent no audio for longer may be sending it to another gateway.
+const MAX_AUDIO_INTERVAL: Duration = Duration::from_millis(40);
 
 /// A stream on a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -119,6 +125,23 @@ impl Call {
             State::Backoff { .. } | State::Requested(_) => true,
             State::Ended => false,
         }
+    }
+
+    /// Returns whether a new leg may be playing audio. A controller that is cut off together with
+    /// this client would not know, and a carrier may still accept this leg's RTP.
+    #[inline]
+    pub fn may_have_moved(&self, now: Timestamp) -> bool {
+        let is_recent = |frame: &&CallerFrame| {
+            now - Timestamp::from_micros(frame.client_clock_us) <= MAX_AUDIO_INTERVAL
+        };
+        now - self.stalled_since >= MIN_ADOPTION_DELAY
+            && self.is_waiting()
+            && (self
+                .unacknowledged_frames
+                .iter()
+                .rev()
+                .take_while(is_recent))
+            .all(|frame| frame.flags & CallerFrame::SUPPRESSED != 0)
     }
 
     #[inline]

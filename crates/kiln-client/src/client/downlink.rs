@@ -121,8 +121,8 @@ impl<Id: Copy + Eq> Client<Id> {
         let call = &mut self.calls[handle.index()];
         let verdict = if call.state == State::Attached(route) && !call.is_closing {
             let age = now - Timestamp::from_micros(frame.stamp_us) + self.settings.playout_lead;
-            call.fence
-                .check_frame(frame.epoch, frame.index, age <= MAX_STAMP_AGE)
+            let is_current = age <= MAX_STAMP_AGE && !call.may_have_moved(now);
+            call.fence.check_frame(frame.epoch, frame.index, is_current)
         } else {
             Verdict::Drop
         };

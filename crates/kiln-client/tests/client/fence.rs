@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use kiln_client::ClientEvent;
 use kiln_protocol::Epoch;
-use kiln_protocol::frame::{AgentFrame, SILENCE};
+use kiln_protocol::frame::{AgentFrame, CallerFrame, SILENCE};
 use kiln_protocol::ingest::Rewind;
 use kiln_protocol::ingest::controller_control::Kind;
 
@@ -32,6 +32,30 @@ fn deliver_frame(harness: &mut Harness, epoch: Epoch, index: u32, age_ms: u64) -
         .events
         .iter()
         .any(|event| matches!(event, ClientEvent::AgentFrame { .. }))
+}
+
+#[test]
+fn playout_stops_without_acknowledgements_and_caller_audio() {
+    for (is_log_stalled, flags, expected) in [
+        (false, CallerFrame::SUPPRESSED, true),
+        (true, 0, true),
+        (true, CallerFrame::SUPPRESSED, false),
+    ] {
+        let harness = &mut Harness::new(2, 10);
+        let call = harness.open_calls(1)[0];
+        harness.controllers[0].is_log_unavailable = is_log_stalled;
+        for _ in 0..15 {
+            harness.advance_ms(20);
+            harness
+                .client
+                .send_flagged_frame(harness.now, call, &SILENCE, flags, 0);
+        }
+        assert_eq!(
+            deliver_frame(harness, EPOCH, 0, 1),
+            expected,
+            "flags {flags}"
+        );
+    }
 }
 
 #[test]
