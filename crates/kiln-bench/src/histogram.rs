@@ -39,7 +39,8 @@ impl LatencyHistogram {
         }
     }
 
-    fn record_micros(&mut self, microseconds: u64, count: u64) {
+    #[inline]
+    pub(crate) fn record_micros(&mut self, microseconds: u64, count: u64) {
         self.finite_us
             .record_n(microseconds.min(MAX_SAMPLE_US), count)
             .expect("the histogram resizes itself");

@@ -23,4 +23,4 @@ pub use findings::{
     CheckedCounts, Findings, PayoutCounts, Report, Violation, ViolationKey, Violations,
 };
 pub use logged::{LoggedCall, LoggedFrames};
-pub use observation::{CallObservation, FaultHistory, Transport, WordKind};
+pub use observation::{CallObservation, FaultHistory, FrameDigest, Transport, WordKind};

@@ -13,6 +13,18 @@ pub(crate) const MAX_FRAME_INTERVAL: Duration = Duration::from_millis(80);
 /// The resolution of stored delivery times, which lets 32 bits cover 119 hours.
 const TICK_US: u64 = 100;
 
+/// The digest of a caller frame's samples. The default is that of a frame without audio.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct FrameDigest(u32);
+
+impl FrameDigest {
+    /// `audio` is `None` if the line lost the frame.
+    #[inline]
+    pub fn new(audio: Option<&Audio>) -> Self {
+        Self(audio.map_or(NO_AUDIO, compute_digest))
+    }
+}
+
 /// How the call reaches the platform.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Transport {
@@ -119,28 +131,28 @@ impl CallObservation {
         }
     }
 
-    /// Prefetches the heap memory that the next [`Self::record_caller_frame`] uses.
+    /// Prefetches the heap memory that the next 16 frames of each direction use.
     #[inline]
-    pub fn prefetch_caller_frame(&self) {
+    pub fn prefetch_buffers(&self) {
         for values in [&self.digests, &self.delivery_ticks] {
             if let Some(last_value) = values.last() {
-                prefetch_bytes(last_value, 2 * size_of::<u32>());
+                prefetch_bytes(last_value, 17 * size_of::<u32>());
             }
         }
-    }
-
-    /// Prefetches the heap memory that the next [`Self::record_agent_frame`] uses.
-    #[inline]
-    pub fn prefetch_agent_frame(&self) {
         if let Some(run) = self.heard_runs.last() {
-            prefetch_bytes(run, size_of::<HeardRun>());
+            prefetch_bytes(run, 2 * size_of::<HeardRun>());
         }
     }
 
     /// Records the next μ-law frame as it reaches the edge. `audio` is `None` if the line lost it.
-    #[inline]
     pub fn record_caller_frame(&mut self, delivered_at: Timestamp, audio: Option<&Audio>) {
-        self.digests.push(audio.map_or(NO_AUDIO, compute_digest));
+        self.record_caller_digest(delivered_at, FrameDigest::new(audio));
+    }
+
+    /// Like [`Self::record_caller_frame`], for a frame whose samples are no longer available.
+    #[inline]
+    pub fn record_caller_digest(&mut self, delivered_at: Timestamp, digest: FrameDigest) {
+        self.digests.push(digest.0);
         let previous_ticks = self.delivery_ticks.last().copied().unwrap_or(0);
         self.delivery_ticks
             .push(self.convert_to_ticks(delivered_at).max(previous_ticks));
@@ -272,6 +284,7 @@ impl CallObservation {
         format!("{:.3} s", (time - self.started_at).as_secs_f64())
     }
 
+    #[inline]
     fn convert_to_ticks(&self, time: Timestamp) -> u32 {
         (time.as_micros().saturating_sub(self.started_at.as_micros()) / TICK_US)
             .try_into()

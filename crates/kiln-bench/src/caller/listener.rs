@@ -18,7 +18,7 @@ pub(super) struct Listener {
     text: String,
     /// The meaning of `text` when the agent last fell silent.
     reply: HeardReply,
-    last_frame: Option<HeardFrame>,
+    pub last_frame: Option<HeardFrame>,
     /// The word of `last_frame` is not in `text` yet.
     is_word_open: bool,
     /// Frames of that word that the line lost.
@@ -119,7 +119,7 @@ impl Listener {
     pub fn is_question_ending(&self) -> bool {
         self.last_frame
             .as_ref()
-            .is_some_and(|frame| frame.word.text.as_bytes().ends_with(b"?"))
+            .is_some_and(HeardFrame::ends_question)
     }
 
     pub fn get_last_audio_time(&self) -> Duration {

@@ -3,6 +3,7 @@
 mod listener;
 mod meter;
 mod persona;
+mod prediction;
 mod speaker;
 
 use std::time::Duration;
@@ -13,6 +14,7 @@ use kiln_models::script::{AgentWordFrame, ScriptFrame};
 use self::listener::Listener;
 pub(crate) use self::meter::{TurnMeasurement, TurnMeter};
 pub(crate) use self::persona::{Persona, PersonaSettings, ReplyLengths};
+pub(crate) use self::prediction::Prediction;
 pub(crate) use self::speaker::{Speaker, SpeakerFrame};
 use crate::FRAME_DURATION;
 use crate::speech::{TurnKind, Utterance, Word};
@@ -42,6 +44,10 @@ impl HeardFrame {
     fn shares_segment(&self, other: &Self) -> bool {
         let get_segment = |word: &AgentWordFrame| (word.is_fixed_prompt, word.turn, word.step);
         get_segment(&self.word) == get_segment(&other.word)
+    }
+
+    fn ends_question(&self) -> bool {
+        self.word.text.as_bytes().ends_with(b"?")
     }
 
     fn count_remaining_word_frames(&self) -> u8 {
@@ -214,26 +220,35 @@ impl<B: Behavior> Caller<B> {
             }
             return Ok(None);
         }
+        let (limit, takes_turn) = self.get_silence_limit();
+        if time.saturating_sub(self.get_silence_start()) < limit {
+            Ok(None)
+        } else if takes_turn {
+            self.start_turn(time, false).map(Some)
+        } else {
+            Err(EndReason::SilenceTimeout)
+        }
+    }
+
+    fn get_silence_start(&self) -> Duration {
         // The last agent frame plays for one frame period, and her first takes one to capture.
-        let silence = time.saturating_sub(
-            self.last_turn_end
-                .max(self.listener.get_last_audio_time() + FRAME_DURATION * 2),
-        );
+        self.last_turn_end
+            .max(self.listener.get_last_audio_time() + FRAME_DURATION * 2)
+    }
+
+    /// Returns the silence after which she acts, and whether she then takes a turn or hangs up.
+    fn get_silence_limit(&self) -> (Duration, bool) {
         if self.listener.is_reply_complete() {
             let max_delay = if self.listener.is_prompted() {
                 MAX_PROMPTED_DELAY
             } else {
                 Duration::MAX
             };
-            (silence >= self.reaction.response_delay.min(max_delay))
-                .then(|| self.start_turn(time, false))
-                .transpose()
-        } else if self.listener.has_missed_word && silence >= MISSED_WORD_TIMEOUT {
-            self.start_turn(time, false).map(Some)
-        } else if silence >= self.silence_timeout {
-            Err(EndReason::SilenceTimeout)
+            (self.reaction.response_delay.min(max_delay), true)
+        } else if self.listener.has_missed_word && MISSED_WORD_TIMEOUT <= self.silence_timeout {
+            (MISSED_WORD_TIMEOUT, true)
         } else {
-            Ok(None)
+            (self.silence_timeout, false)
         }
     }
 

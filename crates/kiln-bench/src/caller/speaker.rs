@@ -38,24 +38,34 @@ impl Speaker {
     pub fn is_finished(&self) -> bool {
         self.word_index == self.words.len()
     }
+
+    /// Returns the next frame, and the number of frames left of its word or pause, itself included.
+    #[inline]
+    pub fn peek_frame(&self) -> Option<(SpeakerFrame, u32)> {
+        let word = self.words.get(self.word_index)?;
+        let word_end = u32::from(word.frame_count);
+        if self.frame_offset >= word_end {
+            let remaining_count = word_end + word.pause_frames - self.frame_offset;
+            return Some((SpeakerFrame::Pause(word.boundary), remaining_count));
+        }
+        let frame = SpeakerFrame::Word(CallerWordFrame {
+            text: word.text,
+            mishearing: word.mishearing,
+            position: self.frame_offset as u8,
+            frame_count: word.frame_count,
+            score: word.score,
+        });
+        Some((frame, word_end - self.frame_offset))
+    }
 }
 
 impl Iterator for Speaker {
     type Item = SpeakerFrame;
 
+    #[inline]
     fn next(&mut self) -> Option<SpeakerFrame> {
-        let word = self.words.get(self.word_index)?;
-        let frame = if self.frame_offset < u32::from(word.frame_count) {
-            SpeakerFrame::Word(CallerWordFrame {
-                text: word.text,
-                mishearing: word.mishearing,
-                position: self.frame_offset as u8,
-                frame_count: word.frame_count,
-                score: word.score,
-            })
-        } else {
-            SpeakerFrame::Pause(word.boundary)
-        };
+        let (frame, _) = self.peek_frame()?;
+        let word = &self.words[self.word_index];
         self.frame_offset += 1;
         if self.frame_offset == u32::from(word.frame_count) + word.pause_frames {
             (self.word_index, self.frame_offset) = (self.word_index + 1, 0);

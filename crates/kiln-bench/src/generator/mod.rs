@@ -1,5 +1,6 @@
 //! Plays one shard of a workload over a [`Transport`]. It has no clock, thread or socket of its own.
 
+mod calls;
 mod population;
 mod wheel;
 
@@ -11,21 +12,20 @@ use std::time::Duration;
 use kiln_models::profile::ScoreTables;
 use kiln_protocol::{CallId, Timestamp, ZONE_COUNT};
 use serde::{Deserialize, Serialize};
-use slab::Slab;
 
+use self::calls::{CallState, CallTable};
 use self::population::{Identity, Population};
 use self::wheel::TimerWheel;
 use crate::caller::Persona;
 use crate::metrics::{Metrics, TurnLabels};
-use crate::prefetch::prefetch_value;
 use crate::schedule::{Schedule, get_length, intersect};
-use crate::session::{ClosingSession, FinishedCall, Session, SessionSettings};
+use crate::session::{FinishedCall, Session, SessionSettings};
 use crate::timeline::EndReason;
 use crate::transport::{CallKey, Transport, TransportEvent, TransportEventKind};
 use crate::workload::Workload;
 
 /// Calls whose sessions are prefetched together, so that their cache misses overlap.
-const BATCH_SIZE: usize = 8;
+const BATCH_SIZE: usize = 16;
 
 /// One of `count` equal shares of a workload's callers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -97,19 +97,17 @@ pub enum GeneratorOutput {
     Finished(Box<FinishedCall>),
 }
 
-enum CallState {
-    Dialing {
-        identity: Identity,
-        persona: Box<Persona>,
-        dial_time: Duration,
-    },
-    Active {
-        identity: Identity,
-        session: Box<Session<Persona>>,
-    },
-    Closing(Box<ClosingSession>),
-    /// Only seen during a transition.
-    Moving,
+/// A call's next frame. The serial number tells a stale timer from one for a reused key.
+#[derive(Clone, Copy)]
+struct FrameTimer {
+    key: u32,
+    serial_number: u32,
+}
+
+impl FrameTimer {
+    fn get_key(&self) -> CallKey {
+        CallKey(self.key as usize)
+    }
 }
 
 /// Dials, plays and measures calls.
@@ -118,11 +116,10 @@ pub struct Generator {
     schedule: Rc<Schedule>,
     start: Timestamp,
     population: Population,
-    calls: Slab<CallState>,
+    calls: CallTable,
     active_count: usize,
-    /// Each active call's next frame. The id tells a stale timer from one for a reused key.
-    frame_timers: TimerWheel<(CallKey, CallId)>,
-    expired_timers: Vec<(CallKey, CallId)>,
+    frame_timers: TimerWheel<FrameTimer>,
+    expired_timers: Vec<FrameTimer>,
     event_batch: Vec<TransportEvent>,
     outputs: VecDeque<GeneratorOutput>,
     metrics: Metrics,
@@ -138,7 +135,7 @@ impl Generator {
             workload,
             schedule,
             start: settings.start,
-            calls: Slab::new(),
+            calls: CallTable::default(),
             active_count: 0,
             frame_timers: TimerWheel::new(),
             expired_timers: Vec::new(),
@@ -163,8 +160,9 @@ impl Generator {
         self.frame_timers.collect_expired(now, &mut expired_timers);
         for batch in expired_timers.chunks(BATCH_SIZE) {
             self.prefetch_senders(batch, transport);
-            for &(key, call_id) in batch {
-                self.send_frames(key, call_id, transport);
+            let clock = transport.read_clock();
+            for &timer in batch {
+                self.send_frames(timer, clock, transport);
             }
         }
         expired_timers.clear();
@@ -222,41 +220,25 @@ impl Generator {
         self.event_batch = batch;
     }
 
-    fn get_session(&self, key: CallKey) -> Option<&Session<Persona>> {
-        match self.calls.get(key.0)? {
-            CallState::Active { session, .. } => Some(session),
-            _ => None,
-        }
-    }
-
-    /// Prefetches the calls of `timers`. Each pass loads the pointers that the next one follows.
-    fn prefetch_senders(
-        &self,
-        timers: &[(CallKey, CallId)],
-        transport: &mut (impl Transport + ?Sized),
-    ) {
-        let sessions: [_; BATCH_SIZE] =
-            std::array::from_fn(|index| self.get_session(timers.get(index)?.0));
-        for session in sessions.into_iter().flatten() {
-            prefetch_value(session);
-        }
-        transport.prefetch_calls(&mut timers.iter().map(|(key, _)| *key));
-        for session in sessions.into_iter().flatten() {
-            session.prefetch_send_buffers();
+    /// Prefetches the calls of `timers`. The first pass loads the indexes that the second one uses.
+    fn prefetch_senders(&self, timers: &[FrameTimer], transport: &mut (impl Transport + ?Sized)) {
+        let keys = timers.iter().map(FrameTimer::get_key);
+        keys.clone().for_each(|key| self.calls.prefetch_header(key));
+        transport.prefetch_calls(&mut keys.clone());
+        for session in keys.filter_map(|key| self.calls.get_session(key)) {
+            session.prefetch_for_send();
         }
     }
 
     /// Prefetches what the handlers of `events` use, in the passes of [`Self::prefetch_senders`].
     fn prefetch_receivers(&self, events: &[TransportEvent]) {
-        let sessions: [_; BATCH_SIZE] = std::array::from_fn(|index| {
-            let event = events.get(index)?;
-            Some((self.get_session(event.call)?, &event.kind))
-        });
-        for (session, kind) in sessions.into_iter().flatten() {
-            session.prefetch_event_fields(kind);
+        for event in events {
+            self.calls.prefetch_header(event.call);
         }
-        for (session, kind) in sessions.into_iter().flatten() {
-            session.prefetch_event_buffers(kind);
+        for event in events {
+            if let Some(session) = self.calls.get_session(event.call) {
+                session.prefetch_for_event(&event.kind);
+            }
         }
     }
 
@@ -275,21 +257,25 @@ impl Generator {
         }
         self.metrics.calls.offered += 1;
         self.metrics.calls.redials += u64::from(identity.is_redial);
+        let key = self.calls.allocate_key();
         transport.dial(
-            CallKey(self.calls.vacant_key()),
+            key,
             &identity.caller_number,
             identity.trunk_index as u32 % ZONE_COUNT,
         );
-        self.calls.insert(CallState::Dialing {
-            identity,
-            persona: Box::new(persona),
-            dial_time: now,
-        });
+        self.calls.replace_state(
+            key,
+            CallState::Dialing {
+                identity,
+                persona: Box::new(persona),
+                dial_time: now,
+            },
+        );
     }
 
     fn handle_event(&mut self, event: &TransportEvent, transport: &mut (impl Transport + ?Sized)) {
         let time = event.time - self.start;
-        match self.calls.get_mut(event.call.0) {
+        match self.calls.get_mut(event.call) {
             Some(CallState::Dialing { .. }) => {
                 return self.finish_dial(event, transport.has_acknowledgements());
             }
@@ -299,10 +285,10 @@ impl Generator {
                 }
             }
             Some(CallState::Closing(session)) => session.handle_event(event, &mut self.metrics),
-            Some(CallState::Moving) | None => return,
+            Some(CallState::Vacant) | None => return,
         }
         if matches!(event.kind, TransportEventKind::Released(_))
-            && let CallState::Closing(session) = self.calls.remove(event.call.0)
+            && let CallState::Closing(session) = self.calls.remove(event.call)
         {
             self.outputs.push_back(GeneratorOutput::Finished(Box::new(
                 session.finish(time, &mut self.metrics),
@@ -320,13 +306,13 @@ impl Generator {
             mut identity,
             persona,
             dial_time,
-        } = self.take_state(event.call)
+        } = self.calls.replace_state(event.call, CallState::Vacant)
         else {
             return;
         };
         let time = event.time - self.start;
         let Some(call_id) = call_id else {
-            self.calls.remove(event.call.0);
+            self.calls.remove(event.call);
             self.metrics.calls.refused += 1;
             self.metrics.refusal.record(time.saturating_sub(dial_time));
             return self
@@ -349,30 +335,50 @@ impl Generator {
             answer_time: time,
             has_acknowledgements,
         };
-        let session = Box::new(Session::new(*persona, settings));
+        let session = Session::new(*persona, settings);
+        let serial_number = self.metrics.calls.admitted as u32;
+        let timer = FrameTimer {
+            key: event.call.0 as u32,
+            serial_number,
+        };
         self.frame_timers
-            .insert(session.get_deadline(), (event.call, call_id));
-        self.calls[event.call.0] = CallState::Active { identity, session };
+            .insert(session.get_deadline() - self.start, timer);
+        let trunk_index = identity.trunk_index;
+        self.calls.replace_state(
+            event.call,
+            CallState::Active {
+                serial_number,
+                trunk_index,
+                session,
+                identity,
+            },
+        );
         self.active_count += 1;
     }
 
     fn send_frames(
         &mut self,
-        key: CallKey,
-        call_id: CallId,
+        timer: FrameTimer,
+        clock: Timestamp,
         transport: &mut (impl Transport + ?Sized),
     ) {
-        let Some(CallState::Active { identity, session }) = self.calls.get_mut(key.0) else {
+        let key = timer.get_key();
+        let Some(CallState::Active {
+            serial_number,
+            trunk_index,
+            session,
+            identity,
+        }) = self.calls.get_mut(key)
+        else {
             return;
         };
-        if session.call_id != call_id {
+        if *serial_number != timer.serial_number {
             return;
         }
-        let clock = transport.read_clock();
         let now = clock - self.start;
         let result = if now >= self.schedule.get_end() {
             Err(EndReason::HungUp)
-        } else if self.schedule.is_trunk_down(identity.trunk_index, now) {
+        } else if self.schedule.is_trunk_down(*trunk_index, now) {
             Err(EndReason::TrunkFailure)
         } else {
             session.send_due_frames(clock, transport, &mut self.metrics)
@@ -380,7 +386,7 @@ impl Generator {
         match result {
             Ok(()) => {
                 self.frame_timers
-                    .insert(session.get_deadline(), (key, call_id));
+                    .insert(session.get_deadline() - self.start, timer);
                 record_turns(
                     session,
                     identity,
@@ -403,7 +409,8 @@ impl Generator {
         let CallState::Active {
             identity,
             mut session,
-        } = self.take_state(key)
+            ..
+        } = self.calls.replace_state(key, CallState::Vacant)
         else {
             return;
         };
@@ -420,23 +427,21 @@ impl Generator {
         let counts = &mut self.metrics.calls;
         let measured = self.schedule.get_warm_up_end()..self.schedule.get_end();
         counts.connected_s +=
-            get_length(&intersect(&(session.answer_time..time), &measured)).as_secs_f64();
+            get_length(&intersect(&(session.get_answer_time()..time), &measured)).as_secs_f64();
         counts.dropped += u64::from(reason.is_platform_failure());
         counts.silence_timeouts += u64::from(reason == EndReason::SilenceTimeout);
         counts.trunk_failures += u64::from(reason == EndReason::TrunkFailure);
 
         let (persona, closing_session) = session.close(reason);
-        self.calls[key.0] = CallState::Closing(Box::new(closing_session));
+        self.calls
+            .replace_state(key, CallState::Closing(Box::new(closing_session)));
         let has_failed = !matches!(reason, EndReason::Completed | EndReason::HungUp);
         self.population
             .handle_call_end(time, identity, persona, has_failed);
     }
-
-    fn take_state(&mut self, key: CallKey) -> CallState {
-        std::mem::replace(&mut self.calls[key.0], CallState::Moving)
-    }
 }
 
+#[inline]
 fn record_turns(
     session: &mut Session<Persona>,
     identity: &Identity,
@@ -444,7 +449,7 @@ fn record_turns(
     schedule: &Schedule,
     metrics: &mut Metrics,
 ) {
-    while let Some(turn) = session.caller.meter.finished_turns.pop() {
+    while let Some(turn) = session.poll_finished_turn() {
         let labels = TurnLabels {
             // A turn that a fault caught while it waited for its reply belongs to the fault.
             period: schedule.get_interval_period(turn.end_time, turn.get_wait_end()),

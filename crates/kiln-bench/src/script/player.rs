@@ -145,15 +145,13 @@ pub fn play_script(
         if let Err(reason) = advance_session(&mut session, &mut transport, &mut metrics) {
             break reason;
         }
-        report_events(&session.caller.timeline);
-        transport
-            .inner
-            .exchange_io(start + session.get_deadline())?;
+        report_events(session.read_timeline());
+        transport.inner.exchange_io(session.get_deadline())?;
     };
 
     let end_time = transport.read_clock() - start;
     session.end_call(end_time, reason, &mut transport);
-    report_events(&session.caller.timeline);
+    report_events(session.read_timeline());
     let (_, mut closing_session) = session.close(reason);
     while !transport.is_released {
         closing_session.handle_event(&transport.wait_for_event()?, &mut metrics);

@@ -1,0 +1,374 @@
+//! One admitted call: the caller, her line, and the record of what crossed the platform's edge.
+
+mod agent_word;
+mod conversation;
+mod uplink;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use kiln_check::{CallObservation, FrameDigest};
+use kiln_models::script::{ScriptEncoder, ScriptFrame, decode_word};
+use kiln_protocol::{CallId, Timestamp};
+
+use self::agent_word::{AgentWord, ReceivedFrame};
+use self::conversation::Conversation;
+use self::uplink::{MAX_PLANNED_FRAME_COUNT, Uplink};
+use crate::caller::{Behavior, TurnMeasurement};
+use crate::metrics::Metrics;
+use crate::prefetch::prefetch_value;
+use crate::random::derive_seed;
+use crate::schedule::Schedule;
+use crate::timeline::{CallEvent, EndReason, Timeline};
+use crate::transport::{CallKey, Disconnection, Transport, TransportEvent, TransportEventKind};
+use crate::workload::Trunk;
+
+/// An admitted call after its release.
+#[derive(Debug)]
+pub struct FinishedCall {
+    /// The call's id.
+    pub call_id: CallId,
+    /// Offset of the admission from the start of the run.
+    pub answer_time: Duration,
+    /// Why the call ended.
+    pub end_reason: EndReason,
+    /// The input of the history check.
+    pub observation: CallObservation,
+    /// The caller's account of the call.
+    pub timeline: Timeline,
+}
+
+pub(crate) struct SessionSettings<'a> {
+    pub key: CallKey,
+    pub call_id: CallId,
+    pub seed: u64,
+    pub caller_number: &'a str,
+    /// `None` is an ideal line.
+    pub trunk: Option<&'a Trunk>,
+    pub schedule: Rc<Schedule>,
+    pub run_start: Timestamp,
+    pub answer_time: Duration,
+    pub has_acknowledgements: bool,
+}
+
+/// The caller runs behind the clock by each frame's line delay: a frame is produced when it is due
+/// at the edge, from what she had heard by its scheduled time. So a frame needs only one timer.
+///
+/// A call's state leaves the cache between its frames, so most frames do not touch `conversation`.
+/// They are sent from a prediction and buffered, and it catches up with them about once a word.
+/// The fields are in order of use.
+#[repr(C)]
+pub(crate) struct Session<B> {
+    /// The frames from the next one up to this sequence number continue `next_content`.
+    planned_end: u32,
+    has_finished_turns: bool,
+    key: CallKey,
+    encoder: ScriptEncoder,
+    conversation: Box<Conversation<B>>,
+    next_content: ScriptFrame,
+    uplink: Uplink,
+    agent_word: AgentWord,
+}
+
+impl<B: Behavior> Session<B> {
+    /// The length of the leading fields, which every frame and acknowledgement uses.
+    pub const HEADER_BYTES: usize = std::mem::offset_of!(Self, uplink) + Uplink::HEADER_BYTES;
+
+    pub fn new(behavior: B, settings: SessionSettings) -> Self {
+        let mut session = Self {
+            planned_end: 0,
+            has_finished_turns: false,
+            key: settings.key,
+            encoder: ScriptEncoder::new(derive_seed(settings.seed, "audio", 0)),
+            conversation: Box::new(Conversation::new(behavior, &settings)),
+            next_content: ScriptFrame::Silence,
+            uplink: Uplink::new(settings),
+            agent_word: AgentWord::default(),
+        };
+        session.plan_frames();
+        session
+    }
+
+    pub fn get_answer_time(&self) -> Duration {
+        self.conversation.answer_time
+    }
+
+    /// Returns when the next frame is due at the edge.
+    #[inline]
+    pub fn get_deadline(&self) -> Timestamp {
+        self.uplink.get_due_time(self.uplink.sent_count)
+    }
+
+    /// Returns the caller's account of the call up to the last frame sent.
+    pub fn read_timeline(&mut self) -> &Timeline {
+        self.catch_up();
+        &self.conversation.caller.timeline
+    }
+
+    /// Returns the next turn that has finished.
+    #[inline]
+    pub fn poll_finished_turn(&mut self) -> Option<TurnMeasurement> {
+        if !self.has_finished_turns {
+            return None;
+        }
+        let turn = self.conversation.caller.meter.finished_turns.pop();
+        self.has_finished_turns = turn.is_some();
+        turn
+    }
+
+    /// Prefetches what [`Self::send_due_frames`] uses after the header.
+    #[inline]
+    pub fn prefetch_for_send(&self) {
+        self.uplink.prefetch_next_slots();
+        if self.uplink.sent_count == self.planned_end {
+            self.prefetch_all();
+        }
+    }
+
+    /// Prefetches what [`Self::handle_event`] uses after the header.
+    #[inline]
+    pub fn prefetch_for_event(&self, kind: &TransportEventKind) {
+        match kind {
+            TransportEventKind::AgentFrame { .. } => prefetch_value(&self.agent_word),
+            _ => self.uplink.prefetch_unacknowledged_slot(),
+        }
+    }
+
+    fn prefetch_all(&self) {
+        prefetch_value(self);
+        prefetch_value(&*self.conversation);
+    }
+
+    /// Sends the frames that are due at `clock`. An error is the reason why the caller hangs up.
+    #[inline]
+    pub fn send_due_frames(
+        &mut self,
+        clock: Timestamp,
+        transport: &mut (impl Transport + ?Sized),
+        metrics: &mut Metrics,
+    ) -> Result<(), EndReason> {
+        while self.get_deadline() <= clock {
+            let is_lost = self.uplink.is_lost(self.uplink.sent_count);
+            let is_planned = self.uplink.sent_count < self.planned_end;
+            if !is_planned {
+                self.catch_up();
+                self.next_content = self.conversation.poll_frame(is_lost)?;
+                self.has_finished_turns = true;
+            }
+            let audio = self.encoder.encode_frame(&self.next_content);
+            let audio = (!is_lost).then_some(&audio);
+            let is_sent = transport.send_frame(clock, self.key, audio);
+            metrics
+                .generator_lateness
+                .record(clock - self.get_deadline());
+            self.uplink
+                .record_send(clock, FrameDigest::new(audio.filter(|_| is_sent)));
+            if !is_planned {
+                self.plan_frames();
+            } else if let ScriptFrame::Caller(word) = &mut self.next_content {
+                word.position += 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// Passes the buffered frames of both directions to the conversation, in order of time.
+    fn catch_up(&mut self) {
+        let conversation = &mut *self.conversation;
+        conversation.observation.prefetch_buffers();
+        conversation.caller.prefetch_buffers();
+        while let Some((sequence, sent_at, digest)) = self.uplink.poll_sent_frame() {
+            conversation
+                .observation
+                .record_caller_digest(sent_at, digest);
+            if sequence < conversation.sequence {
+                continue;
+            }
+            while let Some(frame) = self
+                .agent_word
+                .poll_frame(self.uplink.get_scheduled_time(sequence))
+            {
+                conversation.handle_agent_frame(&frame);
+            }
+            let content = conversation.poll_frame(self.uplink.is_lost(sequence));
+            let mut sent_content = self.next_content;
+            if let ScriptFrame::Caller(word) = &mut sent_content {
+                word.position -= (self.uplink.sent_count - sequence) as u8;
+            }
+            debug_assert_eq!(
+                content,
+                Ok(sent_content),
+                "frame {sequence} was mispredicted"
+            );
+        }
+        while let Some(frame) = self.agent_word.poll_frame(Timestamp::MAX) {
+            conversation.handle_agent_frame(&frame);
+        }
+    }
+
+    /// Replaces the prediction of the next frames.
+    fn plan_frames(&mut self) {
+        self.catch_up();
+        let prediction = self.conversation.predict_frames();
+        if !prediction.allows_rest_of_word {
+            self.agent_word.close();
+        }
+        self.next_content = prediction.content;
+        self.planned_end =
+            self.uplink.sent_count + prediction.frame_count.min(MAX_PLANNED_FRAME_COUNT);
+        self.uplink
+            .draw_transits(self.planned_end, &mut self.conversation.uplink_line);
+    }
+
+    /// Handles an event of this call. An error is the reason why the call ends.
+    #[inline]
+    pub fn handle_event(
+        &mut self,
+        event: &TransportEvent,
+        metrics: &mut Metrics,
+    ) -> Result<(), EndReason> {
+        match &event.kind {
+            TransportEventKind::AgentFrame { audio, position } => {
+                if let Some(ScriptFrame::Agent(word)) = decode_word(audio) {
+                    let frame = ReceivedFrame {
+                        time: event.time,
+                        word,
+                        position: *position,
+                    };
+                    if !self.agent_word.try_push(&frame) {
+                        self.start_agent_word(&frame);
+                    }
+                }
+            }
+            TransportEventKind::Acknowledged(frame_count) => {
+                self.uplink
+                    .handle_acknowledgement(event.time, *frame_count, metrics)
+            }
+            _ => return self.handle_rare_event(event, metrics),
+        }
+        Ok(())
+    }
+
+    fn start_agent_word(&mut self, frame: &ReceivedFrame) {
+        self.prefetch_all();
+        self.catch_up();
+        self.conversation.handle_agent_frame(frame);
+        self.agent_word.open_after(frame);
+        self.plan_frames();
+    }
+
+    #[cold]
+    fn handle_rare_event(
+        &mut self,
+        event: &TransportEvent,
+        metrics: &mut Metrics,
+    ) -> Result<(), EndReason> {
+        self.catch_up();
+        let time = event.time - self.uplink.run_start;
+        let fault_age = self.uplink.schedule.get_fault_age(time);
+        let Conversation {
+            caller,
+            observation,
+            ..
+        } = &mut *self.conversation;
+        match &event.kind {
+            TransportEventKind::AgentPacketsLost(packet_count) => {
+                observation.record_agent_packet_loss(*packet_count)
+            }
+            TransportEventKind::FramesUnconfirmed(frame_count) => {
+                observation.record_unconfirmed_frames(*frame_count)
+            }
+            TransportEventKind::Resumed => {
+                self.uplink.is_hit_by_fault |= fault_age.is_some();
+                self.note_failover(time, metrics);
+            }
+            TransportEventKind::LegReplaced => {
+                if let Some(fault_age) = fault_age {
+                    metrics.leg_outage.record(fault_age);
+                }
+                self.note_failover(time, metrics);
+            }
+            TransportEventKind::AgentDisconnected(cause) => {
+                caller
+                    .timeline
+                    .push((time, CallEvent::Disconnected(cause.clone())));
+                return Err(caller.classify_disconnection());
+            }
+            TransportEventKind::Released(cause) => {
+                caller
+                    .timeline
+                    .push((time, CallEvent::Disconnected(cause.clone())));
+                return Err(EndReason::Dropped);
+            }
+            TransportEventKind::Answered(_)
+            | TransportEventKind::Acknowledged(_)
+            | TransportEventKind::AgentFrame { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn note_failover(&mut self, time: Duration, metrics: &mut Metrics) {
+        metrics.calls.resumes += 1;
+        let caller = &mut self.conversation.caller;
+        caller.meter.note_failover();
+        caller.timeline.push((time, CallEvent::Resumed));
+    }
+
+    /// Hangs up and finishes the open turns.
+    pub fn end_call(
+        &mut self,
+        time: Duration,
+        reason: EndReason,
+        transport: &mut (impl Transport + ?Sized),
+    ) {
+        self.catch_up();
+        self.conversation.end_call(time, reason);
+        self.has_finished_turns = true;
+        transport.disconnect(
+            self.key,
+            if reason == EndReason::TrunkFailure {
+                Disconnection::LineFailure
+            } else {
+                Disconnection::HangUp
+            },
+        );
+    }
+
+    /// Separates an ended call's caller, who may redial, from the wait for its release.
+    pub fn close(self, end_reason: EndReason) -> (B, ClosingSession) {
+        let (behavior, call) = self.conversation.into_parts(end_reason);
+        (
+            behavior,
+            ClosingSession {
+                call,
+                uplink: self.uplink,
+            },
+        )
+    }
+}
+
+/// An ended call that can still receive acknowledgements.
+pub(crate) struct ClosingSession {
+    call: FinishedCall,
+    uplink: Uplink,
+}
+
+impl ClosingSession {
+    pub fn handle_event(&mut self, event: &TransportEvent, metrics: &mut Metrics) {
+        if let TransportEventKind::FramesUnconfirmed(frame_count) = event.kind {
+            self.call.observation.record_unconfirmed_frames(frame_count);
+        } else if let TransportEventKind::Acknowledged(frame_count) = event.kind {
+            self.uplink
+                .handle_acknowledgement(event.time, frame_count, metrics);
+        }
+    }
+
+    /// Completes the record of a call that was released at `time`.
+    pub fn finish(mut self, time: Duration, metrics: &mut Metrics) -> FinishedCall {
+        self.uplink.record_failover(time, metrics);
+        self.call
+            .observation
+            .record_acknowledged(self.uplink.acknowledged_count);
+        self.call
+    }
+}
