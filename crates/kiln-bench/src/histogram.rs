@@ -39,8 +39,13 @@ impl LatencyHistogram {
         }
     }
 
+    /// Adds a sample rounded up to the report's 0.1 ms, so that frequent samples share a few counters.
     #[inline]
-    pub(crate) fn record_micros(&mut self, microseconds: u64, count: u64) {
+    pub(crate) fn record_rounded(&mut self, duration: Duration) {
+        self.record_micros((duration.as_micros() as u64).next_multiple_of(100), 1);
+    }
+
+    fn record_micros(&mut self, microseconds: u64, count: u64) {
         self.finite_us
             .record_n(microseconds.min(MAX_SAMPLE_US), count)
             .expect("the histogram resizes itself");

@@ -1,18 +1,14 @@
 //! The client's state for one call.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::ingest::{Open, Resume, client_control};
 use kiln_protocol::{Timestamp, prefetch_bytes};
 use smallvec::SmallVec;
 
 use crate::fence::PlayoutFence;
+use crate::retention::{FrameQueue, Retention};
 use crate::{CallCredentials, ClientMetrics};
-
-/// The capacity that the retention buffer shrinks to after a backlog.
-const STEADY_FRAME_CAPACITY: usize = 16;
 
 /// No other gateway can have adopted a call this soon after its last durable frame.
 const MIN_ADOPTION_DELAY: Duration = Duration::from_millis(250);
@@ -48,35 +44,39 @@ pub(crate) enum Identity {
     Admitted(CallCredentials),
 }
 
+/// The fields up to `unacknowledged_frames` are those that every frame uses.
+#[repr(C, align(64))]
 pub(crate) struct Call {
     pub state: State,
-    pub identity: Identity,
+    /// The start of the wait for progress, across all controllers tried.
+    pub stalled_since: Timestamp,
+    /// The start of the wait for the current controller's next reply or acknowledgement.
+    pub waiting_since: Timestamp,
+    /// The time of the last frame that was not suppressed.
+    pub audio_received_at: Timestamp,
+    pub next_sequence: u32,
     /// Absent until the log has granted an adopted call its leg.
     pub leg: Option<u16>,
-    /// See `Resume::carrier_sequence`.
-    pub carrier_sequence: Option<u32>,
-    pub next_sequence: u32,
-    pub unacknowledged_frames: VecDeque<CallerFrame>,
+    pub is_closing: bool,
+    /// No frame has been acknowledged since the call left a controller.
+    pub is_failing_over: bool,
     /// Controls to resend after a resume, each with the sequence number of the following frame.
     /// The acknowledgement of that frame shows that the control was handled.
     pub unacknowledged_controls: Vec<(u32, client_control::Kind)>,
-    pub is_closing: bool,
-    /// The call left a live controller to test whether another one is quicker.
-    pub is_on_trial: bool,
-    pub fence: PlayoutFence,
-    /// The start of the wait for the current controller's next reply or acknowledgement.
-    pub waiting_since: Timestamp,
-    /// The start of the wait for progress, across all controllers tried.
-    pub stalled_since: Timestamp,
     /// The time of the first late agent frame since one was last played.
     pub late_since: Option<Timestamp>,
+    pub fence: PlayoutFence,
+    pub unacknowledged_frames: FrameQueue,
+    pub identity: Identity,
+    /// See `Resume::carrier_sequence`.
+    pub carrier_sequence: Option<u32>,
+    /// The call left a live controller to test whether another one is quicker.
+    pub is_on_trial: bool,
     /// The rewinds sent since `late_since`.
     pub rewind_count: u32,
     /// Connections that failed since the last backoff.
     pub tried_connections: SmallVec<[usize; 2]>,
     pub resume_counter: u32,
-    /// No frame has been acknowledged since the call left a controller.
-    pub is_failing_over: bool,
 }
 
 impl Call {
@@ -89,13 +89,14 @@ impl Call {
             identity,
             carrier_sequence: None,
             next_sequence: 0,
-            unacknowledged_frames: VecDeque::new(),
+            unacknowledged_frames: FrameQueue::default(),
             unacknowledged_controls: Vec::new(),
             is_closing: false,
             is_on_trial: false,
             fence: PlayoutFence::default(),
             waiting_since: now,
             stalled_since: now,
+            audio_received_at: Timestamp::ZERO,
             late_since: None,
             rewind_count: 0,
             tried_connections: SmallVec::new(),
@@ -131,17 +132,9 @@ impl Call {
     /// this client would not know, and a carrier may still accept this leg's RTP.
     #[inline]
     pub fn may_have_moved(&self, now: Timestamp) -> bool {
-        let is_recent = |frame: &&CallerFrame| {
-            now - Timestamp::from_micros(frame.client_clock_us) <= MAX_AUDIO_INTERVAL
-        };
         now - self.stalled_since >= MIN_ADOPTION_DELAY
             && self.is_waiting()
-            && (self
-                .unacknowledged_frames
-                .iter()
-                .rev()
-                .take_while(is_recent))
-            .all(|frame| frame.flags & CallerFrame::SUPPRESSED != 0)
+            && now - self.audio_received_at > MAX_AUDIO_INTERVAL
     }
 
     #[inline]
@@ -150,20 +143,13 @@ impl Call {
         self.stalled_since = now;
     }
 
-    /// Prefetches the slot that will retain the next frame, unless the buffer wraps around.
+    /// Prefetches the fields that every frame uses.
     #[inline]
-    pub fn prefetch_next_slot(&self) {
-        let (first, second) = self.unacknowledged_frames.as_slices();
-        let last = if second.is_empty() { first } else { second };
-        prefetch_bytes(last.as_ptr_range().end, size_of::<CallerFrame>());
-    }
-
-    /// Prefetches the headers of the frames that the next acknowledgement is likely to cover.
-    #[inline]
-    pub fn prefetch_oldest_frames(&self) {
-        for frame in self.unacknowledged_frames.iter().take(4) {
-            prefetch_bytes(frame, std::mem::offset_of!(CallerFrame, audio));
-        }
+    pub fn prefetch_header(&self) {
+        prefetch_bytes(
+            self,
+            std::mem::offset_of!(Self, unacknowledged_frames) + FrameQueue::HEADER_BYTES,
+        );
     }
 
     /// Builds the open or the resume for the next attempt.
@@ -194,25 +180,21 @@ impl Call {
         &mut self,
         now: Timestamp,
         next_sequence: u32,
+        retention: &mut Retention,
         metrics: &mut ClientMetrics,
     ) -> bool {
-        let mut frame_count = 0;
-        while let Some(frame) = self.unacknowledged_frames.get(frame_count)
-            && frame.sequence < next_sequence
+        let remaining_count = (self.next_sequence - next_sequence) as usize;
+        if self.unacknowledged_frames.len() <= remaining_count {
+            return false;
+        }
+        while self.unacknowledged_frames.len() > remaining_count
+            && let Some(received_at) = retention.pop_frame(&mut self.unacknowledged_frames)
         {
-            let wait = now - Timestamp::from_micros(frame.client_clock_us);
+            let wait = now - received_at;
             metrics.frame_ack.record(wait);
             if std::mem::take(&mut self.is_failing_over) {
                 metrics.failover.record(wait);
             }
-            frame_count += 1;
-        }
-        if frame_count == 0 {
-            return false;
-        }
-        self.unacknowledged_frames.drain(..frame_count);
-        if self.unacknowledged_frames.len() < STEADY_FRAME_CAPACITY / 4 {
-            self.unacknowledged_frames.shrink_to(STEADY_FRAME_CAPACITY);
         }
         self.unacknowledged_controls
             .retain(|(sequence, _)| *sequence >= next_sequence);

@@ -7,17 +7,19 @@ mod legs;
 
 use std::collections::{BTreeSet, VecDeque};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use kiln_protocol::frame::{AgentFrame, CallerFrame, SILENCE};
 use kiln_protocol::ingest::{Close, TransferFailed, Uplink, client_control};
 use kiln_protocol::record::CloseReason;
-use kiln_protocol::{Audio, CallId, DelayEstimator, Timestamp, prefetch_bytes};
+use kiln_protocol::{Audio, CallId, DelayEstimator, Timestamp};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use slab::Slab;
+use zerocopy::FromBytes;
 
 use crate::call::{Call, Identity, Route, State};
 use crate::connection::Connection;
+use crate::retention::Retention;
 use crate::{
     CallCredentials, CallHandle, CallOutcome, ClientEvent, ClientMetrics, ClientSettings,
     RESUME_TIMEOUT,
@@ -26,10 +28,12 @@ use crate::{
 /// 60 s of audio: a stall, then a gateway's wait for a pause, and its apology.
 const MAX_RETAINED_FRAME_COUNT: usize = 3000;
 
+/// A queued event. The frequent ones have small variants of their own.
 enum Output {
-    Event(ClientEvent),
-    /// An agent frame that has not yet passed the fence.
-    Frame(CallHandle, Route, AgentFrame),
+    Event(Box<ClientEvent>),
+    Acknowledged(CallHandle, u32),
+    /// The next of [`Client::agent_frames`], with its stream's call and its connection's index.
+    Frame(Option<CallHandle>, u32),
 }
 
 /// The sans-IO ingest client. `Id` is the driver's name for a connection to a controller.
@@ -41,7 +45,10 @@ pub struct Client<Id> {
     /// One call can have several handles, while a new leg replaces an old one on this client.
     admitted_calls: BTreeSet<(CallId, CallHandle)>,
     connections: Slab<Connection<Id>>,
+    retention: Retention,
     outputs: VecDeque<Output>,
+    /// Packed agent frames that have not yet passed the fence. No batch is empty.
+    agent_frames: VecDeque<Bytes>,
     metrics: ClientMetrics,
     rng: SmallRng,
     last_scan_at: Timestamp,
@@ -66,7 +73,9 @@ impl<Id: Copy + Eq> Client<Id> {
             calls: Slab::new(),
             admitted_calls: BTreeSet::new(),
             connections: Slab::new(),
+            retention: Retention::default(),
             outputs: VecDeque::new(),
+            agent_frames: VecDeque::new(),
             metrics: ClientMetrics::default(),
             rng: SmallRng::seed_from_u64(seed),
             last_scan_at: Timestamp::ZERO,
@@ -124,21 +133,12 @@ impl<Id: Copy + Eq> Client<Id> {
 
     /// Prefetches the state that the next frame of each call in `handles` uses. With thousands of
     /// calls, pass about 16 at a time before sending their frames, so that the cache misses overlap.
-    pub fn prefetch_calls(&self, handles: impl Iterator<Item = CallHandle> + Clone) {
-        self.prefetch_with(handles, Call::prefetch_next_slot);
-    }
-
-    /// Prefetches the calls in `handles`, and then applies `prefetch_frames` to each.
-    fn prefetch_with(
-        &self,
-        handles: impl Iterator<Item = CallHandle> + Clone,
-        prefetch_frames: impl Fn(&Call),
-    ) {
-        let calls = handles.filter_map(|handle| self.calls.get(handle.index()));
-        for call in calls.clone() {
-            prefetch_bytes(call, size_of::<Call>());
+    #[inline]
+    pub fn prefetch_calls(&self, handles: impl Iterator<Item = CallHandle>) {
+        for call in handles.filter_map(|handle| self.calls.get(handle.index())) {
+            call.prefetch_header();
+            self.retention.prefetch_links(&call.unacknowledged_frames);
         }
-        calls.for_each(prefetch_frames);
     }
 
     /// Sends the call's next 20 ms. Frames may be sent before the call is admitted.
@@ -179,7 +179,11 @@ impl<Id: Copy + Eq> Client<Id> {
             audio: *audio,
         };
         call.next_sequence += 1;
-        call.unacknowledged_frames.push_back(frame);
+        if !frame.has_flag(CallerFrame::SUPPRESSED) {
+            call.audio_received_at = now;
+        }
+        self.retention
+            .push_frame(&mut call.unacknowledged_frames, &frame);
         if let State::Attached(route) = call.state {
             self.connections[route.connection_index].push_frames(route.stream, [&frame]);
         }
@@ -231,16 +235,23 @@ impl<Id: Copy + Eq> Client<Id> {
         loop {
             match self.outputs.pop_front()? {
                 Output::Event(event) => {
-                    if let ClientEvent::Ended { call, .. } = event
-                        && let Identity::Admitted(credentials) =
-                            self.calls.remove(call.index()).identity
-                    {
-                        self.admitted_calls.remove(&(credentials.call_id, call));
+                    if let ClientEvent::Ended { call, .. } = *event {
+                        self.remove_call(call);
                     }
-                    return Some(event);
+                    return Some(*event);
                 }
-                Output::Frame(call, route, frame) => {
-                    if self.check_agent_frame(now, call, route, &frame) {
+                Output::Acknowledged(call, frame_count) => {
+                    return Some(ClientEvent::Acknowledged { call, frame_count });
+                }
+                Output::Frame(call, connection_index) => {
+                    let frame = self.pop_agent_frame();
+                    let route = Route {
+                        connection_index: connection_index as usize,
+                        stream: frame.stream,
+                    };
+                    if let Some(call) = call
+                        && self.check_agent_frame(now, call, route, &frame)
+                    {
                         let AgentFrame {
                             epoch,
                             index,
@@ -330,6 +341,15 @@ impl<Id: Copy + Eq> Client<Id> {
         CallHandle(self.calls.insert(Call::new(now, identity)) as u32)
     }
 
+    fn remove_call(&mut self, handle: CallHandle) {
+        let mut call = self.calls.remove(handle.index());
+        self.retention
+            .gather_frames(&mut call.unacknowledged_frames);
+        if let Identity::Admitted(credentials) = call.identity {
+            self.admitted_calls.remove(&(credentials.call_id, handle));
+        }
+    }
+
     fn send_control(&mut self, now: Timestamp, handle: CallHandle, kind: client_control::Kind) {
         let Some(call) = get_writable_call(&mut self.calls, now, handle) else {
             return;
@@ -348,7 +368,18 @@ impl<Id: Copy + Eq> Client<Id> {
     }
 
     fn push_event(&mut self, event: ClientEvent) {
-        self.outputs.push_back(Output::Event(event));
+        self.outputs.push_back(Output::Event(Box::new(event)));
+    }
+
+    #[inline]
+    fn pop_agent_frame(&mut self) -> AgentFrame {
+        let batch = &mut self.agent_frames[0];
+        let (frame, _) = AgentFrame::read_from_prefix(batch).expect("a batch has whole frames");
+        batch.advance(size_of::<AgentFrame>());
+        if batch.is_empty() {
+            self.agent_frames.pop_front();
+        }
+        frame
     }
 }
 

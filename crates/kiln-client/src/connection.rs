@@ -4,9 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::BytesMut;
-use kiln_protocol::Timestamp;
-use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::frame::{CallerFrame, UplinkFrame};
 use kiln_protocol::ingest::{ClientControl, LegAnswer, Uplink, client_control};
+use kiln_protocol::{Timestamp, prefetch_bytes};
 use slab::Slab;
 use zerocopy::IntoBytes;
 
@@ -128,6 +128,7 @@ impl<Id> Connection<Id> {
             self.frames.extend_from_slice(stream.as_bytes());
             self.frames.extend_from_slice(frame.as_bytes());
         }
+        prefetch_bytes(self.frames.as_ptr_range().end, size_of::<UplinkFrame>());
         self.split_full_batch();
     }
 

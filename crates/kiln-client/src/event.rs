@@ -10,6 +10,12 @@ use kiln_protocol::{Audio, CallId, Epoch};
 pub struct CallHandle(pub(crate) u32);
 
 impl CallHandle {
+    /// The inverse of [`Self::index`].
+    #[inline]
+    pub const fn from_index(index: usize) -> Self {
+        Self(index as u32)
+    }
+
     /// A dense index, suitable for a vector of per-call state.
     #[inline]
     pub const fn index(self) -> usize {

@@ -240,6 +240,13 @@ impl Generator {
                 session.prefetch_for_event(&event.kind);
             }
         }
+        for event in events {
+            if let TransportEventKind::AgentFrame { .. } = event.kind
+                && let Some(session) = self.calls.get_session(event.call)
+            {
+                session.prefetch_for_agent_word();
+            }
+        }
     }
 
     fn dial(
@@ -387,13 +394,15 @@ impl Generator {
             Ok(()) => {
                 self.frame_timers
                     .insert(session.get_deadline() - self.start, timer);
-                record_turns(
-                    session,
-                    identity,
-                    &self.workload,
-                    &self.schedule,
-                    &mut self.metrics,
-                );
+                if session.has_finished_turns() {
+                    record_turns(
+                        session,
+                        identity,
+                        &self.workload,
+                        &self.schedule,
+                        &mut self.metrics,
+                    );
+                }
             }
             Err(reason) => self.end_call(key, now, reason, transport),
         }
@@ -441,7 +450,6 @@ impl Generator {
     }
 }
 
-#[inline]
 fn record_turns(
     session: &mut Session<Persona>,
     identity: &Identity,
@@ -449,7 +457,7 @@ fn record_turns(
     schedule: &Schedule,
     metrics: &mut Metrics,
 ) {
-    while let Some(turn) = session.poll_finished_turn() {
+    for turn in session.take_finished_turns() {
         let labels = TurnLabels {
             // A turn that a fault caught while it waited for its reply belongs to the fault.
             period: schedule.get_interval_period(turn.end_time, turn.get_wait_end()),

@@ -15,7 +15,7 @@ use crate::target::TransportKind;
 use crate::workload::{Workload, check_range};
 
 /// Calls that one generator thread carries at about half a core.
-const INGEST_CALLS_PER_THREAD: u32 = 2500;
+const INGEST_CALLS_PER_THREAD: u32 = 5000;
 const CARRIER_CALLS_PER_THREAD: u32 = 600;
 /// Up to this many threads carry half as many calls each. More threads mean smaller batches for the controllers.
 const LIGHT_THREAD_COUNT: u32 = 6;

@@ -40,10 +40,15 @@ impl AgentWord {
         self.max_count = 0;
     }
 
+    #[inline]
+    pub fn is_open(&self) -> bool {
+        self.pushed_count < self.max_count
+    }
+
     /// Buffers `frame` if it is the next one of the word in every field.
     #[inline]
     pub fn try_push(&mut self, frame: &ReceivedFrame) -> bool {
-        if self.pushed_count >= self.max_count {
+        if !self.is_open() {
             return false;
         }
         self.delays_us[usize::from(self.pushed_count)] = frame

@@ -13,6 +13,7 @@ use super::{FinishedCall, SessionSettings};
 use crate::FRAME_DURATION;
 use crate::caller::{Behavior, Caller, CallerOutput, HeardFrame, Prediction, TurnMeter};
 use crate::line::{Line, Transit};
+use crate::prefetch::prefetch_value;
 use crate::random::{convert_ms, derive_rng};
 use crate::speech::{Boundary, TurnKind, Utterance, count_frames, phrases};
 use crate::timeline::{CallEvent, EndReason};
@@ -75,6 +76,13 @@ impl<B: Behavior> Conversation<B> {
             downlink_frames: VecDeque::new(),
             turn: None,
         }
+    }
+
+    /// Prefetches the heap memory that the next frames use.
+    pub fn prefetch_buffers(&self) {
+        self.observation.prefetch_buffers();
+        self.caller.prefetch_buffers();
+        self.downlink_frames.iter().take(2).for_each(prefetch_value);
     }
 
     /// Returns the scheduled time of the caller's next frame.

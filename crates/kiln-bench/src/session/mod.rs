@@ -105,15 +105,15 @@ impl<B: Behavior> Session<B> {
         &self.conversation.caller.timeline
     }
 
-    /// Returns the next turn that has finished.
+    /// Returns whether sending has finished a turn since the last [`Self::take_finished_turns`].
     #[inline]
-    pub fn poll_finished_turn(&mut self) -> Option<TurnMeasurement> {
-        if !self.has_finished_turns {
-            return None;
-        }
-        let turn = self.conversation.caller.meter.finished_turns.pop();
-        self.has_finished_turns = turn.is_some();
-        turn
+    pub fn has_finished_turns(&self) -> bool {
+        self.has_finished_turns
+    }
+
+    pub fn take_finished_turns(&mut self) -> Vec<TurnMeasurement> {
+        self.has_finished_turns = false;
+        std::mem::take(&mut self.conversation.caller.meter.finished_turns)
     }
 
     /// Prefetches what [`Self::send_due_frames`] uses after the header.
@@ -131,6 +131,14 @@ impl<B: Behavior> Session<B> {
         match kind {
             TransportEventKind::AgentFrame { .. } => prefetch_value(&self.agent_word),
             _ => self.uplink.prefetch_unacknowledged_slot(),
+        }
+    }
+
+    /// Prefetches the conversation if the next agent frame will need it.
+    #[inline]
+    pub fn prefetch_for_agent_word(&self) {
+        if !self.agent_word.is_open() {
+            self.prefetch_all();
         }
     }
 
@@ -153,14 +161,14 @@ impl<B: Behavior> Session<B> {
             if !is_planned {
                 self.catch_up();
                 self.next_content = self.conversation.poll_frame(is_lost)?;
-                self.has_finished_turns = true;
+                self.has_finished_turns = !self.conversation.caller.meter.finished_turns.is_empty();
             }
             let audio = self.encoder.encode_frame(&self.next_content);
             let audio = (!is_lost).then_some(&audio);
             let is_sent = transport.send_frame(clock, self.key, audio);
             metrics
                 .generator_lateness
-                .record(clock - self.get_deadline());
+                .record_rounded(clock - self.get_deadline());
             self.uplink
                 .record_send(clock, FrameDigest::new(audio.filter(|_| is_sent)));
             if !is_planned {
@@ -175,8 +183,7 @@ impl<B: Behavior> Session<B> {
     /// Passes the buffered frames of both directions to the conversation, in order of time.
     fn catch_up(&mut self) {
         let conversation = &mut *self.conversation;
-        conversation.observation.prefetch_buffers();
-        conversation.caller.prefetch_buffers();
+        conversation.prefetch_buffers();
         while let Some((sequence, sent_at, digest)) = self.uplink.poll_sent_frame() {
             conversation
                 .observation
@@ -250,7 +257,6 @@ impl<B: Behavior> Session<B> {
     }
 
     fn start_agent_word(&mut self, frame: &ReceivedFrame) {
-        self.prefetch_all();
         self.catch_up();
         self.conversation.handle_agent_frame(frame);
         self.agent_word.open_after(frame);
@@ -323,7 +329,6 @@ impl<B: Behavior> Session<B> {
     ) {
         self.catch_up();
         self.conversation.end_call(time, reason);
-        self.has_finished_turns = true;
         transport.disconnect(
             self.key,
             if reason == EndReason::TrunkFailure {

@@ -154,8 +154,8 @@ impl Uplink {
                 .schedule
                 .get_interval_period(due_time - self.run_start, time - self.run_start)
             {
-                Period::Steady => metrics.frame_ack.record_micros(wait_us, 1),
-                Period::Fault => metrics.frame_ack_fault.record_micros(wait_us, 1),
+                Period::Steady => metrics.frame_ack.record_rounded(time - due_time),
+                Period::Fault => metrics.frame_ack_fault.record_rounded(time - due_time),
                 Period::WarmUp => {}
             }
         }
@@ -170,7 +170,9 @@ impl Uplink {
         }) {
             metrics.failover.record_or_infinite(None);
         } else if self.is_hit_by_fault {
-            metrics.failover.record_micros(self.longest_wait_us, 1);
+            metrics
+                .failover
+                .record(Duration::from_micros(self.longest_wait_us));
         }
     }
 
@@ -179,6 +181,12 @@ impl Uplink {
         if self.acknowledged_count + SLOT_COUNT >= self.drawn_count {
             return self.get_due_time(self.acknowledged_count);
         }
+        self.take_evicted_due_time()
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn take_evicted_due_time(&mut self) -> Timestamp {
         self.evicted_due_times
             .pop_front()
             .expect("draw_transits saves the due time before it reuses a slot")

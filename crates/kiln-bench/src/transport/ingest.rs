@@ -10,12 +10,13 @@ use kiln_protocol::record::CloseReason;
 use kiln_protocol::{Audio, Timestamp};
 
 use super::{
-    CallKey, DenseMap, Disconnection, NetworkTransport, Transport, TransportEvent,
-    TransportEventKind,
+    CallKey, Disconnection, NetworkTransport, Transport, TransportEvent, TransportEventKind,
 };
 
 /// After this wait, calls start even if some controllers have not answered.
 const ALL_CONTROLLERS_TIMEOUT: Duration = Duration::from_secs(3);
+/// Events that share one reading of the clock. They take about a microsecond.
+const EVENTS_PER_CLOCK_READING: u32 = 16;
 
 /// Owns an ingest client and its clock: real connections, or a simulator's.
 pub trait ClientHost {
@@ -47,16 +48,15 @@ impl ClientHost for NetworkHost {
     }
 }
 
-/// A [`Transport`] over the ingest protocol.
+/// A [`Transport`] over the ingest protocol. A call's key is the index of its handle, because the
+/// client reuses handles in the same order as keys.
 pub struct IngestTransport<H> {
     /// The client's owner.
     pub host: H,
-    /// The calls that are not closing, by key.
-    handles: DenseMap<CallHandle>,
-    /// All calls, by handle.
-    keys: DenseMap<CallKey>,
-    /// Scratch buffer of `prefetch_calls`.
-    prefetch_handles: Vec<CallHandle>,
+    /// The time of the current group of events.
+    event_time: Timestamp,
+    /// The events polled since the client last had none.
+    event_count: u32,
 }
 
 impl<H> IngestTransport<H> {
@@ -64,9 +64,8 @@ impl<H> IngestTransport<H> {
     pub fn new(host: H) -> Self {
         Self {
             host,
-            handles: DenseMap::new(),
-            keys: DenseMap::new(),
-            prefetch_handles: Vec::new(),
+            event_time: Timestamp::ZERO,
+            event_count: 0,
         }
     }
 }
@@ -108,23 +107,21 @@ impl<H: ClientHost> Transport for IngestTransport<H> {
     fn dial(&mut self, call: CallKey, caller_number: &str, zone: u32) {
         let now = self.read_clock();
         let handle = self.host.get_client().open_call(now, caller_number, zone);
-        self.handles.insert(call.0, handle);
-        self.keys.insert(handle.index(), call);
+        assert_eq!(
+            handle.index(),
+            call.0,
+            "`call` is not the key that was released last"
+        );
     }
 
     fn prefetch_calls(&mut self, calls: &mut dyn Iterator<Item = CallKey>) {
-        self.prefetch_handles.clear();
-        self.prefetch_handles
-            .extend(calls.filter_map(|call| self.handles.get_mut(call.0).copied()));
         self.host
             .get_client()
-            .prefetch_calls(self.prefetch_handles.iter().copied());
+            .prefetch_calls(calls.map(|call| CallHandle::from_index(call.0)));
     }
 
     fn send_frame(&mut self, now: Timestamp, call: CallKey, audio: Option<&Audio>) -> bool {
-        let Some(&mut handle) = self.handles.get_mut(call.0) else {
-            return false;
-        };
+        let handle = CallHandle::from_index(call.0);
         match audio {
             Some(audio) => self.host.get_client().send_frame(now, handle, audio),
             None => self.host.get_client().send_gap(now, handle),
@@ -137,16 +134,21 @@ impl<H: ClientHost> Transport for IngestTransport<H> {
             Disconnection::HangUp => CloseReason::CallerHungUp,
             Disconnection::LineFailure => CloseReason::Lost,
         };
-        if let Some(handle) = self.handles.remove(call.0) {
-            let now = self.read_clock();
-            self.host.get_client().close_call(now, handle, reason);
-        }
+        let now = self.read_clock();
+        self.host
+            .get_client()
+            .close_call(now, CallHandle::from_index(call.0), reason);
     }
 
     fn poll_event(&mut self) -> Option<TransportEvent> {
         loop {
-            let time = self.read_clock();
-            let (handle, kind) = match self.host.get_client().poll_event(time)? {
+            if self.event_count.is_multiple_of(EVENTS_PER_CLOCK_READING) {
+                self.event_time = self.read_clock();
+            }
+            let time = self.event_time;
+            let event = self.host.get_client().poll_event(time);
+            self.event_count = event.as_ref().map_or(0, |_| self.event_count + 1);
+            let (handle, kind) = match event? {
                 ClientEvent::Opened { call, credentials } => {
                     (call, TransportEventKind::Answered(credentials.call_id))
                 }
@@ -179,15 +181,7 @@ impl<H: ClientHost> Transport for IngestTransport<H> {
                 }
                 _ => continue,
             };
-            let Some(&mut call) = self.keys.get_mut(handle.index()) else {
-                continue;
-            };
-            if matches!(
-                kind,
-                TransportEventKind::AgentDisconnected(_) | TransportEventKind::Released(_)
-            ) {
-                self.handles.remove(call.0);
-            }
+            let call = CallKey(handle.index());
             return Some(TransportEvent { call, time, kind });
         }
     }

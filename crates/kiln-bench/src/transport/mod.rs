@@ -53,7 +53,7 @@ impl Endpoints {
 }
 
 /// A dense index that names a call in one transport. It is reused only after
-/// [`TransportEventKind::Released`].
+/// [`TransportEventKind::Released`], and a new call gets the key that was released last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CallKey(pub usize);
 

@@ -28,6 +28,20 @@ fn assert_constant(histogram: &LatencyHistogram, expected_ms: f64) {
 }
 
 #[test]
+fn acknowledgement_time_is_exact_for_a_long_backlog() {
+    let behavior = Behavior {
+        acknowledgement_lag_frames: 40,
+        ..build_behavior()
+    };
+    assert_constant(
+        &play_workload(&build_fluent_workload(), 30, behavior)
+            .metrics
+            .frame_ack,
+        800.5,
+    );
+}
+
+#[test]
 fn latencies_exclude_the_fixed_line_delay() {
     let mut workload = build_fluent_workload();
     workload.trunks["carrier_b"].delay_ms = 150.0;

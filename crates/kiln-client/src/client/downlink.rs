@@ -9,7 +9,7 @@ use kiln_protocol::ingest::{ControllerControl, Downlink, Opened, Resumed, client
 use kiln_protocol::{CallId, Timestamp};
 
 use super::{Client, Output};
-use crate::call::{Call, Identity, Route, State};
+use crate::call::{Identity, Route, State};
 use crate::fence::Verdict;
 use crate::{CallCredentials, CallHandle, CallOutcome, ClientEvent, MAX_STAMP_AGE};
 
@@ -72,7 +72,7 @@ impl<Id: Copy + Eq> Client<Id> {
             let handles = batch
                 .iter()
                 .filter_map(|ack| connection.get_call(ack.stream));
-            self.prefetch_with(handles, Call::prefetch_oldest_frames);
+            self.prefetch_calls(handles);
             for ack in batch {
                 if let Some(handle) = self.connections[connection_index].get_call(ack.stream)
                     && matches!(self.calls[handle.index()].state, State::Attached(_))
@@ -82,13 +82,13 @@ impl<Id: Copy + Eq> Client<Id> {
             }
         }
         for frame in frames {
-            if let Some(handle) = self.connections[connection_index].get_call(frame.stream) {
-                let route = Route {
-                    connection_index,
-                    stream: frame.stream,
-                };
-                self.outputs.push_back(Output::Frame(handle, route, *frame));
-            }
+            let handle = self.connections[connection_index].get_call(frame.stream);
+            self.prefetch_calls(handle.into_iter());
+            self.outputs
+                .push_back(Output::Frame(handle, connection_index as u32));
+        }
+        if !frames.is_empty() {
+            self.agent_frames.push_back(downlink.frames.clone());
         }
         for control in downlink.controls.iter().filter(is_ending) {
             self.handle_control(now, connection_index, control);
@@ -255,7 +255,10 @@ impl<Id: Copy + Eq> Client<Id> {
         } else {
             let leg = resumed.leg as u16;
             call.leg = Some(leg);
-            for frame in &mut call.unacknowledged_frames {
+            for frame in self
+                .retention
+                .gather_frames(&mut call.unacknowledged_frames)
+            {
                 frame.leg = leg;
             }
             let carrier_state = Bytes::copy_from_slice(resumed.carrier_state());
@@ -280,18 +283,19 @@ impl<Id: Copy + Eq> Client<Id> {
         for (_, control) in &call.unacknowledged_controls {
             connection.push_control(route.stream, control.clone());
         }
-        connection.push_frames(route.stream, &call.unacknowledged_frames);
+        let frames = self
+            .retention
+            .gather_frames(&mut call.unacknowledged_frames);
+        connection.push_frames(route.stream, &*frames);
     }
 
     #[inline]
     fn handle_ack(&mut self, now: Timestamp, handle: CallHandle, next_sequence: u32) {
         let call = &mut self.calls[handle.index()];
         let frame_count = next_sequence.min(call.next_sequence);
-        if call.acknowledge_frames(now, frame_count, &mut self.metrics) {
-            self.push_event(ClientEvent::Acknowledged {
-                call: handle,
-                frame_count,
-            });
+        if call.acknowledge_frames(now, frame_count, &mut self.retention, &mut self.metrics) {
+            self.outputs
+                .push_back(Output::Acknowledged(handle, frame_count));
         }
     }
 }
