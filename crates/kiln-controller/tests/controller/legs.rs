@@ -349,3 +349,22 @@ fn controller_that_alone_has_lost_the_gateway_grants_no_leg() {
         assert_eq!(harness.gateways[1].leg, None);
     }
 }
+
+#[test]
+fn call_left_by_a_retried_open_is_not_offered_for_adoption() {
+    let mut harness = Harness::start();
+    let (now, gateway) = (harness.cluster.now, &mut harness.gateways[1]);
+    let call = gateway.client.open_call(now, "+15550101", 0);
+    gateway
+        .client
+        .save_carrier_state(now, call, "dialog".into());
+    gateway.is_receiving_blocked = true;
+    harness.run_for(100);
+    harness.disconnect_gateway(1);
+    harness.gateways[1].is_receiving_blocked = false;
+    harness.connect_gateway(1);
+    harness.run_for(8000);
+    let counters =
+        ["calls_admitted", "adoption_requests"].map(|name| harness.cluster.sum_counter(name));
+    assert_eq!(counters, [3, 0]);
+}
