@@ -1,6 +1,7 @@
 //! The `kiln` command as a library, so that another agent gets the same command in a few lines.
 
 mod commands;
+mod heap;
 mod nodes;
 mod process;
 
@@ -75,6 +76,9 @@ pub fn run_with_agent(
     build_toolbox: impl Fn(ToolBackend) -> Result<Toolbox>,
 ) -> ExitCode {
     let command = CommandLine::parse().command;
+    if !matches!(command, Command::Worker(_)) {
+        heap::select_large_heap();
+    }
     process::set_up_process()
         .and_then(|()| run_command(command, Arc::new(agent), &build_toolbox))
         .unwrap_or_else(|error| {

@@ -50,6 +50,7 @@ pub(crate) fn run(
     agent: Arc<dyn Dialogue>,
     build_toolbox: &dyn Fn(ToolBackend) -> Result<Toolbox>,
 ) -> Result<()> {
+    crate::heap::select_compact_heap()?;
     let stage = arguments.stage;
     let context = arguments.node.load_context("worker", Some(stage))?;
     let NodeContext { config, spec } = &context;
@@ -66,6 +67,7 @@ pub(crate) fn run(
         ..config.parse_section("worker", &config.file.worker)?
     };
     let node = context.start_node()?;
+    crate::heap::release_free_memory();
     if stage == Stage::Tool {
         let model = ToolModel::new(build_toolbox(build_tool_backend(config)?)?, node.handle())?;
         kiln_worker::run(settings, node, model)?;

@@ -1,0 +1,93 @@
+//! The global allocator. It keeps the heap in transparent huge pages, because TLB misses are a large
+//! share of every role's CPU time in a virtual machine. See `journal/heap.md`.
+//!
+//! A process starts in a [`CompactHeap`] of one huge page. A worker stays there, and any other
+//! command continues in mimalloc, which needs several.
+
+#![allow(unsafe_code)]
+
+mod compact;
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use libmimalloc_sys::{mi_collect, mi_option_purge_delay, mi_option_set_default};
+use mimalloc::MiMalloc;
+
+use self::compact::CompactHeap;
+
+/// How long free memory stays resident, so that periodic work does not fault it in again.
+const PURGE_DELAY_MS: std::ffi::c_long = 2500;
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
+static COMPACT_HEAP: CompactHeap = CompactHeap::new();
+static USES_COMPACT_HEAP: AtomicBool = AtomicBool::new(true);
+
+struct Allocator;
+
+/// Makes all later allocations come from mimalloc.
+pub(crate) fn select_large_heap() {
+    USES_COMPACT_HEAP.store(false, Ordering::Relaxed);
+    // SAFETY: the process has one thread so far.
+    unsafe { mi_option_set_default(mi_option_purge_delay, PURGE_DELAY_MS) };
+}
+
+/// Limits the process to the huge page that it has. What does not fit there gets small pages.
+pub(crate) fn select_compact_heap() -> std::io::Result<()> {
+    Ok(rustix::thread::disable_transparent_huge_pages(true)?)
+}
+
+/// Returns the memory that start-up has freed to the kernel.
+pub(crate) fn release_free_memory() {
+    // SAFETY: it has no preconditions.
+    unsafe { mi_collect(true) };
+}
+
+// SAFETY: each block is returned to the heap that its address belongs to.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        if USES_COMPACT_HEAP.load(Ordering::Relaxed)
+            && let Some(block) = COMPACT_HEAP.allocate_block(layout)
+        {
+            return block;
+        }
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        if USES_COMPACT_HEAP.load(Ordering::Relaxed)
+            && let Some(block) = COMPACT_HEAP.allocate_block(layout)
+        {
+            unsafe { block.write_bytes(0, layout.size()) };
+            return block;
+        }
+        unsafe { MiMalloc.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        if COMPACT_HEAP.contains_block(block) {
+            unsafe { COMPACT_HEAP.free_block(block, layout) }
+        } else {
+            unsafe { MiMalloc.dealloc(block, layout) }
+        }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        unsafe {
+            if !COMPACT_HEAP.contains_block(block) {
+                return MiMalloc.realloc(block, layout, new_size);
+            }
+            let new_block = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+            if !new_block.is_null() {
+                new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
+                COMPACT_HEAP.free_block(block, layout);
+            }
+            new_block
+        }
+    }
+}
