@@ -5,8 +5,10 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
+use kiln_protocol::frame::{CallerFrame, parse_packed};
+use zerocopy::IntoBytes;
 
-use crate::{FRAME_SIZE, count_frames};
+use crate::FRAME_SIZE;
 
 const BLOCK_FRAMES: u32 = 32;
 const BLOCK_BYTES: usize = BLOCK_FRAMES as usize * FRAME_SIZE;
@@ -17,6 +19,12 @@ const MAX_FREE_BLOCKS: usize = 1 << 14;
 thread_local! {
     /// Archived blocks are reused, which is cheaper than the allocator's merging of cold memory.
     static FREE_BLOCKS: RefCell<Vec<BytesMut>> = const { RefCell::new(Vec::new()) };
+}
+
+fn allocate_block() -> BytesMut {
+    FREE_BLOCKS
+        .with_borrow_mut(Vec::pop)
+        .unwrap_or_else(|| BytesMut::with_capacity(BLOCK_BYTES))
 }
 
 /// Consecutive packed frames. Full blocks are shared with the archive thread without a copy.
@@ -45,23 +53,31 @@ impl FrameBuffer {
     }
 
     #[inline]
-    pub fn extend(&mut self, mut packed_frames: &[u8]) {
-        self.range.end += count_frames(packed_frames);
-        while !packed_frames.is_empty() {
-            let free_bytes = BLOCK_BYTES - self.open_block.len();
-            let (chunk, rest) = packed_frames.split_at(free_bytes.min(packed_frames.len()));
-            if self.open_block.capacity() == 0 {
-                self.open_block = FREE_BLOCKS
-                    .with_borrow_mut(Vec::pop)
-                    .unwrap_or_else(|| BytesMut::with_capacity(BLOCK_BYTES));
-            }
-            self.open_block.extend_from_slice(chunk);
-            if self.open_block.len() == BLOCK_BYTES {
-                self.full_blocks
-                    .push_back(std::mem::take(&mut self.open_block).into());
-            }
-            packed_frames = rest;
+    pub fn push_frame(&mut self, frame: &CallerFrame) {
+        self.range.end += 1;
+        if self.open_block.capacity() == 0 {
+            self.open_block = allocate_block();
         }
+        self.open_block.extend_from_slice(frame.as_bytes());
+        if self.open_block.len() == BLOCK_BYTES {
+            // Replaced at once, so that the next block can be prefetched.
+            let block = std::mem::replace(&mut self.open_block, allocate_block());
+            self.full_blocks.push_back(block.into());
+        }
+    }
+
+    pub fn extend(&mut self, packed_frames: &[u8]) {
+        for frame in parse_packed(packed_frames).expect("the caller checks the length") {
+            self.push_frame(frame);
+        }
+    }
+
+    /// Starts to load the memory that the next `frame_count` frames will be written to.
+    #[inline]
+    pub fn prefetch_end(&self, frame_count: u32) {
+        let byte_count =
+            (frame_count as usize * FRAME_SIZE).min(BLOCK_BYTES - self.open_block.len());
+        kiln_protocol::prefetch_bytes(self.open_block.as_ptr_range().end, byte_count);
     }
 
     /// Drops the frames from `end` on. `end` must be within the buffer.

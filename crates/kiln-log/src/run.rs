@@ -1,28 +1,23 @@
 //! Runs: the packed units of an append batch. Replicas write them to disk as received.
+//!
+//! A run is the call id, a kind byte, the other fields of [`Run`] as varints, and the payload.
 
 use kiln_protocol::CallId;
+use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::frame_codec::{EncodedFrames, encode_frames};
+use prost::encoding::{decode_varint, encode_varint};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
+use crate::ProtocolError;
 use crate::incarnation::Origin;
-use crate::{FRAME_SIZE, ProtocolError};
 
-const KIND_SHIFT: u32 = 30;
-const FRAMES: u32 = 0;
-const RECORD: u32 = 1;
-const CLOSE: u32 = 2;
-const TERM_START: u32 = 3;
+const FRAMES: u8 = 0;
+const RECORD: u8 = 1;
+const CLOSE: u8 = 2;
+const TERM_START: u8 = 3;
 
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-#[repr(C, packed)]
-struct RunHeader {
-    call_id: u128,
-    term: u32,
-    first_index: u32,
-    committed_count: u32,
-    replay_start: u32,
-    /// The kind in the upper 2 bits and the payload length in the others.
-    kind_and_length: u32,
-}
+/// A run before it is encoded.
+pub(crate) type OutgoingRun<'a> = Run<'a, &'a [CallerFrame]>;
 
 /// Makes the first `Run::first_index` entries of the log of `base_term` the log of `Run::term`.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -34,9 +29,9 @@ pub(crate) struct TermStart {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum Payload<'a> {
-    /// Packed caller frames. A run without frames is a keepalive.
-    Frames(&'a [u8]),
+pub(crate) enum Payload<'a, Frames> {
+    /// Caller frames. A run without frames is a keepalive.
+    Frames(Frames),
     Record {
         body: &'a [u8],
         is_close: bool,
@@ -46,7 +41,7 @@ pub(crate) enum Payload<'a> {
 
 /// Consecutive entries of one call.
 #[derive(Clone, Copy)]
-pub(crate) struct Run<'a> {
+pub(crate) struct Run<'a, Frames = EncodedFrames<'a>> {
     pub call_id: CallId,
     pub term: u32,
     /// The number of entries, frames and records alike, that precede the run.
@@ -55,59 +50,73 @@ pub(crate) struct Run<'a> {
     pub committed_count: u32,
     /// The first frame that a new owner needs, given the committed entries.
     pub replay_start: u32,
-    pub payload: Payload<'a>,
+    pub payload: Payload<'a, Frames>,
 }
 
 impl<'a> Run<'a> {
     /// Parses the first run of `bytes` and advances `bytes` past it.
     #[inline]
     pub fn parse(bytes: &mut &'a [u8]) -> Result<Self, ProtocolError> {
-        const MALFORMED: ProtocolError = ProtocolError::Malformed("run");
-        let (header, rest) = RunHeader::read_from_prefix(bytes).map_err(|_| MALFORMED)?;
-        let length = header.kind_and_length & ((1 << KIND_SHIFT) - 1);
-        let Some((body, rest)) = rest.split_at_checked(length as usize) else {
-            return Err(MALFORMED);
-        };
-        let payload = match header.kind_and_length >> KIND_SHIFT {
-            _ if header.first_index > u32::MAX / 2 => return Err(MALFORMED),
-            FRAMES if body.len().is_multiple_of(FRAME_SIZE) => Payload::Frames(body),
-            kind @ (RECORD | CLOSE) => Payload::Record {
-                body,
-                is_close: kind == CLOSE,
-            },
-            TERM_START => {
-                Payload::TermStart(TermStart::ref_from_bytes(body).map_err(|_| MALFORMED)?)
-            }
-            _ => return Err(MALFORMED),
-        };
-        *bytes = rest;
-        Ok(Self {
-            call_id: CallId::from_u128(header.call_id),
-            term: header.term,
-            first_index: header.first_index,
-            committed_count: header.committed_count,
-            replay_start: header.replay_start,
-            payload,
-        })
+        Self::try_parse(bytes).ok_or(ProtocolError::Malformed("run"))
     }
 
     #[inline]
+    fn try_parse(bytes: &mut &'a [u8]) -> Option<Self> {
+        let call_id = u128::read_from_bytes(bytes.split_off(..size_of::<u128>())?).ok()?;
+        let kind = *bytes.split_off_first()?;
+        let read_u32 = |bytes: &mut &[u8]| u32::try_from(decode_varint(bytes).ok()?).ok();
+        let term = read_u32(bytes)?;
+        let first_index = read_u32(bytes).filter(|&index| index <= u32::MAX / 2)?;
+        Some(Self {
+            call_id: CallId::from_u128(call_id),
+            term,
+            first_index,
+            committed_count: first_index.wrapping_sub(read_u32(bytes)?),
+            replay_start: read_u32(bytes)?,
+            payload: match kind {
+                FRAMES => Payload::Frames(EncodedFrames::parse(bytes)?),
+                RECORD | CLOSE => {
+                    let length = read_u32(bytes)? as usize;
+                    Payload::Record {
+                        body: bytes.split_off(..length)?,
+                        is_close: kind == CLOSE,
+                    }
+                }
+                TERM_START => {
+                    let body = bytes.split_off(..size_of::<TermStart>())?;
+                    Payload::TermStart(TermStart::ref_from_bytes(body).ok()?)
+                }
+                _ => return None,
+            },
+        })
+    }
+}
+
+impl OutgoingRun<'_> {
+    #[inline]
     pub fn encode(&self, buffer: &mut Vec<u8>) {
-        let (kind, body) = match self.payload {
-            Payload::Frames(frames) => (FRAMES, frames),
-            Payload::Record { body, is_close } => (if is_close { CLOSE } else { RECORD }, body),
-            Payload::TermStart(start) => (TERM_START, start.as_bytes()),
-        };
-        let header = RunHeader {
-            call_id: self.call_id.to_u128(),
-            term: self.term,
-            first_index: self.first_index,
-            committed_count: self.committed_count,
-            replay_start: self.replay_start,
-            kind_and_length: kind << KIND_SHIFT | body.len() as u32,
-        };
-        buffer.extend_from_slice(header.as_bytes());
-        buffer.extend_from_slice(body);
+        buffer.extend_from_slice(self.call_id.to_u128().as_bytes());
+        buffer.push(match self.payload {
+            Payload::Frames(_) => FRAMES,
+            Payload::Record {
+                is_close: false, ..
+            } => RECORD,
+            Payload::Record { is_close: true, .. } => CLOSE,
+            Payload::TermStart(_) => TERM_START,
+        });
+        encode_varint(self.term.into(), buffer);
+        encode_varint(self.first_index.into(), buffer);
+        let uncommitted_count = self.first_index.wrapping_sub(self.committed_count);
+        encode_varint(uncommitted_count.into(), buffer);
+        encode_varint(self.replay_start.into(), buffer);
+        match self.payload {
+            Payload::Frames(frames) => encode_frames(frames, buffer),
+            Payload::Record { body, .. } => {
+                encode_varint(body.len() as u64, buffer);
+                buffer.extend_from_slice(body);
+            }
+            Payload::TermStart(start) => buffer.extend_from_slice(start.as_bytes()),
+        }
     }
 
     /// The number of entries in the log once the run is appended.
@@ -115,7 +124,7 @@ impl<'a> Run<'a> {
     pub fn end_index(&self) -> u32 {
         self.first_index
             + match self.payload {
-                Payload::Frames(frames) => crate::count_frames(frames),
+                Payload::Frames(frames) => frames.len() as u32,
                 Payload::Record { .. } => 1,
                 Payload::TermStart(_) => 0,
             }

@@ -105,11 +105,13 @@ impl StoredLog {
             }
             _ if run.term != self.last_term => return Err(Rejection::Gap),
             Payload::Frames(frames) => {
-                self.frames.extend(
-                    frames
-                        .get(held_count as usize * FRAME_SIZE..)
-                        .unwrap_or_default(),
-                );
+                let mut index = 0;
+                frames.decode_frames(|frame| {
+                    if index >= held_count {
+                        self.frames.push_frame(frame);
+                    }
+                    index += 1;
+                });
             }
             Payload::Record { body, is_close } if held_count == 0 => {
                 let body = Bytes::copy_from_slice(body);

@@ -6,6 +6,7 @@
 mod connection;
 mod delay;
 pub mod frame;
+pub mod frame_codec;
 mod histogram;
 mod ids;
 mod names;

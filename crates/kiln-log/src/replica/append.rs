@@ -1,18 +1,19 @@
 //! Appending a writer's batch: the hot path of a replica.
 
-use kiln_protocol::{ConnectionId, Timestamp};
+use kiln_protocol::{ConnectionId, Timestamp, prefetch_bytes};
 use zerocopy::IntoBytes;
 
 use super::Replica;
 use super::catch_up::Priority;
 use super::orphans::Activity;
-use crate::ProtocolError;
 use crate::run::{Payload, Run};
 use crate::stored_log::Rejection;
 use crate::wire::{AppendReply, BatchHeader, Body, CallState};
+use crate::{LoggedRecord, ProtocolError};
 
 /// The precision with which a replica knows the segment of a frame.
 const FRAMES_PER_MARK: u32 = 32;
+const PREFETCH_RUN_COUNT: usize = 32;
 
 impl Replica {
     pub(super) fn handle_append(
@@ -59,35 +60,59 @@ impl Replica {
     ) -> Result<(), ProtocolError> {
         let has_capacity = !self.journals.usage().is_over_limit();
         let mut remaining = runs;
-        let mut span_start = 0;
-        for index in 0.. {
-            let run_start = runs.len() - remaining.len();
-            let run = match Run::parse(&mut remaining) {
-                Ok(run) => run,
-                Err(error) => {
-                    self.write_runs(&runs[span_start..run_start]);
-                    return if remaining.is_empty() {
-                        Ok(())
-                    } else {
-                        Err(error)
-                    };
+        let (mut span_start, mut run_start, mut index) = (0, 0, 0);
+        let mut parsed_runs = Vec::with_capacity(PREFETCH_RUN_COUNT);
+        let mut result = Ok(());
+        while !remaining.is_empty() {
+            while parsed_runs.len() < PREFETCH_RUN_COUNT && !remaining.is_empty() {
+                match Run::parse(&mut remaining) {
+                    Ok(run) => parsed_runs.push((run, runs.len() - remaining.len())),
+                    Err(error) => (result, remaining) = (Err(error), &[]),
                 }
-            };
-            if let Err(rejection) = self.apply_run(connection, &run, has_capacity, now) {
-                self.write_runs(&runs[span_start..run_start]);
-                span_start = runs.len() - remaining.len();
-                handle_rejection(
-                    self,
-                    RejectedRun {
-                        index,
-                        run,
-                        bytes: &runs[run_start..span_start],
-                        rejection,
-                    },
-                );
+            }
+            self.prefetch_calls(parsed_runs.iter().map(|(run, _)| run));
+            for (run, run_end) in parsed_runs.drain(..) {
+                if let Err(rejection) = self.apply_run(connection, &run, has_capacity, now) {
+                    self.write_runs(&runs[span_start..run_start]);
+                    span_start = run_end;
+                    handle_rejection(
+                        self,
+                        RejectedRun {
+                            index,
+                            run,
+                            bytes: &runs[run_start..run_end],
+                            rejection,
+                        },
+                    );
+                }
+                run_start = run_end;
+                index += 1;
             }
         }
-        Ok(())
+        self.write_runs(&runs[span_start..run_start]);
+        result
+    }
+
+    /// Loads the calls and then their frame buffers, so that the cache misses overlap.
+    #[inline]
+    fn prefetch_calls<'a>(&self, runs: impl Iterator<Item = &'a Run<'a>>) {
+        let mut calls = [None; PREFETCH_RUN_COUNT];
+        for (run, entry) in runs.zip(&mut calls) {
+            if let Some(call) = self.calls.get(&run.call_id) {
+                prefetch_bytes(&call.log, size_of_val(&call.log));
+                prefetch_bytes(&call.activity, size_of_val(&call.activity));
+                *entry = Some((run, call));
+            }
+        }
+        for (run, call) in calls.into_iter().flatten() {
+            match run.payload {
+                Payload::Frames(frames) => call.log.frames.prefetch_end(frames.frame_count()),
+                _ => prefetch_bytes(
+                    call.log.records.as_ptr_range().end,
+                    size_of::<LoggedRecord>(),
+                ),
+            }
+        }
     }
 
     #[inline]

@@ -11,7 +11,8 @@ use crate::{LogLength, LoggedRecord};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct WriterSettings {
-    /// The longest time that a frame waits for others of its call, to share a run header.
+    /// How long a frame waits for others of its call, to share a run header. Jitter and batching
+    /// can add 10 ms and two flush intervals.
     pub linger_ms: u64,
     /// The shortest time between two flushes of immediate records. Each flush costs every replica a
     /// wake-up, a sync and a reply.
@@ -78,7 +79,7 @@ pub enum OpenError {
 pub enum Flush {
     /// Within `flush_interval_ms`, with the frames that precede it.
     Immediate,
-    /// With the call's frames, within `linger_ms`.
+    /// With the call's frames.
     Deferred,
 }
 

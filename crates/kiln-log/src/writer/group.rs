@@ -12,11 +12,11 @@ use super::health::Health;
 use super::{CallKey, OpenError, WriterStatistics};
 use crate::REPLICA_COUNT;
 use crate::incarnation::{IncarnationSet, InitialReplica};
-use crate::run::Run;
+use crate::run::OutgoingRun;
 use crate::wire::{AppendReply, BatchHeader, Body, ReplicaStatus, WriterHello, encode_control};
 
 /// Small enough to stay in the CPU cache on its way to three sockets.
-const MAX_BATCH_BYTES: usize = 120 << 10;
+const MAX_BATCH_BYTES: usize = 180 << 10;
 /// A replica with an older unanswered batch is not counted when a group is chosen for a new call.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A replica that has answered nothing for this long may be stopped, not only slow.
@@ -32,7 +32,9 @@ const SLOT_PAIRS: [(usize, usize); 3] = [(0, 1), (0, 2), (1, 2)];
 /// Runs that have not been sent yet.
 #[derive(Default)]
 pub(super) struct BatchBuilder {
-    runs: Vec<u8>,
+    /// Space for the header, then the runs.
+    message: Vec<u8>,
+    previous_byte_count: usize,
     run_ends: Vec<RunEnd>,
 }
 
@@ -45,8 +47,12 @@ pub(super) struct RunEnd {
 
 impl BatchBuilder {
     #[inline]
-    pub fn push_run(&mut self, key: CallKey, run: Run<'_>) {
-        run.encode(&mut self.runs);
+    pub fn push_run(&mut self, key: CallKey, run: OutgoingRun<'_>) {
+        if self.message.is_empty() {
+            self.message.reserve(self.previous_byte_count * 2);
+            self.message.resize(size_of::<BatchHeader>(), 0);
+        }
+        run.encode(&mut self.message);
         self.run_ends.push(RunEnd {
             key,
             entry_count: run.end_index(),
@@ -54,11 +60,11 @@ impl BatchBuilder {
     }
 
     pub fn byte_count(&self) -> usize {
-        self.runs.len()
+        self.message.len()
     }
 
     pub fn is_full(&self) -> bool {
-        self.runs.len() >= MAX_BATCH_BYTES
+        self.message.len() >= MAX_BATCH_BYTES
     }
 }
 
@@ -181,15 +187,16 @@ impl Outbox {
         is_retransmission: bool,
         now: Timestamp,
     ) {
-        if batch.runs.is_empty() {
+        if batch.message.is_empty() {
             return;
         }
         let sequence = self.next_sequence;
         self.next_sequence += 1;
         let header = BatchHeader::new(sequence, is_retransmission);
-        let message = Bytes::from([header.as_bytes(), &batch.runs].concat());
+        batch.message[..size_of::<BatchHeader>()].copy_from_slice(header.as_bytes());
+        batch.previous_byte_count = batch.message.len().min(MAX_BATCH_BYTES);
+        let message = Bytes::from(std::mem::take(&mut batch.message));
         let run_ends: Arc<[RunEnd]> = batch.run_ends.as_slice().into();
-        batch.runs.clear();
         batch.run_ends.clear();
         for link in links
             .iter_mut()
@@ -217,6 +224,16 @@ pub(super) struct Group {
     /// The calls of this writer in the group.
     pub call_count: usize,
     pub last_opened_at: Timestamp,
+    pub flushed_at: Timestamp,
+    /// `batch` has an entry that is sent with the next flush of immediate records.
+    pub is_batch_urgent: bool,
+    /// As of the last [`Self::update_congestion`].
+    pub is_congested: bool,
+    /// The calls whose entries wait for the congestion to end, oldest first.
+    pub held_calls: VecDeque<CallKey>,
+    /// The sequences of recent batches whose runs are all committed, each at its remainder. Further
+    /// votes on them change nothing.
+    pub committed_batches: [Option<u64>; 32],
     /// The union of the sets that the replicas have reported.
     incarnations: IncarnationSet,
 }
@@ -242,10 +259,9 @@ impl Group {
         }
     }
 
-    /// Whether a quorum needs a replica that is close to its in-flight limit. Entries then wait in
+    /// Checks if a quorum needs a replica that is close to its in-flight limit. Entries then wait in
     /// their calls: an overflow would add retransmissions to the load of an overloaded disk.
-    #[inline]
-    pub fn is_congested(&self, outbox: &Outbox, now: Timestamp) -> bool {
+    pub fn update_congestion(&mut self, outbox: &Outbox, now: Timestamp) {
         let count_links = |predicate: &dyn Fn(&Link) -> bool| {
             self.links
                 .iter()
@@ -256,10 +272,10 @@ impl Group {
         let has_capacity = |link: &Link| {
             !link.has_overflowed && link.in_flight_bytes < outbox.max_in_flight_bytes / 4
         };
-        count_links(&|link| !has_capacity(link)) > 0
+        self.is_congested = count_links(&|link| !has_capacity(link)) > 0
             && count_links(&|link| has_capacity(link) && !link.health.is_lagging(now))
                 <= REPLICA_COUNT / 2
-            && count_links(&|_| true) > REPLICA_COUNT / 2
+            && count_links(&|_| true) > REPLICA_COUNT / 2;
     }
 
     /// The time that a request currently waits at the second fastest replica that is not lagging.
@@ -289,6 +305,9 @@ impl Group {
 
     pub fn flush_batch(&mut self, outbox: &mut Outbox, now: Timestamp) {
         outbox.send_batch(&mut self.batch, &mut self.links, false, now);
+        self.flushed_at = now;
+        self.is_batch_urgent = false;
+        self.update_congestion(outbox, now);
     }
 
     /// Iterates over the pairs of slots whose votes count together.

@@ -1,6 +1,7 @@
 //! The quorum writer, which a controller embeds.
 
 mod api;
+mod flush;
 mod group;
 mod health;
 mod read;
@@ -14,12 +15,11 @@ use std::time::Duration;
 pub use api::*;
 use bytes::Bytes;
 use kiln_protocol::frame::CallerFrame;
-use kiln_protocol::{CallId, ConnectionId, Timestamp};
+use kiln_protocol::{CallId, ConnectionId, FRAME_DURATION, Timestamp};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 use slab::Slab;
-use zerocopy::IntoBytes;
 
 use self::group::{Group, Link, Outbox};
 use self::read::PendingRead;
@@ -34,6 +34,8 @@ use crate::{LogLength, ProtocolError, ReplicaId};
 /// The period of retransmissions, keepalives and takeover timeouts.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// How late the last frame of a run may be before the run is sent without it.
+const JITTER_ALLOWANCE: Duration = Duration::from_millis(10);
 const FIRST_TERM: u32 = 1;
 
 /// Names one round of requests for one call, so that a late reply is ignored.
@@ -68,7 +70,6 @@ struct Call {
     /// The last frames of the adopted log, until they are read or the call appends.
     adopted_frames: Bytes,
     stall: Stall,
-    is_lingering: bool,
 }
 
 #[inline]
@@ -102,12 +103,17 @@ pub struct Writer {
     orphans: VecDeque<CallId>,
     /// Calls to send at `flush_deadline`.
     urgent_calls: Vec<CallKey>,
-    /// Calls to send at `linger_deadline`.
-    lingering_calls: Vec<CallKey>,
+    /// When to send each incomplete run. An entry is stale unless `linger_deadlines` agrees.
+    lingering_calls: VecDeque<(Timestamp, CallKey)>,
+    /// Indexed by handle. It is separate from the calls, so that it stays in the cache.
+    linger_deadlines: Vec<Timestamp>,
+    /// The frames that arrive within `linger_ms` of the first.
+    run_length: u32,
+    /// The time of the last [`Self::handle_timeout`].
+    now: Timestamp,
     /// Calls whose read request is sent at `flush_deadline`.
     due_reads: Vec<CallKey>,
     flush_deadline: Timestamp,
-    linger_deadline: Timestamp,
     tick_deadline: Timestamp,
     heartbeat_deadline: Timestamp,
 }
@@ -119,6 +125,7 @@ impl Writer {
         let mut rng = StdRng::from_seed(seed);
         Self {
             outbox: Outbox::new(rng.random(), settings.max_in_flight_bytes),
+            run_length: 1 + (settings.linger_ms / FRAME_DURATION.as_millis() as u64) as u32,
             settings,
             rng,
             calls: Slab::new(),
@@ -129,10 +136,11 @@ impl Writer {
             events: VecDeque::new(),
             orphans: VecDeque::new(),
             urgent_calls: Vec::new(),
-            lingering_calls: Vec::new(),
+            lingering_calls: VecDeque::new(),
+            linger_deadlines: Vec::new(),
+            now: Timestamp::ZERO,
             due_reads: Vec::new(),
             flush_deadline: Timestamp::ZERO,
-            linger_deadline: Timestamp::ZERO,
             tick_deadline: Timestamp::ZERO,
             heartbeat_deadline: Timestamp::ZERO,
         }
@@ -219,6 +227,7 @@ impl Writer {
 
     /// Sends the entries that are due and runs the timers. It is cheap when nothing is due.
     pub fn handle_timeout(&mut self, now: Timestamp) {
+        self.now = now;
         if now >= self.heartbeat_deadline {
             self.heartbeat_deadline = now + HEARTBEAT_INTERVAL;
             for link in self
@@ -232,23 +241,19 @@ impl Writer {
         if now >= self.tick_deadline {
             self.tick_deadline = now + TICK_INTERVAL;
             self.handle_tick(now);
-            self.flush_calls(now);
-        } else if self.poll_timeout().is_some_and(|deadline| now >= deadline) {
-            self.flush_calls(now);
         }
+        self.flush_calls(now);
     }
 
     /// Returns the time at which [`Self::handle_timeout`] is next needed.
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        if !self.urgent_calls.is_empty() || !self.due_reads.is_empty() {
-            Some(self.flush_deadline)
-        } else if !self.lingering_calls.is_empty() {
-            Some(self.linger_deadline.min(self.tick_deadline))
-        } else if !self.calls.is_empty() {
-            Some(self.tick_deadline)
-        } else {
-            (!self.replicas.is_empty()).then_some(self.heartbeat_deadline)
+        let mut deadline = self.compute_flush_deadline();
+        if !self.calls.is_empty() {
+            deadline = deadline.min(self.tick_deadline);
+        } else if !self.replicas.is_empty() {
+            deadline = deadline.min(self.heartbeat_deadline);
         }
+        (deadline != Timestamp::MAX).then_some(deadline)
     }
 
     /// Returns the next message. The messages of a connection must be delivered in this order.
@@ -352,11 +357,11 @@ impl Writer {
             tail: Some(tail), ..
         }) = self.calls.get(handle.index())
         {
-            tail.prefetch_next_frame();
+            tail.prefetch_next_frame(self.run_length);
         }
     }
 
-    /// Appends caller frames, which are sent within `linger_ms`. Returns the new length.
+    /// Appends caller frames, which wait for `linger_ms`. Returns the new length.
     #[inline]
     pub fn append_frames(
         &mut self,
@@ -366,8 +371,12 @@ impl Writer {
         // Half of the limit is reserved for records.
         let tail =
             self.prepare_append(handle, Flush::Deferred, self.settings.max_pending_bytes / 2)?;
-        tail.push_frames(frames.as_bytes());
-        Ok(tail.end_length())
+        tail.push_frames(frames);
+        let length = tail.end_length();
+        if tail.count_unsent_entries() >= self.run_length {
+            self.encode_or_hold_call(self.calls[handle.index()].key, Flush::Deferred);
+        }
+        Ok(length)
     }
 
     /// Declares that a new owner needs no frame before `frame`, given the entries appended so far.
@@ -451,7 +460,6 @@ impl Writer {
             key,
             tail: Some(tail),
             takeover: None,
-            is_lingering,
             ..
         }) = self.calls.get_mut(handle.index())
         else {
@@ -466,8 +474,11 @@ impl Writer {
         // The first entries of a term are the frames that the client is waiting to have acknowledged.
         if flush == Flush::Immediate || std::mem::take(&mut tail.is_new) {
             self.urgent_calls.push(*key);
-        } else if !std::mem::replace(is_lingering, true) {
-            self.lingering_calls.push(*key);
+        } else if !tail.has_unsent_entries() {
+            let deadline =
+                self.now + Duration::from_millis(self.settings.linger_ms) + JITTER_ALLOWANCE;
+            self.linger_deadlines[handle.index()] = deadline;
+            self.lingering_calls.push_back((deadline, *key));
         }
         Ok(tail)
     }
@@ -506,6 +517,9 @@ impl Writer {
         let group_index = self.intern_group(call_id.log_group());
         self.groups[usize::from(group_index)].call_count += 1;
         let key = self.allocate_key(CallHandle(self.calls.vacant_key() as u32));
+        if self.linger_deadlines.len() <= key.handle.index() {
+            self.linger_deadlines.push(Timestamp::MAX);
+        }
         self.calls.vacant_entry().insert(Call {
             key,
             group_index,
@@ -515,7 +529,6 @@ impl Writer {
             adopted_frame_count: 0,
             adopted_frames: Bytes::new(),
             stall: Stall::default(),
-            is_lingering: false,
         })
     }
 

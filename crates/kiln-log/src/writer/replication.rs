@@ -1,11 +1,11 @@
-//! Sending entries, counting acknowledgements and retransmitting.
+//! Counting acknowledgements and retransmitting.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use kiln_protocol::Timestamp;
 
-use super::group::{BatchBuilder, Group};
+use super::group::{BatchBuilder, Group, RunEnd};
 use super::{Call, CallKey, QueuedEvent, Writer, WriterEvent, find_call};
 use crate::wire::AppendReply;
 use crate::{ProtocolError, REPLICA_COUNT};
@@ -17,6 +17,7 @@ const COMMIT_NOTICE_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRANSMISSION_BACKOFF: Duration = Duration::from_millis(500);
 /// The limit on the retransmissions to one replica in one tick.
 const MAX_RETRANSMISSION_BYTES: usize = 4 << 20;
+const PREFETCH_DISTANCE: usize = 8;
 
 /// Detects sent entries that remain uncommitted for a whole tick.
 #[derive(Default)]
@@ -95,41 +96,6 @@ impl Call {
 }
 
 impl Writer {
-    pub(super) fn flush_calls(&mut self, now: Timestamp) {
-        self.flush_deadline = now + Duration::from_millis(self.settings.flush_interval_ms);
-        let urgent_count = self.urgent_calls.len();
-        if now >= self.linger_deadline && !self.lingering_calls.is_empty() {
-            self.linger_deadline = now + Duration::from_millis(self.settings.linger_ms);
-            self.urgent_calls.append(&mut self.lingering_calls);
-        }
-        for (index, key) in self.urgent_calls.drain(..).enumerate() {
-            let Some(call) = find_call(&mut self.calls, key) else {
-                continue;
-            };
-            call.is_lingering &= index < urgent_count;
-            if let Some(tail) = call.tail.as_mut().filter(|tail| tail.has_unsent_entries()) {
-                let group = &mut self.groups[usize::from(call.group_index)];
-                if tail.sent_count.is_some() && group.is_congested(&self.outbox, now) {
-                    if !std::mem::replace(&mut call.is_lingering, true) {
-                        self.lingering_calls.push(key);
-                    }
-                    continue;
-                }
-                tail.encode_unsent(key, &mut group.batch, now);
-                if group.batch.is_full() {
-                    group.flush_batch(&mut self.outbox, now);
-                }
-            }
-        }
-        for group in &mut self.groups {
-            group.flush_batch(&mut self.outbox, now);
-        }
-        // After the batches, so that a replica has the start of the term when it gets the read.
-        for key in std::mem::take(&mut self.due_reads) {
-            self.send_read(key, now);
-        }
-    }
-
     pub(super) fn handle_tick(&mut self, now: Timestamp) {
         let mut retransmissions: Vec<[BatchBuilder; REPLICA_COUNT]> = Vec::new();
         retransmissions.resize_with(self.groups.len(), Default::default);
@@ -179,20 +145,13 @@ impl Writer {
             .filter(|link| link.incarnation_digest == Some(reply.incarnation_digest))
             .and_then(|link| link.complete_batch(reply, now))
             .ok_or(ProtocolError::OutOfOrder)?;
-        let mut rejected_runs = reply.rejected_runs.iter().peekable();
-        for (run_index, run_end) in (0..).zip(run_ends.iter()) {
-            if rejected_runs.next_if_eq(&&run_index).is_none()
-                && !reply.is_withdrawn
-                && let Some(Call {
-                    tail: Some(tail), ..
-                }) = find_call(&mut self.calls, run_end.key)
-            {
-                let synced_count = Some(run_end.entry_count);
-                tail.synced_counts[slot] = tail.synced_counts[slot].max(synced_count);
-                if synced_count > tail.committed_count() {
-                    self.advance_commit(run_end.key);
-                }
-            }
+        let committed_batches = &self.groups[group_index].committed_batches;
+        let batch_index = reply.sequence as usize % committed_batches.len();
+        if !reply.is_withdrawn
+            && committed_batches[batch_index] != Some(reply.sequence)
+            && self.count_votes(slot, &run_ends, &reply.rejected_runs)
+        {
+            self.groups[group_index].committed_batches[batch_index] = Some(reply.sequence);
         }
         for &run_index in &reply.fenced_runs {
             let run_end = run_ends
@@ -203,6 +162,34 @@ impl Writer {
         Ok(())
     }
 
+    /// Counts the votes of `slot` on a batch. Returns whether all its runs are now committed.
+    fn count_votes(&mut self, slot: usize, run_ends: &[RunEnd], rejected_runs: &[u32]) -> bool {
+        let mut is_committed = rejected_runs.is_empty();
+        let mut rejected_runs = rejected_runs.iter().peekable();
+        for (run_index, run_end) in run_ends.iter().enumerate() {
+            if let Some(later) = run_ends.get(run_index + PREFETCH_DISTANCE) {
+                self.prefetch_state(later.key.handle);
+            }
+            if rejected_runs.next_if_eq(&&(run_index as u32)).is_none()
+                && let Some(Call {
+                    tail: Some(tail),
+                    group_index,
+                    ..
+                }) = find_call(&mut self.calls, run_end.key)
+            {
+                let synced_count = Some(run_end.entry_count);
+                tail.synced_counts[slot] = tail.synced_counts[slot].max(synced_count);
+                let has_advanced = synced_count > tail.committed_count()
+                    && tail.advance_commit(&self.groups[usize::from(*group_index)]);
+                is_committed &= synced_count <= tail.committed_count();
+                if has_advanced {
+                    self.report_commit(run_end.key);
+                }
+            }
+        }
+        is_committed
+    }
+
     /// Counts the votes again after a replica's incarnation set may have changed.
     pub(super) fn recount_votes(&mut self, group_index: usize, now: Timestamp) {
         let calls = self
@@ -210,18 +197,19 @@ impl Writer {
             .iter()
             .filter(|(_, call)| usize::from(call.group_index) == group_index);
         for key in calls.map(|(_, call)| call.key).collect::<Vec<_>>() {
-            self.advance_commit(key);
+            if let Some(tail) = &mut self.calls[key.handle.index()].tail
+                && tail.advance_commit(&self.groups[group_index])
+            {
+                self.report_commit(key);
+            }
             self.advance_takeover(key, now);
         }
     }
 
     #[inline]
-    fn advance_commit(&mut self, key: CallKey) {
+    fn report_commit(&mut self, key: CallKey) {
         let call = &mut self.calls[key.handle.index()];
         let Some(tail) = &mut call.tail else { return };
-        if !tail.advance_commit(&self.groups[usize::from(call.group_index)]) {
-            return;
-        }
         if call.takeover.is_some() {
             return self.finish_takeover(key);
         }

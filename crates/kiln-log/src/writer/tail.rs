@@ -3,15 +3,16 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::{CallId, Timestamp};
 
 use super::CallKey;
 use super::group::{BatchBuilder, Group};
 use crate::run::{Payload, Run, TermStart};
-use crate::{FRAME_SIZE, LogLength, REPLICA_COUNT, count_frames};
+use crate::{FRAME_SIZE, LogLength, REPLICA_COUNT};
 
 /// The capacity that the frame buffer returns to after a stall.
-const RETAINED_CAPACITY: usize = 32 * FRAME_SIZE;
+const RETAINED_CAPACITY: usize = 32;
 
 pub(super) struct Tail {
     pub call_id: CallId,
@@ -29,7 +30,7 @@ pub(super) struct Tail {
     announced_count: u32,
     /// The entries that each replica has synced in this term, on its current connection.
     pub synced_counts: [Option<u32>; REPLICA_COUNT],
-    frames: Vec<u8>,
+    frames: Vec<CallerFrame>,
     /// Each record with its entry index.
     records: VecDeque<(u32, Bytes)>,
     record_bytes: usize,
@@ -40,6 +41,8 @@ pub(super) struct Tail {
     /// No deferred entry has been appended in this term.
     pub is_new: bool,
     pub is_closed: bool,
+    /// The call is in its group's `held_calls`.
+    pub is_held: bool,
     pub sent_at: Timestamp,
 }
 
@@ -62,6 +65,7 @@ impl Tail {
             pending_replay_starts: [(0, 0); 2],
             is_new: true,
             is_closed: false,
+            is_held: false,
             sent_at: Timestamp::ZERO,
         }
     }
@@ -76,13 +80,19 @@ impl Tail {
         self.committed_count() > Some(self.announced_count)
     }
 
+    /// 0 until the start of the term is sent.
+    #[inline]
+    pub fn count_unsent_entries(&self) -> u32 {
+        self.sent_count.map_or(0, |count| self.end_count - count)
+    }
+
     pub fn has_unsent_entries(&self) -> bool {
         self.sent_count < Some(self.end_count)
     }
 
     #[inline]
     pub fn pending_bytes(&self) -> usize {
-        self.frames.len() + self.record_bytes
+        self.frames.len() * FRAME_SIZE + self.record_bytes
     }
 
     #[inline]
@@ -103,9 +113,11 @@ impl Tail {
     }
 
     #[inline]
-    pub fn push_frames(&mut self, packed_frames: &[u8]) {
-        self.frames.extend_from_slice(packed_frames);
-        self.end_count += count_frames(packed_frames);
+    pub fn push_frames(&mut self, frames: &[CallerFrame]) {
+        for frame in frames {
+            self.frames.push(*frame);
+        }
+        self.end_count += frames.len() as u32;
     }
 
     #[inline]
@@ -113,9 +125,13 @@ impl Tail {
         self.pending_replay_starts[1] = (frame, self.end_count);
     }
 
+    /// Also prefetches the unsent frames if the next one completes a run of `run_length`.
     #[inline]
-    pub fn prefetch_next_frame(&self) {
-        kiln_protocol::prefetch_bytes(self.frames.as_ptr_range().end, FRAME_SIZE);
+    pub fn prefetch_next_frame(&self, run_length: u32) {
+        let is_last = self.count_unsent_entries() + 1 == run_length;
+        let frame_count = if is_last { run_length as usize } else { 1 };
+        let start = self.frames.as_ptr_range().end.wrapping_sub(frame_count - 1);
+        kiln_protocol::prefetch_bytes(start, frame_count * FRAME_SIZE);
     }
 
     pub fn push_record(&mut self, body: Bytes) {
@@ -172,7 +188,7 @@ impl Tail {
         let mut index = start.unwrap_or(self.base_count);
         match (start, &self.term_start) {
             (None, Some(term_start)) => push_run(index, Payload::TermStart(term_start)),
-            _ if index == end => push_run(index, Payload::Frames(&[])),
+            _ if index == end => push_run(index, Payload::Frames(&[][..])),
             _ => {}
         }
         let mut record_offset = self.records.partition_point(|record| record.0 < index);
@@ -186,10 +202,8 @@ impl Tail {
                 }
                 next_record => {
                     let run_end = next_record.map_or(end, |record| record.0.min(end));
-                    let to_byte_offset = |index: u32| {
-                        ((index - self.base_count) as usize - record_offset) * FRAME_SIZE
-                    };
-                    let frames = &self.frames[to_byte_offset(index)..to_byte_offset(run_end)];
+                    let to_offset = |index: u32| (index - self.base_count) as usize - record_offset;
+                    let frames = &self.frames[to_offset(index)..to_offset(run_end)];
                     push_run(index, Payload::Frames(frames));
                     index = run_end;
                 }
@@ -213,7 +227,7 @@ impl Tail {
             self.base_record_count += 1;
             frame_count -= 1;
         }
-        self.frames.drain(..frame_count * FRAME_SIZE);
+        self.frames.drain(..frame_count);
         if self.frames.len() <= RETAINED_CAPACITY / 4 {
             self.frames.shrink_to(RETAINED_CAPACITY);
         }
