@@ -1,6 +1,7 @@
 //! The framing of protobuf messages in objects: magic, version, length, CRC-32C, message.
 
 use bytes::{Buf, BufMut, Bytes};
+use kiln_store::compute_crc32c;
 use object_store::path::Path;
 use prost::Message;
 
@@ -15,7 +16,7 @@ pub(crate) fn encode_envelope(message: &impl Message) -> Bytes {
     let mut envelope = MAGIC.to_vec();
     envelope.put_u32_le(FORMAT_VERSION);
     envelope.put_u32_le(body.len() as u32);
-    envelope.put_u32_le(crc32c::crc32c(&body));
+    envelope.put_u32_le(compute_crc32c(0, &body));
     envelope.extend(body);
     envelope.into()
 }
@@ -39,30 +40,27 @@ pub(crate) fn parse_header(path: &Path, bytes: &[u8]) -> Result<(usize, u32), Er
 }
 
 /// Decodes the envelope at the start of `bytes`.
-pub(crate) fn decode_envelope<M: Message + Default>(
-    path: &Path,
-    bytes: &Bytes,
-) -> Result<M, Error> {
+pub(crate) fn decode_envelope<M: Message + Default>(path: &Path, bytes: &[u8]) -> Result<M, Error> {
     let (length, checksum) = parse_header(path, bytes)?;
     let body = slice_verified(path, bytes, HEADER_BYTES..length, checksum)?;
     M::decode(body).map_err(|error| build_corrupt_error(path, error))
 }
 
 /// Returns `range` of `bytes` if its CRC-32C equals `checksum`.
-pub(crate) fn slice_verified(
+pub(crate) fn slice_verified<'a>(
     path: &Path,
-    bytes: &Bytes,
+    bytes: &'a [u8],
     range: std::ops::Range<usize>,
     checksum: u32,
-) -> Result<Bytes, Error> {
+) -> Result<&'a [u8], Error> {
     match bytes.get(range) {
-        Some(slice) if crc32c::crc32c(slice) == checksum => Ok(bytes.slice_ref(slice)),
+        Some(slice) if compute_crc32c(0, slice) == checksum => Ok(slice),
         Some(_) => Err(build_corrupt_error(path, "checksum mismatch")),
         None => Err(build_corrupt_error(path, "truncated")),
     }
 }
 
-fn build_corrupt_error(path: &Path, cause: impl ToString) -> Error {
+pub(crate) fn build_corrupt_error(path: &Path, cause: impl ToString) -> Error {
     Error::Corrupt {
         path: path.to_string(),
         cause: cause.to_string(),

@@ -1,19 +1,24 @@
-//! Packs: an index, followed by the packed frames of many calls.
+//! Packs: an index, followed by the encoded frames of many calls.
 
+use std::io::Read;
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use kiln_protocol::CallId;
-use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::frame::{CallerFrame, parse_packed};
+use kiln_protocol::frame_codec::{EncodedFrames, encode_frames};
+use kiln_store::compute_crc32c;
+use object_store::path::Path;
 use prost::Message;
+use zerocopy::IntoBytes;
 
 use crate::envelope::{
-    HEADER_BYTES, decode_envelope, encode_envelope, parse_header, slice_verified,
+    HEADER_BYTES, build_corrupt_error, decode_envelope, encode_envelope, parse_header,
+    slice_verified,
 };
 use crate::{Archive, Error, ObjectId};
 
 pub(crate) const PACKS: &str = "packs";
-const FRAME_SIZE: usize = size_of::<CallerFrame>();
 
 /// Consecutive frames of one call, to be stored in a pack.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -22,19 +27,8 @@ pub struct PackPart {
     pub call_id: CallId,
     /// Index in the call of the first frame.
     pub first_frame: u32,
-    /// Blocks whose concatenation is an array of [`CallerFrame`].
+    /// Blocks, each an array of [`CallerFrame`].
     pub frames: Vec<Bytes>,
-}
-
-/// Consecutive frames of one call, as read from a pack.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct StoredPart {
-    /// The call.
-    pub call_id: CallId,
-    /// Index in the call of the first frame.
-    pub first_frame: u32,
-    /// An array of [`CallerFrame`].
-    pub frames: Bytes,
 }
 
 /// A reference to consecutive frames of one call in a pack.
@@ -52,9 +46,12 @@ pub struct AudioPart {
     /// Number of frames.
     #[prost(uint32, required, tag = 4)]
     pub frame_count: u32,
-    /// CRC-32C of the frames.
+    /// CRC-32C of the encoded frames.
     #[prost(fixed32, required, tag = 5)]
     pub checksum: u32,
+    /// Length of the encoded frames.
+    #[prost(fixed32, required, tag = 6)]
+    pub byte_count: u32,
 }
 
 impl AudioPart {
@@ -64,7 +61,7 @@ impl AudioPart {
     }
 
     pub(crate) fn byte_range(&self) -> Range<usize> {
-        self.offset as usize..self.offset as usize + self.frame_count as usize * FRAME_SIZE
+        self.offset as usize..self.offset as usize + self.byte_count as usize
     }
 }
 
@@ -86,7 +83,7 @@ impl Archive {
     /// Stores `parts` as a new pack, and returns a reference to each, in the same order.
     ///
     /// # Panics
-    /// If a part is not a whole number of frames, or the pack exceeds 4 GiB.
+    /// If a block is not a whole number of frames, or the pack exceeds 4 GiB.
     pub fn put_pack(&self, parts: Vec<PackPart>) -> Result<Vec<AudioPart>, Error> {
         let pack_id = self.generate_id();
         let mut index = PackIndex {
@@ -95,16 +92,25 @@ impl Archive {
                 .map(|part| build_entry(pack_id, part))
                 .collect(),
         };
-        // `offset` has a fixed width, so setting it does not change the index's length.
-        let mut offset = HEADER_BYTES + index.encoded_len();
-        for entry in &mut index.entries {
-            entry.part.offset = u32::try_from(offset).expect("pack exceeds 4 GiB");
-            offset = entry.part.byte_range().end;
-        }
-        let blocks = [encode_envelope(&index)]
-            .into_iter()
-            .chain(parts.into_iter().flat_map(|part| part.frames));
-        self.put_large_object(&pack_id.to_path(PACKS), blocks.collect())?;
+        self.put_large_object(&pack_id.to_path(PACKS), |writer| {
+            // The fields that are set here have a fixed width, so the index keeps its length.
+            let mut offset = HEADER_BYTES + index.encoded_len();
+            let mut buffer = vec![0; offset];
+            writer.write_all(&buffer)?;
+            for (entry, part) in index.entries.iter_mut().zip(parts) {
+                buffer.clear();
+                for block in &part.frames {
+                    let frames = parse_packed(block).expect("a block must hold whole frames");
+                    encode_frames(frames, &mut buffer);
+                }
+                entry.part.offset = u32::try_from(offset).expect("pack exceeds 4 GiB");
+                entry.part.byte_count = buffer.len() as u32;
+                entry.part.checksum = compute_crc32c(0, &buffer);
+                offset += buffer.len();
+                writer.write_all(&buffer)?;
+            }
+            Ok(encode_envelope(&index))
+        })?;
         Ok(index.entries.iter().map(|entry| entry.part).collect())
     }
 
@@ -118,11 +124,11 @@ impl Archive {
             }
             let path = part.pack_id.to_path(PACKS);
             let content = self.get_range(&path, part.byte_range())?;
-            let content =
-                slice_verified(&path, &content, 0..part.byte_range().len(), part.checksum)?;
+            let mut decoded = Vec::new();
+            decode_part(&path, part, &content, &mut decoded)?;
             let end = frames.end.min(part.end_frame());
-            let get_offset = |frame: u32| (frame - part.first_frame) as usize * FRAME_SIZE;
-            output.extend_from_slice(&content[get_offset(frames.start)..get_offset(end)]);
+            let get_offset = |frame: u32| (frame - part.first_frame) as usize;
+            output.extend_from_slice(decoded[get_offset(frames.start)..get_offset(end)].as_bytes());
             frames.start = end;
         }
         if frames.is_empty() {
@@ -138,24 +144,38 @@ impl Archive {
         self.list_ids(PACKS, unix_ms)
     }
 
-    /// Reads and verifies every part of a pack, with one sequential read. Retried writes can put
+    /// Verifies and visits every part of a pack, with one sequential read. Retried writes can put
     /// the same frames in several packs.
-    pub fn read_pack(&self, pack_id: ObjectId) -> Result<Vec<StoredPart>, Error> {
+    pub fn scan_pack(
+        &self,
+        pack_id: ObjectId,
+        mut visit: impl FnMut(CallId, AudioPart, &[CallerFrame]),
+    ) -> Result<(), Error> {
         let path = pack_id.to_path(PACKS);
-        let content = self.get_object(&path)?;
-        let read_part = |IndexEntry { call_id, part }| {
-            let frames = slice_verified(&path, &content, part.byte_range(), part.checksum)?;
-            Ok(StoredPart {
-                call_id,
-                first_frame: part.first_frame,
-                frames,
-            })
+        let mut reader = self.open_large_object(&path)?;
+        let mut append_bytes = |byte_count: usize, buffer: &mut Vec<u8>| {
+            reader.by_ref().take(byte_count as u64).read_to_end(buffer)
         };
-        decode_envelope::<PackIndex>(&path, &content)?
-            .entries
-            .into_iter()
-            .map(read_part)
-            .collect()
+        let (mut buffer, mut frames) = (Vec::new(), Vec::new());
+        append_bytes(HEADER_BYTES, &mut buffer)?;
+        let (mut offset, _) = parse_header(&path, &buffer)?;
+        append_bytes(offset - HEADER_BYTES, &mut buffer)?;
+        for IndexEntry { call_id, part } in decode_envelope::<PackIndex>(&path, &buffer)?.entries {
+            // Erased parts leave gaps.
+            append_bytes(part.byte_range().start.saturating_sub(offset), &mut buffer)?;
+            offset = part.byte_range().end;
+            buffer.clear();
+            append_bytes(part.byte_count as usize, &mut buffer)?;
+            decode_part(&path, &part, &buffer, &mut frames)?;
+            visit(call_id, part, &frames);
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::delete_pack`], but in a directory a later pack overwrites the file, which is
+    /// cheaper than allocating blocks. Until then the audio stays on the disk, so this is no erasure.
+    pub fn recycle_pack(&self, pack_id: ObjectId) -> Result<(), Error> {
+        self.recycle_large_object(&pack_id.to_path(PACKS))
     }
 
     /// Deletes a pack, and with it audio of every call that it holds.
@@ -176,25 +196,33 @@ impl Archive {
     }
 }
 
+/// Verifies `content` and replaces `frames` with its frames.
+fn decode_part(
+    path: &Path,
+    part: &AudioPart,
+    content: &[u8],
+    frames: &mut Vec<CallerFrame>,
+) -> Result<(), Error> {
+    let mut content = slice_verified(path, content, 0..part.byte_count as usize, part.checksum)?;
+    frames.clear();
+    while let Some(group) = EncodedFrames::parse(&mut content) {
+        group.decode_frames(|frame| frames.push(*frame));
+    }
+    if frames.len() != part.frame_count as usize {
+        return Err(build_corrupt_error(path, "frame_count mismatch"));
+    }
+    Ok(())
+}
+
 fn build_entry(pack_id: ObjectId, part: &PackPart) -> IndexEntry {
     let length: usize = part.frames.iter().map(Bytes::len).sum();
-    assert!(
-        length.is_multiple_of(FRAME_SIZE),
-        "part of {length} bytes is not a whole number of frames"
-    );
-    let checksum = part
-        .frames
-        .iter()
-        .fold(0, |checksum, block| crc32c::crc32c_append(checksum, block));
-    let frame_count = (length / FRAME_SIZE) as u32;
     IndexEntry {
         call_id: part.call_id,
         part: AudioPart {
             pack_id,
-            offset: 0,
             first_frame: part.first_frame,
-            frame_count,
-            checksum,
+            frame_count: (length / size_of::<CallerFrame>()) as u32,
+            ..AudioPart::default()
         },
     }
 }

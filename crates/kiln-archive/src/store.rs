@@ -5,7 +5,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use object_store::local::LocalFileSystem;
@@ -14,14 +14,12 @@ use object_store::path::Path;
 use object_store::{ListResult, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
 
 use crate::error::allow_missing;
+use crate::large_object::STAGING_PATH;
 use crate::s3::{S3_RUNTIME, build_s3_store};
 use crate::{Error, Settings};
 
 /// An object whose presence shows that a prefix is an archive or that a directory is mounted.
 const MARKER_PATH: &str = "kiln-archive";
-
-/// Holds the packs that are being written to a directory archive.
-const STAGING_PATH: &str = "staging";
 
 /// A handle to the archive. Every method blocks, so call none from an async task. A write is
 /// durable when it returns.
@@ -123,27 +121,6 @@ impl Archive {
         self.run_operation(self.store.put(path, payload)).map(drop)
     }
 
-    /// Like [`Self::put_object`], but does not delay the syncs of journals on the same disk.
-    pub(crate) fn put_large_object(&self, path: &Path, payload: PutPayload) -> Result<(), Error> {
-        let Backend::Directory(directory) = &*self.backend else {
-            return self.put_object(path, payload);
-        };
-        self.check_marker()?;
-        let staged = tempfile::NamedTempFile::new_in(directory.join(STAGING_PATH))?;
-        kiln_store::write_bulk_file(staged.as_file(), &payload)?;
-        let target = directory.join(path.as_ref());
-        let parent = target.parent().unwrap_or(directory);
-        fs::create_dir_all(parent)?;
-        staged.persist(&target).map_err(|error| error.error)?;
-        for ancestor in parent
-            .ancestors()
-            .take_while(|path| path.starts_with(directory))
-        {
-            File::open(ancestor)?.sync_all()?;
-        }
-        Ok(())
-    }
-
     /// Returns `false`, and changes nothing, if the object exists.
     pub(crate) fn put_if_absent(&self, path: &Path, payload: PutPayload) -> Result<bool, Error> {
         self.run_operation(self.put_conditionally(path, payload, PutMode::Create))
@@ -193,7 +170,10 @@ impl Archive {
                 .write(true)
                 .open(directory.join(MARKER_PATH))?;
             lock.lock()?;
-            return self.put_large_object(path, update(self.get_object(path)?)?.into());
+            let content = update(self.get_object(path)?)?;
+            return self.put_large_object(path, |writer| {
+                writer.write_all(&content).map(|()| Bytes::new())
+            });
         }
         // Each failed attempt means that another update succeeded.
         loop {
@@ -231,12 +211,11 @@ impl Archive {
         }
     }
 
-    /// Removes the partial packs that killed processes left in a directory archive.
-    pub fn remove_abandoned_packs(&self) -> Result<(), Error> {
-        if let Backend::Directory(directory) = &*self.backend {
-            remove_old_files(&directory.join(STAGING_PATH))?;
+    pub(crate) fn get_directory(&self) -> Option<&std::path::Path> {
+        match &*self.backend {
+            Backend::Directory(directory) => Some(directory),
+            _ => None,
         }
-        Ok(())
     }
 
     /// Makes an object durable that another process has published but may not have synced yet.
@@ -266,7 +245,7 @@ impl Archive {
         Ok(result?)
     }
 
-    fn check_marker(&self) -> Result<(), Error> {
+    pub(crate) fn check_marker(&self) -> Result<(), Error> {
         let exists = match &*self.backend {
             Backend::Directory(directory) => directory.join(MARKER_PATH).try_exists()?,
             Backend::S3 { has_marker, .. } => {
@@ -321,20 +300,4 @@ impl Archive {
             _ => futures::executor::block_on(future),
         }
     }
-}
-
-fn remove_old_files(path: &std::path::Path) -> std::io::Result<()> {
-    let cutoff = SystemTime::now() - Duration::from_millis(crate::MAX_CLOCK_SKEW_MS);
-    for entry in fs::read_dir(path)? {
-        let entry = entry?;
-        // Another process may rename or remove the file at any time.
-        if entry
-            .metadata()
-            .and_then(|metadata| metadata.modified())
-            .is_ok_and(|time| time < cutoff)
-        {
-            let _ = fs::remove_file(entry.path());
-        }
-    }
-    Ok(())
 }

@@ -2,7 +2,11 @@
 
 use std::cell::RefCell;
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use bytes::Bytes;
 
 use crate::aligned_buffer::{AlignedBuffer, HUGE_PAGE_BYTES, PAGE_BYTES};
 
@@ -23,29 +27,92 @@ pub(crate) fn enable_direct_io(_file: &File) -> io::Result<()> {
     Ok(())
 }
 
-/// Fills the empty `file` with `blocks` and syncs it, without delaying journals on the same disk.
-/// A buffered write would put the whole file in the device's queue at its sync.
+/// Replaces the content of `file` and syncs it, without delaying journals on the same disk. A
+/// buffered write would put the whole file in the device's queue at its sync.
+///
+/// `write_content` returns bytes that then replace the start of what it wrote.
 pub fn write_bulk_file(
-    mut file: &File,
-    blocks: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    file: &File,
+    write_content: impl FnOnce(&mut dyn Write) -> io::Result<Bytes>,
 ) -> io::Result<()> {
     enable_direct_io(file)?;
-    let mut length = 0;
-    CHUNK.with_borrow_mut(|chunk| {
+    let header = CHUNK.with_borrow_mut(|chunk| {
         chunk.resize(0);
-        for block in blocks {
-            let mut remainder = block.as_ref();
-            length += remainder.len() as u64;
-            while let Some(head) = remainder.split_off(..CHUNK_BYTES - chunk.len()) {
-                chunk.extend_from_slice(head);
-                file.write_all(chunk)?;
-                chunk.resize(0);
-            }
-            chunk.extend_from_slice(remainder);
-        }
-        chunk.resize(chunk.len().next_multiple_of(PAGE_BYTES));
-        file.write_all(chunk)
+        let mut writer = BulkWriter {
+            file,
+            chunk,
+            length: 0,
+        };
+        let header = write_content(&mut writer)?;
+        writer.write_chunk()?;
+        file.set_len(writer.length).map(|()| header)
     })?;
-    file.set_len(length)?;
+    rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::empty())?;
+    file.write_all_at(&header, 0)?;
     file.sync_all()
+}
+
+struct BulkWriter<'a> {
+    file: &'a File,
+    chunk: &'a mut AlignedBuffer,
+    length: u64,
+}
+
+impl BulkWriter<'_> {
+    fn write_chunk(&mut self) -> io::Result<()> {
+        self.chunk
+            .resize(self.chunk.len().next_multiple_of(PAGE_BYTES));
+        self.file.write_all(self.chunk)?;
+        self.chunk.resize(0);
+        Ok(())
+    }
+}
+
+impl Write for BulkWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.chunk.len() == CHUNK_BYTES {
+            self.write_chunk()?;
+        }
+        let byte_count = bytes.len().min(CHUNK_BYTES - self.chunk.len());
+        self.chunk.extend_from_slice(&bytes[..byte_count]);
+        self.length += byte_count as u64;
+        Ok(byte_count)
+    }
+
+    /// Direct I/O cannot write part of a page.
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Reads a file sequentially, without the page cache.
+pub struct BulkReader {
+    file: File,
+    chunk: AlignedBuffer,
+    unread: Range<usize>,
+}
+
+impl BulkReader {
+    /// Takes a file whose position is 0.
+    pub fn new(file: File) -> io::Result<Self> {
+        enable_direct_io(&file)?;
+        let mut chunk = AlignedBuffer::with_huge_pages(HUGE_PAGE_BYTES);
+        chunk.resize(CHUNK_BYTES);
+        Ok(Self {
+            file,
+            chunk,
+            unread: 0..0,
+        })
+    }
+}
+
+impl Read for BulkReader {
+    fn read(&mut self, output: &mut [u8]) -> io::Result<usize> {
+        if self.unread.is_empty() {
+            self.unread = 0..self.file.read(&mut self.chunk)?;
+        }
+        let byte_count = (&self.chunk[self.unread.clone()]).read(output)?;
+        self.unread.start += byte_count;
+        Ok(byte_count)
+    }
 }

@@ -13,7 +13,7 @@ use zerocopy::little_endian::U32;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::aligned_buffer::AlignedBuffer;
-use crate::{Location, Position};
+use crate::{Location, Position, compute_crc32c};
 
 pub(crate) const FORMAT_VERSION: u32 = 1;
 pub(crate) const BATCH_HEADER_BYTES: usize = size_of::<BatchHeader>();
@@ -44,7 +44,7 @@ struct BlobHeader {
 
 /// Checksums an item, excluding the leading field that stores the result.
 fn compute_checksum(salt: u32, offset: u32, item: &[u8]) -> U32 {
-    crc32c::crc32c_append(salt ^ offset, &item[size_of::<U32>()..]).into()
+    compute_crc32c(salt ^ offset, &item[size_of::<U32>()..]).into()
 }
 
 fn store_checksum(salt: u32, offset: u32, item: &mut [u8]) {

@@ -20,6 +20,7 @@
 //! ```
 
 mod aligned_buffer;
+mod checksum;
 mod direct_io;
 mod error;
 mod file_device;
@@ -33,7 +34,8 @@ mod scan;
 mod segments;
 mod settings;
 
-pub use direct_io::write_bulk_file;
+pub use checksum::compute_crc32c;
+pub use direct_io::{BulkReader, write_bulk_file};
 pub use error::OpenError;
 pub use journal::{Event, Journal, MAX_BLOB_BYTES, Usage};
 pub use journal_pair::{JournalKind, JournalPair};

@@ -1,7 +1,8 @@
 use std::collections::BTreeSet;
 use std::thread;
 
-use kiln_archive::{Archive, ArchiveWorker, Error, Request, Response};
+use kiln_archive::{Archive, ArchiveWorker, Error, ObjectId, Request, Response};
+use zerocopy::IntoBytes;
 
 use crate::*;
 
@@ -79,11 +80,7 @@ fn packs_are_listed_read_and_deleted() {
     assert_eq!(archive.list_packs(0..=u64::MAX).unwrap(), [pack_id]);
     assert_eq!(archive.list_packs(0..=pack_id.unix_ms() - 1).unwrap(), []);
 
-    let stored = archive
-        .read_pack(pack_id)
-        .unwrap()
-        .into_iter()
-        .map(|part| (part.call_id, part.first_frame, part.frames));
+    let stored = read_pack(&archive, pack_id).into_iter();
     assert!(stored.eq(call_ids.map(|call_id| (call_id, 5, make_frames(call_id, 5..3000)))));
 
     archive.delete_pack(pack_id).unwrap();
@@ -170,12 +167,8 @@ fn concurrent_erasures_remove_only_their_calls() {
         }
     });
     for parts in [parts, unreferenced_parts] {
-        let remaining: Vec<_> = archive
-            .read_pack(parts[0].pack_id)
-            .unwrap()
-            .iter()
-            .map(|part| part.call_id)
-            .collect();
+        let stored = read_pack(&archive, parts[0].pack_id);
+        let remaining: Vec<_> = stored.iter().map(|part| part.0).collect();
         assert_eq!(remaining, call_ids[4..]);
         assert!(matches!(
             archive.read_frames(&parts[..1], 0..9),
@@ -241,4 +234,32 @@ fn missing_store_is_unavailable_and_not_empty() {
         archive.put_pack(vec![make_part(call_id, 0..1)]),
         Err(Error::MissingMarker(_))
     ));
+}
+
+#[test]
+fn recycled_pack_is_replaced_by_a_shorter_or_longer_one() {
+    let (_root, settings, archive) = create_archive();
+    let call_id = make_call_id(1);
+    for frames in [0..7000, 5..6, 9..9000] {
+        let parts = archive.put_pack(vec![make_part(call_id, frames.clone())]);
+        let pack_id = parts.unwrap()[0].pack_id;
+        let expected = (call_id, frames.start, make_frames(call_id, frames));
+        assert!(read_pack(&archive, pack_id) == [expected]);
+        archive.recycle_pack(pack_id).unwrap();
+        assert_eq!(archive.list_packs(0..=u64::MAX).unwrap(), []);
+        if settings.s3.is_none() {
+            let spares = std::fs::read_dir(settings.directory.join("staging"));
+            assert_eq!(spares.unwrap().count(), 1);
+        }
+    }
+}
+
+/// Returns the call, the first frame and the frames of each part.
+fn read_pack(archive: &Archive, pack_id: ObjectId) -> Vec<(CallId, u32, Bytes)> {
+    let mut parts = Vec::new();
+    let result = archive.scan_pack(pack_id, |call_id, part, frames| {
+        parts.push((call_id, part.first_frame, frames.as_bytes().to_vec().into()));
+    });
+    result.unwrap();
+    parts
 }

@@ -25,7 +25,10 @@ fn any_changed_or_missing_byte_of_a_pack_is_detected() {
         for content in [&changed, &original[..index]] {
             fs::write(&path, content).unwrap();
             assert!(
-                matches!(archive.read_pack(pack_id), Err(Error::Corrupt { .. })),
+                matches!(
+                    archive.scan_pack(pack_id, |_, _, _| {}),
+                    Err(Error::Corrupt { .. })
+                ),
                 "byte {index}"
             );
         }

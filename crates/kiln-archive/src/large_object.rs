@@ -1,0 +1,105 @@
+//! Streaming of packs. In a directory they bypass the page cache and can reuse files.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::time::{Duration, SystemTime};
+
+use bytes::{Buf, Bytes};
+use kiln_store::{BulkReader, write_bulk_file};
+use object_store::path::Path;
+use tempfile::TempPath;
+
+use crate::{Archive, Error};
+
+/// Holds the packs that are being written, and recycled ones.
+pub(crate) const STAGING_PATH: &str = "staging";
+const SPARE_EXTENSION: &str = "spare";
+/// A few seconds of packs at full load.
+const MAX_STAGED_FILE_COUNT: usize = 128;
+
+impl Archive {
+    /// Like [`Self::put_object`], but does not delay the syncs of journals on the same disk. See
+    /// [`write_bulk_file`] for `write_content`.
+    pub(crate) fn put_large_object(
+        &self,
+        path: &Path,
+        write_content: impl FnOnce(&mut dyn Write) -> io::Result<Bytes>,
+    ) -> Result<(), Error> {
+        let Some(directory) = self.get_directory() else {
+            let mut content = Vec::new();
+            let header = write_content(&mut content)?;
+            content[..header.len()].copy_from_slice(&header);
+            return self.put_object(path, content.into());
+        };
+        self.check_marker()?;
+        let staging_directory = directory.join(STAGING_PATH);
+        let staged =
+            TempPath::try_from_path(staging_directory.join(self.generate_id().to_string()))?;
+        // Only one process succeeds in renaming a spare.
+        let _is_recycled = fs::read_dir(staging_directory)?.flatten().any(|entry| {
+            entry.path().extension() == Some(SPARE_EXTENSION.as_ref())
+                && fs::rename(entry.path(), &staged).is_ok()
+        });
+        let mut options = File::options();
+        options.write(true).create(true).mode(0o600);
+        write_bulk_file(&options.open(&staged)?, write_content)?;
+        let target = directory.join(path.as_ref());
+        let parent = target.parent().unwrap_or(directory);
+        fs::create_dir_all(parent)?;
+        staged.persist(&target).map_err(|error| error.error)?;
+        for ancestor in parent
+            .ancestors()
+            .take_while(|path| path.starts_with(directory))
+        {
+            File::open(ancestor)?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn open_large_object(&self, path: &Path) -> Result<Box<dyn Read>, Error> {
+        let Some(directory) = self.get_directory() else {
+            return Ok(Box::new(self.get_object(path)?.reader()));
+        };
+        self.check_marker()?;
+        match File::open(directory.join(path.as_ref())) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                Err(Error::NotFound(path.to_string()))
+            }
+            file => Ok(Box::new(BulkReader::new(file?)?)),
+        }
+    }
+
+    pub(crate) fn recycle_large_object(&self, path: &Path) -> Result<(), Error> {
+        if let Some(directory) = self.get_directory() {
+            let staging_directory = directory.join(STAGING_PATH);
+            let spare = staging_directory.join(format!("{}.{SPARE_EXTENSION}", self.generate_id()));
+            if fs::read_dir(staging_directory)?.count() < MAX_STAGED_FILE_COUNT
+                && fs::rename(directory.join(path.as_ref()), spare).is_ok()
+            {
+                return Ok(());
+            }
+        }
+        self.delete_object(path)
+    }
+
+    /// Removes the partial packs that killed processes left in a directory archive, and old spares.
+    pub fn remove_abandoned_packs(&self) -> Result<(), Error> {
+        let Some(directory) = self.get_directory() else {
+            return Ok(());
+        };
+        let cutoff = SystemTime::now() - Duration::from_millis(crate::MAX_CLOCK_SKEW_MS);
+        for entry in fs::read_dir(directory.join(STAGING_PATH))? {
+            let entry = entry?;
+            // Another process may rename or remove the file at any time.
+            if entry
+                .metadata()
+                .and_then(|metadata| metadata.modified())
+                .is_ok_and(|time| time < cutoff)
+            {
+                let _ = fs::remove_file(entry.path());
+            }
+        }
+        Ok(())
+    }
+}
