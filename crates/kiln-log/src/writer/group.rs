@@ -27,6 +27,9 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
 const STRAINED_TURNOVER: Duration = Duration::from_secs(100);
 /// Fewer calls than this are not the cause of a group's latency.
 const MIN_STRAINED_CALL_COUNT: usize = 50;
+/// The imbalance, in calls, that a writer with few calls accepts to stay in its group. It exceeds the
+/// calls that arrive between two statuses, so that writers do not all change groups together.
+const MAX_EARLY_AFFINITY: i64 = 512;
 const SLOT_PAIRS: [(usize, usize); 3] = [(0, 1), (0, 2), (1, 2)];
 
 /// Runs that have not been sent yet.
@@ -150,7 +153,7 @@ impl Link {
 pub(super) struct Outbox {
     pub messages: VecDeque<(ConnectionId, Bytes)>,
     pub statistics: WriterStatistics,
-    writer_id: u64,
+    pub writer_id: u64,
     next_sequence: u64,
     max_in_flight_bytes: usize,
 }
@@ -240,12 +243,19 @@ pub(super) struct Group {
 
 impl Group {
     /// Records `status`, and relays missing incarnations so that the replicas' sets converge even
-    /// if they cannot reach each other.
-    pub fn handle_status(&mut self, slot: usize, status: ReplicaStatus, outbox: &mut Outbox) {
+    /// if they cannot reach each other. Returns whether the set of `slot` has changed.
+    pub fn handle_status(
+        &mut self,
+        slot: usize,
+        status: ReplicaStatus,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let mut has_changed = false;
         let mut reported = IncarnationSet::default();
         reported.merge(&status.incarnations);
         self.incarnations.merge(&status.incarnations);
         if let Some(link) = &mut self.links[slot] {
+            has_changed = link.incarnation_digest != Some(reported.digest());
             link.incarnation_digest = Some(reported.digest());
             link.status = status;
         }
@@ -257,6 +267,7 @@ impl Group {
                 outbox.send_hello(link, self.incarnations.ids());
             }
         }
+        has_changed
     }
 
     /// Checks if a quorum needs a replica that is close to its in-flight limit. Entries then wait in
@@ -324,11 +335,8 @@ impl Group {
 
     /// Returns the cost of opening a call here; the cheapest group is chosen. A group without
     /// three healthy replicas gets calls only while it has a quarter of the load of the others.
-    pub fn compute_open_cost(
-        &self,
-        limits_growth: bool,
-        now: Timestamp,
-    ) -> Result<usize, OpenError> {
+    /// A writer prefers the group that has its other calls, which makes its batches larger.
+    pub fn compute_open_cost(&self, limits_growth: bool, now: Timestamp) -> Result<i64, OpenError> {
         let count_quorums = |predicate: &dyn Fn(&Link) -> bool| {
             let qualifies = |slot: usize| {
                 self.links[slot]
@@ -351,7 +359,16 @@ impl Group {
         let is_healthy =
             count_quorums(&|link| link.status.has_capacity && !link.status.is_degraded)
                 == SLOT_PAIRS.len();
-        Ok((self.call_count + 1) * if is_healthy { 1 } else { 4 })
+        let reported_counts = self
+            .links
+            .iter()
+            .flatten()
+            .map(|link| link.status.call_count);
+        let load = i64::from(reported_counts.fold(self.call_count as u32, u32::max));
+        Ok(match self.call_count as i64 {
+            _ if !is_healthy => (load + 1) * 4,
+            own_count => load - own_count / 2 - MAX_EARLY_AFFINITY.min(own_count * 16),
+        })
     }
 
     pub fn list_initial_replicas(&self) -> [InitialReplica; REPLICA_COUNT] {

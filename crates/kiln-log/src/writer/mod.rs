@@ -20,6 +20,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 use slab::Slab;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::group::{Group, Link, Outbox};
 use self::read::PendingRead;
@@ -216,8 +217,9 @@ impl Writer {
                 {
                     self.discard_votes(group_index, slot);
                 }
-                self.groups[group_index].handle_status(slot, status, &mut self.outbox);
-                self.recount_votes(group_index, now);
+                if self.groups[group_index].handle_status(slot, status, &mut self.outbox) {
+                    self.recount_votes(group_index, now);
+                }
             }
             Body::Orphans(orphans) => self.orphans.extend(orphans.call_ids),
             _ => return Err(ProtocolError::Unexpected),
@@ -493,9 +495,10 @@ impl Writer {
                 if cost == Err(OpenError::DiskFull) {
                     error = OpenError::DiskFull;
                 }
-                Some((cost.ok()?, log_group))
+                let rank = xxh3_64_with_seed(&log_group.to_le_bytes(), self.outbox.writer_id);
+                Some((cost.ok()?, rank, log_group))
             });
-        costs.min().map(|(_, log_group)| log_group).ok_or(error)
+        costs.min().map(|(_, _, log_group)| log_group).ok_or(error)
     }
 
     fn intern_group(&mut self, log_group: u16) -> u16 {

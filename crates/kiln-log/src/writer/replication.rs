@@ -181,7 +181,9 @@ impl Writer {
                 tail.synced_counts[slot] = tail.synced_counts[slot].max(synced_count);
                 let has_advanced = synced_count > tail.committed_count()
                     && tail.advance_commit(&self.groups[usize::from(*group_index)]);
-                is_committed &= synced_count <= tail.committed_count();
+                // A read needs to know every replica that has started the term.
+                is_committed &=
+                    synced_count <= tail.committed_count() && !tail.synced_counts.contains(&None);
                 if has_advanced {
                     self.report_commit(run_end.key);
                 }
