@@ -13,6 +13,7 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use clap::Parser;
 use hdrhistogram::Histogram;
+use kiln_archive::Archive;
 use kiln_log::{
     CallHandle, Claim, Flush, ReplicaId, ReplicaSettings, Writer, WriterEvent, WriterSettings,
 };
@@ -126,6 +127,13 @@ impl LoadGenerator {
             else {
                 continue;
             };
+            if call.handle.index() % 5 < 2 {
+                let replay_start = length.frame_count.saturating_sub(150);
+                self.writer.set_replay_start(call.handle, replay_start);
+            } else {
+                self.writer
+                    .set_replay_start(call.handle, length.frame_count);
+            }
             if length.frame_count % 97 == 0 {
                 call.samples
                     .push_back((length.entry_count(), scheduled_at, "frame"));
@@ -310,14 +318,31 @@ fn start_replica(
         ..Default::default()
     };
     settings.store.directory = directory.join(&member.name);
-    let archive = kiln_archive::Settings {
-        directory: directory.join("archive"),
-        ..Default::default()
-    };
+    let archive = build_archive_settings(directory);
     let thread = spawn_thread("replica", move || {
         Ok(kiln_log::run(settings, &archive, node)?)
     })?;
     Ok((handle, thread))
+}
+
+/// Reads each pack back and frees it, as the check of `kiln bench` does.
+fn recycle_packs(archive: &Archive) -> Result<()> {
+    // The listing fails once the directory is removed.
+    while let Ok(pack_ids) = archive.list_packs(0..=u64::MAX) {
+        for pack_id in pack_ids {
+            archive.scan_pack(pack_id, |_, _, _| {})?;
+            archive.recycle_pack(pack_id)?;
+        }
+        std::thread::sleep(Duration::from_millis(250));
+    }
+    Ok(())
+}
+
+fn build_archive_settings(directory: &Path) -> kiln_archive::Settings {
+    kiln_archive::Settings {
+        directory: directory.join("archive"),
+        ..Default::default()
+    }
 }
 
 /// Returns the name and the CPU nanoseconds of each thread.
@@ -377,6 +402,8 @@ fn main() -> Result<()> {
         let shared = shared.clone();
         spawn_thread("writer", move || run_writer(index, shared))?;
     }
+    let archive = Archive::open(&build_archive_settings(directory.path()))?;
+    spawn_thread("check", move || recycle_packs(&archive))?;
     let mut previous_times = BTreeMap::new();
     let mut previous_counters = BTreeMap::new();
     for elapsed_s in

@@ -141,7 +141,8 @@ fn newer_format_version_is_refused() {
         .1;
     let mut content = fs::read(path).unwrap();
     content[8] = 2;
-    let checksum = crc32c::crc32c_append(u32::from_str_radix(salt, 16).unwrap(), &content[4..24]);
+    let checksum =
+        kiln_store::compute_crc32c(u32::from_str_radix(salt, 16).unwrap(), &content[4..24]);
     content[..4].copy_from_slice(&checksum.to_le_bytes());
     fs::write(path, content).unwrap();
     assert!(matches!(
