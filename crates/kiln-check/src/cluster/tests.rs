@@ -122,7 +122,7 @@ fn pack_is_deleted_as_soon_as_the_last_shard_has_read_it() {
     deleter.delete_read_packs(&scans[0]).unwrap();
     assert_eq!(count_packs(&archive), 1);
     for (scan, manifest) in scans.iter().zip(manifests) {
-        assert!(archive.read_pack(manifest.parts[0].pack_id).is_err());
+        assert!(archive.list_pack_parts(manifest.parts[0].pack_id).is_err());
         let (frames, data_loss) = scan
             .digests
             .collect_frames(&manifest.into(), &archive)
