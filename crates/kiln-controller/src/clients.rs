@@ -17,8 +17,8 @@ use crate::output::OutputQueue;
 /// The highest stream number on a connection.
 pub(crate) const MAX_STREAM: u32 = (1 << 18) - 1;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
-/// The longest that an acknowledgement waits to share a message with agent audio.
-const ACK_LINGER: Duration = Duration::from_millis(4);
+/// The interval between batches of acknowledgements, fences and audio that continues a segment.
+const BATCH_INTERVAL: Duration = Duration::from_millis(8);
 /// A client that has sent nothing for this long is presumed to have failed.
 pub(crate) const CLIENT_TIMEOUT: Duration = Duration::from_millis(500);
 /// An idle client's heartbeat interval, with a margin.
@@ -61,6 +61,7 @@ pub(crate) struct ClientConnection {
     live_gateways: Option<LiveGateways>,
     acks: BytesMut,
     frames: BytesMut,
+    flushed_at: Timestamp,
     pub flush_at: Timestamp,
 }
 
@@ -83,6 +84,7 @@ impl ClientConnection {
             live_gateways: None,
             acks: BytesMut::new(),
             frames: BytesMut::new(),
+            flushed_at: Timestamp::ZERO,
             flush_at: Timestamp::ZERO,
         }
     }
@@ -133,11 +135,12 @@ impl ClientConnection {
     }
 
     pub fn push_control(&mut self, stream: u32, kind: controller_control::Kind) {
+        // The audio that a fence discards is in the same batch.
+        self.schedule_flush(!matches!(kind, controller_control::Kind::Fence(_)));
         self.controls.push(ControllerControl {
             stream,
             kind: Some(kind),
         });
-        self.flush_at = Timestamp::ZERO;
     }
 
     pub fn push_adoption(&mut self, adoption: Adopt) {
@@ -170,15 +173,24 @@ impl ClientConnection {
     }
 
     #[inline]
-    pub fn push_ack(&mut self, ack: FrameAck, now: Timestamp) {
+    pub fn push_ack(&mut self, ack: FrameAck) {
         self.acks.extend_from_slice(ack.as_bytes());
-        self.flush_at = self.flush_at.min(now + ACK_LINGER);
+        self.schedule_flush(false);
     }
 
     #[inline]
-    pub fn push_frames(&mut self, frames: &[AgentFrame]) {
+    pub fn push_frames(&mut self, frames: &[AgentFrame], starts_segment: bool) {
         self.frames.extend_from_slice(frames.as_bytes());
-        self.flush_at = Timestamp::ZERO;
+        self.schedule_flush(starts_segment);
+    }
+
+    #[inline]
+    fn schedule_flush(&mut self, is_urgent: bool) {
+        self.flush_at = if is_urgent {
+            Timestamp::ZERO
+        } else {
+            self.flush_at.min(self.flushed_at + BATCH_INTERVAL)
+        };
     }
 
     pub fn flush_batch(
@@ -202,6 +214,6 @@ impl ClientConnection {
             ..Default::default()
         };
         outputs.push_message(self.connection, Lane::Bulk, &downlink);
-        self.flush_at = now + HEARTBEAT_INTERVAL;
+        (self.flushed_at, self.flush_at) = (now, now + HEARTBEAT_INTERVAL);
     }
 }

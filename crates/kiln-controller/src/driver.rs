@@ -22,7 +22,7 @@ pub fn run(settings: Settings, mut node: Node, prompts: &kiln_agent::Prompts) ->
     let poll_interval = Duration::from_micros(settings.process.poll_interval_us);
     let mut controller = Controller::new(
         settings,
-        node.member().name.clone(),
+        node.member(),
         prompts,
         rand::random(),
         read_clock(),

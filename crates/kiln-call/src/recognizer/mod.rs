@@ -144,7 +144,9 @@ impl Recognizer {
         } else {
             BULK_RUN_FRAMES
         };
-        if length.is_multiple_of(run_length) || silent_frame_count == 1 {
+        // A partial covers whole runs, so it can include the last sound only from a run's end on.
+        let follows_whole_run = silent_frame_count == 1 && length % URGENT_RUN_FRAMES == 1;
+        if length.is_multiple_of(run_length) || follows_whole_run {
             utterance.send_new_audio(requester, context);
         }
         has_sound && (length == 1 || !follows_sound)

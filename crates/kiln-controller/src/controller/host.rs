@@ -85,7 +85,10 @@ impl Controller {
         if !self.context.frames.is_empty() {
             // A downlink's fences are handled before its frames, whatever the order here.
             if let Some(route) = route {
-                self.clients[route.client_index as usize].push_frames(&self.context.frames);
+                // A segment's first frame comes with its `SegmentStarted` record.
+                let starts_segment = !self.context.outputs.is_empty();
+                self.clients[route.client_index as usize]
+                    .push_frames(&self.context.frames, starts_segment);
             }
             self.metrics.agent_frames += self.context.frames.len() as u64;
             self.context.frames.clear();
@@ -253,7 +256,7 @@ impl Controller {
                 stream: route.stream,
                 next_sequence: length.frame_count - hosted.leg_first_frame,
             };
-            self.clients[route.client_index as usize].push_ack(ack, self.context.now);
+            self.clients[route.client_index as usize].push_ack(ack);
         }
         while let Some((_, continuation)) = self.calls[index]
             .continuations

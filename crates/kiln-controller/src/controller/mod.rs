@@ -43,6 +43,7 @@ use crate::scheduler::{Scheduler, StageResponse};
 /// waits for more input until [`Self::poll_timeout`].
 pub struct Controller {
     name: String,
+    zone: u32,
     unix_ms: u64,
     /// Shared by all calls. `context.now` is the time of the input being handled.
     context: Context,
@@ -73,7 +74,7 @@ impl Controller {
     /// `seed` determines call ids and resume tokens, so outside a simulation it must be secret.
     pub fn new(
         settings: Settings,
-        name: String,
+        member: &Member,
         prompts: &kiln_agent::Prompts,
         seed: [u8; 32],
         now: Timestamp,
@@ -81,7 +82,8 @@ impl Controller {
         let mut rng = StdRng::from_seed(seed);
         let mut scheduler = Scheduler::new(settings.scheduler, rng.random());
         Self {
-            name,
+            name: member.name.clone(),
+            zone: member.zone,
             unix_ms: 0,
             context: Context {
                 now,
@@ -137,9 +139,11 @@ impl Controller {
                 self.client_indexes
                     .insert(connection, self.clients.insert(client));
             }
-            Ok(Service::Worker) => self
-                .scheduler
-                .handle_accepted(connection, hello.name.clone()),
+            Ok(Service::Worker) => self.scheduler.handle_accepted(
+                connection,
+                hello.name.clone(),
+                hello.zone == self.zone,
+            ),
             _ => self.outputs.push(Output::Close(connection)),
         }
     }

@@ -59,6 +59,7 @@ enum WorkerConnection {
     /// The worker has not reported its stage yet.
     Accepted {
         name: String,
+        is_local: bool,
     },
     Registered {
         stage: Stage,
@@ -250,9 +251,10 @@ impl Scheduler {
             .map(|(_, index)| *index)
     }
 
-    pub fn handle_accepted(&mut self, connection: ConnectionId, name: String) {
+    /// `is_local` says that the worker is in this controller's zone.
+    pub fn handle_accepted(&mut self, connection: ConnectionId, name: String, is_local: bool) {
         self.connections
-            .insert(connection, WorkerConnection::Accepted { name });
+            .insert(connection, WorkerConnection::Accepted { name, is_local });
     }
 
     pub fn handle_disconnected(&mut self, connection: ConnectionId, now: Timestamp) {
@@ -276,14 +278,18 @@ impl Scheduler {
         };
         let (stage, index) = match state {
             WorkerConnection::Registered { stage, index } => (*stage, *index),
-            WorkerConnection::Accepted { name } => {
+            WorkerConnection::Accepted { name, is_local } => {
                 let load = message.load.ok_or(ProtocolError::MissingLoad)?;
                 let stage = Stage::try_from(load.stage)
                     .map_err(|_| ProtocolError::UnknownStage(load.stage))?;
                 let pool = &mut self.pools[stage as usize];
-                let index =
-                    pool.workers
-                        .insert(Worker::new(connection, std::mem::take(name), load, now));
+                let index = pool.workers.insert(Worker::new(
+                    connection,
+                    std::mem::take(name),
+                    *is_local,
+                    load,
+                    now,
+                ));
                 *state = WorkerConnection::Registered { stage, index };
                 (stage, index)
             }

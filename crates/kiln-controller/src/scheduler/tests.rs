@@ -8,6 +8,8 @@ use super::*;
 use crate::{Output, WorkerChoice};
 
 const CALL_INDEX: usize = 7;
+/// The only worker in another zone.
+const REMOTE_WORKER: u32 = 3;
 
 /// A request as a worker received it.
 #[derive(Clone, Debug)]
@@ -59,8 +61,11 @@ impl Fixture {
     }
 
     fn connect_worker(&mut self, worker: u32) {
-        self.scheduler
-            .handle_accepted(ConnectionId::new(worker, 0), format!("worker-{worker}"));
+        self.scheduler.handle_accepted(
+            ConnectionId::new(worker, 0),
+            format!("worker-{worker}"),
+            worker != REMOTE_WORKER,
+        );
         self.send_message(worker, self.build_load(), Vec::new());
     }
 
@@ -455,11 +460,11 @@ fn request_with_slack_waits_in_a_full_pool_until_a_slot_is_free_or_its_slack_end
 }
 
 #[test]
-fn asr_streams_fill_one_worker_first_but_a_replay_avoids_it() {
-    let mut fixture = Fixture::new(Stage::Asr, 3, SchedulerSettings::default());
-    for worker in 0..3 {
+fn asr_streams_fill_one_local_worker_first_but_a_replay_avoids_it() {
+    let mut fixture = Fixture::new(Stage::Asr, 4, SchedulerSettings::default());
+    for worker in 0..4 {
         let load = WorkerLoad {
-            slot_count: 12,
+            slot_count: 4,
             process_id: (9 - worker).into(),
             ..fixture.build_load()
         };

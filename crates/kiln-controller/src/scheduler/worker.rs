@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kiln_protocol::node::WorkerLoad;
 use kiln_protocol::worker::ToWorker;
-use kiln_protocol::{ConnectionId, Lane, Timestamp};
+use kiln_protocol::{ConnectionId, Lane, Timestamp, ZONE_COUNT};
 
 use crate::output::OutputQueue;
 
@@ -17,6 +17,8 @@ const PENALTY_DURATION: Duration = Duration::from_secs(2);
 pub(super) struct Worker {
     pub connection: ConnectionId,
     pub name: String,
+    /// The worker is in this controller's zone.
+    is_local: bool,
     /// The latest report.
     pub load: WorkerLoad,
     /// Unfinished requests from this controller.
@@ -42,10 +44,17 @@ pub(super) struct Worker {
 }
 
 impl Worker {
-    pub fn new(connection: ConnectionId, name: String, load: WorkerLoad, now: Timestamp) -> Self {
+    pub fn new(
+        connection: ConnectionId,
+        name: String,
+        is_local: bool,
+        load: WorkerLoad,
+        now: Timestamp,
+    ) -> Self {
         Self {
             connection,
             name,
+            is_local,
             load,
             in_flight_count: 0,
             foreign_count: 0,
@@ -71,11 +80,14 @@ impl Worker {
         f64::from(self.load.slot_count) / f64::from(self.load.controller_count.max(1))
     }
 
-    /// The pool prefers the lowest rank. Below the fraction `packing` of their slots, workers rank
-    /// by process id, so that all controllers fill the same ones.
+    /// The pool prefers the lowest rank. Below the fraction `packing` of their slots, local workers
+    /// rank in a fixed order, so that few workers are in use and each serves one controller.
     pub fn compute_rank(&self, packing: f64) -> (u32, u64) {
-        let packed_count = self.count_own_slots() * packing;
-        if f64::from(self.in_flight_count + 1) <= packed_count
+        let local_controller_count = self.load.controller_count.div_ceil(ZONE_COUNT).max(1);
+        let packed_count =
+            f64::from(self.load.slot_count) * packing / f64::from(local_controller_count);
+        if self.is_local
+            && f64::from(self.in_flight_count + 1) <= packed_count
             && self.penalized_until.is_none()
             && !self.is_full()
         {

@@ -115,7 +115,11 @@ impl Cluster {
             controllers: [0, 1].map(|index| {
                 Controller::new(
                     settings.clone(),
-                    format!("controller-{index}"),
+                    &Member {
+                        name: format!("controller-{index}"),
+                        zone: index.into(),
+                        ..Default::default()
+                    },
                     &SilentAgent.prompts(),
                     [index; 32],
                     now,

@@ -16,10 +16,10 @@ pub(super) struct ControllerProcess(Controller);
 
 impl ControllerProcess {
     pub(super) fn new(context: &mut Context) -> Self {
-        let (name, seed) = (context.node.to_string(), context.environment.rng.random());
+        let seed = context.environment.rng.random();
         let mut controller = Controller::new(
             Settings::default(),
-            name,
+            &context.node.build_member(),
             &KinrossAgent.prompts(),
             seed,
             context.now,
