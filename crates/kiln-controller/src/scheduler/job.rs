@@ -179,9 +179,12 @@ impl Scheduler {
                 .iter()
                 .any(|dispatch| dispatch.worker_index == index)
         };
-        let Some(worker_index) =
-            pool.choose_worker(self.settings.worker_choice, &mut self.rng, has_dispatch)
-        else {
+        let Some(worker_index) = pool.choose_worker(
+            self.settings.worker_choice,
+            &mut self.rng,
+            now,
+            has_dispatch,
+        ) else {
             return false;
         };
         assert!(

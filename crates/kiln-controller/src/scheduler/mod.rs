@@ -32,6 +32,8 @@ use crate::settings::SchedulerSettings;
 /// The longest that the request which opens an `asr` stream waits for its first audio.
 const ASR_OPEN_DELAY: Duration = Duration::from_millis(1200);
 
+const PROMOTION_LINGER: Duration = Duration::from_secs(1);
+
 /// A call sends shorter runs while it waits for a partial transcript.
 const MIN_LINGERING_FRAME_COUNT: usize = 16;
 
@@ -97,6 +99,14 @@ impl Scheduler {
     pub fn new(settings: SchedulerSettings, seed: u64) -> Self {
         let mut pools: [Pool; _] = Default::default();
         pools[Stage::Asr as usize].packing = settings.asr_packing;
+        for stage in [
+            Stage::TurnDetector,
+            Stage::Reasoning,
+            Stage::Tts,
+            Stage::Tool,
+        ] {
+            pools[stage as usize].shares_writes = true;
+        }
         Self {
             settings,
             rng: SmallRng::seed_from_u64(seed),
@@ -176,7 +186,14 @@ impl Scheduler {
             .iter()
             .filter(|dispatch| !dispatch.is_hedge || job.dispatches.len() == 1)
         {
-            let batch = self.pools[job.stage as usize].get_batch(dispatch.worker_index, now);
+            let pool = &mut self.pools[job.stage as usize];
+            // Only a later request could preempt this one, and that request's batch has the promotion.
+            let flush_at = if pool.workers[dispatch.worker_index].is_uncontended() {
+                now + PROMOTION_LINGER
+            } else {
+                now
+            };
+            let batch = pool.get_batch(dispatch.worker_index, flush_at);
             batch.promoted_request_ids.push(dispatch.wire_id);
         }
     }
@@ -309,6 +326,9 @@ impl Scheduler {
             worker.expected_since = (worker.in_flight_count > 0).then_some(now);
             worker.probed_at = None;
             worker.is_unresponsive = false;
+            if !worker.batch.promoted_request_ids.is_empty() && !worker.is_uncontended() {
+                worker.flush_at = now;
+            }
         });
         Ok(())
     }

@@ -19,6 +19,8 @@ use crate::settings::{SchedulerSettings, WorkerChoice};
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A report of other controllers' load is refreshed by a probe at this age.
 const MAX_REPORT_AGE: Duration = Duration::from_secs(2);
+/// Once a controller uses this much of its share, it also probes the workers that it believes idle.
+const REPORT_UTILIZATION: f64 = 0.8;
 const RECENT_TIME_CONSTANT: Duration = Duration::from_millis(400);
 const SUSTAINED_TIME_CONSTANT: Duration = Duration::from_secs(3);
 pub(super) const MAX_HEDGE_TOKENS: f64 = 20.0;
@@ -46,6 +48,8 @@ pub(super) struct Pool {
     next_use_serial: u64,
     /// The fraction of each worker's slots that is filled before the next worker is used.
     pub packing: f64,
+    /// Requests prefer a worker that is about to get a message.
+    pub shares_writes: bool,
     /// Indexes of the workers that have a batch to send.
     unflushed: Vec<usize>,
     /// Indexes of the jobs that wait for a worker.
@@ -59,6 +63,7 @@ pub(super) struct Pool {
     slot_count: f64,
     /// This controller's share of `slot_count`.
     pub own_slot_count: f64,
+    own_request_count: f64,
     /// Requests of all controllers per slot, averaged over `RECENT_TIME_CONSTANT`. Above 1, requests queue.
     pub recent_utilization: f64,
     /// The same, averaged over `SUSTAINED_TIME_CONSTANT`.
@@ -94,6 +99,7 @@ impl Pool {
     /// Changes a worker's request count. It ranks last among equals, which lets an aborted request vacate its slot.
     pub fn add_in_flight(&mut self, index: usize, delta: i32) {
         self.request_count += f64::from(delta);
+        self.own_request_count += f64::from(delta);
         self.next_use_serial += 1;
         let use_serial = self.next_use_serial;
         self.update_worker(index, |worker| {
@@ -113,6 +119,7 @@ impl Pool {
         &self,
         choice: WorkerChoice,
         rng: &mut SmallRng,
+        now: Timestamp,
         is_excluded: impl Fn(usize) -> bool,
     ) -> Option<usize> {
         let mut candidates = self
@@ -121,7 +128,14 @@ impl Pool {
             .map(|(_, index)| *index)
             .filter(|index| !is_excluded(*index));
         match choice {
-            WorkerChoice::LeastLoaded => candidates.next(),
+            // A request that joins a batch which is due anyway saves a write and a wake-up.
+            WorkerChoice::LeastLoaded => (self.unflushed.iter().copied())
+                .take_while(|_| self.shares_writes)
+                .find(|index| {
+                    let worker = &self.workers[*index];
+                    worker.flush_at <= now && worker.has_spare_slots() && !is_excluded(*index)
+                })
+                .or_else(|| candidates.next()),
             WorkerChoice::Pull => candidates.find(|index| {
                 let worker = &self.workers[*index];
                 worker
@@ -196,6 +210,7 @@ impl Pool {
         let (mut request_count, mut slot_count) = (0.0, 0.0);
         let (mut silent, mut unresponsive, mut penalty_expired) =
             (Vec::new(), Vec::new(), Vec::new());
+        let needs_reports = self.own_request_count >= self.own_slot_count * REPORT_UTILIZATION;
         self.own_slot_count = 0.0;
         for (index, worker) in &self.workers {
             if worker.is_available() {
@@ -214,7 +229,8 @@ impl Pool {
             } else if worker
                 .expected_since
                 .is_some_and(|since| now - since >= probe_timeout)
-                || worker.foreign_count > 0 && now - worker.last_heard_at >= MAX_REPORT_AGE
+                || (needs_reports || worker.foreign_count > 0)
+                    && now - worker.last_heard_at >= MAX_REPORT_AGE
             {
                 silent.push(index);
             }

@@ -101,6 +101,11 @@ impl Fixture {
     }
 
     fn start_request(&mut self, request_id: u64, attempt: u32, priority: Priority) {
+        self.submit_request(request_id, attempt, priority);
+        self.run_iteration();
+    }
+
+    fn submit_request(&mut self, request_id: u64, attempt: u32, priority: Priority) {
         let kind = match self.stage {
             Stage::Asr => request::Kind::Asr(Default::default()),
             Stage::Tool => request::Kind::Tool(Default::default()),
@@ -115,7 +120,6 @@ impl Fixture {
         };
         self.scheduler
             .start_request(CALL_INDEX, request, Urgency::Unknown, self.now);
-        self.run_iteration();
     }
 
     fn dispatch_request(&mut self, request_id: u64) -> Received {
@@ -191,20 +195,54 @@ impl Fixture {
 }
 
 #[test]
-fn request_goes_to_the_worker_with_the_fewest_requests() {
+fn request_goes_to_the_least_loaded_local_worker_and_overflows_to_a_remote_one() {
     let mut fixture = Fixture::new(Stage::Tts, 4, SchedulerSettings::default());
-    let received: Vec<_> = (0..4)
-        .map(|request_id| fixture.dispatch_request(request_id))
-        .collect();
+    let received: [_; 10] = std::array::from_fn(|index| fixture.dispatch_request(index as u64));
     assert_eq!(
-        received
-            .iter()
-            .map(|received| received.worker)
-            .collect::<Vec<_>>(),
-        [0, 1, 2, 3]
+        received.each_ref().map(|received| received.worker),
+        [0, 1, 2, 0, 1, 2, 0, 1, 2, REMOTE_WORKER]
     );
     fixture.send_response(&received[2], build_chunk(true));
-    assert_eq!(fixture.dispatch_request(4).worker, 2);
+    assert_eq!(fixture.dispatch_request(10).worker, 2);
+}
+
+#[test]
+fn requests_of_one_pass_share_a_write_while_the_worker_has_spare_slots() {
+    let mut fixture = Fixture::new(Stage::Tts, 3, SchedulerSettings::default());
+    (0..3).for_each(|request_id| fixture.submit_request(request_id, 0, Priority::Committed));
+    fixture.run_iteration();
+    let messages = fixture.messages.iter();
+    let batch_sizes: Vec<_> = messages
+        .map(|(_, _, message)| message.requests.len())
+        .collect();
+    assert_eq!(batch_sizes, [2, 1]);
+}
+
+#[test]
+fn promotion_waits_until_another_request_competes_for_the_worker() {
+    for is_foreign_request in [false, true] {
+        let mut fixture = Fixture::new(Stage::Tts, 1, SchedulerSettings::default());
+        let received = fixture.dispatch_request(0);
+        fixture
+            .scheduler
+            .promote_request(CALL_INDEX, 0, fixture.now);
+        fixture.advance_time(50);
+        assert_eq!(fixture.messages.len(), 1);
+        if is_foreign_request {
+            let load = WorkerLoad {
+                busy_count: 2,
+                ..fixture.build_load()
+            };
+            fixture.send_message(0, load, Vec::new());
+            fixture.run_iteration();
+        } else {
+            fixture.start_request(1, 0, Priority::Committed);
+        }
+        assert_eq!(
+            fixture.messages[1].2.promoted_request_ids,
+            [received.request.request_id]
+        );
+    }
 }
 
 #[test]
@@ -333,7 +371,7 @@ fn tool_request_is_never_duplicated_or_fenced_and_fails_when_its_worker_pauses()
 }
 
 #[test]
-fn slow_worker_is_used_only_after_the_others_have_filled_their_share() {
+fn slow_worker_is_used_only_after_the_others_are_full() {
     let mut fixture = Fixture::with_history(1);
     for request_id in 0..2 {
         let received = fixture.dispatch_request(request_id);
@@ -347,8 +385,8 @@ fn slow_worker_is_used_only_after_the_others_have_filled_their_share() {
         fixture.send_response(&received, build_chunk(true));
     }
     assert_eq!(
-        [6, 7].map(|request_id| fixture.dispatch_request(request_id).worker),
-        [1, 0]
+        [6, 7, 8, 9].map(|request_id| fixture.dispatch_request(request_id).worker),
+        [1, 1, 1, 0]
     );
 }
 

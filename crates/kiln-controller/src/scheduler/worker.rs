@@ -13,11 +13,13 @@ const SLOW_RATIO: f64 = 2.0;
 /// The most that one sample counts for, so that one stalled request does not mark a worker as slow for long.
 const MAX_SAMPLE_RATIO: f64 = 4.0;
 const PENALTY_DURATION: Duration = Duration::from_secs(2);
+/// The resolution of a rank.
+const RANK_SCALE: f64 = 1024.0;
 
 pub(super) struct Worker {
     pub connection: ConnectionId,
     pub name: String,
-    /// The worker is in this controller's zone.
+    /// The worker is in this controller's zone, so other controllers use it only as overflow.
     is_local: bool,
     /// The latest report.
     pub load: WorkerLoad,
@@ -80,23 +82,52 @@ impl Worker {
         f64::from(self.load.slot_count) / f64::from(self.load.controller_count.max(1))
     }
 
-    /// The pool prefers the lowest rank. Below the fraction `packing` of their slots, local workers
-    /// rank in a fixed order, so that few workers are in use and each serves one controller.
+    /// The pool prefers the lowest rank: local workers with a free slot, then all by their cost.
+    ///
+    /// With a `packing` above 0, local workers are filled to that fraction in a fixed order.
     pub fn compute_rank(&self, packing: f64) -> (u32, u64) {
-        let local_controller_count = self.load.controller_count.div_ceil(ZONE_COUNT).max(1);
-        let packed_count =
-            f64::from(self.load.slot_count) * packing / f64::from(local_controller_count);
-        if self.is_local
-            && f64::from(self.in_flight_count + 1) <= packed_count
-            && self.penalized_until.is_none()
-            && !self.is_full()
-        {
+        let local_share = self.compute_local_share(1);
+        if local_share <= packing {
             (0, self.load.process_id)
+        } else if local_share <= 1.0 {
+            ((local_share * RANK_SCALE) as u32, self.use_serial)
         } else {
             (
-                ((self.compute_cost() * 1024.0) as u32).saturating_add(1),
+                ((2.0 + self.compute_cost()) * RANK_SCALE) as u32,
                 self.use_serial,
             )
+        }
+    }
+
+    /// Returns the share of the slots in use after `added_count` more requests, or infinity if the
+    /// worker is remote or slow.
+    fn compute_local_share(&self, added_count: u32) -> f64 {
+        if !self.is_local || self.penalized_until.is_some() {
+            return f64::INFINITY;
+        }
+        let local_controller_count = self.load.controller_count.div_ceil(ZONE_COUNT).max(1);
+        let own_count = f64::from(self.in_flight_count + added_count);
+        (own_count * f64::from(local_controller_count))
+            .max(own_count + self.get_fresh_foreign_count())
+            / f64::from(self.load.slot_count)
+    }
+
+    /// Returns whether a request would start at once, even if an aborted one still holds a slot.
+    pub fn has_spare_slots(&self) -> bool {
+        self.is_available() && self.compute_local_share(2) <= 1.0
+    }
+
+    /// Returns whether no request is queued and only this controller is expected to add one.
+    pub fn is_uncontended(&self) -> bool {
+        self.foreign_count == 0 && self.compute_local_share(0) <= 1.0
+    }
+
+    /// An idle connection's report is too old to use.
+    fn get_fresh_foreign_count(&self) -> f64 {
+        if self.in_flight_count > 0 {
+            f64::from(self.foreign_count)
+        } else {
+            0.0
         }
     }
 
@@ -106,14 +137,10 @@ impl Worker {
     }
 
     /// This controller's requests count once per connected controller, because the others act on
-    /// the same reports and make the same choices. An idle connection's report is too old to use.
+    /// the same reports and make the same choices.
     fn compute_cost(&self) -> f64 {
         let own_count = f64::from(self.in_flight_count);
-        let foreign_count = if own_count > 0.0 {
-            f64::from(self.foreign_count)
-        } else {
-            0.0
-        };
+        let foreign_count = self.get_fresh_foreign_count();
         let slot_count = f64::from(self.load.slot_count);
         (own_count * f64::from(self.load.controller_count.max(1)) + foreign_count) / slot_count
             + f64::from(self.penalized_until.is_some())
