@@ -10,7 +10,7 @@ use kiln_protocol::record::{GapDetected, PlayoutPosition, UtteranceFinalized, re
 
 use super::{Call, Client, Phase};
 use crate::Context;
-use crate::recognizer::Utterance;
+use crate::recognizer::{Recognizer, Utterance};
 
 /// An agent frame may leave this early with a caller frame, so steady playout needs no timer.
 const PLAYOUT_LEAD: Duration = Duration::from_millis(19);
@@ -19,14 +19,22 @@ impl Call {
     /// Starts to load the fields that each frame touches into the cache.
     #[inline]
     pub fn prefetch_state(&self) {
-        kiln_protocol::prefetch_bytes(self, std::mem::offset_of!(Self, requester));
+        kiln_protocol::prefetch_bytes(
+            self,
+            std::mem::offset_of!(Self, recognizer) + Recognizer::HOT_BYTES,
+        );
     }
 
     /// The same for the memory that those fields point to.
     #[inline]
     pub fn prefetch_buffers(&self) {
         self.recognizer.prefetch_next_frame();
-        for clip in self.playout.clips.iter().take(2) {
+        if let Some(clip) = self
+            .playout
+            .clips
+            .front()
+            .filter(|_| self.playout.is_running())
+        {
             kiln_protocol::prefetch_bytes(clip, 32);
         }
     }

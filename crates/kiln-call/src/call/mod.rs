@@ -38,7 +38,7 @@ use crate::{Context, Output, PromptKind, Receipt, RequestId};
 /// One call under one owner term.
 // The fields that each frame touches come first.
 #[derive(Debug)]
-#[repr(C)]
+#[repr(C, align(64))]
 pub struct Call {
     wakeup: Wakeup,
     last_frame_at: Timestamp,

@@ -6,6 +6,7 @@
 mod utterance;
 
 use std::collections::VecDeque;
+use std::mem::offset_of;
 
 use bytes::Bytes;
 use kiln_protocol::Timestamp;
@@ -39,12 +40,14 @@ struct PauseScore {
     score: Option<f32>,
 }
 
+/// The fields that each frame touches come first.
 #[derive(Debug, Default)]
+#[repr(C)]
 pub(crate) struct Recognizer {
-    /// The utterance that frames are being added to. Inline, because each frame touches it.
-    current: Option<Utterance>,
     /// Ended utterances, oldest first, that are not logged yet.
     ended: VecDeque<Utterance>,
+    /// The utterance that frames are being added to.
+    current: Option<Utterance>,
     scores: VecDeque<PauseScore>,
     last_onset: Timestamp,
 }
@@ -57,6 +60,10 @@ fn may_be_stall(frame: &CallerFrame) -> bool {
 }
 
 impl Recognizer {
+    /// The size of the fields that each frame touches.
+    pub const HOT_BYTES: usize =
+        offset_of!(Self, current) + offset_of!(Utterance, logged_end_frame);
+
     #[inline]
     pub fn is_in_utterance(&self) -> bool {
         self.current.is_some()
@@ -136,17 +143,18 @@ impl Recognizer {
             self.end_utterance(requester, context);
             return true;
         }
-        let needs_partial = silent_frame_count > 0
-            || (utterance.overlaps_agent && utterance.words.is_empty())
-            || context.settings.speculation == SpeculationMode::EveryPartial;
-        let run_length = if needs_partial {
-            URGENT_RUN_FRAMES
-        } else {
-            BULK_RUN_FRAMES
+        let needs_partial = || {
+            silent_frame_count > 0
+                || (utterance.overlaps_agent && utterance.words.is_empty())
+                || context.settings.speculation == SpeculationMode::EveryPartial
         };
         // A partial covers whole runs, so it can include the last sound only from a run's end on.
-        let follows_whole_run = silent_frame_count == 1 && length % URGENT_RUN_FRAMES == 1;
-        if length.is_multiple_of(run_length) || follows_whole_run {
+        let is_due = match length % URGENT_RUN_FRAMES {
+            0 => length.is_multiple_of(BULK_RUN_FRAMES) || needs_partial(),
+            1 => silent_frame_count == 1,
+            _ => false,
+        };
+        if is_due {
             utterance.send_new_audio(requester, context);
         }
         has_sound && (length == 1 || !follows_sound)

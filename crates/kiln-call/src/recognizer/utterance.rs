@@ -14,20 +14,22 @@ use crate::{Context, Output, RequestBody, RequestId};
 const MAX_MESSAGE_FRAMES: usize = 400;
 const MAX_BACKCHANNEL_FRAMES: u32 = to_frame_count(400);
 
+/// The fields that each frame touches come before `logged_end_frame`.
 #[derive(Debug)]
+#[repr(C)]
 pub(crate) struct Utterance {
     pub audio: Vec<Audio>,
     pub first_frame: u32,
     /// The index after the last frame of `audio`.
     pub end_frame: u32,
-    /// `end_frame` without padding; set when the utterance ends.
-    pub logged_end_frame: u32,
     /// The index after the last frame with sound.
     pub sound_end_frame: u32,
-    /// The index after the last frame that the live streams have.
-    pub sent_end_frame: u32,
     /// Silent frames, not counting lost ones, since the last sound.
     pub silent_frame_count: u32,
+    /// `end_frame` without padding; set when the utterance ends.
+    pub logged_end_frame: u32,
+    /// The index after the last frame that the live streams have.
+    pub sent_end_frame: u32,
     pub lost_frames: Vec<u32>,
     /// No more frames will be added.
     pub has_ended: bool,

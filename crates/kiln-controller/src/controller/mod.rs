@@ -229,7 +229,11 @@ impl Controller {
         self.context.load = self.scheduler.compute_load_hint();
         self.deliver_log_events();
         self.deliver_stage_responses();
-        for index in self.calls.take_due_indexes(now) {
+        let due_indexes = self.calls.take_due_indexes(now);
+        due_indexes
+            .iter()
+            .for_each(|index| self.calls.prefetch_call(*index));
+        for index in due_indexes {
             _ = self.drive_call(index, Call::handle_timeout);
         }
         if now >= self.next_scan_at {
@@ -316,6 +320,9 @@ impl Controller {
     }
 
     fn deliver_stage_responses(&mut self) {
+        for response in self.scheduler.get_responses() {
+            self.calls.prefetch_call(response.call_index);
+        }
         while let Some(StageResponse {
             call_index,
             response,

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::mem::offset_of;
 use std::ops::{Index, IndexMut};
 
 use bytes::Bytes;
@@ -125,7 +126,18 @@ impl CallTable {
 
     #[inline]
     pub fn prefetch_entry(&self, index: usize) {
-        kiln_protocol::prefetch_bytes(&self.calls[index], size_of::<HostedCall>());
+        kiln_protocol::prefetch_bytes(&self.calls[index], offset_of!(HostedCall, takeover));
+    }
+
+    /// Starts to load all of a call's state, so that the cache misses of an event overlap.
+    #[inline]
+    pub fn prefetch_call(&self, index: usize) {
+        if let Some(Some(HostedCall {
+            call: Some(call), ..
+        })) = self.calls.get(index)
+        {
+            kiln_protocol::prefetch_bytes(&**call, size_of::<Call>());
+        }
     }
 
     pub fn len(&self) -> usize {

@@ -391,6 +391,11 @@ impl Scheduler {
         }
     }
 
+    /// Returns what [`Self::poll_response`] will return.
+    pub fn get_responses(&self) -> &VecDeque<StageResponse> {
+        &self.responses
+    }
+
     pub fn poll_response(&mut self) -> Option<StageResponse> {
         self.responses.pop_front()
     }
