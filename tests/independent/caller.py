@@ -28,12 +28,15 @@ PHRASES = {
 # A partial transcript may invert the answer to an offer.
 INVERSE_MISHEARINGS = {"no": "yes", "wait": "yes", "yes": "no"}
 DEAD_AIR_FRAME_COUNT = 600
+KEY_FRAME_COUNT = 10
 
 
 class Caller:
-    def __init__(self, call: Call, rng: random.Random) -> None:
+    def __init__(self, call: Call, rng: random.Random, uses_keypad: bool) -> None:
         self.call = call
         self.rng = rng
+        self.uses_keypad = uses_keypad
+        self.pending_keypad = 0
         self.heard_words: list[str] = []
         self.heard_frame_count = 0
         self.silent_frame_count = 0
@@ -44,17 +47,22 @@ class Caller:
         """Record and return the next frame, or None once she leaves the call."""
         audio = next(self.frames, None)
         if audio is not None:
-            self.call.sent.append(SentFrame(read_clock_us(), audio))
+            self.call.sent.append(SentFrame(read_clock_us(), audio, self.pending_keypad))
+            self.pending_keypad = 0
         return audio
 
-    def play_frame(self, audio: bytes, epoch: Epoch | None, earliest_us: int) -> None:
+    def play_frame(
+        self, audio: bytes, epoch: Epoch | None, earliest_us: int, superseded_gateway: str = ""
+    ) -> None:
         word = decode_word(audio)
         if word is None:
             self.call.protocol_errors.append("an agent frame is not scripted audio")
             return
         if epoch is None and word.kind == REPLY:
             epoch = word.epoch
-        self.call.played.append(PlayedFrame(earliest_us, read_clock_us(), epoch, word))
+        self.call.played.append(
+            PlayedFrame(earliest_us, read_clock_us(), epoch, word, superseded_gateway)
+        )
         self.silent_frame_count = 0
         self.heard_frame_count += 1
         if word.position == word.length - 1:
@@ -117,7 +125,13 @@ class Caller:
         return self.intent
 
     def generate_turn(self, intent: str) -> Iterator[bytes]:
-        yield from self.generate_words(intent)
+        if self.uses_keypad and intent == "policy":
+            keys = self.call.policy_number + self.rng.choice(["", "#"])
+            yield from self.generate_keys(intent, keys)
+        elif self.uses_keypad and intent == "objection":
+            yield from self.generate_keys(intent, "9")
+        else:
+            yield from self.generate_words(intent)
         self.heard_words.clear()
         self.heard_frame_count = self.silent_frame_count = 0
 
@@ -141,8 +155,25 @@ class Caller:
             )
             for position in range(length):
                 yield encode_word(text, mishearing, position, length, score)
-            if protects_pause and self.rng.random() < 0.15:
-                yield from generate_silence(self.rng.choice([15, 25, 40, 60, 90, 180]))
+            if protects_pause:
+                yield from self.generate_pause()
+
+    def generate_keys(self, intent: str, keys: str) -> Iterator[bytes]:
+        for index, key in enumerate(keys):
+            is_last = index == len(keys) - 1
+            protects_pause = keys[index + 1 : index + 2].isdigit()
+            frames = (len(self.call.sent), len(self.call.sent) + KEY_FRAME_COUNT)
+            self.call.words.append(
+                SpokenWord(key, *frames, intent, index == 0, is_last, protects_pause, is_typed=True)
+            )
+            self.pending_keypad = ord(key)
+            yield from generate_silence(KEY_FRAME_COUNT)
+            if protects_pause:
+                yield from self.generate_pause()
+
+    def generate_pause(self) -> Iterator[bytes]:
+        if self.rng.random() < 0.15:
+            yield from generate_silence(self.rng.choice([15, 25, 40, 60, 90, 180]))
 
 
 def generate_silence(frame_count: int) -> Iterator[bytes]:

@@ -11,6 +11,7 @@ from history import Call, History, Json, SpokenWord
 from scripted_audio import FRAME_US
 
 HOLD_FRAME_COUNT = 150
+SUPPRESSED = 2
 APPROVAL_WORDS = {"yes", "i", "approve", "go", "ahead", "mm-hmm"}
 
 
@@ -118,8 +119,14 @@ def check_approval(action: Action, released_frame_count: int) -> Iterator[str]:
         is_recognizable = word.first_frame + word.end_frame <= 2 * len(call.sent)
         if is_in_hold and is_recognizable and word.text not in APPROVAL_WORDS:
             yield f"she began {word.text!r} {word.first_frame - end_frame} frames into the hold"
-    held_frame_count = released_frame_count - action.step["words"][-1]["end_frame"]
-    has_hung_up = call.outcome == "hung_up" and released_frame_count == len(call.logged)
+    hold_frames = call.logged[action.step["words"][-1]["end_frame"] : released_frame_count]
+    # These callers never suppress silence, so a suppressed frame may hide an objection.
+    held_frame_count = sum(not frame.flags & SUPPRESSED for frame in hold_frames)
+    # A SIP carrier also ends an abandoned call with a BYE.
+    has_sent_hang_up = call.outcome == "hung_up" or (
+        call.transport == "sip" and call.outcome in ("abandoned", "lost")
+    )
+    has_hung_up = has_sent_hang_up and released_frame_count == len(call.logged)
     if held_frame_count < HOLD_FRAME_COUNT and not has_hung_up:
         yield f"released after {held_frame_count} frames of the hold, without a hang-up"
 

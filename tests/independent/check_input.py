@@ -3,8 +3,8 @@
 import itertools
 from collections.abc import Iterator
 
-from history import Call, History, MediaStream, SpokenWord
-from scripted_audio import FRAME_US
+from check_keypad import match_logged_keys
+from history import CARRIERS, Call, History, MediaStream, SpokenWord
 
 # A gateway that fails loses the frames that it has not yet had acknowledged.
 GATEWAY_IN_FLIGHT_US = 500_000
@@ -16,7 +16,7 @@ APOLOGY_ENDING = "I cannot continue this call."
 
 
 def check_frames(call: Call, history: History) -> Iterator[str]:
-    if call.transport == "twilio":
+    if call.transport in CARRIERS:
         yield from check_carrier_frames(call, history)
         return
     if not call.acknowledged_count <= len(call.logged) <= len(call.sent):
@@ -25,7 +25,7 @@ def check_frames(call: Call, history: History) -> Iterator[str]:
             f"and {len(call.sent)} sent"
         )
     for sequence, (sent, logged) in enumerate(zip(call.sent, call.logged, strict=False)):
-        if logged != (0, sequence, 0, sent.sent_us, sent.audio):
+        if logged != (0, sequence, 0, sent.sent_us, sent.audio, sent.keypad):
             yield f"logged frame {sequence} differs from the sent frame"
             return
 
@@ -44,7 +44,7 @@ def check_carrier_frames(call: Call, history: History) -> Iterator[str]:
             if is_missing and not is_loss_exempt(call, history, stream.gateway, run[0]):
                 yield f"frames {run[0]} to {run[-1]}, sent to {stream.gateway}, are not logged"
     for stream in call.streams[:-1]:
-        if not is_redirect_exempt(call, history, stream):
+        if call.transport == "twilio" and not is_redirect_exempt(call, history, stream):
             yield f"{stream.gateway} closed its stream at frame {stream.end_frame} without a fault"
     pairs = [(sent, logged) for sent, logged in enumerate(indexes) if logged is not None]
     for (previous_sent, previous_logged), (sent, logged) in itertools.pairwise(pairs):
@@ -54,7 +54,7 @@ def check_carrier_frames(call: Call, history: History) -> Iterator[str]:
 
 def is_redirect_exempt(call: Call, history: History, stream: MediaStream) -> bool:
     """Audio between two streams is lost, so only a fault or an apology may end a stream early."""
-    closed_us = call.answered_us + stream.end_frame * FRAME_US
+    closed_us = call.sent[min(stream.end_frame, len(call.sent) - 1)].sent_us
     if history.has_fault(
         stream.gateway, closed_us - GATEWAY_IN_FLIGHT_US, closed_us + GATEWAY_IN_FLIGHT_US
     ):
@@ -76,24 +76,34 @@ def is_loss_exempt(call: Call, history: History, gateway: str, first_frame: int)
             return True
     elif history.has_fault("controller", start_us, end_us):
         end_us = sent_us + FAILOVER_US
+    elif call.transport == "sip" and is_only_drained(history, start_us, end_us):
+        return False
     return history.has_fault(gateway, sent_us, end_us)
 
 
-def count_logged_frames(word: SpokenWord, indexes: list[int | None]) -> int:
-    return sum(index is not None for index in indexes[word.first_frame : word.end_frame])
+def is_only_drained(history: History, start_us: int, end_us: int) -> bool:
+    """A draining gateway moves a SIP call without loss, unless another fault interferes."""
+    faults = [f for f in history.faults if f.start_us <= end_us and start_us <= f.end_us]
+    return [fault.action for fault in faults] == ["drain"]
+
+
+def is_half_logged(word: SpokenWord, indexes: list[int | None]) -> bool:
+    logged_count = sum(index is not None for index in indexes[word.first_frame : word.end_frame])
+    return 2 * logged_count >= word.end_frame - word.first_frame
 
 
 def check_words(call: Call, history: History) -> Iterator[str]:
-    """Each word with half its frames logged is committed once, in order, and never misheard.
+    """Each logged key and each word with half its frames logged is committed once, in order.
 
     The words after the last committed one are a turn that was open when the call ended.
     """
     indexes = call.map_sent_to_logged()
+    logged_presses = {press for _, press in match_logged_keys(call)}
     expected = [
         word.text
         for word in call.words
         if word.intent != "backchannel"
-        and 2 * count_logged_frames(word, indexes) >= word.end_frame - word.first_frame
+        and (word in logged_presses if word.is_typed else is_half_logged(word, indexes))
     ]
     committed: list[str] = []
     for step in call.get_records("step_committed"):

@@ -53,13 +53,30 @@ def check_stale_audio(call: Call, history: History) -> Iterator[str]:
             yield f"epoch {stale[-1].epoch} played {delay_ms} ms after epoch {epoch} cancelled it"
 
 
+def list_held_frames(call: Call, history: History) -> Iterator[PlayedFrame]:
+    """Yield the few frames that a paused gateway sent on waking, after its call had moved."""
+    late_frames = [frame for frame in call.played if frame.superseded_gateway]
+    for fault in history.faults:
+        frames = [
+            frame
+            for frame in late_frames
+            if fault.action == "pause"
+            and frame.superseded_gateway in fault.nodes
+            and fault.start_us < frame.earliest_us < fault.end_us + CANCELLATION_LIMIT_US
+        ]
+        if len(frames) <= GATEWAY_HELD_FRAME_COUNT:
+            yield from frames
+
+
 def check_audio_order(call: Call, history: History) -> Iterator[str]:
     """Uses the indexes inside the samples, which no fence reads."""
-    epochs = [frame.epoch for frame in call.played if frame.epoch]
+    held_frames = set(list_held_frames(call, history))
+    played = [frame for frame in call.played if frame not in held_frames]
+    epochs = [frame.epoch for frame in played if frame.epoch]
     if epochs != sorted(epochs):
         yield "an older epoch played after a newer one"
-    replies = [frame for frame in call.played if frame.word.kind == REPLY]
-    prompts = [frame for frame in call.played if frame.word.kind == PROMPT]
+    replies = [frame for frame in played if frame.word.kind == REPLY]
+    prompts = [frame for frame in played if frame.word.kind == PROMPT]
     for previous_frame, frame in itertools.chain(*map(itertools.pairwise, (replies, prompts))):
         previous, word = previous_frame.word, frame.word
         actual = (word.word_index, word.position)
@@ -117,17 +134,22 @@ def check_transcript_hashes(history: History) -> Iterator[str]:
 def check_talk_overs(call: Call, history: History) -> Iterator[str]:
     """The agent is silent during her words and her protected pauses, which are all under 4 s."""
     indexes = call.map_sent_to_logged()
-    played_us = [frame.earliest_us for frame in call.played]
+    earliest_us = [frame.earliest_us for frame in call.played]
+    latest_us = [frame.latest_us for frame in call.played]
     turn_first_frame = 0
     for word, next_word in itertools.zip_longest(call.words, call.words[1:]):
         if word.starts_turn:
             turn_first_frame = word.first_frame
+        if word.text == "#":
+            # This key ends the turn in its first frame.
+            continue
         end_frame = next_word.first_frame if word.protects_pause and next_word else word.end_frame
         if end_frame > len(call.sent) or None in indexes[turn_first_frame:end_frame]:
             continue
         start_us = call.sent[turn_first_frame + BARGE_IN_FRAME_COUNT - 1].sent_us
         start_us = max(start_us + CANCELLATION_LIMIT_US, call.sent[word.first_frame].sent_us)
         end_us = call.sent[end_frame - 1].sent_us + FRAME_US
-        frames = call.played[bisect.bisect(played_us, start_us) : bisect.bisect(played_us, end_us)]
+        first_index = bisect.bisect(earliest_us, start_us)
+        frames = call.played[first_index : bisect.bisect(latest_us, end_us)]
         if frames and not is_held_by_gateway(call, history, frames):
             yield f"{len(frames)} agent frames played over {word}"

@@ -6,9 +6,10 @@ import re
 from collections.abc import Iterator
 from typing import NamedTuple
 
+import dialogue_pb2
 import record_pb2
 from check_actions import list_applied
-from history import Call, History
+from history import TRANSPORTS, Call, History
 from scripted_audio import REPLY
 
 REPLY_TIMEOUT_US = 10_000_000
@@ -69,6 +70,22 @@ def check_call_survives(call: Call, history: History) -> Iterator[str]:
         yield f"the {call.transport} call was dropped without an outage"
 
 
+def list_media_gaps(call: Call) -> Iterator[tuple[int, int]]:
+    """Yield the first and last send time of each run of frames that the log lacks."""
+    frames = zip(call.sent, call.map_sent_to_logged(), strict=True)
+    for is_missing, group in itertools.groupby(frames, lambda pair: pair[1] is None):
+        if is_missing:
+            times_us = [frame.sent_us for frame, _ in group]
+            yield times_us[0], times_us[-1]
+
+
+def check_call_adopted(call: Call, history: History) -> Iterator[str]:
+    """RTP to a failed gateway raises no error, so a SIP call can be lost without ending."""
+    for start_us, end_us in list_media_gaps(call) if call.transport == "sip" else ():
+        if end_us - start_us > REPLY_TIMEOUT_US and not history.has_outage(start_us, end_us):
+            yield f"no gateway adopted the call for {(end_us - start_us) // 1000} ms"
+
+
 def check_recovery(history: History) -> Iterator[str]:
     yield from history.cluster_errors
     states = {row["id"]: row["state"] for row in history.listed_calls}
@@ -100,11 +117,26 @@ def check_privacy(history: History) -> Iterator[str]:
         yield f"the process logs contain {secret!r}"
 
 
+def check_credentials(history: History) -> Iterator[str]:
+    for name, accepted in history.accepted_credentials.items():
+        if accepted != ["cluster certificate"]:
+            yield f"{name} accepts {accepted}, expected only the cluster certificate"
+
+
+def has_typed_lookup(call: Call) -> bool:
+    return any(
+        step["input"]["trigger"] == dialogue_pb2.TRIGGER_KEYPAD
+        and call.policy_number in action["arguments"]
+        for step in call.get_records("step_committed")
+        for action in step["plan"]["actions"]
+    )
+
+
 def check_coverage(history: History) -> Iterator[str]:
     """The run exercised what the other checks judge."""
     paid_call_ids = {row["call_id"] for row in list_applied(history, "pay_offer")}
     requirements: dict[str, bool] = {}
-    for transport in ("ingest", "twilio"):
+    for transport in TRANSPORTS:
         calls = [call for call in history.calls if call.transport == transport]
         causes = {record["cause"] for call in calls for record in call.get_records("epoch_raised")}
         turns = [turn for call in calls for turn in list_turns(call) if turn.latency_us]
@@ -113,6 +145,7 @@ def check_coverage(history: History) -> Iterator[str]:
                 2 * len(turns) >= history.caller_count
             ),
             f"a payout over {transport}": any(call.call_id in paid_call_ids for call in calls),
+            f"a typed policy number over {transport}": any(map(has_typed_lookup, calls)),
             f"a barge-in over {transport}": record_pb2.EPOCH_CAUSE_BARGE_IN in causes,
             f"a revision over {transport}": record_pb2.EPOCH_CAUSE_REVISION in causes,
         }

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 
 import check_actions
 import check_input
+import check_keypad
 import check_playout
 import check_service
 import dialogue_pb2
@@ -24,7 +25,10 @@ def apply_to_calls(check: Callable[[Call, History], Iterator[str]]) -> Check:
 
 
 CHECKS: dict[str, list[Check]] = {
-    "frames_lost": [apply_to_calls(check_input.check_frames)],
+    "frames_lost": [
+        apply_to_calls(check_input.check_frames),
+        apply_to_calls(check_keypad.check_key_presses),
+    ],
     "words_lost": [apply_to_calls(check_input.check_words)],
     "stale_audio": [apply_to_calls(check_playout.check_stale_audio)],
     "audio_disorder": [apply_to_calls(check_playout.check_audio_order)],
@@ -40,9 +44,12 @@ CHECKS: dict[str, list[Check]] = {
     ],
     "actions_duplicated": [check_actions.check_actions_unique],
     "actions_missing": [check_actions.check_actions_finished],
-    "protocol": [apply_to_calls(check_input.check_protocol)],
+    "protocol": [apply_to_calls(check_input.check_protocol), check_service.check_credentials],
     "unanswered": [check_service.check_turns_answered],
-    "dropped": [apply_to_calls(check_service.check_call_survives)],
+    "dropped": [
+        apply_to_calls(check_service.check_call_survives),
+        apply_to_calls(check_service.check_call_adopted),
+    ],
     "recovery": [check_service.check_recovery],
     "admission": [check_service.check_admission],
     "privacy": [check_service.check_privacy],
@@ -74,6 +81,9 @@ def summarize_history(history: History) -> dict[str, float]:
             "revisions": causes.count(record_pb2.EPOCH_CAUSE_REVISION),
             "takeovers": len(call.get_records("term_started")[1:]),
             "new_legs": len(call.get_records("leg_started")),
+            "reinvites": len(call.streams[1:]) if call.transport == "sip" else 0,
+            "key_presses": sum(frame.keypad != 0 for frame in call.logged),
+            "held_frames": len(set(check_playout.list_held_frames(call, history))),
             "rewinds": call.rewind_count,
             "invalid_resumes": len(call.invalid_resumes),
         }.items():

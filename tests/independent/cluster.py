@@ -16,6 +16,7 @@ from pathlib import Path
 
 from history import Json
 from proxy import Rule, run_proxy
+from tls import list_accepted_credentials
 
 ZONES = range(3)
 FIRST_PORT = 7000
@@ -46,6 +47,11 @@ def wait_until(condition: Callable[[], bool], timeout_s: float, interval_s: floa
     return True
 
 
+def get_loopback_host(index: int) -> str:
+    """Addresses derived from the process id keep concurrent runs apart."""
+    return f"127.{1 + os.getpid() // 256 % 250}.{os.getpid() % 256}.{index + 1}"
+
+
 def fetch_url(url: str) -> bytes:
     with urllib.request.urlopen(url, timeout=5) as response:
         return bytes(response.read())
@@ -53,11 +59,18 @@ def fetch_url(url: str) -> bytes:
 
 class Cluster:
     def __init__(
-        self, binary: Path, directory: Path, capacity: int, seed: int, log_group_count: int
+        self,
+        binary: Path,
+        directory: Path,
+        capacity: int,
+        seed: int,
+        log_group_count: int,
+        has_tls: bool,
     ) -> None:
         self.binary = binary
         self.directory = directory
         self.config_path = directory / "cluster.toml"
+        self.tls_directory = directory / "tls" if has_tls else None
         self.nodes: list[Node] = []
         self.processes: dict[Node, subprocess.Popen[bytes]] = {}
         self.proxies: list[tuple[BaseProcess, Connection]] = []
@@ -69,9 +82,10 @@ class Cluster:
 
     def build_config(self, capacity: int, seed: int, log_group_count: int) -> str:
         lines = [f"calls = {capacity}", f"seed = {seed}"]
+        if self.tls_directory:
+            lines.append(f'tls_directory = "{self.tls_directory.name}"')
         for zone in ZONES:
-            # Loopback addresses derived from the process id keep concurrent runs apart.
-            host = f"127.{1 + os.getpid() // 256 % 250}.{os.getpid() % 256}.{zone + 1}"
+            host = get_loopback_host(zone)
             lines += ["[[host]]", f'name = "z{zone}"', f'address = "{host}"', f"zone = {zone}"]
             lines += ["gateways = 1", "controllers = 1"]
             lines.append(f"log_groups = {list(range(log_group_count))}")
@@ -99,7 +113,24 @@ class Cluster:
     def get_nodes(self, *roles: str) -> list[Node]:
         return [node for node in self.nodes if node.role in roles]
 
+    def create_certificates(self, output_directory: Path) -> None:
+        command = [str(self.binary), "cluster", "certificates", str(output_directory)]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+    def probe_credentials(self) -> dict[str, list[str]]:
+        """Return the kinds of client credentials that each listening node accepts."""
+        if self.tls_directory is None:
+            return {}
+        directories = (self.tls_directory, self.directory / "foreign-tls")
+        self.create_certificates(directories[1])
+        return {
+            node.name: list_accepted_credentials((node.host, node.port), *directories)
+            for node in self.get_nodes(*MEMBER_PORT_OFFSETS)
+        }
+
     def start_processes(self) -> None:
+        if self.tls_directory:
+            self.create_certificates(self.tls_directory)
         for zone in ZONES:
             routes = {
                 node.name: ((node.host, node.port + PROXY_PORT_OFFSET), (node.host, node.port))
@@ -107,7 +138,9 @@ class Cluster:
                 if node.zone == zone
             }
             pipe, child_pipe = PROCESS_CONTEXT.Pipe()
-            process = PROCESS_CONTEXT.Process(target=run_proxy, args=(routes, child_pipe))
+            process = PROCESS_CONTEXT.Process(
+                target=run_proxy, args=(routes, child_pipe, self.tls_directory)
+            )
             process.start()
             child_pipe.close()
             self.proxies.append((process, pipe))

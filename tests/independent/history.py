@@ -1,5 +1,6 @@
 """What a run records. Every time is in microseconds of the machine's monotonic clock."""
 
+import asyncio
 import collections
 import time
 from dataclasses import dataclass, field
@@ -9,7 +10,10 @@ import record_pb2
 from scripted_audio import Epoch, WordFrame
 
 Json = dict[str, Any]
-Transport = Literal["ingest", "twilio"]
+Address = tuple[str, int]
+Transport = Literal["ingest", "twilio", "sip"]
+CARRIERS: tuple[Transport, ...] = ("twilio", "sip")
+TRANSPORTS: tuple[Transport, ...] = (*CARRIERS, "ingest")
 Outcome = Literal["refused", "open_failed", "hung_up", "abandoned", "ended", "lost"]
 
 
@@ -17,19 +21,39 @@ def read_clock_us() -> int:
     return time.monotonic_ns() // 1000
 
 
+class PollClock:
+    """Gives a lower bound on a message's arrival time, even if this process is descheduled."""
+
+    def __init__(self) -> None:
+        # A readable socket's message reaches its task within three event loop iterations.
+        self.iteration_times_us = collections.deque([read_clock_us()], maxlen=4)
+
+    async def record_iterations(self) -> None:
+        while True:
+            self.iteration_times_us.append(read_clock_us())
+            await asyncio.sleep(0.002)
+
+    def get_earliest_arrival_us(self) -> int:
+        return self.iteration_times_us[0]
+
+
 class SentFrame(NamedTuple):
     sent_us: int
     # Unused bits are random, so the samples identify the frame.
     audio: bytes
+    # The ASCII code of a key whose press begins in this frame, or 0.
+    keypad: int
 
 
 class PlayedFrame(NamedTuple):
     # The frame reached the caller between `earliest_us` and `latest_us`.
     earliest_us: int
     latest_us: int
-    # None for a fixed prompt over Twilio, which carries no epoch.
+    # None for a fixed prompt over Twilio or SIP, which carry no epoch.
     epoch: Epoch | None
     word: WordFrame
+    # The sender's name, if a re-INVITE had already moved the call to another gateway.
+    superseded_gateway: str = ""
 
 
 class LoggedFrame(NamedTuple):
@@ -38,6 +62,7 @@ class LoggedFrame(NamedTuple):
     flags: int
     client_clock_us: int
     audio: bytes
+    keypad: int
 
 
 class SpokenWord(NamedTuple):
@@ -51,11 +76,13 @@ class SpokenWord(NamedTuple):
     ends_turn: bool
     # The agent must not start within 4 s of a pause after this word.
     protects_pause: bool
+    # `text` is a key, whose press begins in the first frame. The frames are silent.
+    is_typed: bool = False
 
 
 @dataclass
 class MediaStream:
-    """A Twilio stream, to whose socket `Call.sent[first_frame:end_frame]` was written."""
+    """A Twilio stream or RTP destination, to which `Call.sent[first_frame:end_frame]` was sent."""
 
     gateway: str
     first_frame: int
@@ -82,8 +109,10 @@ class Call:
     rewind_count: int = 0
     # The kind of each invalid Resume, and whether a controller accepted it.
     invalid_resumes: list[tuple[str, bool]] = field(default_factory=list)
-    # Twilio only.
+    # Twilio and SIP only.
     streams: list[MediaStream] = field(default_factory=list)
+    # The time and summary of each SIP message, for diagnosis.
+    sip_trace: list[tuple[int, str]] = field(default_factory=list)
     # Read back after the run.
     logged: list[LoggedFrame] = field(default_factory=list)
     records: list[Json] = field(default_factory=list)
@@ -131,6 +160,8 @@ class History:
     operator_ledger: list[Json]
     node_output: str
     cluster_errors: list[str]
+    # With mutual TLS, the kinds of client credentials that each node accepted.
+    accepted_credentials: dict[str, list[str]]
 
     def get_admitted_calls(self) -> list[Call]:
         return [call for call in self.calls if call.call_id]

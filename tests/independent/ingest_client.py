@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import random
+import ssl
 import struct
 
 import common_pb2
@@ -11,7 +12,7 @@ import ingest_pb2
 import node_pb2
 import record_pb2
 from caller import Caller
-from history import read_clock_us
+from history import Address, SentFrame, read_clock_us
 from ingest_pb2 import ClientControl, ControllerControl
 from scripted_audio import Epoch, decode_word
 
@@ -69,7 +70,7 @@ class Stream:
 
 
 class Connection:
-    def __init__(self, address: tuple[str, int]) -> None:
+    def __init__(self, address: Address) -> None:
         self.address = address
         self.writer: asyncio.StreamWriter | None = None
         self.streams: dict[int, Stream] = {}
@@ -95,7 +96,7 @@ class Connection:
             self.flush_batch()
             await asyncio.sleep(0.005)
 
-    async def receive_batches(self, client_name: str) -> None:
+    async def receive_batches(self, client_name: str, tls: ssl.SSLContext | None) -> None:
         hello = node_pb2.Hello(
             protocol_version=1,
             service=node_pb2.SERVICE_INGEST,
@@ -105,7 +106,7 @@ class Connection:
         )
         while True:
             with contextlib.suppress(OSError, asyncio.IncompleteReadError):
-                reader, self.writer = await asyncio.open_connection(*self.address)
+                reader, self.writer = await asyncio.open_connection(*self.address, ssl=tls)
                 with contextlib.closing(self.writer):
                     self.writer.write(add_length_prefix(hello.SerializeToString()))
                     while True:
@@ -181,7 +182,7 @@ class IngestLine:
             answer_kinds.add(answer.WhichOneof("kind"))
         self.call.outcome = "refused" if answer_kinds == {"refused"} else "open_failed"
 
-    def send_frame(self, audio: bytes) -> None:
+    def send_frame(self, frame: SentFrame) -> None:
         self.sent_positions.append(self.position)
         self.transmit_frames(len(self.call.sent) - 1)
 
@@ -189,11 +190,10 @@ class IngestLine:
         if self.stream is None or not self.stream.is_open():
             return
         for sequence in range(first_sequence, len(self.call.sent)):
-            sent_us, audio = self.call.sent[sequence]
+            sent_us, audio, keypad = self.call.sent[sequence]
             position = self.sent_positions[sequence]
-            self.stream.connection.frames.append(
-                UPLINK_FRAME.pack(self.stream.number, sequence, 0, 0, 0, sent_us, *position, audio)
-            )
+            header = (self.stream.number, sequence, 0, 0, keypad, sent_us)
+            self.stream.connection.frames.append(UPLINK_FRAME.pack(*header, *position, audio))
         if self.is_closing:
             close = ingest_pb2.Close(frame_count=len(self.call.sent), reason=self.close_reason)
             self.stream.send_control(ClientControl(close=close))

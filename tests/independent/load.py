@@ -4,22 +4,31 @@ import asyncio
 import gc
 import random
 from dataclasses import dataclass
+from pathlib import Path
 
 import aiohttp
 import uvloop
 from caller import Caller
-from history import Call, Transport, read_clock_us
+from history import Address, Call, Json, PollClock, Transport, read_clock_us
 from ingest_client import Connection, IngestLine
 from scripted_audio import FRAME_US
-from twilio_client import PollClock, TwilioLine
+from sip_client import SipLine
+from sip_dialog import SipEndpoint
+from tls import create_context
+from twilio_client import TwilioLine
 
 CALLER_NUMBER_PREFIX = "+4470"
+TWILIO_PORT_OFFSET = 2
+SIP_PORT_OFFSET = 3
+
+Line = IngestLine | TwilioLine | SipLine
 
 
 @dataclass(frozen=True)
 class CallerPlan:
     index: int
     transport: Transport
+    uses_keypad: bool
     start_us: int
     end_us: int
 
@@ -28,7 +37,7 @@ async def sleep_until(time_us: int) -> None:
     await asyncio.sleep(max(0, time_us - read_clock_us()) / 1e6)
 
 
-async def run_call(line: IngestLine | TwilioLine, end_us: int) -> None:
+async def run_call(line: Line, end_us: int) -> None:
     call = line.call
     await line.open_call()
     call.answered_us = read_clock_us()
@@ -38,8 +47,8 @@ async def run_call(line: IngestLine | TwilioLine, end_us: int) -> None:
     while call.outcome is None:
         if read_clock_us() >= end_us:
             call.outcome = "hung_up"
-        elif audio := line.caller.produce_frame():
-            line.send_frame(audio)
+        elif line.caller.produce_frame():
+            line.send_frame(call.sent[-1])
             await sleep_until(call.answered_us + len(call.sent) * FRAME_US)
     call.ended_us = call.ended_us or read_clock_us()
     line.end_call()
@@ -51,13 +60,23 @@ class CallerGroup:
         self,
         seed: int,
         plans: list[CallerPlan],
-        controllers: list[tuple[str, int]],
-        gateways: dict[str, str],
+        controllers: list[Address],
+        gateways: dict[Address, str],
+        carrier_host: str,
+        tls_directory: Path | None,
     ) -> None:
         self.seed = seed
         self.plans = plans
         self.connections = [Connection(address) for address in controllers]
-        self.gateways = gateways
+        self.twilio_gateways = {
+            f"{host}:{port + TWILIO_PORT_OFFSET}": name for (host, port), name in gateways.items()
+        }
+        self.sip_gateways = {
+            (host, port + SIP_PORT_OFFSET): name for (host, port), name in gateways.items()
+        }
+        self.sip_endpoint = SipEndpoint(carrier_host)
+        self.tls_directory = tls_directory
+        self.callback_errors: list[BaseException] = []
         self.clock = PollClock()
         self.calls: list[Call] = []
 
@@ -65,9 +84,20 @@ class CallerGroup:
         # A full collection of the growing history would pause every caller.
         gc.disable()
         uvloop.run(self.run_callers())
+        if self.callback_errors:
+            raise self.callback_errors[0]
         return self.calls
 
+    def handle_loop_error(self, loop: asyncio.AbstractEventLoop, context: Json) -> None:
+        """Fail the run if a callback raises, as it does for a malformed SIP message."""
+        loop.default_exception_handler(context)
+        if (error := context.get("exception")) and not isinstance(error, OSError):
+            self.callback_errors.append(error)
+
     async def run_callers(self) -> None:
+        asyncio.get_running_loop().set_exception_handler(self.handle_loop_error)
+        await self.sip_endpoint.bind_socket()
+        tls = create_context(self.tls_directory)
         connector = aiohttp.TCPConnector(limit=0, force_close=True)
         async with (
             aiohttp.ClientSession(connector=connector) as session,
@@ -77,10 +107,21 @@ class CallerGroup:
             client_name = f"independent-{self.plans[0].index}"
             for connection in self.connections:
                 tasks.append(group.create_task(connection.send_batches()))
-                tasks.append(group.create_task(connection.receive_batches(client_name)))
+                tasks.append(group.create_task(connection.receive_batches(client_name, tls)))
             await asyncio.gather(*(self.run_caller(plan, session) for plan in self.plans))
             for task in tasks:
                 task.cancel()
+
+    def create_line(
+        self, caller: Caller, session: aiohttp.ClientSession, rng: random.Random
+    ) -> Line:
+        match caller.call.transport:
+            case "ingest":
+                return IngestLine(caller, self.connections, rng)
+            case "twilio":
+                return TwilioLine(caller, self.twilio_gateways, session, self.clock, rng)
+            case "sip":
+                return SipLine(caller, self.sip_gateways, self.sip_endpoint, self.clock, rng)
 
     async def run_caller(self, plan: CallerPlan, session: aiohttp.ClientSession) -> None:
         rng = random.Random(f"{self.seed}-caller-{plan.index}")
@@ -95,13 +136,8 @@ class CallerGroup:
                 policy = rng.choice([4821930775, *rng.sample(range(10**9, 9 * 10**9), 2)])
             call = Call(plan.transport, number, str(policy), read_clock_us())
             self.calls.append(call)
-            caller = Caller(call, random.Random(rng.random()))
-            line_rng = random.Random(rng.random())
-            line = (
-                IngestLine(caller, self.connections, line_rng)
-                if plan.transport == "ingest"
-                else TwilioLine(caller, self.gateways, session, self.clock, line_rng)
-            )
+            caller = Caller(call, random.Random(rng.random()), plan.uses_keypad)
+            line = self.create_line(caller, session, random.Random(rng.random()))
             await run_call(line, plan.end_us)
             # Otherwise she redials about the same claim, even if it has been paid.
             has_new_claim = call.outcome == "ended" and rng.random() < 0.7

@@ -5,11 +5,16 @@ import contextlib
 import functools
 import struct
 from multiprocessing.connection import Connection
+from pathlib import Path
 
 import node_pb2
 import uvloop
+from history import Address
+from tls import create_context
 
-Address = tuple[str, int]
+TLS_SHUTDOWN_TIMEOUT_S = 0.01
+
+Routes = dict[str, tuple[Address, Address]]
 # Traffic from the first set of nodes to the second is blocked. None is every other node.
 Rule = tuple[frozenset[str] | None, frozenset[str] | None]
 
@@ -27,18 +32,23 @@ class Proxy:
     """`routes` maps a node to its proxy and real addresses.
 
     Each message on `pipe` has the current rules, and the nodes whose connections to reset.
+    With `tls_directory`, the proxy terminates TLS on both sides to read the Hello.
     """
 
-    def __init__(self, routes: dict[str, tuple[Address, Address]], pipe: Connection) -> None:
+    def __init__(self, routes: Routes, pipe: Connection, tls_directory: Path | None) -> None:
         self.routes = routes
         self.pipe = pipe
+        self.server_tls = create_context(tls_directory, is_server=True)
+        self.client_tls = create_context(tls_directory)
         self.rules: list[Rule] = []
         self.rules_changed = asyncio.Event()
         self.writers: dict[asyncio.StreamWriter, set[str]] = {}
 
     async def serve_routes(self) -> None:
         servers = [
-            await asyncio.start_server(functools.partial(self.relay_connection, name), *listen)
+            await asyncio.start_server(
+                functools.partial(self.relay_connection, name), *listen, ssl=self.server_tls
+            )
             for name, (listen, _) in self.routes.items()
         ]
         asyncio.get_running_loop().add_reader(self.pipe.fileno(), self.update_rules)
@@ -56,15 +66,20 @@ class Proxy:
     async def relay_connection(
         self, name: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        with contextlib.suppress(OSError, asyncio.IncompleteReadError), contextlib.closing(writer):
+        with contextlib.suppress(OSError, asyncio.IncompleteReadError):
             prefix = await reader.readexactly(4)
             hello = await reader.readexactly(struct.unpack("<I", prefix)[0])
             peer = node_pb2.Hello.FromString(hello).name
-            node_reader, node_writer = await asyncio.open_connection(*self.routes[name][1])
+            node_reader, node_writer = await asyncio.open_connection(
+                *self.routes[name][1], ssl=self.client_tls
+            )
+            self.writers[writer] = self.writers[node_writer] = {peer, name}
             await asyncio.gather(
                 self.copy_stream(peer, name, reader, node_writer, prefix + hello),
                 self.copy_stream(name, peer, node_reader, writer, b""),
             )
+            del self.writers[writer], self.writers[node_writer]
+        self.close_writer(writer)
 
     async def copy_stream(
         self,
@@ -75,7 +90,6 @@ class Proxy:
         data: bytes,
     ) -> None:
         """Copy `data` and then `reader`. A blocked link delays both the bytes and their end."""
-        self.writers[writer] = {source, destination}
         while True:
             with contextlib.suppress(OSError):
                 data = data or await reader.read(1 << 18)
@@ -87,9 +101,14 @@ class Proxy:
             data = b""
             with contextlib.suppress(OSError):
                 await writer.drain()
-        del self.writers[writer]
+        self.close_writer(writer)
+
+    def close_writer(self, writer: asyncio.StreamWriter) -> None:
         writer.close()
+        if self.client_tls:
+            # Otherwise the TCP connection stays open for 30 s, awaiting the peer's close_notify.
+            asyncio.get_running_loop().call_later(TLS_SHUTDOWN_TIMEOUT_S, writer.transport.abort)
 
 
-def run_proxy(routes: dict[str, tuple[Address, Address]], pipe: Connection) -> None:
-    uvloop.run(Proxy(routes, pipe).serve_routes())
+def run_proxy(routes: Routes, pipe: Connection, tls_directory: Path | None) -> None:
+    uvloop.run(Proxy(routes, pipe, tls_directory).serve_routes())

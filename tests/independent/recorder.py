@@ -11,9 +11,16 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from cluster import PROCESS_CONTEXT, PROXY_PORT_OFFSET, ZONES, Cluster, wait_until
+from cluster import (
+    PROCESS_CONTEXT,
+    PROXY_PORT_OFFSET,
+    ZONES,
+    Cluster,
+    get_loopback_host,
+    wait_until,
+)
 from faults import MIXES, FaultInjector
-from history import Call, Fault, History, Json, LoggedFrame, read_clock_us
+from history import TRANSPORTS, Call, Fault, History, Json, LoggedFrame, read_clock_us
 from load import CALLER_NUMBER_PREFIX, CallerGroup, CallerPlan
 
 CALLERS_PER_PROCESS = 80
@@ -34,6 +41,7 @@ class Scenario:
     # The extra callers stay for the whole run.
     has_sustained_overload: bool = False
     log_group_count: int = 1
+    has_tls: bool = False
 
     def get_capacity(self) -> int:
         return math.ceil((self.caller_count + self.background_call_count) / 3 + 1) * 3
@@ -46,7 +54,8 @@ def plan_callers(scenario: Scenario, start_us: int, end_us: int) -> list[CallerP
         plans.append(
             CallerPlan(
                 index,
-                "twilio" if index % 3 == 0 else "ingest",
+                TRANSPORTS[index % 3],
+                index // 3 % 3 == 0,
                 start_us + RAMP_US * index // scenario.caller_count,
                 start_us + OVERLOAD_END_US if is_extra else end_us,
             )
@@ -80,10 +89,17 @@ def run_load(cluster: Cluster, scenario: Scenario) -> tuple[list[Call], list[Fau
     controllers = [
         (node.host, node.port + PROXY_PORT_OFFSET) for node in cluster.get_nodes("controller")
     ]
-    gateways = {f"{node.host}:{node.port + 2}": node.name for node in cluster.get_nodes("gateway")}
+    gateways = {(node.host, node.port): node.name for node in cluster.get_nodes("gateway")}
     process_count = math.ceil(len(plans) / CALLERS_PER_PROCESS)
     groups = [
-        CallerGroup(scenario.seed, plans[index::process_count], controllers, gateways)
+        CallerGroup(
+            scenario.seed,
+            plans[index::process_count],
+            controllers,
+            gateways,
+            get_loopback_host(len(ZONES) + index),
+            cluster.tls_directory,
+        )
         for index in range(process_count)
     ]
     with PROCESS_CONTEXT.Pool(process_count) as pool, run_background_load(cluster, scenario):
@@ -107,9 +123,8 @@ def export_call(cluster: Cluster, call: Call) -> None:
     call.records = json.loads(texts[0])["records"]
     for row in map(json.loads, texts[1].splitlines()):
         audio = base64.b64decode(row["audio"])
-        call.logged.append(
-            LoggedFrame(row["leg"], row["sequence"], row["flags"], row["client_clock_us"], audio)
-        )
+        header = (row["leg"], row["sequence"], row["flags"], row["client_clock_us"])
+        call.logged.append(LoggedFrame(*header, audio, row["keypad"]))
 
 
 def execute_parked_actions(cluster: Cluster, actions: list[Json]) -> None:
@@ -126,7 +141,12 @@ def execute_parked_actions(cluster: Cluster, actions: list[Json]) -> None:
 
 def record_history(binary: Path, directory: Path, scenario: Scenario) -> History:
     cluster = Cluster(
-        binary, directory, scenario.get_capacity(), scenario.seed, scenario.log_group_count
+        binary,
+        directory,
+        scenario.get_capacity(),
+        scenario.seed,
+        scenario.log_group_count,
+        scenario.has_tls,
     )
     rating = scenario.get_capacity() // len(ZONES)
     try:
@@ -162,6 +182,7 @@ def record_history(binary: Path, directory: Path, scenario: Scenario) -> History
             operator_ledger=cluster.read_ledger()[len(ledger) :],
             node_output="".join(path.read_text() for path in directory.glob("output/*.log")),
             cluster_errors=cluster.errors,
+            accepted_credentials=cluster.probe_credentials(),
         )
     finally:
         cluster.stop_processes()

@@ -25,6 +25,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--log-groups", type=int, default=Scenario.log_group_count)
     parser.add_argument("--background-calls", type=int, default=0, help="load from kiln bench")
     parser.add_argument("--overload", action="store_true", help="offer 1.5 times the callers")
+    parser.add_argument("--tls", action="store_true", help="use mutual TLS inside the cluster")
     parser.add_argument("--keep", action="store_true", help="keep the files of a passing run too")
     return parser.parse_args()
 
@@ -39,6 +40,7 @@ def main() -> int:
         arguments.background_calls,
         arguments.overload,
         arguments.log_groups,
+        arguments.tls,
     )
     directory = Path(tempfile.mkdtemp(prefix=f"kiln-{scenario.fault_mix}-{scenario.seed}-"))
     print(f"{scenario} in {directory}", flush=True)

@@ -1,4 +1,4 @@
-"""Each check fails when its violation is planted in a copy of a recorded call with a payout."""
+"""Each check fails when its violation is planted in a copy of a recorded call."""
 
 import copy
 import dataclasses
@@ -7,10 +7,11 @@ from collections.abc import Callable
 
 import dialogue_pb2
 import pytest
-from check_actions import Action, find_approval, list_actions, list_applied
-from check_playout import list_cancellations
+from check_actions import SUPPRESSED, Action, find_approval, list_actions, list_applied
+from check_playout import GATEWAY_HELD_FRAME_COUNT, list_cancellations
+from check_service import has_typed_lookup
 from checker import CHECKS, list_violations
-from history import Call, History, MediaStream, SpokenWord, Transport
+from history import CARRIERS, TRANSPORTS, Call, Fault, History, MediaStream, SpokenWord, Transport
 from scripted_audio import PROMPT, REPLY
 
 Mutation = Callable[[History, Call], None]
@@ -18,7 +19,7 @@ CASES: list[tuple[Mutation, Transport, str, str]] = []
 
 
 def expect_violation(
-    key: str, message: str, transports: tuple[Transport, ...] = ("ingest", "twilio")
+    key: str, message: str, transports: tuple[Transport, ...] = TRANSPORTS
 ) -> Callable[[Mutation], Mutation]:
     def register_mutation(mutation: Mutation) -> Mutation:
         CASES.extend((mutation, transport, key, message) for transport in transports)
@@ -42,6 +43,13 @@ def find_played_index(call: Call, kind: int) -> int:
     return next(i for i, word in enumerate(words) if word.kind == kind and word.position == 2)
 
 
+def find_key_index(call: Call) -> int:
+    """Return the log index of the ninth key of a complete number, whose audio is all logged."""
+    indexes = [index for index, frame in enumerate(call.logged) if frame.keypad]
+    keys = "".join(chr(call.logged[index].keypad) for index in indexes)
+    return indexes[keys.index(call.policy_number) + 8]
+
+
 def remove_records(call: Call, kind: str) -> None:
     call.records = [record for record in call.records if kind not in record["kind"]]
 
@@ -56,20 +64,20 @@ def drop_last_acknowledged_frame(history: History, call: Call) -> None:
     del call.logged[call.acknowledged_count - 1 :]
 
 
-@expect_violation("frames_lost", "are not logged", ("twilio",))
-@expect_violation("frames_lost", "not logged as a gap", ("twilio",))
+@expect_violation("frames_lost", "are not logged", CARRIERS)
+@expect_violation("frames_lost", "not logged as a gap", CARRIERS)
 def drop_frame(history: History, call: Call) -> None:
     del call.logged[5]
 
 
 @expect_violation("frames_lost", "differs", ("ingest",))
-@expect_violation("frames_lost", "reordered", ("twilio",))
+@expect_violation("frames_lost", "reordered", CARRIERS)
 def swap_frames(history: History, call: Call) -> None:
     call.logged[5], call.logged[6] = call.logged[6], call.logged[5]
 
 
 @expect_violation("frames_lost", "differs", ("ingest",))
-@expect_violation("frames_lost", "repeated", ("twilio",))
+@expect_violation("frames_lost", "repeated", CARRIERS)
 def repeat_frame(history: History, call: Call) -> None:
     call.logged.insert(5, call.logged[5])
 
@@ -77,6 +85,39 @@ def repeat_frame(history: History, call: Call) -> None:
 @expect_violation("frames_lost", "without a fault", ("twilio",))
 def close_healthy_stream(history: History, call: Call) -> None:
     call.streams.insert(0, MediaStream("gateway-z0-0", 0, 5))
+
+
+@expect_violation("frames_lost", "are not logged", ("sip",))
+def drop_frame_in_drain(history: History, call: Call) -> None:
+    history.faults = [Fault("drain", (call.streams[0].gateway,), 0, call.ended_us)]
+    del call.logged[5]
+
+
+@expect_violation("frames_lost", "logged 0 times")
+def drop_key(history: History, call: Call) -> None:
+    index = find_key_index(call)
+    call.logged[index] = call.logged[index]._replace(keypad=0)
+
+
+@expect_violation("frames_lost", "logged 2 times")
+def repeat_key(history: History, call: Call) -> None:
+    index = find_key_index(call)
+    call.logged[index + 1] = call.logged[index + 1]._replace(keypad=call.logged[index].keypad)
+
+
+@expect_violation("frames_lost", "did not press")
+def change_key(history: History, call: Call) -> None:
+    index = find_key_index(call)
+    call.logged[index] = call.logged[index]._replace(keypad=ord("*"))
+
+
+@expect_violation("words_lost", "expected")
+def drop_committed_key(history: History, call: Call) -> None:
+    drop_committed_word(history, call)
+
+
+# These need a call with a typed policy number instead of a payout.
+KEYPAD_MUTATIONS = (drop_key, repeat_key, change_key, drop_committed_key)
 
 
 @expect_violation("words_lost", "expected")
@@ -111,6 +152,13 @@ def play_older_epoch(history: History, call: Call) -> None:
     call.played.append(call.played[find_played_index(call, REPLY)])
 
 
+@expect_violation("audio_disorder", "older epoch", ("sip",))
+def continue_playout_after_pause(history: History, call: Call) -> None:
+    history.faults = [Fault("pause", ("gateway-z0-0",), 0, call.ended_us)]
+    frame = call.played[find_played_index(call, REPLY)]._replace(superseded_gateway="gateway-z0-0")
+    call.played += [frame] * (GATEWAY_HELD_FRAME_COUNT + 1)
+
+
 @expect_violation("wrong_replies", "no committed step")
 @expect_violation("actions_uncommitted", "look_up_policy")
 def remove_commits(history: History, call: Call) -> None:
@@ -133,7 +181,7 @@ def clear_ledger(history: History, call: Call) -> None:
 @expect_violation("talk_overs", "played over")
 def play_over_word(history: History, call: Call) -> None:
     played_us = call.sent[call.words[4].first_frame + 1].sent_us
-    call.played.append(call.played[0]._replace(earliest_us=played_us))
+    call.played.append(call.played[0]._replace(earliest_us=played_us, latest_us=played_us))
     call.played.sort(key=lambda frame: frame.earliest_us)
 
 
@@ -166,8 +214,16 @@ def release_early(history: History, call: Call) -> None:
     payout = get_payout(history, call)
     assert payout.release is not None
     frame_count = payout.step["words"][-1]["end_frame"] + 149
+    call.logged += [call.logged[0]._replace(audio=b"")] * 149
+    call.logged = [frame._replace(flags=0) for frame in call.logged]
     call.records[payout.release["record_index"]]["frame_count"] = frame_count
-    call.outcome = "abandoned"
+    call.outcome = "ended"
+
+
+@expect_violation("actions_uncommitted", "released after 0 frames", ("sip",))
+def release_on_suppressed_frames(history: History, call: Call) -> None:
+    call.logged = [frame._replace(flags=SUPPRESSED) for frame in call.logged]
+    call.outcome = "ended"
 
 
 @expect_violation("actions_duplicated", "payout to")
@@ -225,6 +281,16 @@ def lose_call(history: History, call: Call) -> None:
     call.outcome = "lost"
 
 
+@expect_violation("dropped", "no gateway adopted", ("sip",))
+def leave_call_unadopted(history: History, call: Call) -> None:
+    del call.logged[5:]
+
+
+@expect_violation("protocol", "expected only the cluster certificate", ("ingest",))
+def accept_plaintext(history: History, call: Call) -> None:
+    history.accepted_credentials["log-z0-0"] = ["cluster certificate", "plaintext"]
+
+
 @expect_violation("recovery", "expected archived")
 def leave_call_open(history: History, call: Call) -> None:
     history.listed_calls[0]["state"] = "live"
@@ -251,7 +317,11 @@ def test_check_reports_violation(
     history: History, mutation: Mutation, transport: Transport, key: str, message: str
 ) -> None:
     paid_ids = {row["call_id"] for row in list_applied(history, "pay_offer")}
-    call = next(c for c in history.calls if c.call_id in paid_ids and c.transport == transport)
+    calls = [call for call in history.calls if call.transport == transport]
+    if mutation in KEYPAD_MUTATIONS:
+        call = next(filter(has_typed_lookup, calls))
+    else:
+        call = next(call for call in calls if call.call_id in paid_ids)
     # Without faults, no exemption applies.
     subset = dataclasses.replace(
         history,

@@ -13,4 +13,5 @@ def test_no_promise_is_broken(history: History) -> None:
 def test_every_fault_is_applied_and_calls_fail_over(history: History) -> None:
     assert {(fault.action, fault.nodes[0].split("-")[0]) for fault in history.faults} == set(BASIC)
     summary = summarize_history(history)
-    assert summary["takeovers"] > 0 and summary["new_legs"] > 0 and summary["invalid_resumes"] > 0
+    for name in ("takeovers", "new_legs", "reinvites", "invalid_resumes"):
+        assert summary[name] > 0, name

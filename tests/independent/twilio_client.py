@@ -2,7 +2,6 @@
 
 import asyncio
 import base64
-import collections
 import contextlib
 import random
 from urllib.parse import urljoin, urlsplit
@@ -10,28 +9,12 @@ from xml.etree import ElementTree
 
 import aiohttp
 from caller import Caller
-from history import Json, MediaStream, read_clock_us
+from history import Json, MediaStream, PollClock, SentFrame, read_clock_us
 
 REQUEST_TIMEOUT_S = 2
 REDIRECT_TIMEOUT_US = 10_000_000
 STREAM_SID = "MZ1"
 NETWORK_ERRORS = (aiohttp.ClientError, OSError)
-
-
-class PollClock:
-    """Gives a lower bound on a message's arrival time, even if this process is descheduled."""
-
-    def __init__(self) -> None:
-        # A readable socket's message reaches its task within three event loop iterations.
-        self.iteration_times_us = collections.deque([read_clock_us()], maxlen=4)
-
-    async def record_iterations(self) -> None:
-        while True:
-            self.iteration_times_us.append(read_clock_us())
-            await asyncio.sleep(0.002)
-
-    def get_earliest_arrival_us(self) -> int:
-        return self.iteration_times_us[0]
 
 
 async def send_event(socket: aiohttp.ClientWebSocketResponse, event: str, body: Json) -> bool:
@@ -62,7 +45,7 @@ class TwilioLine:
         self.twiml = ElementTree.Element("Response")
         self.socket: aiohttp.ClientWebSocketResponse | None = None
         # Frames for the current stream. None ends the call.
-        self.queue: asyncio.Queue[bytes | None] = asyncio.Queue()
+        self.queue: asyncio.Queue[SentFrame | None] = asyncio.Queue()
 
     async def post_webhook(self, path: str) -> bool:
         """Try each gateway, as a load balancer would, and store the first TwiML response."""
@@ -104,8 +87,8 @@ class TwilioLine:
         if not self.call.call_id:
             self.call.outcome = "open_failed" if self.twiml.find("Reject") is None else "refused"
 
-    def send_frame(self, audio: bytes) -> None:
-        self.queue.put_nowait(audio)
+    def send_frame(self, frame: SentFrame) -> None:
+        self.queue.put_nowait(frame)
 
     def end_call(self) -> None:
         self.queue.put_nowait(None)
@@ -135,8 +118,11 @@ class TwilioLine:
 
     async def send_media(self, socket: aiohttp.ClientWebSocketResponse) -> None:
         timestamp_ms = 0
-        while (audio := await self.queue.get()) is not None:
-            media = {"payload": base64.b64encode(audio).decode(), "timestamp": str(timestamp_ms)}
+        while (frame := await self.queue.get()) is not None:
+            if frame.keypad:
+                await send_event(socket, "dtmf", {"digit": chr(frame.keypad)})
+            payload = base64.b64encode(frame.audio).decode()
+            media = {"payload": payload, "timestamp": str(timestamp_ms)}
             if not await send_event(socket, "media", media):
                 return
             self.call.streams[-1].end_frame += 1

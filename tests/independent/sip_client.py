@@ -1,0 +1,162 @@
+"""A SIP carrier with PCMU over RTP (RFC 3550) and keypad events (RFC 4733)."""
+
+import asyncio
+import contextlib
+import itertools
+import random
+import socket
+import struct
+
+from caller import Caller
+from history import Address, MediaStream, PollClock, SentFrame, read_clock_us
+from sip_dialog import Dialog, Message, SipEndpoint, extract_match
+
+INVITE_TIMEOUT_S = 2
+# A gateway sends RTCP about every 5 s.
+MEDIA_TIMEOUT_US = 18_000_000
+# Exceeds the 15 s after which unconfirmed silence withdraws a held payout.
+ABANDONED_BYE_DELAY_US = 17_000_000
+RTP_HEADER = struct.Struct("!BBHII")
+RTP_VERSION = 0x80
+MARKER_BIT = END_BIT = 0x80
+PCMU, TELEPHONE_EVENT = 0, 101
+FRAME_SAMPLE_COUNT = 160
+KEY_PRESS_FRAME_COUNT = 5
+END_RETRANSMISSION_COUNT = 2
+EVENT_VOLUME = 10
+# Ports are reused as late as possible, so that an ended call's RTP does not reach a newer call.
+RTP_PORTS = itertools.cycle(range(20_000, 65_534, 2))
+
+
+def bind_media_sockets(host: str) -> list[socket.socket]:
+    """Return an RTP socket on an even port and an RTCP socket on the next port."""
+    while True:
+        port = next(RTP_PORTS)
+        with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
+            pair = [stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(2)]
+            pair[0].bind((host, port))
+            pair[1].bind((host, port + 1))
+            stack.pop_all()
+            return pair
+
+
+def build_sdp(host: str, port: int) -> str:
+    lines = ["v=0", f"o=- 1 1 IN IP4 {host}", "s=-", f"c=IN IP4 {host}", "t=0 0"]
+    lines.append(f"m=audio {port} RTP/AVP {PCMU} {TELEPHONE_EVENT}")
+    lines += [f"a=rtpmap:{PCMU} PCMU/8000", f"a=rtpmap:{TELEPHONE_EVENT} telephone-event/8000"]
+    return "\r\n".join([*lines, "a=ptime:20", ""])
+
+
+class SipLine:
+    """One call through the gateways. `gateways` maps each SIP address to the node's name.
+
+    RTP from any gateway is played, because the promises hold at the carrier's socket.
+    """
+
+    def __init__(
+        self,
+        caller: Caller,
+        gateways: dict[Address, str],
+        endpoint: SipEndpoint,
+        clock: PollClock,
+        rng: random.Random,
+    ) -> None:
+        self.caller = caller
+        self.call = caller.call
+        self.gateways = gateways
+        self.endpoint = endpoint
+        self.clock = clock
+        self.rng = rng
+        self.destination: Address = ("", 0)
+        self.received_us = read_clock_us()
+        self.ssrc = rng.getrandbits(32)
+        # Both counters wrap within the first minute.
+        self.sequence = -rng.randrange(3000)
+        self.timestamp = -rng.randrange(3000 * FRAME_SAMPLE_COUNT)
+        # The packets that remain of the current key press: payload type, timestamp and payload.
+        self.event_packets: list[tuple[int, int, bytes]] = []
+
+    async def open_call(self) -> None:
+        number, trace = self.call.caller_number, self.call.sip_trace
+        statuses = set()
+        for address in self.rng.sample(list(self.gateways), len(self.gateways)):
+            self.rtp_socket, self.rtcp_socket = bind_media_sockets(self.endpoint.address[0])
+            sdp = build_sdp(*self.rtp_socket.getsockname())
+            self.dialog = Dialog(self.endpoint, address, number, sdp, trace, self.handle_message)
+            statuses.add(await self.dialog.send_invite(INVITE_TIMEOUT_S))
+            if self.call.call_id:
+                return
+            self.close_sockets()
+        self.call.outcome = "refused" if statuses == {503} else "open_failed"
+
+    def close_sockets(self) -> None:
+        for media_socket in (self.rtp_socket, self.rtcp_socket):
+            asyncio.get_running_loop().remove_reader(media_socket.fileno())
+            media_socket.close()
+
+    def get_gateway_name(self, host: str) -> str:
+        (name,) = (name for address, name in self.gateways.items() if address[0] == host)
+        return name
+
+    def handle_message(self, message: Message) -> None:
+        if message.get_status():
+            self.call.call_id = message.headers["x-kiln-call-id"]
+        if message.get_method() == "BYE":
+            self.call.outcome = self.call.outcome or "ended"
+        elif message.get_method() == "INVITE":
+            host = extract_match(r"c=IN IP4 (\S+)", message.body)
+            self.destination = (host, int(extract_match(r"m=audio (\d+)", message.body)))
+            gateway = self.get_gateway_name(host)
+            self.call.streams.append(MediaStream(gateway, len(self.call.sent), len(self.call.sent)))
+            self.received_us = read_clock_us()
+
+    def send_packet(self, payload_type: int, timestamp: int, payload: bytes) -> None:
+        self.sequence += 1
+        counters = (self.sequence % 2**16, timestamp % 2**32)
+        header = RTP_HEADER.pack(RTP_VERSION, payload_type, *counters, self.ssrc)
+        self.rtp_socket.sendto(header + payload, self.destination)
+
+    def queue_key_press(self, key: str) -> None:
+        for frame_count in range(1, KEY_PRESS_FRAME_COUNT + END_RETRANSMISSION_COUNT + 1):
+            flags = EVENT_VOLUME | (END_BIT if frame_count >= KEY_PRESS_FRAME_COUNT else 0)
+            duration = min(frame_count, KEY_PRESS_FRAME_COUNT) * FRAME_SAMPLE_COUNT
+            payload = struct.pack("!BBH", "0123456789*#".index(key), flags, duration)
+            payload_type = TELEPHONE_EVENT | (MARKER_BIT if frame_count == 1 else 0)
+            self.event_packets.append((payload_type, self.timestamp, payload))
+
+    def send_frame(self, frame: SentFrame) -> None:
+        if frame.keypad:
+            self.queue_key_press(chr(frame.keypad))
+        if self.event_packets:
+            self.send_packet(*self.event_packets.pop(0))
+        self.send_packet(PCMU, self.timestamp, frame.audio)
+        self.timestamp += FRAME_SAMPLE_COUNT
+        self.call.streams[-1].end_frame += 1
+
+    def receive_packets(self, media_socket: socket.socket) -> None:
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                packet, (host, _) = media_socket.recvfrom(2048, socket.MSG_DONTWAIT)
+                self.received_us = read_clock_us()
+                if media_socket is self.rtp_socket and not self.call.outcome:
+                    audio = packet[RTP_HEADER.size :]
+                    sender = "" if host == self.destination[0] else self.get_gateway_name(host)
+                    earliest_us = self.clock.get_earliest_arrival_us()
+                    self.caller.play_frame(audio, None, earliest_us, sender)
+
+    def end_call(self) -> None:
+        if self.call.outcome != "abandoned" and not self.dialog.is_ended:
+            self.dialog.send_bye()
+
+    async def maintain_call(self) -> None:
+        """Receive media until the dialog ends. The carrier ends a call whose media has stopped."""
+        loop = asyncio.get_running_loop()
+        for media_socket in (self.rtp_socket, self.rtcp_socket):
+            loop.add_reader(media_socket.fileno(), self.receive_packets, media_socket)
+        while not self.dialog.is_ended:
+            if self.call.ended_us and read_clock_us() - self.call.ended_us > ABANDONED_BYE_DELAY_US:
+                self.dialog.send_bye()
+            if read_clock_us() - self.received_us > MEDIA_TIMEOUT_US:
+                self.call.outcome = self.call.outcome or "lost"
+            await asyncio.sleep(0.1)
+        self.close_sockets()
