@@ -1,12 +1,14 @@
-//! One non-blocking TCP connection, with or without TLS.
+//! One non-blocking connection, with or without TLS.
 
 use std::collections::VecDeque;
 use std::io::{self, BufRead, ErrorKind, Read};
-use std::time::Duration;
+use std::os::fd::AsRawFd;
 
 use kiln_protocol::node::{Hello, Service};
 use kiln_protocol::{ConnectionId, Message, PROTOCOL_VERSION};
-use mio::net::TcpStream;
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
+use socket2::Socket;
 
 use crate::Event;
 use crate::inbox::Inbox;
@@ -15,10 +17,6 @@ use crate::outbox::Outbox;
 const MAX_HELLO_BYTES: usize = 1024;
 /// A connection yields to the others after reading this much.
 const READ_BUDGET_BYTES: usize = 4 << 20;
-/// Unacknowledged data closes the connection after this long, so that a healed partition is
-/// followed by a new connection instead of TCP's retransmission backoff.
-const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(4);
-const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(5);
 
 /// Returns the limits on one message and on the queued messages of a connection, in bytes.
 pub(crate) fn get_limits(service: Option<Service>) -> (usize, usize) {
@@ -32,13 +30,14 @@ pub(crate) fn get_limits(service: Option<Service>) -> (usize, usize) {
 
 pub(crate) struct Connection {
     /// Absent while the peer's name is being resolved.
-    pub(crate) stream: Option<TcpStream>,
+    pub(crate) stream: Option<Socket>,
     pub(crate) tls: Option<Box<rustls::Connection>>,
     pub(crate) outbox: Outbox,
     pub(crate) receiver: Receiver,
     /// This side opened the connection and has not reported `Event::Connected` yet.
     pub(crate) is_connecting: bool,
     pub(crate) is_writable: bool,
+    has_write_interest: bool,
     pub(crate) is_flush_scheduled: bool,
     /// The peer has closed, so a short read does not mean that the socket has nothing more to report.
     pub(crate) is_read_closed: bool,
@@ -97,6 +96,7 @@ impl Connection {
             },
             is_connecting: service.is_some(),
             is_writable: false,
+            has_write_interest: false,
             is_flush_scheduled: false,
             is_read_closed: false,
         }
@@ -106,19 +106,38 @@ impl Connection {
         !self.is_connecting && self.receiver.service.is_some()
     }
 
-    pub(crate) fn attach_stream(&mut self, stream: TcpStream) -> io::Result<()> {
-        let socket = socket2::SockRef::from(&stream);
-        socket.set_tcp_nodelay(true)?;
-        socket.set_tcp_keepalive(
-            &socket2::TcpKeepalive::new()
-                .with_time(KEEPALIVE_IDLE_TIME)
-                .with_interval(Duration::from_secs(1)),
+    pub(crate) fn attach_stream(
+        &mut self,
+        stream: Socket,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<()> {
+        registry.register(
+            &mut SourceFd(&stream.as_raw_fd()),
+            token,
+            Interest::READABLE | Interest::WRITABLE,
         )?;
-        socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
-        // Unsent bulk data stays in the outbox, where an urgent message can overtake it.
-        socket.set_tcp_notsent_lowat(256 << 10)?;
-        self.stream = Some(stream);
+        (self.stream, self.has_write_interest) = (Some(stream), true);
         Ok(())
+    }
+
+    /// Polls for writability only while the socket is full, because a Unix socket reports it after
+    /// each of the peer's reads.
+    pub(crate) fn update_interest(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        let Some(stream) = self
+            .stream
+            .as_ref()
+            .filter(|_| self.has_write_interest == self.is_writable)
+        else {
+            return Ok(());
+        };
+        self.has_write_interest = !self.is_writable;
+        let interest = if self.is_writable {
+            Interest::READABLE
+        } else {
+            Interest::READABLE | Interest::WRITABLE
+        };
+        registry.reregister(&mut SourceFd(&stream.as_raw_fd()), token, interest)
     }
 
     /// Reads what has arrived. Returns true if the read budget ended before the data did.

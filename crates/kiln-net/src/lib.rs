@@ -1,4 +1,4 @@
-//! The event loop of a Kiln process: framed TCP connections, mutual TLS, membership and status.
+//! The event loop of a Kiln process: framed connections, mutual TLS, membership and status.
 //!
 //! A message is a little-endian `u32` length followed by that many bytes. The side that opens a
 //! connection first sends a [`Hello`](kiln_protocol::node::Hello).
@@ -29,6 +29,7 @@ mod inbox;
 mod node;
 mod options;
 mod outbox;
+mod socket;
 mod tls;
 mod transport;
 

@@ -3,18 +3,21 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::os::fd::AsRawFd;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
 use kiln_protocol::node::{Hello, Member, Service};
 use kiln_protocol::{ConnectionId, Lane, Message, PROTOCOL_VERSION, Timestamp};
-use mio::net::{TcpListener, TcpStream};
+use mio::unix::SourceFd;
 use mio::{Interest, Token};
 use slab::Slab;
+use socket2::Socket;
 
 use crate::connection::{Connection, get_limits};
 use crate::outbox::Outbox;
+use crate::socket::{accept_stream, bind_listeners, connect_stream};
 use crate::{Tls, read_clock};
 
 /// The largest token of a socket registered through [`Node::registry`](crate::Node::registry).
@@ -69,7 +72,7 @@ pub(crate) struct Transport {
     pub(crate) waker: Arc<mio::Waker>,
     pub(crate) events: VecDeque<Event>,
     readiness: Option<mio::Events>,
-    listener: Option<TcpListener>,
+    listeners: Vec<Socket>,
     tls: Option<Tls>,
     hello: Hello,
     /// A closed connection stays as `None` until its events are consumed, so that its index is not reused earlier.
@@ -91,7 +94,7 @@ impl Transport {
             poll,
             events: VecDeque::new(),
             readiness: None,
-            listener: None,
+            listeners: Vec::new(),
             tls,
             hello: Hello {
                 protocol_version: PROTOCOL_VERSION,
@@ -113,12 +116,16 @@ impl Transport {
 
     /// Starts accepting connections and returns the bound address.
     pub(crate) fn listen(&mut self, address: SocketAddr) -> io::Result<SocketAddr> {
-        let listener = self.listener.insert(TcpListener::bind(address)?);
-        socket2::SockRef::from(&*listener).listen(4096)?;
-        self.poll
-            .registry()
-            .register(listener, LISTENER_TOKEN, Interest::READABLE)?;
-        listener.local_addr()
+        let (listeners, bound_address) = bind_listeners(address)?;
+        for listener in &listeners {
+            self.poll.registry().register(
+                &mut SourceFd(&listener.as_raw_fd()),
+                LISTENER_TOKEN,
+                Interest::READABLE,
+            )?;
+        }
+        self.listeners = listeners;
+        Ok(bound_address)
     }
 
     pub(crate) fn connect(&mut self, address: &str, service: Service) -> ConnectionId {
@@ -165,10 +172,10 @@ impl Transport {
     }
 
     fn dial(&mut self, id: ConnectionId, address: SocketAddr) -> io::Result<()> {
-        self.attach_stream(id, TcpStream::connect(address)?)
+        self.attach_stream(id, connect_stream(address)?)
     }
 
-    fn attach_stream(&mut self, id: ConnectionId, mut stream: TcpStream) -> io::Result<()> {
+    fn attach_stream(&mut self, id: ConnectionId, stream: Socket) -> io::Result<()> {
         let Some(connection) = find_connection(&mut self.connections, id) else {
             return Ok(());
         };
@@ -177,12 +184,7 @@ impl Transport {
             .as_ref()
             .map(|tls| tls.create_session(connection.is_connecting));
         connection.tls = session.transpose().map_err(io::Error::other)?;
-        self.poll.registry().register(
-            &mut stream,
-            Token(FIRST_CONNECTION_TOKEN + id.index()),
-            Interest::READABLE | Interest::WRITABLE,
-        )?;
-        connection.attach_stream(stream)
+        connection.attach_stream(stream, self.poll.registry(), get_token(id.index()))
     }
 
     pub(crate) fn send(&mut self, id: ConnectionId, lane: Lane, message: &impl Message) {
@@ -261,7 +263,9 @@ impl Transport {
         for index in queue.drain(..) {
             if let Some(Some(connection)) = self.connections.get_mut(index) {
                 connection.is_flush_scheduled = false;
-                let result = connection.flush();
+                let result = connection.flush().and_then(|()| {
+                    connection.update_interest(self.poll.registry(), get_token(index))
+                });
                 self.close_on_error(index, result);
             }
         }
@@ -312,7 +316,9 @@ impl Transport {
         let is_closed = event.is_read_closed() || event.is_error();
         let (is_readable, is_writable) = (event.is_readable() || is_closed, event.is_writable());
         match event.token() {
-            LISTENER_TOKEN => self.accept_connections(),
+            LISTENER_TOKEN => {
+                (0..self.listeners.len()).for_each(|index| self.accept_connections(index))
+            }
             WAKER_TOKEN => {
                 while let Ok((id, address)) = self.resolutions.1.try_recv() {
                     if self.get_connection(id).is_some() {
@@ -347,7 +353,9 @@ impl Transport {
                 }
                 // A TLS session may have handshake data to send after any read.
                 let has_output = connection.tls.is_some() || connection.outbox.queued_bytes() > 0;
-                if has_output && !std::mem::replace(&mut connection.is_flush_scheduled, true) {
+                if (has_output || is_writable)
+                    && !std::mem::replace(&mut connection.is_flush_scheduled, true)
+                {
                     self.flush_queue.push(index);
                 }
                 if is_readable {
@@ -368,10 +376,10 @@ impl Transport {
         Ok(())
     }
 
-    fn accept_connections(&mut self) {
-        while let Some(listener) = &self.listener {
-            match listener.accept() {
-                Ok((stream, _)) => {
+    fn accept_connections(&mut self, listener_index: usize) {
+        loop {
+            match accept_stream(&self.listeners[listener_index]) {
+                Ok(stream) => {
                     let id = self.insert_connection(None);
                     let result = self.attach_stream(id, stream);
                     self.close_on_error(id.index(), result);
@@ -397,6 +405,10 @@ impl Transport {
             self.handshake_deadlines.pop_front();
         }
     }
+}
+
+fn get_token(connection_index: usize) -> Token {
+    Token(FIRST_CONNECTION_TOKEN + connection_index)
 }
 
 fn find_connection(

@@ -103,6 +103,26 @@ fn messages_arrive_whole_and_in_order() {
 }
 
 #[test]
+fn messages_arrive_whole_and_in_order_through_a_tcp_proxy() {
+    for tls in [None, Some(create_tls())] {
+        let server = EchoServer::start("a", vec![], tls.clone());
+        let proxy = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let proxy_address = proxy.local_addr().unwrap().to_string();
+        let upstream = std::net::TcpStream::connect(&server.member.address).unwrap();
+        std::thread::spawn(move || {
+            let (downstream, _) = proxy.accept().unwrap();
+            std::thread::scope(|scope| {
+                scope.spawn(|| std::io::copy(&mut &downstream, &mut &upstream));
+                std::io::copy(&mut &upstream, &mut &downstream)
+            })
+        });
+        assert_echo(
+            &mut BlockingConnection::open(&proxy_address, Service::Log, tls.as_ref()).unwrap(),
+        );
+    }
+}
+
+#[test]
 fn peer_without_the_cluster_certificate_is_rejected() {
     let server = EchoServer::start("a", vec![], Some(create_tls()));
     for tls in [None, Some(create_tls())] {

@@ -1,0 +1,98 @@
+//! Stream sockets: TCP, and Unix sockets between the nodes of a loopback cluster.
+//!
+//! A node that listens on a loopback address also listens on an abstract Unix socket named after it,
+//! which the same processes can reach and which bypasses the TCP stack. See `journal/worker-wake-ups.md`.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
+use std::time::Duration;
+
+use socket2::{Domain, SockAddr, Socket, TcpKeepalive, Type};
+
+const LISTEN_BACKLOG: i32 = 4096;
+/// Unacknowledged data closes the connection after this long, so that a healed partition is
+/// followed by a new connection instead of TCP's retransmission backoff.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(4);
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(5);
+/// A Unix socket's send buffer also holds what TCP keeps in the peer's receive buffer.
+const UNIX_SEND_BUFFER_BYTES: usize = 2 << 20;
+
+/// Binds the non-blocking listeners of `address`. Returns them and the bound address.
+pub(crate) fn bind_listeners(address: SocketAddr) -> io::Result<(Vec<Socket>, SocketAddr)> {
+    let tcp_listener = mio::net::TcpListener::bind(address)?;
+    let address = tcp_listener.local_addr()?;
+    let mut listeners = vec![Socket::from(OwnedFd::from(tcp_listener))];
+    if address.ip().is_loopback() {
+        let listener = create_unix_socket()?;
+        listener.bind(&build_unix_address(address)?)?;
+        listeners.push(listener);
+    }
+    for listener in &listeners {
+        listener.listen(LISTEN_BACKLOG)?;
+    }
+    Ok((listeners, address))
+}
+
+/// Starts to connect. A loopback port that is not a node's own, such as a proxy's, has only TCP.
+pub(crate) fn connect_stream(address: SocketAddr) -> io::Result<Socket> {
+    if address.ip().is_loopback() {
+        let stream = create_unix_socket()?;
+        if stream.connect(&build_unix_address(address)?).is_ok() {
+            return configure_stream(stream);
+        }
+    }
+    configure_stream(OwnedFd::from(mio::net::TcpStream::connect(address)?).into())
+}
+
+pub(crate) fn accept_stream(listener: &Socket) -> io::Result<Socket> {
+    let (stream, _) = listener.accept()?;
+    let result = stream
+        .set_nonblocking(true)
+        .and_then(|()| configure_stream(stream));
+    result.map_err(|error| io::Error::new(io::ErrorKind::ConnectionAborted, error))
+}
+
+fn configure_stream(stream: Socket) -> io::Result<Socket> {
+    if stream.domain()? == Domain::UNIX {
+        stream.set_send_buffer_size(UNIX_SEND_BUFFER_BYTES)?;
+        return Ok(stream);
+    }
+    stream.set_tcp_nodelay(true)?;
+    stream.set_tcp_keepalive(
+        &TcpKeepalive::new()
+            .with_time(KEEPALIVE_IDLE_TIME)
+            .with_interval(Duration::from_secs(1)),
+    )?;
+    stream.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
+    // Unsent bulk data stays in the outbox, where an urgent message can overtake it.
+    stream.set_tcp_notsent_lowat(256 << 10)?;
+    Ok(stream)
+}
+
+fn create_unix_socket() -> io::Result<Socket> {
+    Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)
+}
+
+fn build_unix_address(address: SocketAddr) -> io::Result<SockAddr> {
+    SockAddr::unix(format!("\0kiln/{address}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn loopback_connection_uses_tcp_only_without_a_unix_listener() {
+        let (mut listeners, address) = bind_listeners("127.0.0.1:0".parse().unwrap()).unwrap();
+        assert_eq!(
+            connect_stream(address).unwrap().domain().unwrap(),
+            Domain::UNIX
+        );
+        listeners.pop();
+        assert_eq!(
+            connect_stream(address).unwrap().domain().unwrap(),
+            Domain::IPV4
+        );
+    }
+}
