@@ -23,6 +23,14 @@ pub fn is_speech(frame: &Frame) -> bool {
     measure_level(frame) >= SPEECH_LEVEL
 }
 
+/// Returns whether `audio` is a long run of frames that ends during speech. Its partial transcript
+/// decides nothing yet: a call sends shorter runs while it waits for one.
+pub fn is_mid_speech(audio: &[u8]) -> bool {
+    const MIN_FRAME_COUNT: usize = 16;
+    let (frames, _) = audio.as_chunks();
+    frames.len() >= MIN_FRAME_COUNT && frames.last().is_some_and(is_speech)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -76,7 +76,10 @@ pub fn run(settings: Settings, mut node: Node, model: impl Model) -> io::Result<
             node.flush();
             return Ok(());
         }
-        let deadlines = worker.poll_timeout().into_iter().chain(drain_deadline);
+        let deadlines = worker
+            .poll_latest_timeout()
+            .into_iter()
+            .chain(drain_deadline);
         node.poll(deadlines.fold(dialer.poll_timeout(), Timestamp::min))?;
     }
 }

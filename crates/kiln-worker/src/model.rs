@@ -13,8 +13,8 @@ pub struct JobId(pub u64);
 pub enum JobEvent {
     /// The job has output for its controller.
     Output(JobId, response::Kind),
-    /// The job has stopped, and its slot is free. Exactly one for each started job.
-    Finished(JobId),
+    /// The job stopped at this time, and its slot is free. Exactly one for each started job.
+    Finished(JobId, Timestamp),
 }
 
 /// A stage's implementation. The [`Worker`](crate::Worker) decides which requests run and when.
@@ -43,4 +43,10 @@ pub trait Model {
 
     /// Returns the time of the next event, if a timer produces it.
     fn poll_timeout(&self) -> Option<Timestamp>;
+
+    /// Returns the latest time at which to poll while no request waits for a slot. Events that
+    /// are due earlier, but send nothing urgent, then share a wake-up with it.
+    fn poll_output_deadline(&self) -> Option<Timestamp> {
+        self.poll_timeout()
+    }
 }

@@ -71,9 +71,9 @@ impl Model for ToolModel {
     /// keeps counting against the external system's concurrency limit.
     fn abort_job(&mut self, _now: Timestamp, _job_id: JobId) {}
 
-    fn poll_event(&mut self, _now: Timestamp) -> Option<JobEvent> {
+    fn poll_event(&mut self, now: Timestamp) -> Option<JobEvent> {
         if let Some(job_id) = self.finished_job.take() {
-            return Some(JobEvent::Finished(job_id));
+            return Some(JobEvent::Finished(job_id, now));
         }
         let (job_id, response) = self.receiver.try_recv().ok()?;
         self.finished_job = Some(job_id);

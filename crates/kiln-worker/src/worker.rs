@@ -185,6 +185,16 @@ impl<M: Model> Worker<M> {
         self.model.poll_timeout()
     }
 
+    /// Like [`Self::poll_timeout`], but skips events that can wait for a later call: the release of
+    /// a slot that no request needs, and output that is not urgent.
+    pub fn poll_latest_timeout(&self) -> Option<Timestamp> {
+        if self.queue.is_empty() && !self.is_draining {
+            self.model.poll_output_deadline()
+        } else {
+            self.model.poll_timeout()
+        }
+    }
+
     /// Returns the current load and the totals since the start.
     pub fn report_load(&self) -> WorkerLoad {
         WorkerLoad {
@@ -376,12 +386,12 @@ impl<M: Model> Worker<M> {
                         self.send_response(job.key, job.epoch, kind);
                     }
                 }
-                JobEvent::Finished(job_id) => self.release_slot(now, job_id),
+                JobEvent::Finished(job_id, finished_at) => self.release_slot(finished_at, job_id),
             }
         }
     }
 
-    fn release_slot(&mut self, now: Timestamp, job_id: JobId) {
+    fn release_slot(&mut self, finished_at: Timestamp, job_id: JobId) {
         let job = self
             .jobs
             .remove(&job_id)
@@ -396,7 +406,7 @@ impl<M: Model> Worker<M> {
             call_id: job.call_id,
             epoch: job.epoch,
             started_at,
-            finished_at: now,
+            finished_at,
         };
         self.slot_time.record_usage(usage, job.invalidated_at);
     }

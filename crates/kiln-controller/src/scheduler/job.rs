@@ -203,6 +203,9 @@ impl Scheduler {
         });
         let mut request = Request {
             request_id: wire_id,
+            slack_ms: job
+                .needed_at
+                .map(|needed_at| (needed_at - now).as_millis() as u32),
             ..job.request.clone()
         };
         if !self.settings.priorities {

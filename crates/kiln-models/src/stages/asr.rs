@@ -1,6 +1,7 @@
 //! The simulated `asr` stage: when partial and final transcripts are sent.
 
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use kiln_audio::{FRAME_BYTES, FRAME_MS};
 use kiln_protocol::worker::{AsrRequest, StreamAudio, response};
@@ -14,6 +15,8 @@ use super::{JobContext, Step, count_frames};
 const MAX_UTTERANCE_FRAME_COUNT: usize = 30_000;
 /// Highest accepted frame index, which leaves frame arithmetic room against overflow.
 const MAX_FRAME_INDEX: u32 = u32::MAX / 2;
+/// How long a partial in the middle of speech may wait for another wake-up.
+const PARTIAL_LINGER: Duration = Duration::from_millis(100);
 
 pub(super) struct Stream {
     call_id: CallId,
@@ -63,7 +66,11 @@ impl Stream {
                 .draw_ms(context.profile.asr.revision_delay_ms, key);
             (delay_ms / f64::from(FRAME_MS)).ceil() as u32
         });
-        self.schedule_partial(context, &utterance);
+        self.schedule_partial(
+            context,
+            &utterance,
+            kiln_audio::vad::is_mid_speech(&audio.audio),
+        );
         if !audio.finalize {
             self.utterance = Some(utterance);
             return ControlFlow::Continue(());
@@ -77,7 +84,12 @@ impl Stream {
     }
 
     /// Schedules the partial for the last whole `partial_interval_ms`, unless its words are unchanged.
-    fn schedule_partial(&mut self, context: &mut JobContext, utterance: &Utterance) {
+    fn schedule_partial(
+        &mut self,
+        context: &mut JobContext,
+        utterance: &Utterance,
+        can_linger: bool,
+    ) {
         let profile = &context.profile.asr;
         let interval = count_frames(profile.partial_interval_ms.get());
         let end_frame =
@@ -90,7 +102,8 @@ impl Stream {
                 .draw_latency(context.now, profile.partial_delay_ms, key);
             self.last_partial_at = self.last_partial_at.max(context.now + delay);
             let partial = response::Kind::Transcript(utterance.build_transcript(end_frame, false));
-            context.schedule_step(self.last_partial_at, Step::Respond(partial));
+            let deadline = self.last_partial_at + PARTIAL_LINGER * can_linger.into();
+            context.schedule_step_within(self.last_partial_at, deadline, Step::Respond(partial));
         }
     }
 

@@ -19,7 +19,7 @@ use kiln_worker::{JobEvent, JobId, Model, build_failure};
 use rustc_hash::FxHashMap;
 
 use self::latency::LatencySampler;
-use self::schedule::{Schedule, Step};
+use self::schedule::{Schedule, ScheduledStep, Step};
 use crate::Profile;
 use crate::script::ScriptEncoder;
 
@@ -46,7 +46,20 @@ struct JobContext<'a> {
 
 impl JobContext<'_> {
     fn schedule_step(&mut self, due_at: Timestamp, step: Step) {
-        self.schedule.insert_step(due_at, self.job_id, step);
+        let deadline = match step {
+            Step::Finish => Timestamp::MAX,
+            _ => due_at,
+        };
+        self.schedule_step_within(due_at, deadline, step);
+    }
+
+    fn schedule_step_within(&mut self, due_at: Timestamp, deadline: Timestamp, step: Step) {
+        self.schedule.insert_step(ScheduledStep {
+            due_at,
+            deadline,
+            job_id: self.job_id,
+            step,
+        });
     }
 
     /// Schedules `step`, and frees the slot at the same time.
@@ -157,22 +170,35 @@ impl Model for SimulatedModel {
         let abort_delay = Duration::from_millis(self.profile.common.abort_delay_ms.into());
         self.streams.remove(&job_id);
         self.schedule.remove_steps(job_id, |_, _| true);
-        self.schedule
-            .insert_step(now + abort_delay, job_id, Step::Finish);
+        self.schedule.insert_step(ScheduledStep {
+            due_at: now + abort_delay,
+            deadline: Timestamp::MAX,
+            job_id,
+            step: Step::Finish,
+        });
     }
 
     fn poll_event(&mut self, now: Timestamp) -> Option<JobEvent> {
-        let (job_id, step) = self.schedule.pop_due_step(now)?;
+        let ScheduledStep {
+            due_at,
+            job_id,
+            step,
+            ..
+        } = self.schedule.pop_due_step(now)?;
         Some(match step {
             Step::Respond(kind) => JobEvent::Output(job_id, kind),
             Step::Synthesize(clause, frames) => {
                 JobEvent::Output(job_id, clause.synthesize_chunk(frames, &mut self.encoder))
             }
-            Step::Finish => JobEvent::Finished(job_id),
+            Step::Finish => JobEvent::Finished(job_id, due_at),
         })
     }
 
     fn poll_timeout(&self) -> Option<Timestamp> {
+        self.schedule.get_next_due_time()
+    }
+
+    fn poll_output_deadline(&self) -> Option<Timestamp> {
         self.schedule.get_next_deadline()
     }
 }

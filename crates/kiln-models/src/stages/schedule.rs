@@ -1,6 +1,5 @@
 //! The pending steps of a worker's jobs, in time order.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -17,18 +16,27 @@ pub(super) enum Step {
     Finish,
 }
 
+pub(super) struct ScheduledStep {
+    pub(super) due_at: Timestamp,
+    /// The latest time at which to run the step. Until then it may share another wake-up.
+    pub(super) deadline: Timestamp,
+    pub(super) job_id: JobId,
+    pub(super) step: Step,
+}
+
 /// Steps that are due at the same time keep their insertion order.
 #[derive(Default)]
 pub(super) struct Schedule {
-    steps: BTreeMap<(Timestamp, u64), (JobId, Step)>,
-    next_sequence: u64,
+    /// Latest first. There are a few dozen at most, and an array has the fewest cache misses.
+    steps: Vec<ScheduledStep>,
 }
 
 impl Schedule {
-    pub(super) fn insert_step(&mut self, due_at: Timestamp, job_id: JobId, step: Step) {
-        self.steps
-            .insert((due_at, self.next_sequence), (job_id, step));
-        self.next_sequence += 1;
+    pub(super) fn insert_step(&mut self, step: ScheduledStep) {
+        let index = self
+            .steps
+            .partition_point(|other| other.due_at > step.due_at);
+        self.steps.insert(index, step);
     }
 
     pub(super) fn remove_steps(
@@ -37,15 +45,25 @@ impl Schedule {
         predicate: impl Fn(Timestamp, &Step) -> bool,
     ) {
         self.steps
-            .retain(|&(due_at, _), (owner, step)| *owner != job_id || !predicate(due_at, step));
+            .retain(|entry| entry.job_id != job_id || !predicate(entry.due_at, &entry.step));
     }
 
-    pub(super) fn pop_due_step(&mut self, now: Timestamp) -> Option<(JobId, Step)> {
-        let entry = self.steps.first_entry()?;
-        (entry.key().0 <= now).then(|| entry.remove())
+    pub(super) fn pop_due_step(&mut self, now: Timestamp) -> Option<ScheduledStep> {
+        self.steps.pop_if(|entry| entry.due_at <= now)
+    }
+
+    pub(super) fn get_next_due_time(&self) -> Option<Timestamp> {
+        self.steps.last().map(|entry| entry.due_at)
     }
 
     pub(super) fn get_next_deadline(&self) -> Option<Timestamp> {
-        self.steps.first_key_value().map(|(key, _)| key.0)
+        let mut deadline = Timestamp::MAX;
+        for entry in self.steps.iter().rev() {
+            if entry.due_at >= deadline {
+                break;
+            }
+            deadline = deadline.min(entry.deadline);
+        }
+        (deadline != Timestamp::MAX).then_some(deadline)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kiln_audio::{FRAME_BYTES, FRAME_MS};
 use kiln_protocol::FRAME_DURATION;
@@ -13,9 +14,11 @@ use crate::script::{AgentWordFrame, ScriptEncoder, ScriptFrame, WordText};
 
 /// A chunk may wait for later ones until this share of the audio before it could have played.
 /// The rest is slack for the network and the controller. See `journal/worker-wake-ups.md`.
-const MAX_PLAYOUT_SHARE: f64 = 0.65;
+const MAX_PLAYOUT_SHARE: f64 = 0.71;
+/// Longest time for which a chunk waits, which is well below the controller's progress timeout.
+const MAX_HOLD_TIME: Duration = Duration::from_millis(1200);
 /// Most frames in one message, unless a single chunk is longer.
-const MAX_MESSAGE_FRAME_COUNT: u32 = 100;
+const MAX_MESSAGE_FRAME_COUNT: u32 = 200;
 
 /// The words of one request and their frames.
 pub(super) struct Clause {
@@ -52,10 +55,15 @@ pub(super) fn start_job(context: &mut JobContext, request: &Request, input: &Tts
     let chunk_count = (frames.len() as u32).div_ceil(chunk_frame_count).max(1);
     let get_chunk_start =
         |chunk_index: u32| (frames.start + chunk_index * chunk_frame_count).min(frames.end);
+    let playout_delay = now + Duration::from_millis(request.slack_ms().into()) - first_audio_at;
     let mut first_chunk = 0;
     while first_chunk < chunk_count {
-        let send_deadline =
-            (FRAME_DURATION * first_chunk * chunk_frame_count).mul_f64(MAX_PLAYOUT_SHARE);
+        let send_deadline = match first_chunk {
+            0 => Duration::ZERO,
+            _ => (playout_delay + FRAME_DURATION * first_chunk * chunk_frame_count)
+                .mul_f64(MAX_PLAYOUT_SHARE)
+                .min(chunk_interval * first_chunk + MAX_HOLD_TIME),
+        };
         let last_chunk = (first_chunk..chunk_count)
             .take((MAX_MESSAGE_FRAME_COUNT / chunk_frame_count) as usize)
             .take_while(|&chunk_index| chunk_interval * chunk_index <= send_deadline)

@@ -116,15 +116,34 @@ impl Harness {
         std::mem::take(&mut self.outputs)
     }
 
+    /// Wakes only when the driver would, and returns the outputs and the number of wake-ups.
+    pub fn run_lazily(&mut self) -> (Vec<Output>, usize) {
+        let mut wake_up_count = 0;
+        while let Some(deadline) = self.worker.poll_latest_timeout() {
+            self.handle_timeout(deadline);
+            wake_up_count += 1;
+        }
+        (std::mem::take(&mut self.outputs), wake_up_count)
+    }
+
+    /// Advances the clock without running a timer.
+    pub fn skip_time(&mut self, duration_ms: u64) {
+        self.elapsed += Duration::from_millis(duration_ms);
+    }
+
+    fn handle_timeout(&mut self, now: Timestamp) {
+        self.elapsed = now - WORKER_ORIGIN;
+        self.worker.handle_timeout(now);
+        self.collect_outputs();
+    }
+
     fn run_timers(&mut self, end: Timestamp) {
         while let Some(deadline) = self
             .worker
             .poll_timeout()
             .filter(|deadline| *deadline <= end)
         {
-            self.elapsed = deadline - WORKER_ORIGIN;
-            self.worker.handle_timeout(deadline);
-            self.collect_outputs();
+            self.handle_timeout(deadline);
         }
     }
 

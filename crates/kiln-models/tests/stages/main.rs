@@ -5,3 +5,4 @@ mod distributions;
 mod harness;
 mod replies;
 mod scheduling;
+mod wake_ups;

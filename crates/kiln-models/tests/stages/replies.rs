@@ -55,7 +55,7 @@ fn audio_is_sent_after_its_synthesis_and_before_its_playout() {
     let mut audio_ms = 0.0;
     for (time_ms, chunk) in &chunks {
         assert!(
-            *time_ms <= 110.0 + 0.65 * audio_ms,
+            *time_ms <= 110.0 + 0.71 * audio_ms,
             "chunk at {audio_ms} ms is late: {time_ms}"
         );
         audio_ms += (chunk.audio.len() / FRAME_BYTES * 20) as f64;

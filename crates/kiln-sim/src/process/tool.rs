@@ -78,7 +78,7 @@ impl ToolProcess {
             .record_event(context.node, TraceEvent::ToolFinished(response.status()));
         let events = [
             JobEvent::Output(job_id, response::Kind::Tool(response)),
-            JobEvent::Finished(job_id),
+            JobEvent::Finished(job_id, context.now),
         ];
         self.inner.worker.model_mut().events.extend(events);
     }
