@@ -40,6 +40,10 @@ impl Words {
 
     /// Returns the byte offset of the last whole-word occurrence of `phrase`.
     pub(crate) fn find_last(&self, phrase: &str) -> Option<usize> {
+        // Most phrases are absent, and `contains` finds that without building a searcher.
+        if !self.padded_text.contains(phrase) {
+            return None;
+        }
         let bytes = self.padded_text.as_bytes();
         self.padded_text
             .rmatch_indices(phrase)
