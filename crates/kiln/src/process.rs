@@ -1,11 +1,15 @@
-//! Process-wide set-up: logging, the descriptor limit and the tie to a supervisor.
+//! Process-wide set-up: logging, the descriptor limit, scheduling and the tie to a supervisor.
 
 use std::io::IsTerminal;
+use std::num::NonZeroU64;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Resource, Rlimit, Signal};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
+
+/// How late a simulated model's timer may fire. See `journal/worker-wake-ups.md`.
+const BATCH_TIMER_SLACK_NS: u64 = 2_000_000;
 
 pub(crate) fn set_up_process() -> Result<()> {
     if let Ok(supervisor_pid) = std::env::var("KILN_SUPERVISOR_PID") {
@@ -50,5 +54,14 @@ pub(crate) fn set_up_process() -> Result<()> {
     } else {
         registry.with(output.json().flatten_event(true)).init();
     }
+    Ok(())
+}
+
+/// Keeps this thread's wake-ups from preempting the sender, and lets its timers share interrupts.
+#[allow(unsafe_code)]
+pub(crate) fn set_batch_scheduling() -> Result<()> {
+    rustix::thread::set_current_timer_slack(NonZeroU64::new(BATCH_TIMER_SLACK_NS))?;
+    // SAFETY: the kernel only reads the parameter. A refusal leaves the inherited policy.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
     Ok(())
 }

@@ -13,6 +13,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use libmimalloc_sys::{mi_collect, mi_option_purge_delay, mi_option_set_default};
 use mimalloc::MiMalloc;
+use procfs::process::{MMPermissions, MMapPath};
+use rustix::mm::{Advice, madvise};
 
 use self::compact::CompactHeap;
 
@@ -38,10 +40,23 @@ pub(crate) fn select_compact_heap() -> std::io::Result<()> {
     Ok(rustix::thread::disable_transparent_huge_pages(true)?)
 }
 
-/// Returns the memory that start-up has freed to the kernel.
-pub(crate) fn release_free_memory() {
+/// Releases the heap memory that start-up has freed, and unmaps the code and constants that it has
+/// read. Those that are still in use are mapped again from the page cache.
+pub(crate) fn release_start_up_memory() -> anyhow::Result<()> {
+    for map in procfs::process::Process::myself()?.maps()? {
+        // Relocations modify a read-only mapping, but never code or a file's first mapping.
+        if matches!(map.pathname, MMapPath::Path(_))
+            && !map.perms.contains(MMPermissions::WRITE)
+            && (map.perms.contains(MMPermissions::EXECUTE) || map.offset == 0)
+        {
+            let (start, end) = map.address;
+            // SAFETY: the pages equal the file's, so their content stays the same.
+            unsafe { madvise(start as _, (end - start) as usize, Advice::LinuxDontNeed) }?;
+        }
+    }
     // SAFETY: it has no preconditions.
     unsafe { mi_collect(true) };
+    Ok(())
 }
 
 // SAFETY: each block is returned to the heap that its address belongs to.

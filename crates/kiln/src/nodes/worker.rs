@@ -8,7 +8,7 @@ use kiln_agent::{Dialogue, Toolbox};
 use kiln_cluster::{ClusterConfig, Host};
 use kiln_models::SimulatedModel;
 use kiln_protocol::node::Stage;
-use kiln_worker::{Settings, ToolModel};
+use kiln_worker::{Model, Settings, ToolModel};
 
 use super::{NodeArguments, NodeContext};
 use crate::ToolBackend;
@@ -67,18 +67,22 @@ pub(crate) fn run(
         ..config.parse_section("worker", &config.file.worker)?
     };
     let node = context.start_node()?;
-    crate::heap::release_free_memory();
     if stage == Stage::Tool {
         let model = ToolModel::new(build_toolbox(build_tool_backend(config)?)?, node.handle())?;
-        kiln_worker::run(settings, node, model)?;
+        serve_model(settings, node, model)
     } else {
+        crate::process::set_batch_scheduling()?;
         let model = SimulatedModel::new(
             stage,
             Arc::new(config.load_profile()?),
             agent,
             context.derive_seed(),
         );
-        kiln_worker::run(settings, node, model)?;
+        serve_model(settings, node, model)
     }
-    Ok(())
+}
+
+fn serve_model(settings: Settings, node: kiln_net::Node, model: impl Model) -> Result<()> {
+    crate::heap::release_start_up_memory()?;
+    Ok(kiln_worker::run(settings, node, model)?)
 }
