@@ -1,32 +1,25 @@
 //! One media stream: a WebSocket that the event loop reads and writes.
 
-use std::io::ErrorKind;
+use std::ops::ControlFlow;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use base64_simd::{AsOut, STANDARD};
-use bytes::BytesMut;
 use kiln_net::read_clock;
-use kiln_protocol::{Audio, FRAME_BYTES, Timestamp};
+use kiln_protocol::{Audio, FRAME_BYTES, Timestamp, prefetch_bytes};
+use kiln_websocket::{ReadOutcome, Role, WebSocket};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
-use tungstenite::protocol::{Role, WebSocketConfig};
-use tungstenite::{Message, Utf8Bytes, WebSocket};
-
-use super::message::{CustomParameters, EventKind, InboundMessage, MediaChunk};
+use super::message::{CustomParameters, EventKind, InboundMessage, MediaChunk, Start};
 use super::socket::Socket;
 use crate::media::MediaEnd;
 use crate::metrics::Metrics;
 use crate::timeline::Timeline;
 
-const MAX_MESSAGE_BYTES: usize = 16 * 1024;
+const MAX_UNSENT_BYTES: usize = 16 * 1024;
 const MAX_STREAM_SID_LENGTH: usize = 128;
-/// Holds two media messages. tungstenite zeroes the buffer before each read.
-const READ_BUFFER_BYTES: usize = 1024;
-/// The number of messages read from one stream before the other calls get their turn.
-const MAX_MESSAGES_PER_READ: usize = 64;
 /// Twilio sends audio continuously, so a stream that is silent for this long has failed.
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(10);
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -52,8 +45,11 @@ pub(crate) struct TwilioStream {
     websocket: WebSocket<Socket>,
     /// `{"streamSid":"...",`
     message_prefix: String,
-    send_buffer: BytesMut,
-    decoded_samples: Vec<u8>,
+    state: StreamState,
+}
+
+/// The state that Twilio's messages change.
+struct StreamState {
     /// The position in the stream after the last chunk.
     sample_count: u64,
     playout: Playout,
@@ -65,29 +61,16 @@ pub(crate) struct TwilioStream {
 impl TwilioStream {
     /// Reads an upgraded connection up to its `start` message.
     pub(super) async fn accept(socket: Socket) -> anyhow::Result<(Self, CustomParameters)> {
-        let config = WebSocketConfig::default()
-            .read_buffer_size(READ_BUFFER_BYTES)
-            .write_buffer_size(0)
-            .max_write_buffer_size(MAX_MESSAGE_BYTES)
-            .max_message_size(Some(MAX_MESSAGE_BYTES))
-            .max_frame_size(Some(MAX_MESSAGE_BYTES));
-        let mut websocket = WebSocket::from_raw_socket(socket, Role::Server, Some(config));
-        let readiness = tokio::net::TcpStream::from_std(websocket.get_ref().clone_descriptor()?)?;
+        let readiness = tokio::net::TcpStream::from_std(socket.clone_descriptor()?)?;
+        let mut websocket = WebSocket::new(socket, Role::Server, MAX_UNSENT_BYTES);
         let start = loop {
             tokio::task::consume_budget().await;
-            match websocket.read() {
-                Err(error) if is_would_block(&error) => drop(readiness.peek(&mut [0]).await?),
-                result => {
-                    let Message::Text(text) = result? else {
-                        continue;
-                    };
-                    let message: InboundMessage = serde_json::from_str(&text)?;
-                    if message.event == EventKind::Start {
-                        break message
-                            .start
-                            .context("the start message has no start object")?;
-                    }
-                }
+            match websocket
+                .read_messages(|_, text| convert_to_flow(parse_start(text).transpose()))?
+            {
+                ReadOutcome::Stopped(start) => break start?,
+                ReadOutcome::WouldBlock => drop(readiness.peek(&mut [0]).await?),
+                ReadOutcome::LimitReached => {}
             }
         };
         drop(readiness);
@@ -107,13 +90,7 @@ impl TwilioStream {
                 r#"{{"streamSid":{},"#,
                 serde_json::Value::from(start.stream_sid)
             ),
-            send_buffer: BytesMut::new(),
-            decoded_samples: Vec::new(),
-            sample_count: 0,
-            playout: Playout::Empty,
-            mark_count: 0,
-            expires_at: read_clock() + RECEIVE_TIMEOUT,
-            is_closing: false,
+            state: StreamState::new(read_clock()),
         };
         Ok((stream, start.custom_parameters))
     }
@@ -121,7 +98,7 @@ impl TwilioStream {
     pub fn register(&self, registry: &Registry, token: Token) -> Result<(), MediaEnd> {
         registry
             .register(
-                &mut SourceFd(&self.websocket.get_ref().as_raw_fd()),
+                &mut SourceFd(&self.websocket.stream.as_raw_fd()),
                 token,
                 Interest::READABLE | Interest::WRITABLE,
             )
@@ -136,24 +113,28 @@ impl TwilioStream {
         timeline: &mut Timeline,
         metrics: &mut Metrics,
     ) -> Result<bool, MediaEnd> {
-        self.websocket.get_mut().set_readable(must_exhaust);
-        for _ in 0..MAX_MESSAGES_PER_READ {
-            match self.websocket.read() {
-                Ok(Message::Text(text)) => self.handle_message(now, &text, timeline, metrics)?,
-                Ok(_) => {}
-                Err(error) if is_would_block(&error) => {
-                    // Output that would block stays buffered until the socket is writable.
-                    let _ = self.websocket.flush();
-                    return Ok(false);
-                }
-                Err(_) => return Err(MediaEnd::Disconnected),
-            }
+        self.websocket.stream.set_readable(must_exhaust);
+        let outcome = self.websocket.read_messages(|_, text| {
+            convert_to_flow(
+                self.state
+                    .handle_message(now, text, timeline, metrics)
+                    .err(),
+            )
+        });
+        // The event may also mean that the socket is writable again.
+        let _ = self.websocket.flush();
+        match outcome.map_err(|_| MediaEnd::Disconnected)? {
+            ReadOutcome::Stopped(end) => Err(end),
+            outcome => Ok(outcome == ReadOutcome::LimitReached),
         }
-        Ok(true)
+    }
+
+    pub fn prefetch_send_buffers(&self) {
+        prefetch_bytes(self.message_prefix.as_ptr(), self.message_prefix.len());
     }
 
     pub fn play_frame(&mut self, now: Timestamp, audio: &Audio) {
-        self.playout = Playout::Playing { last_frame_at: now };
+        self.state.playout = Playout::Playing { last_frame_at: now };
         let mut buffer = [0; ENCODED_FRAME_BYTES];
         let payload = STANDARD.encode(audio, buffer.as_mut_slice().as_out());
         self.send_message(
@@ -168,30 +149,30 @@ impl TwilioStream {
 
     pub fn clear_audio(&mut self, now: Timestamp) {
         // `clear` also echoes a pending mark, which the new state ignores.
-        if std::mem::replace(&mut self.playout, Playout::Empty) == Playout::Empty {
+        if std::mem::replace(&mut self.state.playout, Playout::Empty) == Playout::Empty {
             return;
         }
-        self.send_message(now, &[br#""event":"clear"}"#])
+        self.send_message(now, &[br#""event":"clear"}"#, b"", b""])
     }
 
     /// Starts the closing handshake. Audio is still read until Twilio completes it.
     pub fn start_close(&mut self, now: Timestamp) {
-        self.is_closing = true;
-        self.expires_at = self.expires_at.min(now + CLOSE_TIMEOUT);
+        self.state.is_closing = true;
+        self.state.expires_at = self.state.expires_at.min(now + CLOSE_TIMEOUT);
         // If the close frame cannot be written, the stream ends at `expires_at`.
-        let _ = self.websocket.close(None);
+        let _ = self.websocket.send_close();
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp) -> Result<(), MediaEnd> {
-        if now >= self.expires_at {
+        if now >= self.state.expires_at {
             return Err(MediaEnd::Disconnected);
         }
         if now < self.poll_timeout() {
             return Ok(());
         }
-        self.playout = Playout::Marked { sent_at: now };
-        self.mark_count += 1;
-        let name = self.mark_count.to_string();
+        self.state.playout = Playout::Marked { sent_at: now };
+        self.state.mark_count += 1;
+        let name = self.state.mark_count.to_string();
         self.send_message(
             now,
             &[
@@ -204,9 +185,32 @@ impl TwilioStream {
     }
 
     pub fn poll_timeout(&self) -> Timestamp {
-        match self.playout {
-            Playout::Playing { last_frame_at } => self.expires_at.min(last_frame_at + MARK_DELAY),
-            Playout::Empty | Playout::Marked { .. } => self.expires_at,
+        match self.state.playout {
+            Playout::Playing { last_frame_at } => {
+                self.state.expires_at.min(last_frame_at + MARK_DELAY)
+            }
+            Playout::Empty | Playout::Marked { .. } => self.state.expires_at,
+        }
+    }
+
+    /// Sends a message that continues with `head`, `value` and `tail`.
+    fn send_message(&mut self, now: Timestamp, [head, value, tail]: &[&[u8]; 3]) {
+        let parts = [self.message_prefix.as_bytes(), head, value, tail];
+        if self.websocket.send_text(&parts).is_err() {
+            // The bounded write buffer is full.
+            self.start_close(now);
+        }
+    }
+}
+
+impl StreamState {
+    fn new(now: Timestamp) -> Self {
+        Self {
+            sample_count: 0,
+            playout: Playout::Empty,
+            mark_count: 0,
+            expires_at: now + RECEIVE_TIMEOUT,
+            is_closing: false,
         }
     }
 
@@ -253,75 +257,54 @@ impl TwilioStream {
     /// Returns `None` if `chunk` is malformed.
     fn handle_chunk(&mut self, chunk: &MediaChunk, timeline: &mut Timeline) -> Option<()> {
         let position = u64::from(chunk.timestamp.parse::<u32>().ok()?) * SAMPLES_PER_MILLISECOND;
-        self.decoded_samples.clear();
-        STANDARD
-            .decode_append(chunk.payload.as_bytes(), &mut self.decoded_samples)
-            .ok()?;
         // Timestamps are not sample-exact, so only whole missing frames count as a gap.
         let lost_count =
             position.saturating_sub(self.sample_count) as usize / FRAME_BYTES * FRAME_BYTES;
         timeline.push_loss(lost_count);
-        timeline.push_audio(&self.decoded_samples);
-        self.sample_count += (lost_count + self.decoded_samples.len()) as u64;
+        self.sample_count += lost_count as u64;
+        let mut buffer = [0; ENCODED_FRAME_BYTES];
+        for encoded in chunk.payload.as_bytes().chunks(ENCODED_FRAME_BYTES) {
+            let samples = STANDARD
+                .decode(encoded, buffer.as_mut_slice().as_out())
+                .ok()?;
+            timeline.push_audio(samples);
+            self.sample_count += samples.len() as u64;
+        }
         Some(())
-    }
-
-    fn send_message(&mut self, now: Timestamp, parts: &[&[u8]]) {
-        if self.is_closing {
-            return;
-        }
-        self.send_buffer
-            .extend_from_slice(self.message_prefix.as_bytes());
-        for part in parts {
-            self.send_buffer.extend_from_slice(part);
-        }
-        let text = Utf8Bytes::try_from(self.send_buffer.split()).expect("every part is UTF-8");
-        if self
-            .websocket
-            .send(Message::Text(text))
-            .is_err_and(|error| !is_would_block(&error))
-        {
-            // The bounded write buffer is full.
-            self.start_close(now);
-        }
     }
 }
 
 impl Drop for TwilioStream {
     fn drop(&mut self) {
         // The socket closes next, whether or not the close frame could be written.
-        let _ = self.websocket.close(None);
+        let _ = self.websocket.send_close();
     }
 }
 
-fn is_would_block(error: &tungstenite::Error) -> bool {
-    matches!(error, tungstenite::Error::Io(error) if error.kind() == ErrorKind::WouldBlock)
+/// Returns `None` for any other valid message.
+fn parse_start(text: &str) -> anyhow::Result<Option<Box<Start>>> {
+    let message: InboundMessage = serde_json::from_str(text)?;
+    (message.event == EventKind::Start)
+        .then(|| {
+            message
+                .start
+                .context("the start message has no start object")
+        })
+        .transpose()
+}
+
+fn convert_to_flow<T>(final_value: Option<T>) -> ControlFlow<T> {
+    final_value.map_or(ControlFlow::Continue(()), ControlFlow::Break)
 }
 
 #[cfg(test)]
 mod tests {
-    use std::net::{TcpListener, TcpStream};
-
     use super::*;
     use crate::fuzz::generate_mutations;
 
-    #[tokio::test]
-    async fn mutated_messages_add_a_bounded_number_of_frames() {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let mut client = WebSocket::from_raw_socket(
-            TcpStream::connect(listener.local_addr().unwrap()).unwrap(),
-            Role::Client,
-            None,
-        );
-        client
-            .send(r#"{"event":"start","start":{"streamSid":"MZ1"}}"#.into())
-            .unwrap();
-        let (socket, _) = listener.accept().unwrap();
-        socket.set_nonblocking(true).unwrap();
-        let (mut stream, _) = TwilioStream::accept(Socket::new(socket, None))
-            .await
-            .unwrap();
-
+    #[test]
+    fn mutated_messages_add_a_bounded_number_of_frames() {
+        let mut stream = StreamState::new(Timestamp::ZERO);
         let samples = [
             r#"{"event":"media","media":{"timestamp":"20","payload":"AAEC\/wQFBgc="}}"#,
             r#"{"event":"dtmf","dtmf":{"digit":"1"}}"#,

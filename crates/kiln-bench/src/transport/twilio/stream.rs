@@ -2,25 +2,27 @@
 
 use std::io::{self, Read, Write};
 use std::net::SocketAddr;
+use std::ops::ControlFlow;
 use std::os::fd::AsRawFd;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use kiln_protocol::{Audio, FRAME_BYTES, FRAME_DURATION, Timestamp};
+use kiln_websocket::{ReadOutcome, Role, WebSocket};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tungstenite::ClientHandshake;
 use tungstenite::client::IntoClientRequest;
 use tungstenite::handshake::{HandshakeError, MidHandshake};
-use tungstenite::protocol::WebSocketConfig;
-use tungstenite::{ClientHandshake, Message, WebSocket};
 
 use super::webhook::{SIGNATURE_HEADER, StreamTarget};
 use crate::transport::timestamping::{enable_timestamps, receive_with_timestamp};
 
 const ACCOUNT_SID: &str = "AC00000000000000000000000000000000";
-const READ_BUFFER_BYTES: usize = 2048;
+const ENCODED_FRAME_BYTES: usize = FRAME_BYTES.div_ceil(3) * 4;
+const STREAM_SID_BYTES: usize = 34;
 /// No `media` message is shorter.
 const MIN_MEDIA_MESSAGE_BYTES: u32 = 360;
 /// The stream fails if this much output is waiting for the kernel.
@@ -77,7 +79,7 @@ pub(super) enum StreamEvent {
 pub(super) struct MediaStream {
     handshake: Option<Box<(MidHandshake<ClientHandshake<Socket>>, Value)>>,
     socket: Option<WebSocket<Socket>>,
-    stream_sid: String,
+    stream_sid: [u8; STREAM_SID_BYTES],
     message_count: u64,
     chunk_count: u64,
     /// Frames since the start of the stream, lost ones included.
@@ -105,10 +107,6 @@ impl MediaStream {
                 .headers_mut()
                 .insert(SIGNATURE_HEADER, signature.parse()?);
         }
-        let config = WebSocketConfig::default()
-            .read_buffer_size(READ_BUFFER_BYTES)
-            .write_buffer_size(0)
-            .max_write_buffer_size(MAX_WRITE_BUFFER_BYTES);
         let socket = Socket {
             stream,
             receive_time: Timestamp::ZERO,
@@ -125,11 +123,11 @@ impl MediaStream {
         });
         Ok(Self {
             handshake: Some(Box::new((
-                ClientHandshake::start(socket, request, Some(config))?,
+                ClientHandshake::start(socket, request, None)?,
                 start,
             ))),
             socket: None,
-            stream_sid,
+            stream_sid: stream_sid.as_bytes().try_into()?,
             message_count: 0,
             chunk_count: 0,
             frame_count: 0,
@@ -144,49 +142,44 @@ impl MediaStream {
     pub fn handle_readiness(&mut self, mut on_event: impl FnMut(StreamEvent)) -> Result<()> {
         if let Some((handshake, start)) = self.handshake.take().map(|boxed| *boxed) {
             match handshake.handshake() {
-                Ok((socket, _)) => self.socket = Some(socket),
+                // The gateway sends no message before `start`, so none has been read yet.
+                Ok((socket, _)) => {
+                    self.socket = Some(WebSocket::new(
+                        socket.into_inner(),
+                        Role::Client,
+                        MAX_WRITE_BUFFER_BYTES,
+                    ))
+                }
                 Err(HandshakeError::Failure(error)) => return Err(error.into()),
                 Err(HandshakeError::Interrupted(handshake)) => {
                     self.handshake = Some(Box::new((handshake, start)));
                     return Ok(());
                 }
             }
-            self.send_message(Message::text(
-                r#"{"event":"connected","protocol":"Call","version":"1.0.0"}"#,
-            ))?;
+            self.get_socket()?
+                .send_text(&[br#"{"event":"connected","protocol":"Call","version":"1.0.0"}"#])?;
             self.send_event("start", &start.to_string())?;
             on_event(StreamEvent::Started);
         }
-        while let Some(socket) = &mut self.socket {
-            let text = match socket.read() {
-                Ok(Message::Text(text)) => text,
-                Ok(Message::Close(_)) => {
-                    // Sends the reply to the close.
-                    let _ = socket.flush();
-                    bail!("the gateway closed the stream");
+        let socket = self.get_socket()?;
+        let mut marks = Vec::new();
+        loop {
+            let outcome = socket.read_messages(|stream, text| {
+                match handle_message(text, stream.receive_time, &mut marks, &mut on_event) {
+                    Ok(()) => ControlFlow::Continue(()),
+                    Err(error) => ControlFlow::Break(error),
                 }
-                Ok(_) => continue,
-                Err(error) => return ignore_would_block(error),
-            };
-            let message: GatewayMessage = serde_json::from_str(&text)?;
-            if let Some(media) = message.media {
-                let samples = BASE64_STANDARD.decode(media.payload)?;
-                let (frames, remainder) = samples.as_chunks();
-                ensure!(
-                    remainder.is_empty(),
-                    "media payload has {} bytes, expected a multiple of {FRAME_BYTES}",
-                    samples.len()
-                );
-                for (index, audio) in (0..).zip(frames) {
-                    let play_time = socket.get_ref().receive_time + FRAME_DURATION * index;
-                    on_event(StreamEvent::AgentFrame(play_time, *audio));
-                }
-            }
-            if let Some(mark) = message.mark {
-                self.send_event("mark", &mark.to_string())?;
+            });
+            match outcome? {
+                ReadOutcome::WouldBlock => break,
+                ReadOutcome::LimitReached => {}
+                ReadOutcome::Stopped(error) => return Err(error),
             }
         }
-        Ok(())
+        socket.flush()?;
+        marks
+            .iter()
+            .try_for_each(|mark| self.send_event("mark", &mark.to_string()))
     }
 
     /// Sends the next frame. A lost frame only advances the timestamp.
@@ -195,8 +188,25 @@ impl MediaStream {
         self.frame_count += 1;
         let Some(audio) = audio else { return Ok(()) };
         self.chunk_count += 1;
-        let (chunk, payload) = (self.chunk_count, BASE64_STANDARD.encode(audio));
-        self.send_event("media", &format!(r#"{{"track":"inbound","chunk":"{chunk}","timestamp":"{timestamp_ms}","payload":"{payload}"}}"#))
+        self.message_count += 1;
+        let mut payload = [0; ENCODED_FRAME_BYTES];
+        BASE64_STANDARD.encode_slice(audio, &mut payload)?;
+        let [mut sequence, mut chunk, mut timestamp] = [itoa::Buffer::new(); 3];
+        let stream_sid = self.stream_sid;
+        let parts = [
+            br#"{"event":"media","sequenceNumber":""#,
+            sequence.format(self.message_count).as_bytes(),
+            br#"","media":{"track":"inbound","chunk":""#,
+            chunk.format(self.chunk_count).as_bytes(),
+            br#"","timestamp":""#,
+            timestamp.format(timestamp_ms).as_bytes(),
+            br#"","payload":""#,
+            &payload,
+            br#""},"streamSid":""#,
+            &stream_sid,
+            br#""}"#,
+        ];
+        Ok(self.get_socket()?.send_text(&parts)?)
     }
 
     pub fn send_stop(&mut self, call_sid: &str) -> Result<()> {
@@ -204,19 +214,13 @@ impl MediaStream {
             "stop",
             &json!({"accountSid": ACCOUNT_SID, "callSid": call_sid}).to_string(),
         )?;
-        self.send_message(Message::Close(None))
+        Ok(self.get_socket()?.send_close()?)
     }
 
     /// Ends the connection without a `stop` message, after the frames already written.
     pub fn shut_down(&mut self) -> Result<()> {
-        let socket = self
-            .socket
-            .as_ref()
-            .context("the handshake is not complete")?;
-        Ok(socket
-            .get_ref()
-            .stream
-            .shutdown(std::net::Shutdown::Write)?)
+        let socket = &self.get_socket()?.stream;
+        Ok(socket.stream.shutdown(std::net::Shutdown::Write)?)
     }
 
     /// Returns an upper bound on the frames written that the gateway's TCP has not acknowledged.
@@ -227,39 +231,60 @@ impl MediaStream {
         // SAFETY: the descriptor is open, and TIOCOUTQ writes one int or, on failure, nothing.
         unsafe {
             nix::libc::ioctl(
-                socket.get_ref().stream.as_raw_fd(),
+                socket.stream.stream.as_raw_fd(),
                 nix::libc::TIOCOUTQ,
                 &raw mut byte_count,
             )
         };
-        (byte_count as u32)
+        (byte_count as u32 + socket.count_unsent_bytes() as u32)
             .div_ceil(MIN_MEDIA_MESSAGE_BYTES)
             .min(self.chunk_count as u32)
     }
 
     pub fn send_ping(&mut self) -> Result<()> {
-        self.send_message(Message::Ping(Default::default()))
+        Ok(self.get_socket()?.send_ping()?)
     }
 
     fn send_event(&mut self, name: &str, body: &str) -> Result<()> {
         self.message_count += 1;
-        let (sequence, stream_sid) = (self.message_count, &self.stream_sid);
-        self.send_message(Message::text(format!(r#"{{"event":"{name}","sequenceNumber":"{sequence}","{name}":{body},"streamSid":"{stream_sid}"}}"#)))
+        let (sequence, stream_sid) = (self.message_count, str::from_utf8(&self.stream_sid)?);
+        let text = format!(
+            r#"{{"event":"{name}","sequenceNumber":"{sequence}","{name}":{body},"streamSid":"{stream_sid}"}}"#
+        );
+        Ok(self.get_socket()?.send_text(&[text.as_bytes()])?)
     }
 
-    fn send_message(&mut self, message: Message) -> Result<()> {
+    fn get_socket(&mut self) -> Result<&mut WebSocket<Socket>> {
         self.socket
             .as_mut()
-            .context("the handshake is not complete")?
-            .send(message)
-            .or_else(ignore_would_block)
+            .context("the handshake is not complete")
     }
 }
 
-/// After `WouldBlock`, unsent output stays queued for the next write.
-fn ignore_would_block(error: tungstenite::Error) -> Result<()> {
-    match error {
-        tungstenite::Error::Io(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(()),
-        error => Err(error.into()),
+/// Reports the audio of a gateway's message, or adds its mark to `marks`.
+fn handle_message(
+    text: &str,
+    receive_time: Timestamp,
+    marks: &mut Vec<Value>,
+    on_event: &mut impl FnMut(StreamEvent),
+) -> Result<()> {
+    let message: GatewayMessage = serde_json::from_str(text)?;
+    marks.extend(message.mark);
+    let Some(media) = message.media else {
+        return Ok(());
+    };
+    let samples = BASE64_STANDARD.decode(media.payload)?;
+    let (frames, remainder) = samples.as_chunks();
+    ensure!(
+        remainder.is_empty(),
+        "media payload has {} bytes, expected a multiple of {FRAME_BYTES}",
+        samples.len()
+    );
+    for (index, audio) in (0..).zip(frames) {
+        on_event(StreamEvent::AgentFrame(
+            receive_time + FRAME_DURATION * index,
+            *audio,
+        ));
     }
+    Ok(())
 }
