@@ -64,7 +64,7 @@ pub(crate) struct Call {
     pub media: Media,
     pub timeline: Timeline,
     pub credentials: Option<CallCredentials>,
-    handle: CallHandle,
+    pub handle: CallHandle,
     /// The ingest client has ended the call, so `handle` may name another one.
     is_handle_released: bool,
     phase: Phase,
@@ -127,11 +127,12 @@ impl Call {
         self.is_open() || (self.is_apologizing() && !self.is_handle_released)
     }
 
-    /// Lets the caller go if the cluster has stalled. The call stays until its frames are logged.
-    pub fn check_stall(&mut self, now: Timestamp, context: &mut Context) {
-        if self.is_handle_released || !context.driver.client.is_stalled(now, self.handle) {
-            return;
-        }
+    pub fn is_stalled(&self, now: Timestamp, context: &Context) -> bool {
+        !self.is_handle_released && context.driver.client.is_stalled(now, self.handle)
+    }
+
+    /// Lets the caller of a stalled call go. The call stays until its frames are logged.
+    pub fn handle_stall(&mut self, now: Timestamp, context: &mut Context) {
         match self.phase {
             // A handover that has retained audio continues to claim its leg.
             _ if !self.has_started && self.sent_frame_count == 0 => {

@@ -1,6 +1,7 @@
 //! The event loop: it routes sockets, commands and ingest events to the calls.
 
 mod drain;
+mod input;
 mod isolation;
 
 use std::net::Ipv4Addr;
@@ -21,14 +22,14 @@ use crate::call::{Call, Context};
 use crate::leg::{CallSource, CarrierState, Command, LegEvent, LegId, LegOutcome};
 use crate::media::Media;
 use crate::metrics::Metrics;
-use crate::rtp::{FIRST_PORT_TOKEN, PortPool, RtpParameters, RtpSession};
+use crate::rtp::{PortPool, RtpParameters, RtpSession};
 use crate::signalling::Signalling;
 use crate::{Listeners, Settings};
 
 /// The minimum duration of an iteration, so that a wake-up handles many packets.
-const TICK: Duration = Duration::from_millis(2);
-/// Reads of one socket in one iteration. This is enough to empty a full receive buffer.
-const MAX_READ_COUNT: usize = 32;
+const TICK: Duration = Duration::from_millis(4);
+/// Calls whose state is prefetched together, so that their cache misses overlap.
+const PREFETCH_BATCH_SIZE: usize = 16;
 /// How long a stalled call's frames and close are retried, long after its caller has gone.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(600);
 const TIMER_INTERVAL: Duration = Duration::from_millis(10);
@@ -46,8 +47,8 @@ pub(crate) struct Gateway {
     indexes_by_leg: FxHashMap<LegId, usize>,
     indexes_by_handle: Vec<usize>,
     ports: PortPool,
-    /// Sockets that reached the limit of one read.
-    unfinished_sockets: Vec<Token>,
+    input: input::CarrierInput,
+    client_events: Vec<ClientEvent>,
     admission: Admission,
     isolation: isolation::Isolation,
 }
@@ -82,7 +83,8 @@ impl Gateway {
             indexes_by_leg: FxHashMap::default(),
             indexes_by_handle: Vec::new(),
             ports: PortPool::new(rtp_ip, settings.sip.rtp_ports),
-            unfinished_sockets: Vec::new(),
+            input: Default::default(),
+            client_events: Vec::new(),
             admission: Admission::new(settings),
             isolation: Default::default(),
         }
@@ -91,7 +93,7 @@ impl Gateway {
     pub fn run(mut self) -> anyhow::Result<()> {
         let (mut next_timer_at, mut next_status_at) = (Timestamp::ZERO, Timestamp::ZERO);
         let mut drain = None;
-        let (mut commands, mut ready_sockets) = (Vec::new(), Vec::new());
+        let mut commands = Vec::new();
         loop {
             if self.calls.is_empty() && self.commands.is_empty() {
                 self.node
@@ -109,17 +111,12 @@ impl Gateway {
                 match event {
                     Event::Socket {
                         token, is_closed, ..
-                    } => ready_sockets.push((token, is_closed)),
+                    } => self.input.ready_sockets.push((token, is_closed)),
                     event => self.handle_node_event(now, event),
                 }
             }
             self.handle_client_events();
-            for (token, is_closed) in ready_sockets.drain(..) {
-                self.read_socket(now, token, is_closed);
-            }
-            for _ in 1..MAX_READ_COUNT {
-                self.read_unfinished_sockets(now);
-            }
+            self.read_carrier_sockets(now);
             for (leg_id, command) in commands.drain(..) {
                 self.handle_command(now, leg_id, command);
             }
@@ -133,9 +130,7 @@ impl Gateway {
                 next_status_at = now + STATUS_INTERVAL;
                 self.publish_status(now);
                 self.check_isolation(now);
-                for index in 0..self.deadlines.len() {
-                    self.update_call(now, index, |call, context| call.check_stall(now, context));
-                }
+                self.check_stalls(now);
                 if self.node.is_draining()
                     && self.advance_drain(now, drain.get_or_insert_with(|| drain::Drain::new(now)))
                 {
@@ -145,7 +140,7 @@ impl Gateway {
             self.context.driver.flush(&mut self.node, polled_at);
             let ended_at = read_clock();
             self.admission.record_iteration(now, ended_at);
-            if self.commands.is_empty() && self.unfinished_sockets.is_empty() {
+            if self.commands.is_empty() && self.input.ready_sockets.is_empty() {
                 std::thread::sleep(now + TICK - ended_at);
             }
         }
@@ -172,49 +167,6 @@ impl Gateway {
         }
     }
 
-    fn read_unfinished_sockets(&mut self, now: Timestamp) {
-        for token in std::mem::take(&mut self.unfinished_sockets) {
-            self.read_socket(now, token, true);
-        }
-    }
-
-    /// With `must_exhaust`, a short read is not taken as the end of the socket's input.
-    fn read_socket(&mut self, now: Timestamp, token: Token, must_exhaust: bool) {
-        let mut has_more = false;
-        if token.0 >= FIRST_PORT_TOKEN {
-            has_more = self.ports.receive_packets(token, |index, packet| {
-                if let Some(index) = index
-                    && let call = &mut self.calls[index]
-                    && let Media::Rtp(session) = &mut call.media
-                    && session
-                        .handle_packet(now, packet, &mut call.timeline)
-                        .is_some()
-                {
-                    call.handle_media_result(now, &mut self.context, Ok(()));
-                    self.deadlines[index] = call.poll_timeout();
-                } else {
-                    self.context.metrics.rejected_packet_count += 1;
-                }
-            });
-        } else {
-            self.update_call(now, token.0, |call, context| {
-                if let Media::Twilio(stream) = &mut call.media {
-                    let result = stream.read_messages(
-                        now,
-                        must_exhaust,
-                        &mut call.timeline,
-                        &mut context.metrics,
-                    );
-                    has_more = result == Ok(true);
-                    call.handle_media_result(now, context, result.map(drop));
-                }
-            });
-        }
-        if has_more && !self.unfinished_sockets.contains(&token) {
-            self.unfinished_sockets.push(token);
-        }
-    }
-
     fn handle_command(&mut self, now: Timestamp, leg_id: LegId, command: Command) {
         match (command, self.indexes_by_leg.get(&leg_id).copied()) {
             (Command::Start(source, events), _) => self.start_call(now, leg_id, source, events),
@@ -225,7 +177,8 @@ impl Gateway {
                     call.media = Media::Twilio(stream);
                     call.handle_media_result(now, context, result);
                 });
-                self.read_socket(now, Token(index), true);
+                self.input.ready_sockets.push((Token(index), true));
+                self.read_carrier_sockets(now);
             }
             (Command::ConfigureRtp(parameters, reply), Some(index)) => {
                 match self.configure_rtp(now, index, *parameters) {
@@ -315,23 +268,45 @@ impl Gateway {
     }
 
     fn handle_client_events(&mut self) {
+        let mut events = std::mem::take(&mut self.client_events);
         loop {
-            // The fence needs the time of this write, not that of the iteration.
+            // The fence needs the time of these writes, not that of the iteration.
             let now = read_clock();
-            match self.context.driver.client.poll_event(now) {
-                None => return,
-                Some(ClientEvent::AdoptionRequested {
-                    credentials,
-                    carrier_state,
-                }) => self.handle_adoption_request(credentials, &carrier_state, None),
-                Some(event) => {
-                    if let Some(handle) = event.call() {
-                        let index = self.indexes_by_handle[handle.index()];
-                        self.update_call(now, index, |call, context| {
-                            call.handle_client_event(now, context, event)
-                        });
-                    }
-                }
+            let client = &mut self.context.driver.client;
+            events.extend(std::iter::from_fn(|| client.poll_event(now)).take(PREFETCH_BATCH_SIZE));
+            if events.is_empty() {
+                break;
+            }
+            let handles = events.iter().filter_map(ClientEvent::call);
+            self.prefetch_calls(handles.map(|handle| self.indexes_by_handle[handle.index()]));
+            for event in events.drain(..) {
+                self.handle_client_event(now, event);
+            }
+        }
+        self.client_events = events;
+    }
+
+    fn handle_client_event(&mut self, now: Timestamp, event: ClientEvent) {
+        if let ClientEvent::AdoptionRequested {
+            credentials,
+            carrier_state,
+        } = event
+        {
+            self.handle_adoption_request(credentials, &carrier_state, None);
+        } else if let Some(handle) = event.call() {
+            let index = self.indexes_by_handle[handle.index()];
+            self.update_call(now, index, |call, context| {
+                call.handle_client_event(now, context, event)
+            });
+        }
+    }
+
+    fn check_stalls(&mut self, now: Timestamp) {
+        for index in 0..self.deadlines.len() {
+            if let Some(call) = self.calls.get(index)
+                && call.is_stalled(now, &self.context)
+            {
+                self.update_call(now, index, |call, context| call.handle_stall(now, context));
             }
         }
     }

@@ -1,6 +1,6 @@
 //! A call's media path, in either carrier protocol.
 
-use kiln_protocol::{Audio, Timestamp};
+use kiln_protocol::{Audio, Timestamp, prefetch_bytes};
 
 use crate::rtp::RtpSession;
 use crate::timeline::Timeline;
@@ -24,6 +24,14 @@ pub(crate) enum Media {
 }
 
 impl Media {
+    pub fn prefetch_state(&self) {
+        match self {
+            Self::None => {}
+            Self::Twilio(stream) => prefetch_bytes(&**stream, size_of::<TwilioStream>()),
+            Self::Rtp(session) => prefetch_bytes(&**session, size_of::<RtpSession>()),
+        }
+    }
+
     pub fn play_frame(&mut self, now: Timestamp, audio: &Audio) {
         match self {
             Self::None => {}

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use kiln_protocol::frame::{CallerFrame, SILENCE};
-use kiln_protocol::{Audio, FRAME_BYTES, FRAME_DURATION, Timestamp};
+use kiln_protocol::{Audio, FRAME_BYTES, FRAME_DURATION, Timestamp, prefetch_bytes};
 
 pub(crate) const SAMPLE_DURATION: Duration = Duration::from_micros(125);
 /// A longer loss is logged as this many samples (5 s), which bounds the work for one packet.
@@ -129,6 +129,10 @@ impl Timeline {
 
     pub fn poll_timeout(&self) -> Timestamp {
         self.next_hold_frame_at.unwrap_or(Timestamp::MAX)
+    }
+
+    pub fn prefetch_next_frame(&self) {
+        prefetch_bytes(self.frames.as_ptr(), size_of::<LineFrame>());
     }
 
     pub fn drain_frames(&mut self) -> impl Iterator<Item = LineFrame> {

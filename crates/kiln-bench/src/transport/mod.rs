@@ -1,6 +1,7 @@
 //! How callers reach the platform.
 
 mod balancer;
+mod carrier;
 pub mod ingest;
 mod sip;
 mod timestamping;
@@ -77,17 +78,6 @@ pub struct TransportEvent {
     pub kind: TransportEventKind,
 }
 
-impl TransportEvent {
-    /// Creates an event at the current time of the real clock.
-    fn new(call: CallKey, kind: TransportEventKind) -> Self {
-        Self {
-            call,
-            time: kiln_net::read_clock(),
-            kind,
-        }
-    }
-}
-
 /// The kinds of [`TransportEvent`].
 #[derive(Clone, Debug)]
 pub enum TransportEventKind {
@@ -119,10 +109,14 @@ pub enum TransportEventKind {
 /// Carries the calls of one generator. No method blocks.
 pub trait Transport {
     /// Returns the current time.
-    fn read_clock(&self) -> Timestamp;
+    fn read_clock(&self) -> Timestamp {
+        kiln_net::read_clock()
+    }
 
     /// Returns whether the protocol acknowledges frames. Carrier protocols do not.
-    fn has_acknowledgements(&self) -> bool;
+    fn has_acknowledgements(&self) -> bool {
+        false
+    }
 
     /// Starts a call, trying an entry point in `zone` first.
     fn dial(&mut self, call: CallKey, caller_number: &str, zone: u32);
@@ -147,19 +141,6 @@ pub trait NetworkTransport: Transport {
     fn exchange_io(&mut self, deadline: Timestamp) -> anyhow::Result<()>;
 }
 
-/// Waits until a socket is ready or `deadline` passes. `buffer` is the previous result, for reuse.
-fn poll_sockets(
-    poll: &mut mio::Poll,
-    buffer: Option<mio::Events>,
-    deadline: Timestamp,
-) -> std::io::Result<mio::Events> {
-    let mut events = buffer.unwrap_or_else(|| mio::Events::with_capacity(8192));
-    match poll.poll(&mut events, Some(deadline - kiln_net::read_clock())) {
-        Err(error) if error.kind() != std::io::ErrorKind::Interrupted => Err(error),
-        _ => Ok(events),
-    }
-}
-
 /// A map with small, dense integer keys.
 #[derive(Debug)]
 pub(crate) struct DenseMap<T>(Vec<Option<T>>);
@@ -178,6 +159,12 @@ impl<T> DenseMap<T> {
 
     pub fn get_mut(&mut self, index: usize) -> Option<&mut T> {
         self.0.get_mut(index)?.as_mut()
+    }
+
+    pub fn prefetch(&self, index: usize) {
+        if let Some(value) = self.0.get(index) {
+            crate::prefetch::prefetch_value(value);
+        }
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (usize, &mut T)> {

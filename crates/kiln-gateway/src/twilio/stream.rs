@@ -7,10 +7,11 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use base64_simd::{AsOut, STANDARD};
 use kiln_net::read_clock;
-use kiln_protocol::{Audio, FRAME_BYTES, Timestamp, prefetch_bytes};
+use kiln_protocol::{Audio, FRAME_BYTES, Timestamp};
 use kiln_websocket::{ReadOutcome, Role, WebSocket};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use smallvec::SmallVec;
 
 use super::message::{CustomParameters, EventKind, InboundMessage, MediaChunk, Start};
 use super::socket::Socket;
@@ -43,8 +44,8 @@ enum Playout {
 
 pub(crate) struct TwilioStream {
     websocket: WebSocket<Socket>,
-    /// `{"streamSid":"...",`
-    message_prefix: String,
+    /// `{"streamSid":"...",`, inline for a SID of Twilio's length.
+    message_prefix: SmallVec<[u8; 64]>,
     state: StreamState,
 }
 
@@ -89,7 +90,9 @@ impl TwilioStream {
             message_prefix: format!(
                 r#"{{"streamSid":{},"#,
                 serde_json::Value::from(start.stream_sid)
-            ),
+            )
+            .as_bytes()
+            .into(),
             state: StreamState::new(read_clock()),
         };
         Ok((stream, start.custom_parameters))
@@ -127,10 +130,6 @@ impl TwilioStream {
             ReadOutcome::Stopped(end) => Err(end),
             outcome => Ok(outcome == ReadOutcome::LimitReached),
         }
-    }
-
-    pub fn prefetch_send_buffers(&self) {
-        prefetch_bytes(self.message_prefix.as_ptr(), self.message_prefix.len());
     }
 
     pub fn play_frame(&mut self, now: Timestamp, audio: &Audio) {
@@ -195,7 +194,7 @@ impl TwilioStream {
 
     /// Sends a message that continues with `head`, `value` and `tail`.
     fn send_message(&mut self, now: Timestamp, [head, value, tail]: &[&[u8]; 3]) {
-        let parts = [self.message_prefix.as_bytes(), head, value, tail];
+        let parts = [self.message_prefix.as_slice(), head, value, tail];
         if self.websocket.send_text(&parts).is_err() {
             // The bounded write buffer is full.
             self.start_close(now);

@@ -114,6 +114,10 @@ impl MediaSockets {
         Some(stream)
     }
 
+    pub fn prefetch_stream(&self, key: CallKey) {
+        self.streams.prefetch(key.0);
+    }
+
     /// Sends the next packet. A lost frame only advances the sequence number and the timestamp.
     pub fn send_frame(&mut self, key: CallKey, audio: Option<&Audio>) -> bool {
         let Some(stream) = self.streams.get_mut(key.0) else {

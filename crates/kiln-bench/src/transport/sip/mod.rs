@@ -3,27 +3,26 @@
 mod media;
 mod message;
 
-use std::collections::VecDeque;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kiln_net::read_clock;
 use kiln_protocol::{Audio, Timestamp, ZONE_COUNT};
+use mio::Token;
 use mio::net::UdpSocket;
-use mio::{Events, Poll, Token};
 use rustc_hash::FxHashMap;
 
 use self::media::{MediaSockets, bind_socket};
 use self::message::{Dialog, Message, build_sdp, build_tail, build_target_uri};
 use super::balancer::Balancer;
+use super::carrier::{EventQueue, Poller};
 use super::{
     CallKey, DenseMap, Disconnection, GatewayAddress, NetworkTransport, Transport, TransportEvent,
-    TransportEventKind, poll_sockets,
+    TransportEventKind,
 };
 
 const SIGNALLING_TOKEN: Token = Token(usize::MAX);
-const SCAN_INTERVAL: Duration = Duration::from_millis(50);
 /// Timer T1 of RFC 3261.
 const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(500);
 /// A request without a final response for this long has failed.
@@ -54,8 +53,7 @@ struct Call {
 }
 
 pub(super) struct SipTransport {
-    poll: Poll,
-    socket_events: Option<Events>,
+    poller: Poller,
     signalling: UdpSocket,
     local_address: SocketAddr,
     media: MediaSockets,
@@ -63,8 +61,7 @@ pub(super) struct SipTransport {
     calls: DenseMap<Call>,
     /// By `Call-ID`.
     keys: FxHashMap<String, CallKey>,
-    events: VecDeque<TransportEvent>,
-    next_scan: Timestamp,
+    events: EventQueue,
     /// A local failure that the next `exchange_io` returns.
     error: Option<anyhow::Error>,
 }
@@ -83,19 +80,17 @@ impl SipTransport {
         route.connect(gateway)?;
         let local_ip = route.local_addr()?.ip();
 
-        let poll = Poll::new()?;
-        let signalling = bind_socket(local_ip, poll.registry(), SIGNALLING_TOKEN)?;
+        let poller = Poller::new()?;
+        let signalling = bind_socket(local_ip, poller.registry(), SIGNALLING_TOKEN)?;
         Ok(Self {
-            poll,
-            socket_events: None,
+            poller,
             local_address: signalling.local_addr()?,
             signalling,
             media: MediaSockets::new(local_ip),
             balancer,
             calls: DenseMap::new(),
             keys: FxHashMap::default(),
-            events: VecDeque::new(),
-            next_scan: Timestamp::ZERO,
+            events: EventQueue::default(),
             error: None,
         })
     }
@@ -130,7 +125,7 @@ impl SipTransport {
             contact,
             sdp: build_sdp(
                 self.media
-                    .bind_call(key, self.poll.registry())
+                    .bind_call(key, self.poller.registry())
                     .context("cannot bind an RTP socket")?,
             ),
             remote_sequence: 0,
@@ -219,10 +214,7 @@ impl SipTransport {
                     self.balancer.find_link(source),
                 );
                 let call_id = response.get_header("X-Kiln-Call-Id")?.parse()?;
-                self.events.push_back(TransportEvent::new(
-                    key,
-                    TransportEventKind::Answered(call_id),
-                ));
+                self.events.push(key, TransportEventKind::Answered(call_id));
                 Ok(())
             }
             State::Inviting { .. } => self.handle_request_failure(key, format!("SIP {status}")),
@@ -272,17 +264,14 @@ impl SipTransport {
                         request.get_media_address()?,
                         self.balancer.find_link(source),
                     );
-                    self.events
-                        .push_back(TransportEvent::new(key, TransportEventKind::LegReplaced));
+                    self.events.push(key, TransportEventKind::LegReplaced);
                 }
             }
             ("BYE", Some((key, _))) => {
                 respond("200 OK", None);
                 let cause = format!("BYE {}", request.get_header("Reason").unwrap_or_default());
-                self.events.push_back(TransportEvent::new(
-                    key,
-                    TransportEventKind::AgentDisconnected(cause.clone()),
-                ));
+                self.events
+                    .push(key, TransportEventKind::AgentDisconnected(cause.clone()));
                 self.release_call(key, cause);
             }
             ("OPTIONS" | "UPDATE", _) => respond("200 OK", None),
@@ -314,18 +303,13 @@ impl SipTransport {
             if let Some(call) = self.media.find_call(socket_index, packet.source)
                 && let Some(lost_count) = self.media.accept_packet(call, &packet)
             {
-                let loss =
-                    (lost_count > 0).then_some(TransportEventKind::AgentPacketsLost(lost_count));
-                let frame = packet.audio.map(|audio| TransportEventKind::AgentFrame {
-                    audio,
-                    position: None,
-                });
-                self.events
-                    .extend(loss.into_iter().chain(frame).map(|kind| TransportEvent {
-                        call,
-                        time: packet.time,
-                        kind,
-                    }));
+                if lost_count > 0 {
+                    self.events
+                        .push(call, TransportEventKind::AgentPacketsLost(lost_count));
+                }
+                if let Some(audio) = packet.audio {
+                    self.events.push_agent_frame(call, packet.time, audio);
+                }
             }
         }
         Ok(())
@@ -358,10 +342,7 @@ impl SipTransport {
         if let Some(call) = self.calls.remove(key.0) {
             self.keys.remove(&call.dialog.sip_call_id);
             self.media.stop_stream(key);
-            self.events.push_back(TransportEvent::new(
-                key,
-                TransportEventKind::Released(cause),
-            ));
+            self.events.push(key, TransportEventKind::Released(cause));
         }
     }
 }
@@ -374,18 +355,14 @@ fn send_datagram(socket: &UdpSocket, balancer: &Balancer, text: &str, destinatio
 }
 
 impl Transport for SipTransport {
-    fn read_clock(&self) -> Timestamp {
-        read_clock()
-    }
-
-    fn has_acknowledgements(&self) -> bool {
-        false
-    }
-
     fn dial(&mut self, key: CallKey, caller_number: &str, zone: u32) {
         if let Err(error) = self.start_invite(key, caller_number.to_owned(), Some(zone), 1) {
             self.error = Some(error);
         }
+    }
+
+    fn prefetch_calls(&mut self, calls: &mut dyn Iterator<Item = CallKey>) {
+        calls.for_each(|key| self.media.prefetch_stream(key));
     }
 
     fn send_frame(&mut self, _now: Timestamp, key: CallKey, audio: Option<&Audio>) -> bool {
@@ -400,35 +377,29 @@ impl Transport for SipTransport {
     }
 
     fn poll_event(&mut self) -> Option<TransportEvent> {
-        self.events.pop_front()
+        self.events.pop()
     }
 }
 
 impl NetworkTransport for SipTransport {
-    fn exchange_io(&mut self, deadline: Timestamp) -> Result<()> {
+    fn exchange_io(&mut self, _deadline: Timestamp) -> Result<()> {
         self.error.take().map_or(Ok(()), Err)?;
-        let socket_events = poll_sockets(
-            &mut self.poll,
-            self.socket_events.take(),
-            deadline.min(self.next_scan),
-        )?;
+        let ready_sockets = self.poller.poll_sockets()?;
         let now = read_clock();
         // Media first, so that a goodbye's last frames are heard before its BYE.
-        for event in socket_events
+        for (token, _) in ready_sockets
             .iter()
-            .filter(|event| event.token() != SIGNALLING_TOKEN)
+            .filter(|(token, _)| *token != SIGNALLING_TOKEN)
         {
-            self.read_media(event.token().0)?;
+            self.read_media(token.0)?;
         }
-        if socket_events
+        if ready_sockets
             .iter()
-            .any(|event| event.token() == SIGNALLING_TOKEN)
+            .any(|(token, _)| *token == SIGNALLING_TOKEN)
         {
             self.read_signalling()?;
         }
-        self.socket_events = Some(socket_events);
-        if now >= self.next_scan {
-            self.next_scan = now + SCAN_INTERVAL;
+        if self.poller.take_scan(now) {
             self.check_timeouts(now)?;
         }
         Ok(())

@@ -3,25 +3,23 @@
 mod stream;
 mod webhook;
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use kiln_net::read_clock;
 use kiln_protocol::{Audio, Timestamp, ZONE_COUNT};
-use mio::{Events, Poll, Token, Waker};
+use mio::{Token, Waker};
 
 use self::stream::{MediaStream, StreamEvent};
 use self::webhook::{Instruction, REQUEST_TIMEOUT, StreamTarget, WebhookClient};
 use super::balancer::Balancer;
+use super::carrier::{EventQueue, Poller, SCAN_INTERVAL};
 use super::{
     CallKey, DenseMap, Disconnection, GatewayAddress, NetworkTransport, Transport, TransportEvent,
-    TransportEventKind, TwilioCredentials, poll_sockets,
+    TransportEventKind, TwilioCredentials,
 };
 
 const WAKER_TOKEN: Token = Token(usize::MAX);
-/// Interval between timeout checks, and between pings to one gateway.
-const SCAN_INTERVAL: Duration = Duration::from_millis(50);
 /// A gateway that sends nothing for this long after a ping loses all its streams.
 const PING_TIMEOUT: Duration = Duration::from_millis(700);
 /// Limit on a WebSocket's opening or closing handshake.
@@ -53,8 +51,7 @@ struct Liveness {
 }
 
 pub(super) struct TwilioTransport {
-    poll: Poll,
-    socket_events: Option<Events>,
+    poller: Poller,
     webhook: WebhookClient,
     balancer: Balancer,
     /// By gateway index.
@@ -62,8 +59,7 @@ pub(super) struct TwilioTransport {
     calls: DenseMap<Call>,
     /// Abandoned streams and their gateways' indexes, kept open so that no close crosses a partition.
     partitioned_streams: Vec<(usize, MediaStream)>,
-    events: VecDeque<TransportEvent>,
-    next_scan: Timestamp,
+    events: EventQueue,
 }
 
 impl TwilioTransport {
@@ -71,17 +67,15 @@ impl TwilioTransport {
         gateways: &[GatewayAddress],
         credentials: Option<&TwilioCredentials>,
     ) -> Result<Self> {
-        let poll = Poll::new()?;
+        let poller = Poller::new()?;
         Ok(Self {
-            webhook: WebhookClient::new(credentials, Waker::new(poll.registry(), WAKER_TOKEN)?)?,
-            poll,
-            socket_events: None,
+            webhook: WebhookClient::new(credentials, Waker::new(poller.registry(), WAKER_TOKEN)?)?,
+            poller,
             balancer: Balancer::new(gateways)?,
             liveness: vec![Liveness::default(); gateways.len()],
             calls: DenseMap::new(),
             partitioned_streams: Vec::new(),
-            events: VecDeque::new(),
-            next_scan: Timestamp::ZERO,
+            events: EventQueue::default(),
         })
     }
 
@@ -136,7 +130,7 @@ impl TwilioTransport {
                     &target,
                     signature,
                     &call.call_sid,
-                    self.poll.registry(),
+                    self.poller.registry(),
                     Token(key.0),
                 )?);
                 call.target = Some(target);
@@ -144,10 +138,8 @@ impl TwilioTransport {
             }
             Instruction::End(verb) => {
                 if call.is_answered {
-                    self.events.push_back(TransportEvent::new(
-                        key,
-                        TransportEventKind::AgentDisconnected(verb.clone()),
-                    ));
+                    self.events
+                        .push(key, TransportEventKind::AgentDisconnected(verb.clone()));
                 }
                 self.release_call(key, verb);
             }
@@ -166,24 +158,16 @@ impl TwilioTransport {
             return Ok(());
         }
         let was_started = stream.is_started();
-        stream.handle_readiness(|event| {
-            self.events.push_back(match event {
-                StreamEvent::Started if call.is_answered => {
-                    TransportEvent::new(key, TransportEventKind::LegReplaced)
-                }
-                StreamEvent::Started => {
-                    call.is_answered = true;
-                    TransportEvent::new(key, TransportEventKind::Answered(target.call_id))
-                }
-                StreamEvent::AgentFrame(time, audio) => TransportEvent {
-                    call: key,
-                    time,
-                    kind: TransportEventKind::AgentFrame {
-                        audio,
-                        position: None,
-                    },
-                },
-            });
+        stream.handle_readiness(|event| match event {
+            StreamEvent::Started if call.is_answered => {
+                self.events.push(key, TransportEventKind::LegReplaced)
+            }
+            StreamEvent::Started => {
+                call.is_answered = true;
+                self.events
+                    .push(key, TransportEventKind::Answered(target.call_id))
+            }
+            StreamEvent::AgentFrame(time, audio) => self.events.push_agent_frame(key, time, audio),
         })?;
         if stream.is_started() {
             self.liveness[call.gateway_index].unanswered_since = None;
@@ -204,7 +188,7 @@ impl TwilioTransport {
         let now = read_clock();
         if let Some(stream) = call.stream.take() {
             let kind = TransportEventKind::FramesUnconfirmed(stream.count_unconfirmed_frames());
-            self.events.push_back(TransportEvent::new(key, kind));
+            self.events.push(key, kind);
             if !self.balancer.get_link(call.gateway_index).can_send() {
                 self.partitioned_streams.push((call.gateway_index, stream));
             }
@@ -260,22 +244,11 @@ impl TwilioTransport {
 
     fn release_call(&mut self, key: CallKey, cause: String) {
         self.calls.remove(key.0);
-        self.events.push_back(TransportEvent::new(
-            key,
-            TransportEventKind::Released(cause),
-        ));
+        self.events.push(key, TransportEventKind::Released(cause));
     }
 }
 
 impl Transport for TwilioTransport {
-    fn read_clock(&self) -> Timestamp {
-        read_clock()
-    }
-
-    fn has_acknowledgements(&self) -> bool {
-        false
-    }
-
     fn dial(&mut self, key: CallKey, caller_number: &str, zone: u32) {
         let call = Call {
             call_sid: format!("CA{:032x}", rand::random::<u128>()),
@@ -290,6 +263,10 @@ impl Transport for TwilioTransport {
         };
         self.calls.insert(key.0, call);
         self.post_webhook(key, Some(zone));
+    }
+
+    fn prefetch_calls(&mut self, calls: &mut dyn Iterator<Item = CallKey>) {
+        calls.for_each(|key| self.calls.prefetch(key.0));
     }
 
     fn send_frame(&mut self, now: Timestamp, key: CallKey, audio: Option<&Audio>) -> bool {
@@ -335,37 +312,34 @@ impl Transport for TwilioTransport {
     }
 
     fn poll_event(&mut self) -> Option<TransportEvent> {
-        self.events.pop_front()
+        self.events.pop()
     }
 }
 
 impl NetworkTransport for TwilioTransport {
-    fn exchange_io(&mut self, deadline: Timestamp) -> Result<()> {
-        let socket_events = poll_sockets(
-            &mut self.poll,
-            self.socket_events.take(),
-            deadline.min(self.next_scan),
-        )?;
+    fn exchange_io(&mut self, _deadline: Timestamp) -> Result<()> {
+        let ready_sockets = self.poller.poll_sockets()?;
         let now = read_clock();
-        for event in socket_events
+        for (token, _) in &ready_sockets {
+            self.calls.prefetch(token.0);
+        }
+        for &(token, is_closed) in ready_sockets
             .iter()
-            .filter(|event| event.token() != WAKER_TOKEN)
+            .filter(|(token, _)| *token != WAKER_TOKEN)
         {
-            let key = CallKey(event.token().0);
+            let key = CallKey(token.0);
             // The first pass stops at a short read, before it would see the end of the stream.
-            let pass_count = if event.is_read_closed() { 2 } else { 1 };
+            let pass_count = if is_closed { 2 } else { 1 };
             if let Err(error) = (0..pass_count).try_for_each(|_| self.read_stream(key)) {
                 self.handle_failure(key, &error);
             }
         }
-        self.socket_events = Some(socket_events);
         while let Ok((key, instruction)) = self.webhook.responses.try_recv() {
             if let Err(error) = self.handle_instruction(key, instruction) {
                 self.handle_failure(key, &error);
             }
         }
-        if now >= self.next_scan {
-            self.next_scan = now + SCAN_INTERVAL;
+        if self.poller.take_scan(now) {
             self.check_timeouts(now);
         }
         Ok(())

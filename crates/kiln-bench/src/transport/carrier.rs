@@ -1,0 +1,83 @@
+//! The polling and the event queue that both carrier transports use.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+
+use kiln_net::read_clock;
+use kiln_protocol::{Audio, Timestamp};
+use mio::{Events, Poll, Registry, Token};
+
+use super::{CallKey, TransportEvent, TransportEventKind};
+
+/// Interval between timeout checks.
+pub(super) const SCAN_INTERVAL: Duration = Duration::from_millis(50);
+/// Interval between polls. It counts in the generator's lateness, but not in the time of received
+/// audio, which has kernel timestamps.
+const TICK_US: u64 = 2000;
+const MAX_EVENT_COUNT: usize = 8192;
+
+pub(super) struct Poller {
+    poll: Poll,
+    events: Events,
+    next_scan_at: Timestamp,
+    next_poll_at: Timestamp,
+}
+
+impl Poller {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self {
+            poll: Poll::new()?,
+            events: Events::with_capacity(MAX_EVENT_COUNT),
+            next_scan_at: Timestamp::ZERO,
+            next_poll_at: Timestamp::ZERO,
+        })
+    }
+
+    pub fn registry(&self) -> &Registry {
+        self.poll.registry()
+    }
+
+    /// Sleeps until the next tick. Returns each ready socket and whether its input has ended.
+    /// If the thread waited in `epoll`, each of the gateway's writes would have to wake it.
+    pub fn poll_sockets(&mut self) -> io::Result<Vec<(Token, bool)>> {
+        std::thread::sleep(self.next_poll_at - read_clock());
+        let next_tick_us = (read_clock().as_micros() + 1).next_multiple_of(TICK_US);
+        self.next_poll_at = Timestamp::from_micros(next_tick_us);
+        self.poll.poll(&mut self.events, Some(Duration::ZERO))?;
+        let events = self.events.iter();
+        Ok(events
+            .map(|event| (event.token(), event.is_read_closed()))
+            .collect())
+    }
+
+    /// Returns true once in each [`SCAN_INTERVAL`].
+    pub fn take_scan(&mut self, now: Timestamp) -> bool {
+        let is_due = now >= self.next_scan_at;
+        if is_due {
+            self.next_scan_at = now + SCAN_INTERVAL;
+        }
+        is_due
+    }
+}
+
+#[derive(Default)]
+pub(super) struct EventQueue(VecDeque<TransportEvent>);
+
+impl EventQueue {
+    /// Adds an event at the current time.
+    pub fn push(&mut self, call: CallKey, kind: TransportEventKind) {
+        let time = read_clock();
+        self.0.push_back(TransportEvent { call, time, kind });
+    }
+
+    pub fn push_agent_frame(&mut self, call: CallKey, time: Timestamp, audio: Audio) {
+        let position = None;
+        let kind = TransportEventKind::AgentFrame { audio, position };
+        self.0.push_back(TransportEvent { call, time, kind });
+    }
+
+    pub fn pop(&mut self) -> Option<TransportEvent> {
+        self.0.pop_front()
+    }
+}
