@@ -15,7 +15,8 @@ use crate::{ClusterFile, Fault, Host, Override, PortReservation};
 const MAX_LOCAL_CALLS: u32 = 200_000;
 // Each leaves room for the calls of a lost zone. `docs/performance.md` has the measurements.
 const CALLS_PER_CONTROLLER: u32 = 2_300;
-const CALLS_PER_GATEWAY: u32 = 700;
+const TWILIO_CALLS_PER_GATEWAY: u32 = 500;
+const SIP_CALLS_PER_GATEWAY: u32 = 850;
 const CALLS_PER_LOG_GROUP: u32 = 20_000;
 
 /// What to start on this machine.
@@ -29,6 +30,8 @@ pub struct LocalOptions {
     pub seed: Option<u64>,
     /// Whether to start gateways.
     pub has_gateways: bool,
+    /// Sizes the gateways for SIP, which costs about half as much as Twilio.
+    pub is_sip_only: bool,
     /// Whether to start the console.
     pub has_console: bool,
     /// The `[claims_server]` section: latencies, error rates and the concurrency limit.
@@ -117,8 +120,13 @@ fn plan_hosts(options: &LocalOptions, layout: &Layout) -> Result<Vec<Host>> {
         fleet.tts,
         fleet.tool,
     ];
+    let calls_per_gateway = if options.is_sip_only {
+        SIP_CALLS_PER_GATEWAY
+    } else {
+        TWILIO_CALLS_PER_GATEWAY
+    };
     let default_gateways = if options.has_gateways {
-        calls.div_ceil(CALLS_PER_GATEWAY)
+        calls.div_ceil(calls_per_gateway)
     } else {
         0
     };

@@ -16,7 +16,8 @@ use crate::workload::{Workload, check_range};
 
 /// Calls that one generator thread carries at about half a core.
 const INGEST_CALLS_PER_THREAD: u32 = 5000;
-const CARRIER_CALLS_PER_THREAD: u32 = 600;
+const SIP_CALLS_PER_THREAD: u32 = 600;
+const TWILIO_CALLS_PER_THREAD: u32 = 400;
 /// Up to this many threads carry half as many calls each. More threads mean smaller batches for the controllers.
 const LIGHT_THREAD_COUNT: u32 = 6;
 
@@ -122,7 +123,8 @@ impl RunOptions {
     pub(super) fn get_thread_count(&self) -> u32 {
         let calls_per_thread = match self.transport {
             TransportKind::Ingest => INGEST_CALLS_PER_THREAD,
-            TransportKind::Twilio | TransportKind::Sip => CARRIER_CALLS_PER_THREAD,
+            TransportKind::Sip => SIP_CALLS_PER_THREAD,
+            TransportKind::Twilio => TWILIO_CALLS_PER_THREAD,
         };
         let core_count = std::thread::available_parallelism().map_or(1, |count| count.get() as u32);
         let calls = self.calls.div_ceil(self.get_shard().count);
