@@ -11,6 +11,7 @@ use kiln_store::{JournalPair, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::archive_link::ArchiveLink;
+use crate::pacing::Pacing;
 use crate::{REPLICA_COUNT, Replay, Replica, ReplicaId, ReplicaSettings};
 
 /// A replica is busy if its event loop used more than this share of a core in `LOAD_INTERVAL`.
@@ -92,7 +93,11 @@ pub fn run(
     let id = ReplicaId::from_member(node.member()).ok_or(RunError::InvalidMember)?;
     settings.validate()?;
     let handle = node.handle();
-    let wake = move || handle.wake();
+    let thread = std::thread::current();
+    let wake = move || {
+        handle.wake();
+        thread.unpark();
+    };
     let archive = ArchiveWorker::spawn(archive, wake.clone())?;
     let mut replay = Replay::default();
     let journals = JournalPair::open(&settings.store, wake, |kind, location, blob| {
@@ -119,6 +124,7 @@ pub fn run(
                 retry_at: Timestamp::ZERO,
             })
             .collect(),
+        pacing: Pacing::default(),
         status_deadline: Timestamp::ZERO,
         timed_append: None,
         sync_durations: Histogram::default(),
@@ -181,6 +187,7 @@ struct Driver {
     replica: Replica,
     archive: ArchiveLink,
     peers: Vec<PeerDialer>,
+    pacing: Pacing,
     status_deadline: Timestamp,
     /// The append whose sync is being timed.
     timed_append: Option<(Position, Timestamp)>,
@@ -193,17 +200,21 @@ impl Driver {
     fn run_until_drained(mut self, drain_timeout: Duration) -> Result<(), RunError> {
         let mut drain_started_at = None;
         loop {
-            self.node.poll(self.replica.poll_timeout())?;
+            self.wait_for_input()?;
             let now = read_clock();
+            let previous_position = self.replica.journals().entries.appended_position();
             while let Some(event) = self.node.next_event() {
                 self.handle_event(event, now);
             }
             self.archive.handle_responses(&mut self.replica, now)?;
             self.replica.handle_timeout(now)?;
             while let Some((connection, message)) = self.replica.poll_transmit() {
+                self.pacing.record_message(connection, message.len(), now);
                 self.node.send_parts(connection, Lane::Bulk, &[message]);
             }
             self.archive.submit_requests(&mut self.replica, now);
+            let position = self.replica.journals().entries.appended_position();
+            self.pacing.finish_pass(position > previous_position, now);
             self.time_syncs(now);
             self.dial_peers(now);
             if now >= self.status_deadline {
@@ -229,6 +240,18 @@ impl Driver {
         }
     }
 
+    /// Until the next read is due, only the disk and the archive end the wait.
+    fn wait_for_input(&mut self) -> std::io::Result<()> {
+        if read_clock() < self.pacing.next_read_at {
+            self.node.flush();
+            std::thread::park_timeout(self.pacing.next_read_at - read_clock());
+        }
+        if read_clock() >= self.pacing.next_read_at {
+            self.node.poll(self.replica.poll_timeout())?;
+        }
+        Ok(())
+    }
+
     fn handle_event(&mut self, event: Event, now: Timestamp) {
         match event {
             Event::Message {
@@ -236,6 +259,7 @@ impl Driver {
                 service: Service::Log,
                 payload,
             } => {
+                self.pacing.record_message(connection, payload.len(), now);
                 if let Err(error) = self.replica.handle_message(connection, payload, now) {
                     tracing::warn!(%error, "closing a log connection");
                     self.node.close(connection);

@@ -11,6 +11,7 @@ mod archive_link;
 mod driver;
 mod frame_buffer;
 mod incarnation;
+mod pacing;
 mod reader;
 mod replica;
 mod run;
