@@ -15,7 +15,7 @@ use crate::{ProtocolError, ReplicaId};
 /// A peer is not asked for data after this long without a heartbeat.
 const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The journal bytes of one call in one millisecond: frames, run headers and records.
-const CALL_BYTES_PER_MS: u64 = 11;
+const CALL_BYTES_PER_MS: u64 = 9;
 
 pub(super) struct Peer {
     pub slot: u8,
@@ -235,10 +235,10 @@ impl Replica {
 
     fn build_status(&self) -> ReplicaStatus {
         let usage = self.journals.usage();
-        // Each call reserves what it writes in one part interval, the shortest checkpoint period.
+        // Each call reserves what it writes in two part intervals.
         // The last quarter of the quota lets admitted calls continue while the archive is down.
         let reserved_bytes =
-            self.calls.len() as u64 * self.settings.part_interval_ms * CALL_BYTES_PER_MS;
+            self.calls.len() as u64 * 2 * self.settings.part_interval_ms * CALL_BYTES_PER_MS;
         ReplicaStatus {
             group: self.id.group.into(),
             slot: self.id.slot.into(),

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ReplicaSettings {
-    /// How often a call's audio moves from memory to the archive. Memory grows with it.
+    /// How often a call's audio moves from memory to the archive. Memory and disk use grow with it.
     pub part_interval_ms: u64,
     /// The time between two full checkpoints of a call. One writes all the call's records again,
     /// so that its older checkpoints can be deleted. Disk use grows with it.
@@ -23,7 +23,7 @@ pub struct ReplicaSettings {
 impl Default for ReplicaSettings {
     fn default() -> Self {
         Self {
-            part_interval_ms: 5000,
+            part_interval_ms: 2000,
             checkpoint_interval_ms: 60_000,
             writer_timeout_ms: 700,
             orphan_timeout_ms: 5000,
