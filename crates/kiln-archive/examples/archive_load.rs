@@ -49,7 +49,7 @@ fn main() -> anyhow::Result<()> {
         let seconds = start.elapsed().as_secs_f64().min(arguments.duration_s);
         while f64::from(pack_count) * pack_megabytes < arguments.megabytes_per_second * seconds {
             let part = PackPart {
-                frames: vec![block.clone(); BLOCKS_PER_PART],
+                blocks: vec![block.clone(); BLOCKS_PER_PART],
                 ..PackPart::default()
             };
             worker.submit_request(

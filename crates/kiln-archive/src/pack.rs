@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use kiln_protocol::CallId;
-use kiln_protocol::frame::{CallerFrame, parse_packed};
+use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::frame_codec::{EncodedFrames, encode_frames};
 use kiln_store::compute_crc32c;
 use object_store::path::Path;
@@ -27,8 +27,24 @@ pub struct PackPart {
     pub call_id: CallId,
     /// Index in the call of the first frame.
     pub first_frame: u32,
-    /// Blocks, each an array of [`CallerFrame`].
-    pub frames: Vec<Bytes>,
+    /// The number of frames in `blocks`.
+    pub frame_count: u32,
+    /// Output of [`encode_frames`].
+    pub blocks: Vec<Bytes>,
+}
+
+impl PackPart {
+    /// Encodes `frames`.
+    pub fn from_frames(call_id: CallId, first_frame: u32, frames: &[CallerFrame]) -> Self {
+        let mut block = Vec::new();
+        encode_frames(frames, &mut block);
+        Self {
+            call_id,
+            first_frame,
+            frame_count: frames.len() as u32,
+            blocks: vec![block.into()],
+        }
+    }
 }
 
 /// A reference to consecutive frames of one call in a pack.
@@ -83,7 +99,7 @@ impl Archive {
     /// Stores `parts` as a new pack, and returns a reference to each, in the same order.
     ///
     /// # Panics
-    /// If a block is not a whole number of frames, or the pack exceeds 4 GiB.
+    /// If the pack exceeds 4 GiB.
     pub fn put_pack(&self, parts: Vec<PackPart>) -> Result<Vec<AudioPart>, Error> {
         let pack_id = self.generate_id();
         let mut index = PackIndex {
@@ -95,19 +111,15 @@ impl Archive {
         self.put_large_object(&pack_id.to_path(PACKS), |writer| {
             // The fields that are set here have a fixed width, so the index keeps its length.
             let mut offset = HEADER_BYTES + index.encoded_len();
-            let mut buffer = vec![0; offset];
-            writer.write_all(&buffer)?;
-            for (entry, part) in index.entries.iter_mut().zip(parts) {
-                buffer.clear();
-                for block in &part.frames {
-                    let frames = parse_packed(block).expect("a block must hold whole frames");
-                    encode_frames(frames, &mut buffer);
+            writer.write_all(&vec![0; offset])?;
+            for (IndexEntry { part, .. }, content) in index.entries.iter_mut().zip(parts) {
+                part.offset = u32::try_from(offset).expect("pack exceeds 4 GiB");
+                for block in content.blocks {
+                    writer.write_all(&block)?;
+                    part.checksum = compute_crc32c(part.checksum, &block);
+                    part.byte_count += block.len() as u32;
                 }
-                entry.part.offset = u32::try_from(offset).expect("pack exceeds 4 GiB");
-                entry.part.byte_count = buffer.len() as u32;
-                entry.part.checksum = compute_crc32c(0, &buffer);
-                offset += buffer.len();
-                writer.write_all(&buffer)?;
+                offset = part.byte_range().end;
             }
             Ok(encode_envelope(&index))
         })?;
@@ -215,13 +227,12 @@ fn decode_part(
 }
 
 fn build_entry(pack_id: ObjectId, part: &PackPart) -> IndexEntry {
-    let length: usize = part.frames.iter().map(Bytes::len).sum();
     IndexEntry {
         call_id: part.call_id,
         part: AudioPart {
             pack_id,
             first_frame: part.first_frame,
-            frame_count: (length / size_of::<CallerFrame>()) as u32,
+            frame_count: part.frame_count,
             ..AudioPart::default()
         },
     }

@@ -1,44 +1,32 @@
 //! The frames of one call that a replica holds in memory.
 
-use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use bytes::{Bytes, BytesMut};
-use kiln_protocol::frame::{CallerFrame, parse_packed};
+use bytes::Bytes;
+use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::frame_codec::{EncodedFrames, encode_frames};
 use zerocopy::IntoBytes;
 
-use crate::FRAME_SIZE;
+/// Twelve runs of four frames. A larger group gets a block of its own size.
+const BLOCK_BYTES: usize = 8 << 10;
+const MAX_GROUP_FRAME_COUNT: usize = 16;
 
-const BLOCK_FRAMES: u32 = 32;
-const BLOCK_BYTES: usize = BLOCK_FRAMES as usize * FRAME_SIZE;
-
-/// About half a second of frames at 20,000 calls.
-const MAX_FREE_BLOCKS: usize = 1 << 14;
-
-thread_local! {
-    /// Archived blocks are reused, which is cheaper than the allocator's merging of cold memory.
-    static FREE_BLOCKS: RefCell<Vec<BytesMut>> = const { RefCell::new(Vec::new()) };
-}
-
-fn allocate_block() -> BytesMut {
-    FREE_BLOCKS
-        .with_borrow_mut(Vec::pop)
-        .unwrap_or_else(|| BytesMut::with_capacity(BLOCK_BYTES))
-}
-
-/// Consecutive packed frames. Full blocks are shared with the archive thread without a copy.
+/// Consecutive frames, encoded as they were received. Full blocks are shared with the archive
+/// thread without a copy.
 #[derive(Default)]
 pub(crate) struct FrameBuffer {
     range: Range<u32>,
-    open_block: BytesMut,
-    full_blocks: VecDeque<Bytes>,
+    open_block: Vec<u8>,
+    open_block_start: u32,
+    full_blocks: VecDeque<(Range<u32>, Bytes)>,
 }
 
 impl FrameBuffer {
     pub fn starting_at(first_frame: u32) -> Self {
         Self {
             range: first_frame..first_frame,
+            open_block_start: first_frame,
             ..Self::default()
         }
     }
@@ -52,87 +40,169 @@ impl FrameBuffer {
         self.range.end
     }
 
+    /// Appends all but the first `skipped_count` frames of `group`.
     #[inline]
-    pub fn push_frame(&mut self, frame: &CallerFrame) {
-        self.range.end += 1;
-        if self.open_block.capacity() == 0 {
-            self.open_block = allocate_block();
+    pub fn push_group(&mut self, group: EncodedFrames<'_>, skipped_count: u32) {
+        if skipped_count >= group.frame_count() {
+            return;
         }
-        self.open_block.extend_from_slice(frame.as_bytes());
-        if self.open_block.len() == BLOCK_BYTES {
-            // Replaced at once, so that the next block can be prefetched.
-            let block = std::mem::replace(&mut self.open_block, allocate_block());
-            self.full_blocks.push_back(block.into());
+        if skipped_count == 0 {
+            self.push_encoded(group.as_bytes(), group.frame_count());
+        } else {
+            self.extend(&decode_range(
+                group.as_bytes(),
+                0,
+                &(skipped_count..u32::MAX),
+            ));
         }
     }
 
-    pub fn extend(&mut self, packed_frames: &[u8]) {
-        for frame in parse_packed(packed_frames).expect("the caller checks the length") {
-            self.push_frame(frame);
+    pub fn extend(&mut self, frames: &[CallerFrame]) {
+        let mut encoded = Vec::new();
+        for group in frames.chunks(MAX_GROUP_FRAME_COUNT) {
+            encoded.clear();
+            encode_frames(group, &mut encoded);
+            self.push_encoded(&encoded, group.len() as u32);
         }
     }
 
-    /// Starts to load the memory that the next `frame_count` frames will be written to.
     #[inline]
-    pub fn prefetch_end(&self, frame_count: u32) {
-        let byte_count =
-            (frame_count as usize * FRAME_SIZE).min(BLOCK_BYTES - self.open_block.len());
+    fn push_encoded(&mut self, encoded: &[u8], frame_count: u32) {
+        if self.open_block.len() + encoded.len() > self.open_block.capacity() {
+            let next_block = Vec::with_capacity(BLOCK_BYTES.max(encoded.len()));
+            let block = std::mem::replace(&mut self.open_block, next_block);
+            if !block.is_empty() {
+                (self.full_blocks).push_back((self.open_block_start..self.range.end, block.into()));
+                self.open_block_start = self.range.end;
+            }
+        }
+        self.open_block.extend_from_slice(encoded);
+        self.range.end += frame_count;
+    }
+
+    /// Starts to load the memory that `group` will be written to.
+    #[inline]
+    pub fn prefetch_end(&self, group: &EncodedFrames<'_>) {
+        let free_bytes = self.open_block.capacity() - self.open_block.len();
+        let byte_count = group.as_bytes().len().min(free_bytes);
         kiln_protocol::prefetch_bytes(self.open_block.as_ptr_range().end, byte_count);
     }
 
     /// Drops the frames from `end` on. `end` must be within the buffer.
     pub fn truncate(&mut self, end: u32) {
-        let byte_count = (end - self.range.start) as usize * FRAME_SIZE;
-        if let Some(block) = self.full_blocks.drain(byte_count / BLOCK_BYTES..).next() {
-            self.open_block = block.into();
+        if end == self.range.end {
+            return;
         }
-        self.open_block.truncate(byte_count % BLOCK_BYTES);
-        self.range.end = end;
+        while let Some((range, block)) = self.full_blocks.pop_back_if(|(range, _)| range.end > end)
+        {
+            (self.open_block_start, self.open_block) = (range.start, block.into());
+        }
+        let frames = decode_range(&self.open_block, self.open_block_start, &(0..end));
+        self.open_block.clear();
+        self.range.end = self.open_block_start;
+        self.extend(&frames);
     }
 
     /// Drops the full blocks that end at or before `frame`.
     pub fn drop_blocks_before(&mut self, frame: u32) {
-        while self.range.start + BLOCK_FRAMES <= frame
-            && let Some(block) = self.full_blocks.pop_front()
+        while let Some((range, _)) = self
+            .full_blocks
+            .pop_front_if(|(range, _)| range.end <= frame)
         {
-            self.range.start += BLOCK_FRAMES;
-            FREE_BLOCKS.with_borrow_mut(|free_blocks| {
-                if free_blocks.len() < MAX_FREE_BLOCKS
-                    && let Ok(mut block) = block.try_into_mut()
-                {
-                    block.clear();
-                    free_blocks.push(block);
-                }
-            });
+            self.range.start = range.end;
         }
     }
 
-    /// Returns the frames of `range`, which must be within the buffer, in chunks.
+    /// Returns the encoded frames of `range`, which must be within the buffer, in blocks.
     pub fn share_range(&self, range: Range<u32>) -> Vec<Bytes> {
-        let to_byte_offset = |frame: u32| (frame - self.range.start) as usize * FRAME_SIZE;
-        let (mut offset, end) = (to_byte_offset(range.start), to_byte_offset(range.end));
-        let mut chunks = Vec::new();
-        while offset < end {
-            let block_offset = offset % BLOCK_BYTES;
-            let chunk = block_offset..BLOCK_BYTES.min(block_offset + end - offset);
-            chunks.push(match self.full_blocks.get(offset / BLOCK_BYTES) {
-                Some(block) => block.slice(chunk.clone()),
-                None => Bytes::copy_from_slice(&self.open_block[chunk.clone()]),
+        let blocks = self
+            .iter_blocks(&range)
+            .map(|(block_range, block, shared)| match shared {
+                Some(shared)
+                    if range.start <= block_range.start && block_range.end <= range.end =>
+                {
+                    shared.clone()
+                }
+                _ => slice_block(block, block_range.start, &range),
             });
-            offset += chunk.len();
-        }
-        chunks
+        blocks.collect()
     }
 
+    /// Returns the frames of `range` as an array of [`CallerFrame`].
     pub fn copy_range(&self, range: Range<u32>) -> Bytes {
-        self.share_range(range).concat().into()
+        let mut packed_frames = Vec::with_capacity(range.len() * size_of::<CallerFrame>());
+        for (block_range, block, _) in self.iter_blocks(&range) {
+            packed_frames.extend(decode_range(block, block_range.start, &range).as_bytes());
+        }
+        packed_frames.into()
     }
+
+    /// Iterates over the blocks that overlap `range`. The last item of a full block is its owner.
+    fn iter_blocks(
+        &self,
+        range: &Range<u32>,
+    ) -> impl Iterator<Item = (Range<u32>, &[u8], Option<&Bytes>)> {
+        let full_blocks = self.full_blocks.iter();
+        full_blocks
+            .map(|(range, block)| (range.clone(), &block[..], Some(block)))
+            .chain([(
+                self.open_block_start..self.range.end,
+                &self.open_block[..],
+                None,
+            )])
+            .filter(|(block_range, ..)| {
+                block_range.start < range.end && range.start < block_range.end
+            })
+    }
+}
+
+/// Iterates over the groups of `block` that overlap `range`, each with its own range.
+fn iter_overlapping_groups<'a>(
+    block: &'a [u8],
+    block_start: u32,
+    range: &Range<u32>,
+) -> impl Iterator<Item = (Range<u32>, EncodedFrames<'a>)> {
+    EncodedFrames::iter_groups(block)
+        .scan(block_start, |end, group| {
+            let start = std::mem::replace(end, *end + group.frame_count());
+            (start < range.end).then_some((start..*end, group))
+        })
+        .filter(|(group_range, _)| range.start < group_range.end)
+}
+
+fn decode_range(block: &[u8], block_start: u32, range: &Range<u32>) -> Vec<CallerFrame> {
+    let mut frames = Vec::new();
+    for (mut indexes, group) in iter_overlapping_groups(block, block_start, range) {
+        group.decode_frames(|frame| {
+            if indexes.next().is_some_and(|index| range.contains(&index)) {
+                frames.push(*frame);
+            }
+        });
+    }
+    frames
+}
+
+/// Copies the frames of `block` that are in `range`. Only a group that is cut is encoded again.
+fn slice_block(block: &[u8], block_start: u32, range: &Range<u32>) -> Bytes {
+    let mut encoded = Vec::with_capacity(block.len());
+    for (group_range, group) in iter_overlapping_groups(block, block_start, range) {
+        if range.start <= group_range.start && group_range.end <= range.end {
+            encoded.extend_from_slice(group.as_bytes());
+        } else {
+            encode_frames(
+                &decode_range(group.as_bytes(), group_range.start, range),
+                &mut encoded,
+            );
+        }
+    }
+    encoded.into()
 }
 
 #[cfg(test)]
 mod tests {
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
+    use zerocopy::FromZeros;
 
     use super::*;
 
@@ -146,20 +216,25 @@ mod tests {
             match rng.random_range(0..4) {
                 0 => {
                     buffer.truncate(frame);
-                    expected.truncate(frame as usize * FRAME_SIZE);
+                    expected.truncate(frame as usize);
                 }
                 1 => buffer.drop_blocks_before(frame),
                 _ => {
-                    let mut frames = vec![0; rng.random_range(0..70) * FRAME_SIZE];
-                    rng.fill(&mut frames[..]);
-                    buffer.extend(&frames);
-                    expected.extend(frames);
+                    let mut frames = vec![CallerFrame::new_zeroed(); rng.random_range(0..70)];
+                    rng.fill(frames.as_mut_bytes());
+                    let (mut encoded, skipped_count) = (Vec::new(), rng.random_range(0..3));
+                    encode_frames(&frames, &mut encoded);
+                    let group = EncodedFrames::parse(&mut &encoded[..]).unwrap();
+                    buffer.push_group(group, skipped_count);
+                    expected.extend(frames.into_iter().skip(skipped_count as usize));
                 }
             }
-            assert_eq!(
-                buffer.copy_range(frame..buffer.end()),
-                expected[frame as usize * FRAME_SIZE..]
-            );
+            assert_eq!(buffer.end() as usize, expected.len());
+            let end = rng.random_range(frame..=buffer.end());
+            let expected = &expected[frame as usize..end as usize];
+            assert_eq!(buffer.copy_range(frame..end), expected.as_bytes());
+            let shared = buffer.share_range(frame..end).concat();
+            assert_eq!(decode_range(&shared, 0, &(0..u32::MAX)), expected);
         }
     }
 }

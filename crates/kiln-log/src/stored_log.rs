@@ -4,12 +4,13 @@
 use bytes::Bytes;
 use kiln_archive::AudioPart;
 use kiln_protocol::CallId;
+use kiln_protocol::frame::parse_packed;
 
 use crate::frame_buffer::FrameBuffer;
 use crate::incarnation::Origin;
 use crate::run::{Payload, Run};
 use crate::wire::{CallState, ClientClaim, LogSuffix, LogVersion};
-use crate::{FRAME_SIZE, LogLength, LoggedRecord};
+use crate::{LogLength, LoggedRecord};
 
 /// A replay of up to 2 minutes is kept in memory even if it is archived.
 const MAX_REPLAY_FRAMES: u32 = 6000;
@@ -104,15 +105,7 @@ impl StoredLog {
                 self.start_term(run, start.base_term)?
             }
             _ if run.term != self.last_term => return Err(Rejection::Gap),
-            Payload::Frames(frames) => {
-                let mut index = 0;
-                frames.decode_frames(|frame| {
-                    if index >= held_count {
-                        self.frames.push_frame(frame);
-                    }
-                    index += 1;
-                });
-            }
+            Payload::Frames(group) => self.frames.push_group(group, held_count),
             Payload::Record { body, is_close } if held_count == 0 => {
                 let body = Bytes::copy_from_slice(body);
                 self.records.push(LoggedRecord {
@@ -291,9 +284,10 @@ impl StoredLog {
     /// Does nothing unless the entries before `suffix` are committed here or archived.
     fn replace_suffix(&mut self, suffix: &LogSuffix, last_term: u32) {
         let committed = self.committed_length();
-        if suffix.first_record > committed.record_count
-            || !suffix.frames.len().is_multiple_of(FRAME_SIZE)
-        {
+        let Ok(frames) = parse_packed(&suffix.frames) else {
+            return;
+        };
+        if suffix.first_record > committed.record_count {
             return;
         }
         if (self.frames.start()..=committed.frame_count).contains(&suffix.first_frame) {
@@ -303,7 +297,7 @@ impl StoredLog {
         } else {
             return;
         }
-        self.frames.extend(&suffix.frames);
+        self.frames.extend(frames);
         self.records.truncate(suffix.first_record as usize);
         // Copied, so that a record does not keep the whole message allocated.
         self.records

@@ -71,6 +71,7 @@ fn encode_full_header(frame: &CallerFrame, output: &mut Vec<u8>) {
 /// One group of encoded frames.
 #[derive(Clone, Copy)]
 pub struct EncodedFrames<'a> {
+    bytes: &'a [u8],
     headers: &'a [u8],
     audio: &'a [Audio],
 }
@@ -79,11 +80,28 @@ impl<'a> EncodedFrames<'a> {
     /// Parses the first group of `bytes` and advances `bytes` past it. `None` if it is truncated.
     #[inline]
     pub fn parse(bytes: &mut &'a [u8]) -> Option<Self> {
+        let start = Some(*bytes).filter(|bytes| !bytes.is_empty())?;
         let frame_count = decode_varint(bytes).ok()? as usize;
         let header_byte_count = decode_varint(bytes).ok()? as usize;
         let headers = bytes.split_off(..header_byte_count)?;
         let (audio, _) = (bytes.split_off(..frame_count.checked_mul(FRAME_BYTES)?)?).as_chunks();
-        Some(Self { headers, audio })
+        let bytes = &start[..start.len() - bytes.len()];
+        Some(Self {
+            bytes,
+            headers,
+            audio,
+        })
+    }
+
+    /// Iterates over consecutive groups.
+    pub fn iter_groups(mut bytes: &'a [u8]) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || Self::parse(&mut bytes))
+    }
+
+    /// The encoded group.
+    #[inline]
+    pub fn as_bytes(&self) -> &'a [u8] {
+        self.bytes
     }
 
     /// The number of frames.

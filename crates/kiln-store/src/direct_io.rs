@@ -1,6 +1,6 @@
 //! Direct I/O on files.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::ops::Range;
@@ -15,6 +15,8 @@ pub(crate) const CHUNK_BYTES: usize = 1 << 20;
 
 thread_local! {
     static CHUNK: RefCell<AlignedBuffer> = RefCell::new(AlignedBuffer::with_huge_pages(HUGE_PAGE_BYTES));
+    /// The buffer of the thread's last [`BulkReader`].
+    static READ_CHUNK: Cell<Option<AlignedBuffer>> = const { Cell::new(None) };
 }
 
 /// Sets `O_DIRECT`. The file stays buffered where that is not supported.
@@ -88,7 +90,7 @@ impl Write for BulkWriter<'_> {
 /// Reads a file sequentially, without the page cache.
 pub struct BulkReader {
     file: File,
-    chunk: AlignedBuffer,
+    chunk: Option<AlignedBuffer>,
     unread: Range<usize>,
 }
 
@@ -96,8 +98,7 @@ impl BulkReader {
     /// Takes a file whose position is 0.
     pub fn new(file: File) -> io::Result<Self> {
         enable_direct_io(&file)?;
-        let mut chunk = AlignedBuffer::with_huge_pages(HUGE_PAGE_BYTES);
-        chunk.resize(CHUNK_BYTES);
+        let chunk = READ_CHUNK.take();
         Ok(Self {
             file,
             chunk,
@@ -106,12 +107,21 @@ impl BulkReader {
     }
 }
 
+impl Drop for BulkReader {
+    fn drop(&mut self) {
+        READ_CHUNK.set(self.chunk.take());
+    }
+}
+
 impl Read for BulkReader {
     fn read(&mut self, output: &mut [u8]) -> io::Result<usize> {
+        let chunk =
+            (self.chunk).get_or_insert_with(|| AlignedBuffer::with_huge_pages(HUGE_PAGE_BYTES));
         if self.unread.is_empty() {
-            self.unread = 0..self.file.read(&mut self.chunk)?;
+            chunk.resize(CHUNK_BYTES);
+            self.unread = 0..self.file.read(chunk)?;
         }
-        let byte_count = (&self.chunk[self.unread.clone()]).read(output)?;
+        let byte_count = (&chunk[self.unread.clone()]).read(output)?;
         self.unread.start += byte_count;
         Ok(byte_count)
     }

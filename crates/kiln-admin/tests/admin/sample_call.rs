@@ -8,7 +8,7 @@ use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::*;
 use kiln_protocol::{CallId, Epoch, Message};
-use zerocopy::{FromZeros, IntoBytes};
+use zerocopy::FromZeros;
 
 pub const FRAME_COUNT: u32 = 400;
 pub const APPROVAL: &str = "yes <b>pay</b> <img/src=x/onerror=alert(1)>";
@@ -56,13 +56,10 @@ impl SampleCall {
                 ..CallerFrame::new_zeroed()
             };
             frame.audio[..self.caller.len()].copy_from_slice(self.caller.as_bytes());
-            frame.as_bytes().to_vec().into()
+            frame
         };
-        PackPart {
-            call_id: self.id,
-            first_frame: 0,
-            frames: (0..FRAME_COUNT).map(build_frame).collect(),
-        }
+        let frames: Vec<_> = (0..FRAME_COUNT).map(build_frame).collect();
+        PackPart::from_frames(self.id, 0, &frames)
     }
 
     /// The manifest, without audio parts.

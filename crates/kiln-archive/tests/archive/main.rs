@@ -10,7 +10,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use kiln_archive::{LoggedRecord, Manifest, PackPart, S3Settings, Secret, Settings};
 use kiln_protocol::CallId;
-use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::frame::{CallerFrame, parse_packed};
 use tempfile::TempDir;
 
 fn create_directory_settings() -> (TempDir, Settings) {
@@ -55,13 +55,8 @@ fn make_frames(call_id: CallId, frames: Range<u32>) -> Bytes {
 }
 
 fn make_part(call_id: CallId, frames: Range<u32>) -> PackPart {
-    PackPart {
-        call_id,
-        first_frame: frames.start,
-        frames: frames
-            .map(|index| make_frames(call_id, index..index + 1))
-            .collect(),
-    }
+    let packed_frames = make_frames(call_id, frames.clone());
+    PackPart::from_frames(call_id, frames.start, parse_packed(&packed_frames).unwrap())
 }
 
 fn make_manifest(call_id: CallId, body: &str) -> Manifest {

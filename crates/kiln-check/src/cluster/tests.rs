@@ -27,11 +27,9 @@ fn build_settings(
 
 /// Writes one pack with a part for each of the calls 0 and 1, and returns their manifests.
 fn write_pack(archive: &Archive) -> Vec<Manifest> {
-    let parts = [0, 1].map(|index| PackPart {
-        call_id: build_call_id(index),
-        first_frame: 0,
-        frames: vec![vec![0; PART_FRAME_COUNT as usize * size_of::<CallerFrame>()].into()],
-    });
+    let bytes = vec![0; PART_FRAME_COUNT as usize * size_of::<CallerFrame>()];
+    let frames = kiln_protocol::frame::parse_packed(&bytes).unwrap();
+    let parts = [0, 1].map(|index| PackPart::from_frames(build_call_id(index), 0, frames));
     let build_manifest = |(index, part): (u32, AudioPart)| Manifest {
         call_id: build_call_id(index),
         frame_count: PART_FRAME_COUNT,

@@ -12,7 +12,7 @@ use crate::wire::{AppendReply, BatchHeader, Body, CallState};
 use crate::{LoggedRecord, ProtocolError};
 
 /// The precision with which a replica knows the segment of a frame.
-const FRAMES_PER_MARK: u32 = 32;
+const FRAMES_PER_MARK: u32 = 16;
 const PREFETCH_RUN_COUNT: usize = 32;
 
 impl Replica {
@@ -106,7 +106,7 @@ impl Replica {
         }
         for (run, call) in calls.into_iter().flatten() {
             match run.payload {
-                Payload::Frames(frames) => call.log.frames.prefetch_end(frames.frame_count()),
+                Payload::Frames(frames) => call.log.frames.prefetch_end(&frames),
                 _ => prefetch_bytes(
                     call.log.records.as_ptr_range().end,
                     size_of::<LoggedRecord>(),

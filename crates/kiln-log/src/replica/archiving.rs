@@ -20,15 +20,19 @@ const MAX_PACK_BYTES: usize = 16 << 20;
 const MAX_PACKS_IN_FLIGHT: usize = 4;
 /// The archive is slow if due calls have been waiting for this long, other than in an outage.
 const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(1500);
+/// It is also slow if it takes this long to store a pack.
+const MAX_PACK_LATENCY: Duration = Duration::from_secs(3);
 /// How long the archive counts as slow after its backlog has ended.
 const SLOW_HOLD: Duration = Duration::from_secs(2);
-/// Multiplies the wait for a replica of a lower rank while the group is busy. That replica is then
-/// probably behind, and a duplicate upload would only add load.
-const BUSY_RANK_FACTOR: u32 = 16;
+/// How many part intervals a call is left to each replica of a lower rank.
+const RANK_INTERVALS: u32 = 2;
+/// The same while the group is busy. That replica is then probably behind, and a duplicate upload
+/// would only add load.
+const BUSY_RANK_INTERVALS: u32 = 40;
 /// After a slow sync, parts wait for this long, because the archive may share the journal's disk.
 const DEFERRAL_DURATION: Duration = Duration::from_millis(500);
 /// The longest deferral of a part, in part intervals.
-const MAX_DEFERRED_INTERVALS: u32 = 12;
+const MAX_DEFERRED_INTERVALS: u32 = 30;
 const MAX_MANIFESTS_IN_FLIGHT: usize = 1024;
 /// Reads and tombstone lookups are refused while this many requests are in flight.
 const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
@@ -36,7 +40,8 @@ const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
 const CLOSED_CALL_DELAY: Duration = Duration::from_secs(5);
 
 pub(super) enum ArchiveJob {
-    Pack(Vec<CallId>),
+    /// The calls, and when the request was made.
+    Pack(Vec<CallId>, Timestamp),
     Manifest(CallId),
     Tombstone(CallId),
     Read(ConnectionId, Box<ReadReply>),
@@ -77,9 +82,9 @@ impl ArchiveQueue {
         self.next_request_id
     }
 
-    fn submit_pack(&mut self, parts: Vec<PackPart>) {
+    fn submit_pack(&mut self, parts: Vec<PackPart>, now: Timestamp) {
         let call_ids = parts.iter().map(|part| part.call_id).collect();
-        self.submit_request(Request::PutPack { parts }, ArchiveJob::Pack(call_ids));
+        self.submit_request(Request::PutPack { parts }, ArchiveJob::Pack(call_ids, now));
     }
 
     fn count_jobs(&self, predicate: impl Fn(&ArchiveJob) -> bool) -> usize {
@@ -105,10 +110,13 @@ impl Replica {
         };
         self.statistics.archive_errors += u64::from(response.is_none());
         match (job, response) {
-            (ArchiveJob::Pack(call_ids), response) => {
+            (ArchiveJob::Pack(call_ids, submitted_at), response) => {
                 self.clear_archiving_flags(&call_ids);
                 if let Some(Response::PackStored(parts)) = response {
                     self.archive.check_backlog(now);
+                    if now >= submitted_at + MAX_PACK_LATENCY {
+                        self.archive.slow_until = now + SLOW_HOLD;
+                    }
                     let frame_counts = parts.iter().map(|part| u64::from(part.frame_count));
                     self.statistics.archived_frames += frame_counts.sum::<u64>();
                     let stored = StoredParts { call_ids, parts };
@@ -142,10 +150,10 @@ impl Replica {
         let part_interval = Duration::from_millis(self.settings.part_interval_ms);
         let ranks: [u32; REPLICA_COUNT] =
             std::array::from_fn(|first_slot| self.compute_rank(first_slot, now));
-        let rank_factor = if self.is_group_busy(now) {
-            BUSY_RANK_FACTOR
+        let rank_intervals = if self.is_group_busy(now) {
+            BUSY_RANK_INTERVALS
         } else {
-            1
+            RANK_INTERVALS
         };
         let mut manifest_count = self
             .archive
@@ -166,7 +174,7 @@ impl Replica {
         for (&call_id, call) in self.calls.iter_mut().filter(|(_, call)| !call.is_archiving) {
             let log = &call.log;
             let rank = ranks[call_id.to_u128() as u32 as usize % REPLICA_COUNT];
-            let part_delay = part_interval * (1 + rank * rank_factor);
+            let part_delay = part_interval * (1 + rank * rank_intervals);
             let is_closing = log.is_close_committed()
                 && now >= call.activity.requested_at + CLOSED_CALL_DELAY * rank;
             let is_due = is_closing || now >= call.archived_at + part_delay;
@@ -204,7 +212,7 @@ impl Replica {
                 }
             }
         }
-        self.submit_packs(&mut due_calls, max_pack_count);
+        self.submit_packs(&mut due_calls, max_pack_count, now);
         self.archive.backlog_since = (has_backlog || !due_calls.is_empty())
             .then(|| self.archive.backlog_since.unwrap_or(now));
         if has_slow_sync_within(DEFERRAL_DURATION) || self.archive.is_slow(now) {
@@ -213,11 +221,16 @@ impl Replica {
     }
 
     /// The calls with the most frames go first, because they keep the oldest segments in use.
-    fn submit_packs(&mut self, due_calls: &mut Vec<(CallId, Range<u32>)>, max_pack_count: usize) {
+    fn submit_packs(
+        &mut self,
+        due_calls: &mut Vec<(CallId, Range<u32>)>,
+        max_pack_count: usize,
+        now: Timestamp,
+    ) {
         due_calls.sort_by_key(|(_, frames)| frames.len());
         let pack_count = self
             .archive
-            .count_jobs(|job| matches!(job, ArchiveJob::Pack(_)));
+            .count_jobs(|job| matches!(job, ArchiveJob::Pack(..)));
         for _ in pack_count..max_pack_count {
             let mut parts = Vec::new();
             let mut pack_bytes = 0;
@@ -230,11 +243,12 @@ impl Replica {
                 parts.push(PackPart {
                     call_id,
                     first_frame: frames.start,
-                    frames: call.log.frames.share_range(frames),
+                    frame_count: frames.len() as u32,
+                    blocks: call.log.frames.share_range(frames),
                 });
             }
             if !parts.is_empty() {
-                self.archive.submit_pack(parts);
+                self.archive.submit_pack(parts, now);
             }
         }
     }
