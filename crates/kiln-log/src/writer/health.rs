@@ -8,13 +8,13 @@ use kiln_protocol::Timestamp;
 const STRAINED: Threshold = Threshold {
     latency: Duration::from_millis(40),
     window: Duration::from_millis(250),
+    hold: Duration::from_millis(250),
 };
 const SLOW: Threshold = Threshold {
     latency: Duration::from_millis(100),
     window: Duration::from_millis(500),
+    hold: Duration::from_secs(2),
 };
-/// How long a threshold counts as exceeded after the last reply that exceeded it.
-const THRESHOLD_HOLD: Duration = Duration::from_secs(2);
 /// How long a replica counts as lagging after it rejected a large share of a batch.
 const LAG_HOLD: Duration = Duration::from_millis(250);
 
@@ -23,6 +23,8 @@ const LAG_HOLD: Duration = Duration::from_millis(250);
 struct Threshold {
     latency: Duration,
     window: Duration,
+    /// How long it counts as exceeded after the last reply that exceeded it.
+    hold: Duration,
 }
 
 #[derive(Default)]
@@ -42,7 +44,7 @@ impl ThresholdState {
         }
         self.late_duration = threshold.window.min(self.late_duration + elapsed);
         if self.late_duration == threshold.window {
-            self.exceeded_until = now + THRESHOLD_HOLD;
+            self.exceeded_until = now + threshold.hold;
         }
     }
 }
