@@ -2,16 +2,16 @@
 
 use std::sync::{Arc, Mutex};
 
-use kiln_archive::{Archive, AudioPart, Error};
+use kiln_archive::{Archive, AudioPart, Error, ObjectId};
 use kiln_log::CallLog;
 use kiln_protocol::CallId;
-use kiln_protocol::frame::parse_packed;
+use kiln_protocol::frame::{CallerFrame, parse_packed};
 use rustc_hash::FxHashMap;
 
 use super::lock_mutex;
 use crate::LoggedFrames;
 
-type DigestedParts = Vec<(AudioPart, Arc<LoggedFrames>)>;
+type DigestedParts = FxHashMap<AudioPart, Arc<LoggedFrames>>;
 
 /// The digests of the archived parts of each registered call.
 #[derive(Default)]
@@ -39,21 +39,27 @@ impl DigestCache {
         call_id: CallId,
         part: AudioPart,
     ) -> Result<(), Error> {
-        let is_needed = lock_mutex(&self.0)
-            .get(&call_id)
-            .is_some_and(|parts| parts.iter().all(|(cached, _)| *cached != part));
-        if !is_needed {
+        if !self.needs_part(call_id, &part) {
             return Ok(());
         }
-        let mut frames = LoggedFrames::default();
         match archive.read_frames(&[part], part.first_frame..part.end_frame()) {
-            Err(error) if is_data_loss(&error) => return Ok(()),
-            result => append_packed(&mut frames, &result?),
-        }
-        if let Some(parts) = lock_mutex(&self.0).get_mut(&call_id) {
-            parts.push((part, Arc::new(frames)));
+            Err(error) if is_data_loss(&error) => {}
+            result => self.insert_part(call_id, part, parse_frames(&result?)),
         }
         Ok(())
+    }
+
+    /// Like [`Self::digest_part`] for every part of a pack, with one sequential read.
+    pub(super) fn digest_pack(&self, archive: &Archive, pack_id: ObjectId) -> Result<(), Error> {
+        let result = archive.scan_pack(pack_id, |call_id, part, frames| {
+            if self.needs_part(call_id, &part) {
+                self.insert_part(call_id, part, frames);
+            }
+        });
+        match result {
+            Err(error) if is_data_loss(&error) => Ok(()),
+            result => result,
+        }
     }
 
     /// Returns the frames of `log` up to the first missing or corrupt one, and that frame's error.
@@ -86,19 +92,28 @@ impl DigestCache {
                     return Ok((frames, Some(Error::MissingFrame(start))));
                 }
                 Err(error) if is_data_loss(&error) => return Ok((frames, Some(error))),
-                result => append_packed(&mut frames, &result?),
+                result => frames.append_frames(parse_frames(&result?)),
             }
         }
         Ok((frames, None))
     }
 
+    fn needs_part(&self, call_id: CallId, part: &AudioPart) -> bool {
+        lock_mutex(&self.0)
+            .get(&call_id)
+            .is_some_and(|parts| !parts.contains_key(part))
+    }
+
+    fn insert_part(&self, call_id: CallId, part: AudioPart, frames: &[CallerFrame]) {
+        let mut digests = LoggedFrames::default();
+        digests.append_frames(frames);
+        if let Some(parts) = lock_mutex(&self.0).get_mut(&call_id) {
+            parts.insert(part, Arc::new(digests));
+        }
+    }
+
     fn find_part(&self, call_id: CallId, part: &AudioPart) -> Option<Arc<LoggedFrames>> {
-        let calls = lock_mutex(&self.0);
-        let (_, digests) = calls
-            .get(&call_id)?
-            .iter()
-            .find(|(cached, _)| cached == part)?;
-        Some(Arc::clone(digests))
+        lock_mutex(&self.0).get(&call_id)?.get(part).cloned()
     }
 }
 
@@ -110,6 +125,6 @@ pub(super) fn is_data_loss(error: &Error) -> bool {
     )
 }
 
-fn append_packed(frames: &mut LoggedFrames, bytes: &[u8]) {
-    frames.append_frames(parse_packed(bytes).expect("readers return whole frames"));
+fn parse_frames(bytes: &[u8]) -> &[CallerFrame] {
+    parse_packed(bytes).expect("readers return whole frames")
 }

@@ -143,6 +143,16 @@ impl PartReader {
         let Some(catalog) = scan.exchange.read_catalog(self.catalog_count)? else {
             return Ok(false);
         };
+        if scan.settings.shard_count == 1 {
+            // This leaves only the parts from a corrupt one onward to be read separately.
+            catalog
+                .entries
+                .par_chunk_by(|left, right| left.part.pack_id == right.part.pack_id)
+                .try_for_each(|entries| {
+                    scan.digests
+                        .digest_pack(&scan.archive, entries[0].part.pack_id)
+                })?;
+        }
         // One failed read does not cancel the others, so that a retry has little left to do.
         catalog
             .entries
@@ -206,7 +216,7 @@ impl PackDeleter {
                 catalog
                     .pack_ids
                     .par_iter()
-                    .try_for_each(|&pack_id| scan.archive.delete_pack(pack_id))?;
+                    .try_for_each(|&pack_id| scan.archive.recycle_pack(pack_id))?;
             }
             scan.exchange.delete_catalog(catalog.index)?;
             lock_mutex(&scan.published_catalogs).pop_front();

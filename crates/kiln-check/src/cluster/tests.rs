@@ -235,3 +235,40 @@ fn first_shard_waits_for_the_others_until_the_timeout() {
     assert!(second.release_audio(SETTLE_TIMEOUT));
     assert!(first.release_audio(SETTLE_TIMEOUT));
 }
+
+#[test]
+fn corrupt_part_is_reported_after_its_pack_is_deleted() {
+    let store = DirectoryArchive::new();
+    let manifests = write_pack(&store.archive);
+    let part = manifests[0].parts[0];
+    let pack_name = part.pack_id.to_string();
+    let path = store
+        .directory
+        .path()
+        .join(format!("packs/{}/{pack_name}", &pack_name[..7]));
+    let mut content = std::fs::read(&path).unwrap();
+    content[part.offset as usize] ^= 1;
+    std::fs::write(&path, content).unwrap();
+
+    let scan = Scan::new(
+        store.archive.clone(),
+        build_settings(0, 1, Some(Duration::ZERO)),
+    );
+    manifests
+        .iter()
+        .for_each(|manifest| scan.digests.register_call(manifest.call_id));
+    Cataloger::default().publish_catalog(&scan).unwrap();
+    PartReader::default().read_catalog(&scan).unwrap();
+    PackDeleter::new(&scan).delete_read_packs(&scan).unwrap();
+    assert_eq!(count_packs(&store.archive), 0);
+    for (manifest, expected) in manifests
+        .into_iter()
+        .zip([(0, true), (PART_FRAME_COUNT, false)])
+    {
+        let (frames, data_loss) = scan
+            .digests
+            .collect_frames(&manifest.into(), &store.archive)
+            .unwrap();
+        assert_eq!((frames.len(), data_loss.is_some()), expected);
+    }
+}
