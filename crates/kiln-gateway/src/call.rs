@@ -29,9 +29,6 @@ const RTP_IDLE_TIMEOUT: Duration = Duration::from_millis(60);
 
 /// For this long after it was cut off, a gateway may not know that its SIP calls were adopted.
 const UNCERTAIN_OWNERSHIP_PERIOD: Duration = Duration::from_secs(60);
-/// The apology then plays only this soon after a packet. It is less than the silence that the
-/// apology waits for, so the end of a stream that has moved does not start it.
-const MAX_PACKET_AGE: Duration = Duration::from_secs(4);
 /// With no packet for this long, the call is released without a request to the carrier.
 const MOVED_CALL_TIMEOUT: Duration = Duration::from_secs(40);
 
@@ -388,16 +385,20 @@ impl Call {
         let Phase::Apologizing(apology) = &mut self.phase else {
             return;
         };
+        let was_cut_off = context
+            .last_cut_off_at
+            .is_some_and(|time| now - time < UNCERTAIN_OWNERSHIP_PERIOD);
         if let Media::Rtp(session) = &self.media
-            && let packet_age = now - session.last_received_at
-            && packet_age > MAX_PACKET_AGE
-            && context
-                .last_cut_off_at
-                .is_some_and(|time| now - time < UNCERTAIN_OWNERSHIP_PERIOD)
+            && apology.may_have_moved(
+                now,
+                session.last_received_at,
+                session.expects_continuous_packets(),
+                was_cut_off,
+            )
         {
             // The prompt and the BYE would disturb a call that another gateway now serves.
             apology.due_at = now + FRAME_DURATION;
-            if packet_age >= MOVED_CALL_TIMEOUT {
+            if now - session.last_received_at >= MOVED_CALL_TIMEOUT {
                 self.release_carrier(LegOutcome::Moved);
             }
             return;

@@ -7,12 +7,16 @@ use kiln_protocol::{FRAME_DURATION, Timestamp};
 /// The gateway cannot tell where a sentence ends, so the prompt waits for a long silence.
 const MIN_SILENCE: Duration = Duration::from_millis(4100);
 const MAX_DELAY: Duration = Duration::from_secs(30);
+/// The longest packet time, with a margin.
+const MAX_CONTINUOUS_PACKET_AGE: Duration = Duration::from_millis(250);
+/// Less than `MIN_SILENCE`, so that a stream which moves during speech does not start the prompt.
+const MAX_SUPPRESSED_PACKET_AGE: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Apology {
     pub due_at: Timestamp,
     next_index: usize,
-    deadline: Timestamp,
+    started_at: Timestamp,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -26,8 +30,22 @@ impl Apology {
         Self {
             due_at: now,
             next_index: 0,
-            deadline: now + MAX_DELAY,
+            started_at: now,
         }
+    }
+
+    /// Returns whether the lack of RTP and RTCP may mean that another gateway has the call.
+    pub fn may_have_moved(
+        &self,
+        now: Timestamp,
+        last_packet_at: Timestamp,
+        is_source_continuous: bool,
+        was_cut_off: bool,
+    ) -> bool {
+        let packet_age = now - last_packet_at;
+        last_packet_at < self.started_at
+            || (is_source_continuous && packet_age > MAX_CONTINUOUS_PACKET_AGE)
+            || (was_cut_off && packet_age > MAX_SUPPRESSED_PACKET_AGE)
     }
 
     /// Returns the step that is due in a prompt of `frame_count` frames. Speech pauses the prompt,
@@ -40,7 +58,7 @@ impl Apology {
     ) -> Option<Step> {
         if self.next_index < frame_count {
             let silent_at = last_speech_at + MIN_SILENCE;
-            if silent_at > self.deadline {
+            if silent_at > self.started_at + MAX_DELAY {
                 (self.next_index, self.due_at) = (frame_count, now);
             } else {
                 self.due_at = self.due_at.max(silent_at);
@@ -98,6 +116,23 @@ mod tests {
     fn speech_pauses_the_prompt_and_a_pause_inside_a_number_does_not_resume_it() {
         let times_ms = list_step_times_ms(|time_ms| matches!(time_ms, 30..=1000 | 5000..=6000));
         assert_eq!(times_ms, [0, 20, 10_100, 10_120]);
+    }
+
+    #[test]
+    fn prompt_needs_a_packet_that_follows_its_start_and_is_recent() {
+        let apology = Apology::new(Timestamp::from_millis(1000));
+        for (packet_ms, now_ms, is_continuous, was_cut_off, expected) in [
+            (999, 1000, false, false, true),
+            (1000, 9000, false, false, false),
+            (1000, 4000, false, true, false),
+            (1000, 5100, false, true, true),
+            (1000, 1200, true, false, false),
+            (1000, 1300, true, false, true),
+        ] {
+            let [now, last_packet_at] = [now_ms, packet_ms].map(Timestamp::from_millis);
+            let actual = apology.may_have_moved(now, last_packet_at, is_continuous, was_cut_off);
+            assert_eq!(actual, expected, "now_ms {now_ms}");
+        }
     }
 
     #[test]

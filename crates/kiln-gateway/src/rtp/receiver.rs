@@ -38,6 +38,10 @@ pub(super) struct RtpReceiver {
 }
 
 impl RtpReceiver {
+    pub fn is_source_continuous(&self) -> bool {
+        self.depacketizer.is_source_continuous
+    }
+
     /// `is_established` starts the silence timer, which otherwise starts at the first packet.
     pub fn configure(
         &mut self,

@@ -95,6 +95,11 @@ impl RtpSession {
         (self.port, self.parameters, self.last_received_at) = (port, parameters, now);
     }
 
+    /// Returns whether the carrier is expected to send packets during silence too.
+    pub fn expects_continuous_packets(&self) -> bool {
+        self.receiver.is_source_continuous() && !self.is_on_hold()
+    }
+
     pub fn is_on_hold(&self) -> bool {
         self.parameters
             .remote

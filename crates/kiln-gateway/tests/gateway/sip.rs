@@ -29,6 +29,13 @@ fn start_call(cluster: &Cluster, gateway: &Gateway) -> (Carrier, String) {
     (carrier, answer)
 }
 
+/// Sends the silent packet that shows the failed call to be still on `gateway`.
+fn receive_apology(gateway: &Gateway, carrier: &Carrier, answer: &str) {
+    wait_until(|| gateway.node.get_status().counters["carrier_calls_failed"] == 1);
+    carrier.send_audio(parse_media_address(answer), 2, 0xFF);
+    assert_eq!(carrier.receive_rtp().0[12..], [APOLOGY_SAMPLE; 160]);
+}
+
 fn create_srtp_context(description: &str) -> Context {
     let key = STANDARD
         .decode_to_vec(find_line(
@@ -352,11 +359,11 @@ fn lost_call_gets_the_apology_a_transfer_attempt_and_a_bye_with_a_reason() {
     let mut cluster = Cluster::start();
     cluster.settings.sip.transfer_to = Some("sip:desk@localhost".to_owned());
     let gateway = cluster.start_gateway();
-    let (mut carrier, _) = start_call(&cluster, &gateway);
+    let (mut carrier, answer) = start_call(&cluster, &gateway);
     cluster
         .lock_controller()
         .send_control(Kind::Released(Released { is_closed: true }));
-    assert_eq!(carrier.receive_rtp().0[12..], [APOLOGY_SAMPLE; 160]);
+    receive_apology(&gateway, &carrier, &answer);
     carrier.answer_request("REFER", "403 Forbidden", "");
     assert_eq!(
         find_line(&carrier.answer_request("BYE", "200 OK", ""), "Reason: "),
@@ -396,7 +403,7 @@ fn frames_of_a_stalled_call_are_logged_after_the_gateway_has_hung_up() {
     cluster.lock_controller().is_log_stalled = true;
     wait_until(|| gateway.node.get_status().counters["failovers"] == 1);
     carrier.send_audio(parse_media_address(&answer), 1, 2);
-    assert_eq!(carrier.receive_rtp().0[12..], [APOLOGY_SAMPLE; 160]);
+    receive_apology(&gateway, &carrier, &answer);
     carrier.answer_request("BYE", "200 OK", "");
     cluster.lock_controller().is_log_stalled = false;
     cluster.wait_for_controller(|state| state.close_reason == Some(CloseReason::PlatformFailure));
@@ -417,7 +424,6 @@ fn gateway_that_is_cut_off_apologizes_only_if_the_carrier_still_sends_to_it() {
     let frame_count = get_counter("carrier_frames");
     wait_until(|| get_counter("carrier_frames") > frame_count + 50);
 
-    carrier.send_audio(parse_media_address(&answer), 1, 0xFF);
-    assert_eq!(carrier.receive_rtp().0[12..], [APOLOGY_SAMPLE; 160]);
+    receive_apology(&gateways[1], &carrier, &answer);
     carrier.answer_request("BYE", "200 OK", "");
 }
