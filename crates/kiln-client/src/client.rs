@@ -52,6 +52,8 @@ pub struct Client<Id> {
     metrics: ClientMetrics,
     rng: SmallRng,
     last_scan_at: Timestamp,
+    /// The time of the last message from a controller that has a log quorum.
+    quorum_reported_at: Option<Timestamp>,
     delay_estimator: DelayEstimator,
     /// How many more calls may move for late audio before the next scan.
     move_allowance: usize,
@@ -80,6 +82,7 @@ impl<Id: Copy + Eq> Client<Id> {
             rng: SmallRng::seed_from_u64(seed),
             last_scan_at: Timestamp::ZERO,
             delay_estimator: DelayEstimator::default(),
+            quorum_reported_at: None,
             move_allowance: 0,
             trial_allowance: 0,
             last_trial_at: Timestamp::ZERO,
@@ -320,6 +323,12 @@ impl<Id: Copy + Eq> Client<Id> {
             .iter()
             .filter(|(_, connection)| !connection.is_silent(now))
             .count()
+    }
+
+    /// Returns whether a controller with a log quorum has been heard within `duration`.
+    pub fn has_working_controller(&self, now: Timestamp, duration: std::time::Duration) -> bool {
+        self.quorum_reported_at
+            .is_some_and(|time| now - time < duration)
     }
 
     /// Returns whether a live controller reports room for a new call.

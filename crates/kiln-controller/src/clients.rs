@@ -193,14 +193,8 @@ impl ClientConnection {
         };
     }
 
-    pub fn flush_batch(
-        &mut self,
-        free_call_count: u32,
-        is_draining: bool,
-        is_overloaded: bool,
-        now: Timestamp,
-        outputs: &mut OutputQueue,
-    ) {
+    /// `status` has the fields that are the same for all clients.
+    pub fn flush_batch(&mut self, status: &Downlink, now: Timestamp, outputs: &mut OutputQueue) {
         let downlink = Downlink {
             controls: std::mem::take(&mut self.controls),
             acks: self.acks.split().freeze(),
@@ -208,10 +202,7 @@ impl ClientConnection {
             adoptions: std::mem::take(&mut self.adoptions),
             leg_queries: std::mem::take(&mut self.leg_queries),
             live_gateways: self.live_gateways.take(),
-            free_call_count: Some(free_call_count),
-            is_draining: is_draining.then_some(true),
-            is_overloaded: is_overloaded.then_some(true),
-            ..Default::default()
+            ..status.clone()
         };
         outputs.push_message(self.connection, Lane::Bulk, &downlink);
         (self.flushed_at, self.flush_at) = (now, now + HEARTBEAT_INTERVAL);

@@ -55,6 +55,9 @@ impl<Id: Copy + Eq> Client<Id> {
         connection.free_call_count = downlink.free_call_count.unwrap_or(u32::MAX);
         connection.is_draining = downlink.is_draining();
         connection.is_overloaded = downlink.is_overloaded();
+        if !downlink.lacks_quorum() {
+            self.quorum_reported_at = Some(now);
+        }
 
         // Controls that end a call or a stream follow the batch's acknowledgements and audio.
         let is_ending = |control: &&ControllerControl| {

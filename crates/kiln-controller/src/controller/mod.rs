@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kiln_call::{Call, Context, RequestId};
 use kiln_log::{Writer, WriterEvent};
+use kiln_protocol::ingest::Downlink;
 use kiln_protocol::node::{Hello, Member, Role, Service};
 use kiln_protocol::{ConnectionId, Lane, Timestamp};
 use rand::rngs::StdRng;
@@ -346,20 +347,20 @@ impl Controller {
 
     /// Agent audio goes first, because it has the tightest deadline.
     fn flush_batches(&mut self, now: Timestamp) {
-        let free_call_count = self.count_free_slots(now).unwrap_or(0);
-        let is_overloaded = self.writer.is_slow(now) || self.admission.is_starved();
+        let status = Downlink {
+            free_call_count: Some(self.count_free_slots(now).unwrap_or(0)),
+            is_draining: self.drain.is_some().then_some(true),
+            is_overloaded: (self.writer.is_slow(now) || self.admission.is_starved())
+                .then_some(true),
+            lacks_quorum: (!self.writer.has_quorum(now)).then_some(true),
+            ..Default::default()
+        };
         for (_, client) in self
             .clients
             .iter_mut()
             .filter(|(_, client)| client.flush_at <= now)
         {
-            client.flush_batch(
-                free_call_count,
-                self.drain.is_some(),
-                is_overloaded,
-                now,
-                &mut self.outputs,
-            );
+            client.flush_batch(&status, now, &mut self.outputs);
         }
         while let Some((connection, payload)) = self.writer.poll_transmit() {
             self.outputs.push(Output::Send {

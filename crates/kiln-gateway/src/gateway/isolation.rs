@@ -1,4 +1,5 @@
 //! Decides whether a gateway that hears no controller is cut off, or the whole cluster is down.
+//! A controller without a log quorum does not count, because it may be cut off with the gateway.
 //!
 //! A gateway that is cut off closes its Twilio streams, so that the redirects reach other
 //! gateways. In a general outage it keeps its calls and their frames. Controllers move SIP calls.
@@ -14,6 +15,7 @@ use kiln_protocol::{Message, Timestamp};
 
 use super::Gateway;
 
+const CONTROLLER_TIMEOUT: Duration = Duration::from_millis(160);
 const PROBE_INTERVAL: Duration = Duration::from_millis(750);
 /// A longer interval between checks means a pause, in which controllers may have moved calls.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(400);
@@ -59,7 +61,11 @@ impl Gateway {
         {
             self.context.last_cut_off_at = Some(now);
         }
-        let has_controller = self.context.driver.client.count_live_controllers(now) > 0;
+        let has_controller = self
+            .context
+            .driver
+            .client
+            .has_working_controller(now, CONTROLLER_TIMEOUT);
         // A gateway that can receive but not send still hears heartbeats.
         let is_suspect = !has_controller
             || self
@@ -76,6 +82,12 @@ impl Gateway {
         {
             return;
         }
+        // A slow log makes the reports alternate, so the lack must have lasted the whole probe.
+        let has_controller = self
+            .context
+            .driver
+            .client
+            .has_working_controller(now, PROBE_INTERVAL + CONTROLLER_TIMEOUT);
         let probe = &mut self.isolation;
         probe.next_probe_at = None;
         let is_cut_off =
@@ -140,7 +152,11 @@ impl Gateway {
                 );
             }
             Ok(Some(Kind::Probe(_))) => {
-                let has_controller = self.context.driver.client.count_live_controllers(now) > 0;
+                let has_controller = self
+                    .context
+                    .driver
+                    .client
+                    .has_working_controller(now, CONTROLLER_TIMEOUT);
                 self.node.send(
                     connection,
                     Lane::Bulk,

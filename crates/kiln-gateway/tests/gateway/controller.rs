@@ -26,7 +26,9 @@ pub struct ControllerState {
     pub close_reason: Option<CloseReason>,
     pub transfer_failure_count: usize,
     pub carrier_state: Bytes,
-    pub leg_query_count: u64,
+    /// The gateway to which the controller reports that it has no quorum.
+    pub gateway_without_quorum: String,
+    leg_query_count: u64,
     /// The gateway that must agree to a new leg.
     leg_holder: Option<ConnectionId>,
     pending_claim: Option<((ConnectionId, u32), Resume)>,
@@ -273,7 +275,9 @@ pub fn run_controller(mut node: Node, state: Arc<Mutex<ControllerState>>) {
                 _ => {}
             }
         }
-        for (connection, _, downlink) in &mut state.gateways {
+        let state = &mut *state;
+        for (connection, name, downlink) in &mut state.gateways {
+            downlink.lacks_quorum = Some(*name == state.gateway_without_quorum);
             node.send(*connection, Lane::Bulk, &std::mem::take(downlink));
         }
     }

@@ -403,3 +403,22 @@ fn apology_waits_for_a_pause_after_a_key_press() {
     assert!(stream.receive_audio().is_some());
     assert!(pressed_at.elapsed().as_secs() >= 4);
 }
+
+#[test]
+fn gateway_whose_controllers_alone_lack_a_quorum_gives_up_its_streams() {
+    let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut stream, redirect) = twilio.start_call(&cluster, &gateways[1]);
+    cluster.lock_controller().gateway_without_quorum = gateways[1].name.clone();
+    assert_eq!(stream.receive_audio(), None);
+    assert!(
+        twilio
+            .post_form(&gateways[1], &redirect, VOICE_FORM)
+            .starts_with("HTTP/1.1 503")
+    );
+    assert!(
+        twilio
+            .post_form(&gateways[0], &redirect, VOICE_FORM)
+            .contains("<Connect>")
+    );
+}
