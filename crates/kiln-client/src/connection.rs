@@ -38,6 +38,7 @@ pub(crate) struct Connection<Id> {
     pub free_call_count: u32,
     pub is_draining: bool,
     pub is_overloaded: bool,
+    pub lacks_quorum: bool,
     /// The names of the gateways that the controller hears.
     pub live_gateways: BTreeSet<String>,
     /// When an agent frame from this controller was last late.
@@ -66,6 +67,7 @@ impl<Id> Connection<Id> {
             free_call_count: u32::MAX,
             is_draining: false,
             is_overloaded: false,
+            lacks_quorum: false,
             live_gateways: BTreeSet::new(),
             last_late_at: None,
             late_period: None,
@@ -88,6 +90,7 @@ impl<Id> Connection<Id> {
         !self.is_silent(now)
             && !self.is_draining
             && !self.is_overloaded
+            && !self.lacks_quorum
             && self
                 .last_late_at
                 .is_none_or(|time| now - time >= MIN_ON_TIME_DURATION)

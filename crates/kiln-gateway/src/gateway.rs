@@ -150,13 +150,6 @@ impl Gateway {
     }
 
     fn handle_node_event(&mut self, now: Timestamp, event: Event) {
-        if let Event::Message {
-            service: Service::Status,
-            ..
-        } = event
-        {
-            return self.handle_controller_status();
-        }
         if let Some(Event::Message {
             connection,
             service: Service::Admin,

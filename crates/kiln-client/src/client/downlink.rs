@@ -55,7 +55,8 @@ impl<Id: Copy + Eq> Client<Id> {
         connection.free_call_count = downlink.free_call_count.unwrap_or(u32::MAX);
         connection.is_draining = downlink.is_draining();
         connection.is_overloaded = downlink.is_overloaded();
-        if !downlink.lacks_quorum() {
+        connection.lacks_quorum = downlink.lacks_quorum();
+        if !connection.lacks_quorum {
             self.quorum_reported_at = Some(now);
         }
 

@@ -14,6 +14,13 @@ use crate::{CallHandle, ClientEvent};
 const LIVE_GATEWAYS_LIFETIME: Duration = Duration::from_millis(500);
 
 impl<Id: Copy + Eq> Client<Id> {
+    /// Returns whether a live controller lists `gateway_name` among the gateways that it hears.
+    pub fn is_heard_by_controller(&self, now: Timestamp, gateway_name: &str) -> bool {
+        self.connections.iter().any(|(_, connection)| {
+            !connection.is_silent(now) && connection.live_gateways.contains(gateway_name)
+        })
+    }
+
     pub(super) fn answer_leg_queries(
         &mut self,
         now: Timestamp,

@@ -225,3 +225,14 @@ fn stalled_call_stays_while_every_controller_is_overloaded() {
     harness.send_audio(&calls, 1);
     assert_eq!(harness.client.metrics().failover_count, 1);
 }
+
+#[test]
+fn resumes_avoid_a_controller_that_lacks_a_quorum() {
+    let mut harness = Harness::new(3, 100);
+    let calls = harness.open_calls(20);
+    harness.controllers[1].lacks_quorum = true;
+    harness.send_audio(&calls, 1);
+    harness.client.handle_disconnected(harness.now, 0);
+    harness.send_audio(&calls, 1);
+    assert_eq!(harness.controllers[2].streams.len(), 20);
+}

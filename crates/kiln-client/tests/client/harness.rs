@@ -20,6 +20,7 @@ pub struct Controller {
     /// Handles its input but sends nothing.
     pub is_delayed: bool,
     pub is_overloaded: bool,
+    pub lacks_quorum: bool,
     pub is_log_unavailable: bool,
     pub rewinds: Vec<Rewind>,
     pub controls: Vec<ControllerControl>,
@@ -229,6 +230,7 @@ impl Controller {
             controls: std::mem::take(&mut self.controls),
             acks: std::mem::take(&mut self.acks).as_bytes().to_vec().into(),
             frames: std::mem::take(&mut self.frames).as_bytes().to_vec().into(),
+            lacks_quorum: Some(self.lacks_quorum),
             is_overloaded: Some(self.is_overloaded),
             free_call_count: Some(self.capacity.saturating_sub(self.streams.len()) as u32),
             ..Default::default()

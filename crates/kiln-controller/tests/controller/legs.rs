@@ -368,3 +368,18 @@ fn call_left_by_a_retried_open_is_not_offered_for_adoption() {
         ["calls_admitted", "adoption_requests"].map(|name| harness.cluster.sum_counter(name));
     assert_eq!(counters, [3, 0]);
 }
+
+#[test]
+fn gateway_learns_whether_the_controllers_hear_it() {
+    let mut harness = Harness::start();
+    harness.cluster.stalled_disk_count = 3;
+    for is_blocked in [false, true, false] {
+        harness.gateways[0].is_sending_blocked = is_blocked;
+        harness.run_for(600);
+        let client = &harness.gateways[0].client;
+        assert_eq!(
+            client.is_heard_by_controller(harness.cluster.now, "0"),
+            !is_blocked
+        );
+    }
+}

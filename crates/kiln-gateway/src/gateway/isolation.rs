@@ -10,7 +10,6 @@ use bytes::Bytes;
 use kiln_net::{ConnectionId, Lane};
 use kiln_protocol::ingest::GatewayMessage;
 use kiln_protocol::ingest::gateway_message::Kind;
-use kiln_protocol::node::{Role, Service};
 use kiln_protocol::{Message, Timestamp};
 
 use super::Gateway;
@@ -25,8 +24,6 @@ pub(super) struct Isolation {
     /// When to evaluate the last probe and send the next, while no controller is live.
     next_probe_at: Option<Timestamp>,
     peers: Vec<ConnectionId>,
-    /// Status requests to controllers. An answer shows that this gateway can still send.
-    controllers: Vec<ConnectionId>,
     answers: ProbeAnswers,
     last_checked_at: Option<Timestamp>,
 }
@@ -73,6 +70,15 @@ impl Gateway {
                 .driver
                 .client
                 .are_most_calls_waiting(now, PROBE_INTERVAL / 2);
+        if self
+            .context
+            .driver
+            .client
+            .is_heard_by_controller(now, &self.node.member().name)
+        {
+            // This counts as an answer, because the peers may all be down or slow to accept.
+            self.isolation.answers.record_answer(false);
+        }
         if is_suspect
             && now
                 < *self
@@ -93,7 +99,7 @@ impl Gateway {
         let is_cut_off =
             probe.answers.evaluate_probe(has_controller) && is_suspect && !probe.peers.is_empty();
         self.signalling.link.set_cut_off(is_cut_off);
-        for peer in probe.peers.drain(..).chain(probe.controllers.drain(..)) {
+        for peer in probe.peers.drain(..) {
             self.node.close(peer);
         }
         if is_cut_off {
@@ -103,7 +109,6 @@ impl Gateway {
             }
         }
         if is_suspect {
-            self.isolation.controllers = self.request_controller_statuses();
             self.isolation.peers = self.connect_peers();
             for peer in &self.isolation.peers {
                 self.node.send(
@@ -115,22 +120,6 @@ impl Gateway {
                 );
             }
         }
-    }
-
-    /// Asks one controller in each zone, because the peer gateways may all be down.
-    fn request_controller_statuses(&mut self) -> Vec<ConnectionId> {
-        let mut members = self.node.members().to_vec();
-        members.retain(|member| member.role() == Role::Controller);
-        members.sort_by_key(|member| (member.zone, member.is_down));
-        members.dedup_by_key(|member| member.zone);
-        members
-            .iter()
-            .map(|member| self.node.connect(&member.address, Service::Status))
-            .collect()
-    }
-
-    pub(super) fn handle_controller_status(&mut self) {
-        self.isolation.answers.record_answer(false);
     }
 
     pub(super) fn handle_peer_message(
