@@ -18,7 +18,7 @@ use tokio::net::TcpListener;
 
 use crate::index::{Index, ListQuery, Metadata, format_listing};
 
-const INDEX_UPDATE_TIMEOUT: Duration = Duration::from_secs(10);
+const PEER_TIMEOUT: Duration = Duration::from_secs(10);
 
 struct Server {
     urls: Vec<String>,
@@ -59,8 +59,23 @@ pub async fn serve_objects(
 }
 
 impl Server {
-    fn redirect_request(&self, server_index: usize, uri: &Uri) -> Reply {
-        Ok(Redirect::temporary(&format!("{}{uri}", self.urls[server_index])).into_response())
+    /// S3 clients follow no redirect for a request with a body.
+    async fn forward_put(
+        &self,
+        server_index: usize,
+        uri: &Uri,
+        headers: HeaderMap,
+        content: Bytes,
+    ) -> Reply {
+        let request = self.client.put(format!("{}{uri}", self.urls[server_index]));
+        let response = request
+            .headers(headers)
+            .body(content)
+            .timeout(PEER_TIMEOUT)
+            .send()
+            .await;
+        let response = response.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
+        Ok((response.status(), response.headers().clone()).into_response())
     }
 
     /// Returns once every server has applied `update`, so a later read or listing sees it.
@@ -69,7 +84,7 @@ impl Server {
             self.client
                 .post(url)
                 .json(update)
-                .timeout(INDEX_UPDATE_TIMEOUT)
+                .timeout(PEER_TIMEOUT)
                 .send()
         });
         for response in futures::future::join_all(requests).await {
@@ -118,7 +133,9 @@ async fn put_object(
         None => server.own_index,
     };
     if server_index != server.own_index {
-        return server.redirect_request(server_index, &uri);
+        return server
+            .forward_put(server_index, &uri, headers, content)
+            .await;
     }
     let metadata = Metadata {
         server_index,
@@ -152,7 +169,8 @@ async fn get_object(
     let Some((metadata, content)) = object else {
         return match server.index.lock().get(&path) {
             Some(metadata) if metadata.server_index != server.own_index => {
-                server.redirect_request(metadata.server_index, &uri)
+                let url = format!("{}{uri}", server.urls[metadata.server_index]);
+                Ok(Redirect::temporary(&url).into_response())
             }
             _ => Err(StatusCode::NOT_FOUND),
         };

@@ -64,6 +64,14 @@ async fn only_one_of_two_conditional_writes_succeeds() {
             second.put_opts(&path, "right".into(), mode.into()),
         );
         assert_ne!(left.is_ok(), right.is_ok());
+        let error = left.as_ref().and(right.as_ref()).unwrap_err();
+        assert!(
+            matches!(
+                error,
+                Error::AlreadyExists { .. } | Error::Precondition { .. }
+            ),
+            "{error}"
+        );
         let expected = if left.is_ok() { "left" } else { "right" };
         assert_eq!(
             first.get(&path).await.unwrap().bytes().await.unwrap(),
