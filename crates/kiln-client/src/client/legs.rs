@@ -27,10 +27,14 @@ impl<Id: Copy + Eq> Client<Id> {
         connection_index: usize,
         queries: &[LegQuery],
     ) {
-        let queried_gateways = &self.connections[connection_index].live_gateways;
+        let querier = &self.connections[connection_index];
         let omits_live_gateway = self.connections.iter().any(|(_, other)| {
-            now - other.last_received_at < LIVE_GATEWAYS_LIFETIME
-                && !other.live_gateways.is_subset(queried_gateways)
+            // A gateway that is cut off together with a controller has failed all the same.
+            let is_cut_off = (other.lacks_quorum && !querier.lacks_quorum)
+                || other.live_gateways.is_disjoint(&querier.live_gateways);
+            !is_cut_off
+                && now - other.last_received_at < LIVE_GATEWAYS_LIFETIME
+                && !other.live_gateways.is_subset(&querier.live_gateways)
         });
         for query in queries {
             let objection = self

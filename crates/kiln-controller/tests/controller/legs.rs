@@ -18,6 +18,8 @@ struct Gateway {
     has_media: bool,
     is_sending_blocked: bool,
     is_receiving_blocked: bool,
+    /// Uplinks on this connection are dropped.
+    blocked_connection: Option<usize>,
     blocked_uplinks: Vec<(usize, Uplink)>,
     sent_count: u32,
     acknowledged_count: u32,
@@ -48,6 +50,7 @@ impl Harness {
                 has_media: false,
                 is_sending_blocked: false,
                 is_receiving_blocked: false,
+                blocked_connection: None,
                 blocked_uplinks: Vec::new(),
                 sent_count: 0,
                 acknowledged_count: 0,
@@ -154,9 +157,10 @@ impl Harness {
                     _ => {}
                 }
             }
-            gateway
-                .blocked_uplinks
-                .extend(std::iter::from_fn(|| client.poll_uplink(now)));
+            gateway.blocked_uplinks.extend(
+                std::iter::from_fn(|| client.poll_uplink(now))
+                    .filter(|(connection, _)| Some(*connection) != gateway.blocked_connection),
+            );
             if !gateway.is_sending_blocked {
                 for (connection, uplink) in gateway.blocked_uplinks.drain(..) {
                     self.cluster.send_uplink(connection, uplink);
@@ -382,4 +386,16 @@ fn gateway_learns_whether_the_controllers_hear_it() {
             !is_blocked
         );
     }
+}
+
+#[test]
+fn zone_that_can_send_but_not_receive_does_not_block_a_new_leg() {
+    let mut harness = Harness::start();
+    // Gateway 0 and controller 0 hear only each other, but the other gateways hear controller 0.
+    for (index, controller_index) in [(0, 1), (1, 0), (2, 0)] {
+        let gateway = &mut harness.gateways[index];
+        gateway.blocked_connection = Some(gateway.connections[controller_index]);
+    }
+    harness.claim_leg(1, None);
+    harness.wait_for_leg(1);
 }
