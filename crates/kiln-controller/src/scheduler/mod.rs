@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kiln_protocol::node::Stage;
 use kiln_protocol::worker::{Fence, FromWorker, Priority, Request, Response, StreamAudio};
-use kiln_protocol::{ConnectionId, Epoch, FRAME_BYTES, Message, Timestamp};
+use kiln_protocol::{ConnectionId, Epoch, Message, Timestamp};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
@@ -33,9 +33,6 @@ use crate::settings::SchedulerSettings;
 const ASR_OPEN_DELAY: Duration = Duration::from_millis(1200);
 
 const PROMOTION_LINGER: Duration = Duration::from_secs(1);
-
-/// A call sends shorter runs while it waits for a partial transcript.
-const MIN_LINGERING_FRAME_COUNT: usize = 16;
 
 /// A response for a call, under the call's own request id.
 ///
@@ -85,14 +82,6 @@ pub(crate) struct Scheduler {
     responses: VecDeque<StageResponse>,
     next_check_at: Timestamp,
     next_flush_at: Timestamp,
-}
-
-/// Returns whether `audio` is a long run that ends during speech, whose partial transcript decides nothing yet.
-fn is_mid_speech(audio: &StreamAudio) -> bool {
-    let (frames, _) = audio.audio.as_chunks::<FRAME_BYTES>();
-    !audio.finalize
-        && frames.len() >= MIN_LINGERING_FRAME_COUNT
-        && frames.last().is_some_and(kiln_audio::vad::is_speech)
 }
 
 impl Scheduler {
@@ -159,7 +148,7 @@ impl Scheduler {
         let Some(dispatch) = self.jobs[job_index].dispatches.first() else {
             return;
         };
-        let linger_ms = if is_mid_speech(&audio) {
+        let linger_ms = if kiln_audio::vad::is_mid_speech(&audio.audio) {
             self.settings.audio_linger_ms
         } else {
             0
