@@ -6,6 +6,7 @@
 
 #![allow(unsafe_code)]
 
+mod cache;
 mod compact;
 
 use std::alloc::{GlobalAlloc, Layout};
@@ -16,6 +17,7 @@ use mimalloc::MiMalloc;
 use procfs::process::{MMPermissions, MMapPath};
 use rustix::mm::{Advice, madvise};
 
+use self::cache::SizeClass;
 use self::compact::CompactHeap;
 
 /// How long free memory stays resident, so that periodic work does not fault it in again.
@@ -31,6 +33,7 @@ struct Allocator;
 /// Makes all later allocations come from mimalloc.
 pub(crate) fn select_large_heap() {
     USES_COMPACT_HEAP.store(false, Ordering::Relaxed);
+    cache::enable_cache();
     // SAFETY: the process has one thread so far.
     unsafe { mi_option_set_default(mi_option_purge_delay, PURGE_DELAY_MS) };
 }
@@ -59,6 +62,12 @@ pub(crate) fn release_start_up_memory() -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Returns the layout of mimalloc's block for `layout`, which lets any thread cache the block.
+#[inline]
+fn round_layout(layout: Layout) -> Layout {
+    SizeClass::from_layout(layout).map_or(layout, |class| class.layout)
+}
+
 // SAFETY: each block is returned to the heap that its address belongs to.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
@@ -68,7 +77,9 @@ unsafe impl GlobalAlloc for Allocator {
         {
             return block;
         }
-        unsafe { MiMalloc.alloc(layout) }
+        SizeClass::from_layout(layout)
+            .and_then(SizeClass::pop_block)
+            .unwrap_or_else(|| unsafe { MiMalloc.alloc(round_layout(layout)) })
     }
 
     #[inline]
@@ -79,28 +90,35 @@ unsafe impl GlobalAlloc for Allocator {
             unsafe { block.write_bytes(0, layout.size()) };
             return block;
         }
-        unsafe { MiMalloc.alloc_zeroed(layout) }
+        unsafe { MiMalloc.alloc_zeroed(round_layout(layout)) }
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         if COMPACT_HEAP.contains_block(block) {
             unsafe { COMPACT_HEAP.free_block(block, layout) }
-        } else {
-            unsafe { MiMalloc.dealloc(block, layout) }
+        } else if !SizeClass::from_layout(layout)
+            .is_some_and(|class| unsafe { class.push_block(block) })
+        {
+            unsafe { MiMalloc.dealloc(block, round_layout(layout)) }
         }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
         unsafe {
+            let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
             if !COMPACT_HEAP.contains_block(block) {
-                return MiMalloc.realloc(block, layout, new_size);
+                match [layout, new_layout].map(SizeClass::from_layout) {
+                    [None, None] => return MiMalloc.realloc(block, layout, new_size),
+                    [class, new_class] if class == new_class => return block,
+                    _ => {}
+                }
             }
-            let new_block = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+            let new_block = self.alloc(new_layout);
             if !new_block.is_null() {
                 new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
-                COMPACT_HEAP.free_block(block, layout);
+                self.dealloc(block, layout);
             }
             new_block
         }
