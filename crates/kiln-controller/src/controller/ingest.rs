@@ -20,8 +20,9 @@ const MAX_CALLER_NUMBER_BYTES: usize = 256;
 const REPLAY_START_INTERVAL: u32 = 8;
 const MAX_RESUME_TOKEN_BYTES: usize = 256;
 const MAX_CARRIER_STATE_BYTES: usize = 64 << 10;
-/// Calls that are prefetched together. Their state fits in the level 1 cache.
-const PREFETCH_BLOCK_LENGTH: usize = 24;
+/// Calls handled between two prefetch stages of a call; this takes about one memory latency.
+const PREFETCH_DISTANCE: usize = 3;
+const PREFETCH_STAGE_COUNT: usize = 4;
 const NO_POSITION: u32 = u32::MAX;
 
 /// Groups an uplink's frames by call, so that a call sees all its input before it emits audio.
@@ -129,10 +130,7 @@ impl Controller {
         let mut groups = std::mem::take(&mut self.frame_groups);
         groups.group_frames(frames, |stream| client.get_call_index(stream));
         for head_index in 0..groups.heads.len() {
-            if head_index.is_multiple_of(PREFETCH_BLOCK_LENGTH) {
-                let end = groups.heads.len().min(head_index + PREFETCH_BLOCK_LENGTH);
-                self.prefetch_calls(&groups.heads[head_index..end]);
-            }
+            self.prefetch_calls(&groups.heads, head_index);
             let (call_index, position) = groups.heads[head_index];
             self.handle_frames(call_index as usize, groups.get_group(frames, position))?;
         }
@@ -140,19 +138,36 @@ impl Controller {
         Ok(())
     }
 
-    /// Prefetches what the next frame of each call touches. Each loop follows the pointers that an
-    /// earlier one loaded. A prefetch waits for its TLB miss, and only short loops overlap those.
+    /// Prefetches for the calls that follow `heads[position]`, because the calls' state exceeds the
+    /// level 2 cache. Each stage follows the pointers that the previous stage loaded.
     #[inline]
-    fn prefetch_calls(&self, heads: &[(u32, u32)]) {
-        let indexes = heads.iter().map(|(index, _)| *index as usize);
-        let entries = indexes.clone().map(|index| &self.calls[index]);
-        let calls = entries.clone().filter_map(|hosted| hosted.call.as_deref());
-        indexes.for_each(|index| self.calls.prefetch_entry(index));
-        calls.clone().for_each(Call::prefetch_state);
-        (entries.clone()).for_each(|hosted| self.writer.prefetch_state(hosted.handle));
-        calls.clone().for_each(Call::prefetch_buffers);
-        entries.for_each(|hosted| self.writer.prefetch_buffer(hosted.handle));
-        calls.for_each(Call::prefetch_agent_frame);
+    fn prefetch_calls(&self, heads: &[(u32, u32)], position: usize) {
+        for stage in 0..PREFETCH_STAGE_COUNT {
+            let last = position + (PREFETCH_STAGE_COUNT - stage) * PREFETCH_DISTANCE;
+            let first = if position == 0 { 0 } else { last };
+            for (index, _) in heads.iter().take(last + 1).skip(first) {
+                if stage == 0 {
+                    self.calls.prefetch_entry(*index as usize);
+                } else if let HostedCall {
+                    handle,
+                    call: Some(call),
+                    ..
+                } = &self.calls[*index as usize]
+                {
+                    match stage {
+                        1 => {
+                            self.writer.prefetch_state(*handle);
+                            call.prefetch_state();
+                        }
+                        2 => {
+                            self.writer.prefetch_buffer(*handle);
+                            call.prefetch_buffers();
+                        }
+                        _ => call.prefetch_agent_frame(),
+                    }
+                }
+            }
+        }
     }
 
     fn handle_control(&mut self, route: Route, kind: Kind) -> Result<(), ProtocolError> {
