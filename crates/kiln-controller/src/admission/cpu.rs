@@ -8,6 +8,9 @@ const SAMPLE_COUNT: usize = 5;
 /// run-queue delay at every size.
 const IDLE_CORE_FACTOR: f64 = 0.55;
 const MAX_IDLE_SHARE: f64 = 0.3;
+/// On n cores a new call reserves 1 + this / n times `cores_per_new_call`. A small machine batches
+/// less, and fills in so short a time that its calls' first turns coincide.
+const SMALL_MACHINE_CORE_COUNT: f64 = 4.0;
 /// A pass of the event loop that starts later than this delays agent audio audibly.
 const MAX_LOOP_DELAY: Duration = Duration::from_millis(20);
 /// The most time that one pass counts for, so that one stall of any length refuses no call.
@@ -31,6 +34,7 @@ pub(super) struct CpuLoad {
     spare_core_samples: [f64; SAMPLE_COUNT],
     /// The median of `spare_core_samples`. Negative on a machine that is too busy.
     pub spare_core_count: f64,
+    pub reservation_factor: f64,
     /// The recent share of time in which the event loop was over `MAX_LOOP_DELAY` late.
     late_share: f64,
 }
@@ -40,6 +44,7 @@ impl CpuLoad {
         Self {
             spare_core_samples: [f64::INFINITY; SAMPLE_COUNT],
             spare_core_count: f64::INFINITY,
+            reservation_factor: 1.0,
             late_share: 0.0,
         }
     }
@@ -48,6 +53,7 @@ impl CpuLoad {
         let core_count = f64::from(sample.core_count);
         let min_idle_count =
             (IDLE_CORE_FACTOR * core_count.sqrt()).min(MAX_IDLE_SHARE * core_count);
+        self.reservation_factor = 1.0 + SMALL_MACHINE_CORE_COUNT / core_count;
         self.spare_core_samples.rotate_right(1);
         self.spare_core_samples[0] =
             (sample.idle_core_count - min_idle_count) / f64::from(sample.controller_count.max(1));

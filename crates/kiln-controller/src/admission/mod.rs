@@ -158,7 +158,8 @@ impl Admission {
             0.0
         } else {
             f64::from(self.reserved_count) - self.new_call_count
-                + self.cpu.spare_core_count / self.settings.cores_per_new_call
+                + self.cpu.spare_core_count
+                    / (self.settings.cores_per_new_call * self.cpu.reservation_factor)
         };
         let limits = [
             (rated_limit, Refusal::Capacity),

@@ -23,7 +23,6 @@ impl Fixture {
     fn new(tts_slot_count: f64) -> Self {
         let settings = AdmissionSettings {
             rated_call_count: RATED_COUNT,
-            cores_per_new_call: 0.00025,
             ..Default::default()
         };
         let now = Timestamp::from_millis(1000);
@@ -108,7 +107,7 @@ fn new_calls_reserve_cpu_until_their_load_is_measurable() {
     let mut fixture = Fixture::new(480.0);
     fixture.record_cpu_samples(1.5, 5);
     let (count, refusal) = fixture.admit_burst();
-    assert!((400..600).contains(&count) && refusal == Refusal::Cpu);
+    assert!((200..300).contains(&count) && refusal == Refusal::Cpu);
     fixture.advance_time(5);
     assert_eq!(fixture.admit_burst().0, count);
     fixture.advance_time(15);
@@ -122,13 +121,27 @@ fn new_calls_reserve_cpu_until_their_load_is_measurable() {
 }
 
 #[test]
-fn short_stall_refuses_no_call() {
+fn half_busy_large_machine_admits_a_burst_of_its_rating() {
+    let mut fixture = Fixture::new(480.0);
+    let sample = CpuSample {
+        core_count: 32,
+        idle_core_count: 16.0,
+        controller_count: 20,
+    };
+    (0..5).for_each(|_| fixture.admission.record_cpu_sample(sample));
+    assert_eq!(fixture.admit_burst(), (2010, Refusal::Capacity));
+}
+
+#[test]
+fn short_stall_does_not_lower_the_limit() {
     let mut fixture = Fixture::new(480.0);
     fixture.record_cpu_samples(4.0, 5);
+    let expected_limit = fixture.admission.compute_limit();
+    assert!(expected_limit.0 > MIN_CPU_LIMIT);
     fixture.record_passes(3000, 1);
     fixture.record_passes(40, 10);
     fixture.record_cpu_samples(0.0, 2);
-    assert_eq!(fixture.admit_burst(), (2010, Refusal::Capacity));
+    assert_eq!(fixture.admit_burst(), expected_limit);
 }
 
 #[test]
