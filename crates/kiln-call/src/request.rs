@@ -30,7 +30,7 @@ pub struct StageRequest {
     pub confidence: f32,
     /// For `tts`, the audio that is queued ahead of this clause. Otherwise zero.
     pub slack: Duration,
-    /// For `reasoning`, when the reply should start to play. Otherwise [`Timestamp::MAX`].
+    /// For `reasoning` and a first clause, when the reply should start to play. Otherwise [`Timestamp::MAX`].
     pub reply_due: Timestamp,
     /// The stage and its input.
     pub body: RequestBody,

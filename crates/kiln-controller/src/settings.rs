@@ -134,7 +134,7 @@ impl Default for SchedulerSettings {
             worker_choice: WorkerChoice::LeastLoaded,
             asr_packing: 0.75,
             audio_linger_ms: 100,
-            hedge_budget: 0.5,
+            hedge_budget: 1.0,
             hedge_quantile: 0.85,
             deadline_hedging: true,
             hedge_max_utilization: 0.9,

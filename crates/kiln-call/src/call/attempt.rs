@@ -77,6 +77,15 @@ impl Call {
             && self.reasoning_failure_count == 0;
         let start_at =
             self.estimate_wait_end(turn.wait.shorten(context.settings.reasoning_lead_ms));
+        // A low score has lengthened the wait, so the attempt would probably be wasted.
+        if context.now < start_at
+            && self
+                .attempt
+                .as_ref()
+                .is_some_and(|attempt| attempt.request.is_some())
+        {
+            self.discard_attempt(EpochCause::Revision, context);
+        }
         if self.attempt.is_none()
             && (turn.is_final || may_speculate)
             && self.wakeup.has_passed(start_at, context.now)
@@ -96,6 +105,7 @@ impl Call {
             context.outputs.extend(attempt.request.map(Output::Promote));
         }
         if attempt.plan.is_some()
+            && !turn.is_score_assumed
             && self.has_wait_ended(
                 turn.wait.shorten(context.settings.commit_lead_ms),
                 context.now,
@@ -205,6 +215,11 @@ impl Call {
         context.metrics.stage_failures += 1;
         self.reasoning_failure_count += 1;
         self.reasoning_retry_at = context.now + compute_stage_backoff(self.reasoning_failure_count);
+        self.discard_attempt(EpochCause::StageFailure, context);
+    }
+
+    /// Aborts the attempt. The epoch rises only if `tts` has started on its reply.
+    fn discard_attempt(&mut self, cause: EpochCause, context: &mut Context) {
         match self
             .attempt
             .take_if(|attempt| attempt.requested_word_count == 0)
@@ -213,7 +228,7 @@ impl Call {
                 context.metrics.speculation_misses += u64::from(attempt.id.step == 0);
                 context.outputs.extend(attempt.request.map(Output::Abort));
             }
-            None => self.raise_epoch(EpochCause::StageFailure, context.now, context),
+            None => self.raise_epoch(cause, context.now, context),
         }
     }
 

@@ -2,13 +2,14 @@
 
 use kiln_protocol::record::{AttemptTiming, EpochCause, record::Kind};
 use kiln_protocol::worker::{AudioChunk, TtsRequest};
-use kiln_protocol::{FRAME_DURATION, hash_transcript};
+use kiln_protocol::{FRAME_DURATION, Timestamp, hash_transcript};
 
 use super::attempt::Attempt;
 use super::turn::OpenTurn;
 use super::{Call, Phase};
 use crate::commit::StepId;
 use crate::playout::Clip;
+use crate::request::Urgency;
 use crate::timing::to_frame_count;
 use crate::{Context, PromptKind, RequestId, SynthesisMode};
 
@@ -141,8 +142,14 @@ impl Call {
             self.playout.clips.push_back(clip);
         }
         let confidence = self.attempt.as_ref().and_then(|attempt| attempt.confidence);
+        let wait = turn.map(|turn| turn.wait).or(self.committed_wait);
+        let urgency = Urgency {
+            confidence,
+            reply_due: wait.map_or(Timestamp::MAX, |wait| self.estimate_wait_end(wait)),
+            ..Urgency::COMMITTED
+        };
         self.playout
-            .drive_synthesis(confidence, &mut self.requester, &mut self.wakeup, context);
+            .drive_synthesis(urgency, &mut self.requester, &mut self.wakeup, context);
     }
 
     fn cut_speculative_clause(&mut self, turn: &OpenTurn, context: &Context) -> Option<Clip> {

@@ -9,7 +9,7 @@ use kiln_protocol::record::{PlayoutPosition, Word};
 use super::Call;
 use crate::Context;
 use crate::history::{TurnText, order_key_presses};
-use crate::policy::{GapPosition, MAX_WAIT_MS, Pause};
+use crate::policy::{GapPosition, PROTECTED_WAIT_MS, Pause};
 use crate::recognizer::MAX_SOUNDLESS_FRAMES;
 use crate::timing::{FRAME_MS, to_duration, to_frame_count};
 
@@ -19,6 +19,8 @@ const FRAMES_IN_TRANSIT: u32 = 2;
 const MIN_WAIT_AFTER_GAP_MS: u32 = 500;
 /// Speculation assumes this score until the detector answers.
 const ASSUMED_SCORE: f32 = 0.95;
+/// A turn may commit without a score this long after its last utterance.
+const SCORE_TIMEOUT_FRAMES: u32 = to_frame_count(260);
 
 /// Silence that must follow a caller frame before the agent speaks.
 #[derive(Clone, Copy, Debug)]
@@ -62,6 +64,8 @@ pub(super) struct OpenTurn {
     pub continues_previous_turn: bool,
     /// Every sound has a final transcript.
     pub is_final: bool,
+    /// `wait` rests on [`ASSUMED_SCORE`], so the turn cannot commit.
+    pub is_score_assumed: bool,
     /// She is silent, and the transcript accounts for all her sounds.
     pub is_at_pause: bool,
     pub wait: Wait,
@@ -78,11 +82,18 @@ impl Call {
             };
         let ending_frame_count = to_frame_count(context.settings.utterance_silence_ms);
         let mut sound_end_frame = 0;
+        let score_due_frame = self.history.sound_end_frame + SCORE_TIMEOUT_FRAMES;
+        let assumed_score = (self.recognizer.is_score_pending()
+            && !self
+                .wakeup
+                .has_reached(score_due_frame, self.line.frame_count))
+        .then_some(ASSUMED_SCORE);
         for utterance in self.history.iter_turn_utterances() {
             sound_end_frame = utterance.end_frame.saturating_sub(ending_frame_count);
             let score = utterance
                 .score
-                .or_else(|| self.recognizer.get_score(utterance.first_frame));
+                .or_else(|| self.recognizer.get_score(utterance.first_frame))
+                .or(assumed_score);
             add_words(
                 &utterance.words,
                 utterance.played,
@@ -175,6 +186,7 @@ impl Call {
             input,
             continues_previous_turn: self.history.is_continuation(&text),
             is_final: self.recognizer.is_idle(),
+            is_score_assumed: assumed_score.is_some(),
             is_at_pause,
             wait,
             confidence: decision.confidence,
@@ -192,9 +204,16 @@ impl Call {
         unrecognized_end
             .map(|start_frame| Wait {
                 start_frame,
-                duration_ms: MAX_WAIT_MS,
+                duration_ms: PROTECTED_WAIT_MS,
             })
-            .or(turn.map(|turn| turn.wait))
+            .or(turn.map(|turn| Wait {
+                duration_ms: if turn.is_score_assumed {
+                    PROTECTED_WAIT_MS
+                } else {
+                    turn.wait.duration_ms
+                },
+                ..turn.wait
+            }))
             .or(self.committed_wait)
     }
 
@@ -202,11 +221,13 @@ impl Call {
         self.line.estimate_time(wait.start_frame) + to_duration(wait.duration_ms)
     }
 
-    /// Returns whether `wait` is over on the clock and in frames. A stalled line is not silence.
+    /// Returns whether `wait` is over on the clock and in frames. A stall or a loss is not silence.
     pub(super) fn has_wait_ended(&mut self, wait: Wait, now: Timestamp) -> bool {
         let end_frame =
             wait.start_frame + (wait.duration_ms / FRAME_MS).saturating_sub(FRAMES_IN_TRANSIT);
         self.wakeup.has_passed(self.estimate_wait_end(wait), now)
-            && self.wakeup.has_reached(end_frame, self.line.frame_count)
+            && self
+                .wakeup
+                .has_reached(end_frame, self.line.frame_count - self.line.lost_run_length)
     }
 }

@@ -1,7 +1,6 @@
 //! A fixed prompt or one clause of a reply, and the `tts` request that fills it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use kiln_protocol::worker::{AudioChunk, TtsRequest};
 use kiln_protocol::{Audio, Timestamp};
@@ -117,11 +116,10 @@ impl Clip {
             .is_some_and(|synthesis| synthesis.request == Some(id))
     }
 
-    /// Sends, promotes or times out the request. It is speculative while it has a `confidence`.
+    /// Sends, promotes or times out the request. It is speculative while `urgency` has a confidence.
     pub fn drive_synthesis(
         &mut self,
-        confidence: Option<f32>,
-        slack: Duration,
+        urgency: Urgency,
         requester: &mut Requester,
         wakeup: &mut Wakeup,
         context: &mut Context,
@@ -129,7 +127,7 @@ impl Clip {
         let Some(synthesis) = &mut self.synthesis else {
             return;
         };
-        if synthesis.is_speculative && confidence.is_none() {
+        if synthesis.is_speculative && urgency.confidence.is_none() {
             synthesis.is_speculative = false;
             context
                 .outputs
@@ -139,18 +137,13 @@ impl Clip {
             if let Some(id) = synthesis.request {
                 context.outputs.push(Output::Abort(id));
                 synthesis.record_failure(context);
-            } else if synthesis.failure_count > 0 && confidence.is_some() {
+            } else if synthesis.failure_count > 0 && urgency.confidence.is_some() {
                 // Speculation that a worker has shed waits for the final transcript.
                 return;
             } else {
-                let urgency = Urgency {
-                    confidence,
-                    slack,
-                    ..Urgency::COMMITTED
-                };
                 let body = RequestBody::Tts(synthesis.body.clone());
                 synthesis.request = Some(requester.start_with_urgency(body, urgency, context));
-                synthesis.is_speculative = confidence.is_some();
+                synthesis.is_speculative = urgency.confidence.is_some();
                 synthesis.received_frame_count = 0;
                 synthesis.deadline = context.now + to_duration(context.settings.stage_timeout_ms);
             }

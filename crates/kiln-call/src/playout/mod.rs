@@ -15,7 +15,7 @@ use kiln_protocol::{Epoch, FRAME_DURATION, Timestamp};
 pub(crate) use self::clip::Clip;
 use crate::Context;
 use crate::commit::DurableStep;
-use crate::request::Requester;
+use crate::request::{Requester, Urgency};
 use crate::timing::Wakeup;
 
 /// Playout that is further behind than this continues from now instead of catching up in a burst.
@@ -121,15 +121,15 @@ impl Playout {
     /// Sends, promotes or times out the `tts` request of each clip.
     pub fn drive_synthesis(
         &mut self,
-        confidence: Option<f32>,
+        mut urgency: Urgency,
         requester: &mut Requester,
         wakeup: &mut Wakeup,
         context: &mut Context,
     ) {
-        let mut slack = Duration::ZERO;
         for clip in &mut self.clips {
-            clip.drive_synthesis(confidence, slack, requester, wakeup, context);
-            slack += FRAME_DURATION * clip.count_frames_from(self.next_index);
+            clip.drive_synthesis(urgency, requester, wakeup, context);
+            urgency.reply_due = Timestamp::MAX;
+            urgency.slack += FRAME_DURATION * clip.count_frames_from(self.next_index);
         }
     }
 

@@ -16,7 +16,9 @@ pub use self::pauses::PauseStatistics;
 use crate::settings::{SettingsError, check_range};
 
 /// The wait inside a number or after a word that cannot end a sentence. No wait is longer.
-pub const MAX_WAIT_MS: u32 = 4_200;
+pub const MAX_WAIT_MS: u32 = 4_800;
+/// The same after a gap, a key press or a sound without a transcript. It covers the guaranteed 4 s.
+pub(crate) const PROTECTED_WAIT_MS: u32 = 4_200;
 
 /// The longest wait in a turn with a gap, except after an unfinished phrase or number.
 const MAX_GAP_WAIT_MS: u32 = 1_800;
@@ -122,7 +124,7 @@ impl TurnSettings {
     fn resolve_preset(&self) -> (u32, f32) {
         let (base_wait_ms, min_confidence) = match self.preset {
             Preset::Fast => (600, 0.17),
-            Preset::Balanced => (660, 0.42),
+            Preset::Balanced => (630, 0.42),
             Preset::Conservative => (1_150, 0.55),
             Preset::SilenceTimer => (600, 0.5),
         };
@@ -166,7 +168,8 @@ impl TurnSettings {
             Some(GapPosition::OverLastWordEnd) => TRAILING_GAP_WAIT_MS,
             Some(GapPosition::AfterLastWord) if odds > 0.0 => TRAILING_GAP_WAIT_MS,
             Some(GapPosition::Earlier) if odds > 0.0 => wait_ms.min(MAX_GAP_WAIT_MS),
-            _ => wait_ms,
+            Some(_) => wait_ms.min(PROTECTED_WAIT_MS),
+            None => wait_ms,
         };
         Decision {
             wait_ms: wait_ms.max(base_wait as u32).min(MAX_WAIT_MS),
@@ -183,7 +186,7 @@ impl TurnSettings {
             (true, _) => (300, 1.0),
             // Long enough for a closing "#".
             (false, true) => (1_200, 0.8),
-            (false, false) => (MAX_WAIT_MS, 0.0),
+            (false, false) => (PROTECTED_WAIT_MS, 0.0),
         };
         Decision {
             wait_ms,

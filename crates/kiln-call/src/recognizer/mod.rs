@@ -246,6 +246,12 @@ impl Recognizer {
         }
     }
 
+    pub fn is_score_pending(&self) -> bool {
+        self.scores
+            .back()
+            .is_some_and(|pause| pause.request.is_some())
+    }
+
     /// Returns the score of the utterance that starts at `first_frame`.
     pub fn get_score(&self, first_frame: u32) -> Option<f32> {
         self.scores

@@ -5,7 +5,10 @@ use std::time::Duration;
 use kiln_call::policy::Preset;
 use kiln_call::{Settings, SpeculationMode, SynthesisMode};
 use kiln_check::WordKind;
+use kiln_protocol::node::Stage;
+use kiln_protocol::worker::response;
 
+use crate::host::Delivery;
 use crate::session::{POLICY_NUMBER, Session, assert_contains};
 
 #[test]
@@ -20,7 +23,7 @@ fn reply_starts_when_the_base_wait_ends() {
     let mut session = Session::start_with_open_claim();
     session.say_sentence("the floor is ruined");
     let latency_ms = session.wait_for_agent();
-    assert!((650..700).contains(&latency_ms), "{latency_ms}");
+    assert!((620..670).contains(&latency_ms), "{latency_ms}");
     session.finish_call();
 }
 
@@ -57,9 +60,41 @@ fn agent_waits_four_seconds_after_a_function_word_or_inside_a_number() {
             session.host.context.settings.turn.preset = preset;
             session.say_words(text, 0.999, kind);
             let latency_ms = session.wait_for_agent();
-            assert!((4_000..4_500).contains(&latency_ms), "{text}: {latency_ms}");
+            assert!((4_700..4_900).contains(&latency_ms), "{text}: {latency_ms}");
             session.finish_call();
         }
+    }
+}
+
+#[test]
+fn low_score_aborts_the_speculative_attempt() {
+    let mut session = Session::start_with_open_claim();
+    let count_aborts = |session: &Session| {
+        let worker = &session.host.stages.workers[Stage::Reasoning as usize];
+        worker.report_load().total_aborts
+    };
+    let abort_count = count_aborts(&session);
+    session.say_words("the floor is ruined", 0.002, WordKind::Speech);
+    session.send_silence(400);
+    assert_eq!(count_aborts(&session), abort_count + 1);
+    assert_contains(&session.listen_to_reply(), "anything else?");
+    session.finish_call();
+}
+
+#[test]
+fn late_score_keeps_the_attempt_but_no_reply_rests_on_an_assumed_score() {
+    for (delay_ms, score, expected_ms) in [
+        (200, 0.98, 620..670),
+        (200, 0.002, 4_300..4_500),
+        (9_000, 0.98, 1_700..2_300),
+    ] {
+        let mut session = Session::start_with_open_claim();
+        let is_score = |response: &_| matches!(response, response::Kind::Score(_));
+        session.inject_fault(is_score, 1, Delivery::Delay(delay_ms));
+        session.say_words("the floor is ruined", score, WordKind::Speech);
+        let latency_ms = session.wait_for_agent();
+        assert!(expected_ms.contains(&latency_ms), "{latency_ms}");
+        assert_eq!(session.host.context.metrics.speculation_misses, 0);
     }
 }
 

@@ -5,6 +5,7 @@ use kiln_log::{AppendError, Flush, LogLength};
 use kiln_protocol::frame::FrameAck;
 use kiln_protocol::ingest::controller_control::Kind as Control;
 use kiln_protocol::ingest::{Adoptable, EndCall, Opened, Released};
+use kiln_protocol::node::Stage;
 use kiln_protocol::record::{EpochCause, Record, record};
 use kiln_protocol::worker::StreamAudio;
 use kiln_protocol::{Message, Timestamp};
@@ -125,7 +126,10 @@ impl Controller {
             Output::Start(request) => {
                 let request_id = request.id.0.into();
                 let urgency = if request.reply_due != Timestamp::MAX {
-                    Urgency::ReplyDue(request.reply_due)
+                    match request.get_stage() {
+                        Stage::Tts => Urgency::ResponseDue(request.reply_due),
+                        _ => Urgency::ReplyDue(request.reply_due),
+                    }
                 } else if request.slack.is_zero() {
                     Urgency::Unknown
                 } else {

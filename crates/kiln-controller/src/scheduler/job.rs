@@ -10,6 +10,7 @@ use kiln_protocol::worker::{
 };
 use smallvec::SmallVec;
 
+use super::latency::Quantiles;
 use super::{Scheduler, StageResponse};
 
 /// The low bits of a wire request id are the job's index.
@@ -20,6 +21,11 @@ const RESEND_DELAY_FACTOR: f64 = 2.5;
 const MIN_RESEND_DELAY: Duration = Duration::from_millis(100);
 /// The resend delay until the pool has latency samples.
 const INITIAL_RESEND_DELAY: Duration = Duration::from_millis(700);
+/// No hedge is sent to prevent a response from being this little late.
+const DEADLINE_TOLERANCE: Duration = Duration::from_millis(40);
+/// A second hedge leaves this multiple of the median latency before the deadline.
+const SECOND_HEDGE_LEAD_FACTOR: f64 = 1.5;
+const HEDGE_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// Delay after a refusal, so that a full pool causes no busy loop.
 const REFUSAL_BACKOFF: Duration = Duration::from_millis(25);
 
@@ -87,6 +93,25 @@ impl Job {
     /// Only such a request is duplicated. The call times and retries the others.
     pub fn is_pure(&self) -> bool {
         !matches!(self.stage, Stage::Asr | Stage::Tool)
+    }
+
+    /// Returns when to send the next hedge, or `resend_at` if none is useful before then.
+    fn compute_hedge_time(&self, quantiles: Quantiles, now: Timestamp) -> Timestamp {
+        let time = match (self.get_hedge_deadline(now), self.dispatches.len()) {
+            // The last moment at which a hedge would probably respond in time.
+            (Some(deadline), 1) => deadline - quantiles.hedge_delay,
+            // Only `reasoning` varies enough between workers to repay a third copy.
+            (Some(deadline), 2) if self.stage == Stage::Reasoning => {
+                deadline - quantiles.median.mul_f64(SECOND_HEDGE_LEAD_FACTOR)
+            }
+            (None, 1) => now + quantiles.hedge_delay,
+            _ => self.resend_at,
+        };
+        time.clamp(now, self.resend_at)
+    }
+
+    fn get_hedge_deadline(&self, now: Timestamp) -> Option<Timestamp> {
+        Some(self.needed_at? + DEADLINE_TOLERANCE).filter(|deadline| *deadline > now)
     }
 
     fn is_finished_by(&self, kind: &response::Kind) -> bool {
@@ -228,15 +253,10 @@ impl Scheduler {
         pool.add_in_flight(worker_index, 1);
 
         if job.is_pure() && !is_hedge {
-            let hedge_delay = pool.latency.get_hedge_delay();
-            job.resend_at = now + compute_resend_delay(hedge_delay);
-            let deadline = match (hedge_delay.filter(|_| !is_duplicate), job.needed_at) {
-                // The last moment at which a hedge would probably respond in time.
-                (Some(delay), Some(needed_at)) if needed_at > now => {
-                    (needed_at - delay).clamp(now, job.resend_at)
-                }
-                (Some(delay), _) => now + delay,
-                (None, _) => job.resend_at,
+            job.resend_at = now + compute_resend_delay(pool.latency.get_hedge_delay());
+            let deadline = match pool.latency.quantiles {
+                Some(quantiles) if !is_duplicate => job.compute_hedge_time(quantiles, now),
+                _ => job.resend_at,
             };
             self.set_job_deadline(job_index, deadline);
         }
@@ -273,13 +293,7 @@ impl Scheduler {
             self.pools[pool_index].metrics.resend_count += u64::from(job.deferred_until.is_none());
             self.start_job(job_index, now);
         } else if now < resend_at {
-            if self.pools[pool_index].can_hedge(&self.settings)
-                && self.dispatch_job(job_index, true, now)
-            {
-                self.pools[pool_index].add_hedge_tokens(-1.0);
-                self.pools[pool_index].metrics.hedge_count += 1;
-            }
-            self.set_job_deadline(job_index, resend_at);
+            self.hedge_job(job_index, now);
         } else if job.dispatches.len() < MAX_CONCURRENT_DISPATCHES
             // In a saturated pool the request is probably queued, and a duplicate would add to the queues.
             && (self.pools[pool_index].recent_utilization < 1.0 || now >= resend_at + INITIAL_RESEND_DELAY)
@@ -289,6 +303,29 @@ impl Scheduler {
         } else {
             self.set_job_deadline(job_index, now + MIN_RESEND_DELAY);
         }
+    }
+
+    /// Sends a hedge that is due. A job with a deadline spends no hedge on a guess, and tries again
+    /// until it is promoted and the pool has room.
+    fn hedge_job(&mut self, job_index: usize, now: Timestamp) {
+        let job = &self.jobs[job_index];
+        let (pool_index, mut deadline) = (job.stage as usize, job.resend_at);
+        let can_retry = job.get_hedge_deadline(now).is_some();
+        let awaits_promotion = can_retry && job.request.priority() == Priority::Speculative;
+        if !awaits_promotion
+            && self.pools[pool_index].can_hedge(&self.settings)
+            && self.dispatch_job(job_index, true, now)
+        {
+            let pool = &mut self.pools[pool_index];
+            pool.add_hedge_tokens(-1.0);
+            pool.metrics.hedge_count += 1;
+            if let Some(quantiles) = pool.latency.quantiles {
+                deadline = self.jobs[job_index].compute_hedge_time(quantiles, now);
+            }
+        } else if can_retry {
+            deadline = deadline.min(now + HEDGE_RETRY_INTERVAL);
+        }
+        self.set_job_deadline(job_index, deadline);
     }
 
     pub(super) fn handle_response(

@@ -295,7 +295,7 @@ fn hedges_stay_within_the_budget_when_every_request_is_slow() {
 
 #[test]
 fn hedge_is_sent_one_hedge_delay_before_the_deadline() {
-    for (due_ms, expected_delay_ms) in [(60, 0), (300, 200)] {
+    for (due_ms, expected_delay_ms) in [(60, 0), (300, 240)] {
         let mut fixture = Fixture::with_history(3);
         let request = Request {
             kind: Some(request::Kind::Tts(Default::default())),
@@ -315,6 +315,26 @@ fn hedge_is_sent_one_hedge_delay_before_the_deadline() {
             Duration::from_millis(expected_delay_ms)
         );
     }
+}
+
+#[test]
+fn urgent_reasoning_request_gets_two_hedges_once_it_is_promoted() {
+    let mut fixture = Fixture::new(Stage::Reasoning, 6, SchedulerSettings::default());
+    let pool = &mut fixture.scheduler.pools[Stage::Reasoning as usize];
+    (0..32).for_each(|_| pool.latency.record_sample(Duration::from_millis(100), 0.85));
+    pool.add_hedge_tokens(pool::MAX_HEDGE_TOKENS);
+    let request = Request {
+        priority: Priority::Speculative.into(),
+        kind: Some(request::Kind::Reasoning(Default::default())),
+        ..Default::default()
+    };
+    let urgency = Urgency::ResponseDue(fixture.now + Duration::from_millis(120));
+    (fixture.scheduler).start_request(CALL_INDEX, request, urgency, fixture.now);
+    fixture.advance_time(100);
+    assert_eq!(fixture.requests.len(), 1);
+    (fixture.scheduler).promote_request(CALL_INDEX, 0, fixture.now);
+    fixture.advance_time(100);
+    assert_eq!(fixture.requests.len(), 3);
 }
 
 #[test]
