@@ -4,6 +4,7 @@ use kiln_protocol::{ConnectionId, Timestamp, prefetch_bytes};
 use zerocopy::IntoBytes;
 
 use super::Replica;
+use super::calls::Call;
 use super::catch_up::Priority;
 use super::orphans::Activity;
 use crate::run::{Payload, Run};
@@ -99,8 +100,7 @@ impl Replica {
         let mut calls = [None; PREFETCH_RUN_COUNT];
         for (run, entry) in runs.zip(&mut calls) {
             if let Some(call) = self.calls.get(&run.call_id) {
-                prefetch_bytes(&call.log, size_of_val(&call.log));
-                prefetch_bytes(&call.activity, size_of_val(&call.activity));
+                prefetch_bytes::<Call>(&**call, size_of::<Call>());
                 *entry = Some((run, call));
             }
         }
