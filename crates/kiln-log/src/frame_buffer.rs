@@ -19,7 +19,14 @@ pub(crate) struct FrameBuffer {
     range: Range<u32>,
     open_block: Vec<u8>,
     open_block_start: u32,
-    full_blocks: VecDeque<(Range<u32>, Bytes)>,
+    full_blocks: VecDeque<Block>,
+}
+
+struct Block {
+    range: Range<u32>,
+    byte_count: usize,
+    /// Padded to its capacity, so that `Bytes` allocates no reference count until it is shared.
+    padded_bytes: Bytes,
 }
 
 impl FrameBuffer {
@@ -70,9 +77,15 @@ impl FrameBuffer {
     fn push_encoded(&mut self, encoded: &[u8], frame_count: u32) {
         if self.open_block.len() + encoded.len() > self.open_block.capacity() {
             let next_block = Vec::with_capacity(BLOCK_BYTES.max(encoded.len()));
-            let block = std::mem::replace(&mut self.open_block, next_block);
+            let mut block = std::mem::replace(&mut self.open_block, next_block);
             if !block.is_empty() {
-                (self.full_blocks).push_back((self.open_block_start..self.range.end, block.into()));
+                let byte_count = block.len();
+                block.resize(block.capacity(), 0);
+                self.full_blocks.push_back(Block {
+                    range: self.open_block_start..self.range.end,
+                    byte_count,
+                    padded_bytes: block.into(),
+                });
                 self.open_block_start = self.range.end;
             }
         }
@@ -93,9 +106,9 @@ impl FrameBuffer {
         if end == self.range.end {
             return;
         }
-        while let Some((range, block)) = self.full_blocks.pop_back_if(|(range, _)| range.end > end)
-        {
-            (self.open_block_start, self.open_block) = (range.start, block.into());
+        while let Some(block) = self.full_blocks.pop_back_if(|block| block.range.end > end) {
+            self.open_block_start = block.range.start;
+            self.open_block = block.padded_bytes[..block.byte_count].to_vec();
         }
         let frames = decode_range(&self.open_block, self.open_block_start, &(0..end));
         self.open_block.clear();
@@ -105,11 +118,11 @@ impl FrameBuffer {
 
     /// Drops the full blocks that end at or before `frame`.
     pub fn drop_blocks_before(&mut self, frame: u32) {
-        while let Some((range, _)) = self
+        while let Some(block) = self
             .full_blocks
-            .pop_front_if(|(range, _)| range.end <= frame)
+            .pop_front_if(|block| block.range.end <= frame)
         {
-            self.range.start = range.end;
+            self.range.start = block.range.end;
         }
     }
 
@@ -121,7 +134,7 @@ impl FrameBuffer {
                 Some(shared)
                     if range.start <= block_range.start && block_range.end <= range.end =>
                 {
-                    shared.clone()
+                    shared.slice(..block.len())
                 }
                 _ => slice_block(block, block_range.start, &range),
             });
@@ -144,7 +157,13 @@ impl FrameBuffer {
     ) -> impl Iterator<Item = (Range<u32>, &[u8], Option<&Bytes>)> {
         let full_blocks = self.full_blocks.iter();
         full_blocks
-            .map(|(range, block)| (range.clone(), &block[..], Some(block)))
+            .map(|block| {
+                (
+                    block.range.clone(),
+                    &block.padded_bytes[..block.byte_count],
+                    Some(&block.padded_bytes),
+                )
+            })
             .chain([(
                 self.open_block_start..self.range.end,
                 &self.open_block[..],

@@ -4,8 +4,8 @@
 
 use kiln_protocol::CallId;
 use kiln_protocol::frame::CallerFrame;
-use kiln_protocol::frame_codec::{EncodedFrames, encode_frames};
-use prost::encoding::{decode_varint, encode_varint};
+use kiln_protocol::frame_codec::{EncodedFrames, encode_frames, read_varint};
+use prost::encoding::encode_varint;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::ProtocolError;
@@ -64,7 +64,7 @@ impl<'a> Run<'a> {
     fn try_parse(bytes: &mut &'a [u8]) -> Option<Self> {
         let call_id = u128::read_from_bytes(bytes.split_off(..size_of::<u128>())?).ok()?;
         let kind = *bytes.split_off_first()?;
-        let read_u32 = |bytes: &mut &[u8]| u32::try_from(decode_varint(bytes).ok()?).ok();
+        let read_u32 = |bytes: &mut &[u8]| u32::try_from(read_varint(bytes)?).ok();
         let term = read_u32(bytes)?;
         let first_index = read_u32(bytes).filter(|&index| index <= u32::MAX / 2)?;
         Some(Self {

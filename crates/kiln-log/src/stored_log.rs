@@ -39,6 +39,8 @@ pub(crate) struct StoredLog {
     /// The archived frames, from frame 0. Only committed frames are archived, so the parts of
     /// different replicas agree wherever they overlap.
     pub parts: Vec<AudioPart>,
+    /// The end of the last part.
+    archived_frame_count: u32,
     pub origin: Box<Origin>,
 }
 
@@ -54,6 +56,7 @@ impl StoredLog {
             records: Vec::new(),
             claim: ClientClaim::default(),
             parts: Vec::new(),
+            archived_frame_count: 0,
             origin: Box::new(origin),
         }
     }
@@ -87,7 +90,7 @@ impl StoredLog {
     }
 
     pub fn archived_frame_count(&self) -> u32 {
-        self.parts.last().map_or(0, AudioPart::end_frame)
+        self.archived_frame_count
     }
 
     /// Appends the part of `run` that is new. Repeating a run changes nothing.
@@ -151,6 +154,7 @@ impl StoredLog {
         let is_next = (part.first_frame..part.end_frame()).contains(&self.archived_frame_count());
         if is_next {
             self.parts.push(*part);
+            self.archived_frame_count = part.end_frame();
         }
         is_next
     }

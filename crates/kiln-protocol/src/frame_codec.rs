@@ -68,6 +68,20 @@ fn encode_full_header(frame: &CallerFrame, output: &mut Vec<u8>) {
     encode_varint(frame.played_frame_count.into(), output);
 }
 
+/// Reads a varint and advances `bytes` past it. The usual short ones need no call.
+#[inline]
+pub fn read_varint(bytes: &mut &[u8]) -> Option<u64> {
+    let (value, rest) = match **bytes {
+        [low @ ..=0x7F, ref rest @ ..] => (low.into(), rest),
+        [low, high @ ..=0x7F, ref rest @ ..] => {
+            (u64::from(low & 0x7F) | u64::from(high) << 7, rest)
+        }
+        _ => return decode_varint(bytes).ok(),
+    };
+    *bytes = rest;
+    Some(value)
+}
+
 /// One group of encoded frames.
 #[derive(Clone, Copy)]
 pub struct EncodedFrames<'a> {
@@ -81,8 +95,8 @@ impl<'a> EncodedFrames<'a> {
     #[inline]
     pub fn parse(bytes: &mut &'a [u8]) -> Option<Self> {
         let start = Some(*bytes).filter(|bytes| !bytes.is_empty())?;
-        let frame_count = decode_varint(bytes).ok()? as usize;
-        let header_byte_count = decode_varint(bytes).ok()? as usize;
+        let frame_count = read_varint(bytes)? as usize;
+        let header_byte_count = read_varint(bytes)? as usize;
         let headers = bytes.split_off(..header_byte_count)?;
         let (audio, _) = (bytes.split_off(..frame_count.checked_mul(FRAME_BYTES)?)?).as_chunks();
         let bytes = &start[..start.len() - bytes.len()];
@@ -126,7 +140,7 @@ impl<'a> EncodedFrames<'a> {
                     (frame.played_frame_count).wrapping_add(played_increase.into());
             } else {
                 self.headers.split_off_first();
-                let mut read_field = || decode_varint(&mut self.headers).unwrap_or(0);
+                let mut read_field = || read_varint(&mut self.headers).unwrap_or(0);
                 frame.sequence = read_field() as u32;
                 let leg_keypad_flags = read_field();
                 frame.leg = (leg_keypad_flags >> 16) as u16;

@@ -179,7 +179,8 @@ impl Replica {
                 && now >= call.activity.requested_at + CLOSED_CALL_DELAY * rank;
             let is_due = is_closing || now >= call.archived_at + part_delay;
             // A recovered call can hold a whole part although its timer has just started.
-            if !is_due && FRAME_DURATION * (log.frames.end() - log.frames.start()) < part_delay {
+            let unarchived_count = log.frames.end().saturating_sub(log.archived_frame_count());
+            if !is_due && FRAME_DURATION * unarchived_count < part_delay {
                 continue;
             }
             let frames = log.archived_frame_count()..log.committed_length().frame_count;

@@ -38,6 +38,7 @@ use crate::{ProtocolError, REPLICA_COUNT, ReplicaId};
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// The period of archiving, orphan reports and segment deletion.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+const SUMMARY_INTERVAL: Duration = Duration::from_secs(1);
 const PEER_COUNT: usize = REPLICA_COUNT - 1;
 
 /// The state machine of a log replica.
@@ -73,6 +74,7 @@ pub struct Replica {
     heartbeat_position: Position,
     maintenance_deadline: Timestamp,
     seal_deadline: Timestamp,
+    summary_deadline: Timestamp,
     is_draining: bool,
     is_cpu_busy: bool,
     /// The event loop or the archive does not keep up.
@@ -128,6 +130,7 @@ impl Replica {
             heartbeat_position: Position::default(),
             maintenance_deadline: now,
             seal_deadline: now,
+            summary_deadline: now,
             is_draining: false,
             is_cpu_busy: false,
             is_busy: false,
@@ -283,7 +286,10 @@ impl Replica {
         for call_id in Vec::from_iter(self.unrecovered_calls.iter().copied()) {
             self.request_catch_up(call_id, Priority::Idle, &[], now);
         }
-        self.update_summaries();
+        if now >= self.summary_deadline {
+            self.summary_deadline = now + SUMMARY_INTERVAL;
+            self.update_summaries();
+        }
         self.report_orphans(now);
         self.archive_due_calls(now);
         self.reclaim_segments(now);

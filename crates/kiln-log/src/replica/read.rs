@@ -129,6 +129,7 @@ impl Replica {
 
     pub(super) fn handle_list_calls(&mut self, connection: ConnectionId, incarnation: Option<u64>) {
         self.merge_incarnations(incarnation.as_slice());
+        self.update_summaries();
         let calls = self.calls.iter().map(|(&call_id, call)| {
             let length = call.log.committed_length();
             ListedCall {
