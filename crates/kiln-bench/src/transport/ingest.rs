@@ -189,13 +189,6 @@ impl<H: ClientHost> Transport for IngestTransport<H> {
 
 impl NetworkTransport for IngestTransport<NetworkHost> {
     fn exchange_io(&mut self, deadline: Timestamp) -> Result<()> {
-        const TICK_US: u64 = 1000;
-        let NetworkHost { node, driver } = &mut self.host;
-        driver.flush(node, read_clock());
-        let now = read_clock();
-        let earliest_us = deadline.min(now).as_micros();
-        let tick_us = earliest_us.saturating_sub(1).next_multiple_of(TICK_US) + 1;
-        std::thread::sleep(Timestamp::from_micros(tick_us) - now);
-        Ok(driver.poll(node, now)?)
+        Ok(self.host.driver.poll(&mut self.host.node, deadline)?)
     }
 }
