@@ -7,8 +7,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use kiln_log::TakeoverError;
 use kiln_protocol::Timestamp;
 use kiln_protocol::ingest::{LegAnswer, LegQuery, LiveGateways, RefusalReason};
+use kiln_protocol::node::{Member, Role};
 
 use super::Controller;
 use super::ingest::build_refusal;
@@ -18,6 +20,8 @@ use crate::clients::{CLIENT_TIMEOUT, GatewayLink, Route};
 const REDIAL_TIMEOUT: Duration = Duration::from_millis(50);
 /// The time in which every gateway connects after a fault: two reconnect intervals.
 const RECONNECT_TIMEOUT: Duration = Duration::from_millis(200);
+/// The time in which TCP reports a connection that a long fault broke, so that a gateway redials.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(4);
 
 struct PendingClaim {
     call_index: usize,
@@ -37,9 +41,19 @@ pub(super) struct LegClaims {
     /// Until this time, an absent or silent gateway may be reconnecting.
     reconnect_deadline: Timestamp,
     last_advanced_at: Timestamp,
+    /// Until this time after its own outage, the controller needs every member gateway's answer.
+    recovery_deadline: Timestamp,
+    member_gateways: Vec<String>,
 }
 
 impl LegClaims {
+    pub fn set_members(&mut self, members: &[Member]) {
+        let gateways = members
+            .iter()
+            .filter(|member| member.role() == Role::Gateway);
+        self.member_gateways = gateways.map(|member| member.name.clone()).collect();
+    }
+
     /// Records evidence that a network fault may just have ended.
     fn record_connectivity_change(&mut self, now: Timestamp) {
         self.reconnect_deadline = now + RECONNECT_TIMEOUT;
@@ -67,6 +81,16 @@ impl PendingClaim {
 impl Controller {
     /// Queries the gateways, once the log has fixed the number of the leg that the call claims.
     pub(super) fn start_leg_query(&mut self, call_index: usize) {
+        let is_live = |name: &String| {
+            self.iter_live_gateways()
+                .any(|gateway| gateway.name == *name)
+        };
+        if self.context.now < self.leg_claims.recovery_deadline
+            && !self.leg_claims.member_gateways.iter().all(is_live)
+        {
+            self.handle_takeover_failure(call_index, TakeoverError::Unavailable);
+            return;
+        }
         let (now, hosted) = (self.context.now, &mut self.calls[call_index]);
         let route = hosted
             .route
@@ -129,6 +153,10 @@ impl Controller {
 
     fn update_live_gateways(&mut self) {
         let now = self.context.now;
+        // A slow log counts as an outage, so that alone must not keep extending the deadline.
+        let had_outage = self.iter_live_gateways().next().is_none()
+            || (now - self.context.last_outage_at < RECOVERY_TIMEOUT
+                && now >= self.leg_claims.recovery_deadline);
         let (mut has_changed, mut unanswered_ranges) = (false, Vec::new());
         for (client_index, client) in &mut self.clients {
             let is_live = client.is_live(now);
@@ -142,6 +170,9 @@ impl Controller {
             (gateway.is_listed, has_changed) = (is_live, true);
             if is_live {
                 self.leg_claims.record_connectivity_change(now);
+                if had_outage {
+                    self.leg_claims.recovery_deadline = now + RECOVERY_TIMEOUT;
+                }
                 for claim in self.leg_claims.pending.values() {
                     client.push_leg_query(claim.build_query(client_index));
                 }

@@ -119,6 +119,7 @@ impl Controller {
     /// Sets the cluster's members, of which the controller dials the log replicas.
     pub fn set_members(&mut self, members: &[Member]) {
         self.log_dialer.set_members(members);
+        self.leg_claims.set_members(members);
     }
 
     /// Records the machine's load, which limits admission.

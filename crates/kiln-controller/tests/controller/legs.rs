@@ -5,7 +5,7 @@ use std::time::Duration;
 use kiln_client::{CallCredentials, CallHandle, CallOutcome, ClientEvent, ClientSettings};
 use kiln_protocol::frame::SILENCE;
 use kiln_protocol::ingest::Uplink;
-use kiln_protocol::node::Role;
+use kiln_protocol::node::{Member, Role};
 
 use crate::cluster::Cluster;
 
@@ -398,4 +398,28 @@ fn zone_that_can_send_but_not_receive_does_not_block_a_new_leg() {
     }
     harness.claim_leg(1, None);
     harness.wait_for_leg(1);
+}
+
+#[test]
+fn gateway_that_reconnects_late_after_an_outage_keeps_its_leg() {
+    let mut harness = Harness::start();
+    let member = Member {
+        name: "0".to_owned(),
+        role: Role::Gateway.into(),
+        ..Default::default()
+    };
+    for controller in &mut harness.cluster.controllers {
+        controller.set_members(std::slice::from_ref(&member));
+    }
+    harness.cluster.stalled_disk_count = 3;
+    harness.run_for(100);
+    (0..3).for_each(|index| harness.disconnect_gateway(index));
+    harness.run_for(2000);
+    harness.cluster.stalled_disk_count = 0;
+    harness.connect_gateway(1);
+    harness.claim_leg(1, Some(0));
+    harness.run_for(3000);
+    harness.connect_gateway(0);
+    harness.run_for(1000);
+    harness.assert_all_frames_logged(0, None);
 }

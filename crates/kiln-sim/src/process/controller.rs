@@ -24,8 +24,12 @@ impl ControllerProcess {
             seed,
             context.now,
         );
-        let members = NodeKind::list_all()
-            .filter(|node| matches!(node, NodeKind::Controller(_) | NodeKind::Log(_)));
+        let members = NodeKind::list_all().filter(|node| {
+            matches!(
+                node,
+                NodeKind::Gateway(_) | NodeKind::Controller(_) | NodeKind::Log(_)
+            )
+        });
         controller.set_members(&members.map(NodeKind::build_member).collect::<Vec<_>>());
         Self(controller)
     }
