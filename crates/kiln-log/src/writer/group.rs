@@ -25,6 +25,8 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
 /// A strained group admits as many calls as it has in this time, about a call's duration, so that
 /// its load stays level. Refusing only once it is slow would overshoot during a surge.
 const STRAINED_TURNOVER: Duration = Duration::from_secs(100);
+/// The calls of this much of that time may arrive at once, so that a short strain refuses none.
+const STRAINED_BURST: Duration = Duration::from_secs(4);
 /// Fewer calls than this are not the cause of a group's latency.
 const MIN_STRAINED_CALL_COUNT: usize = 50;
 /// The imbalance, in calls, that a writer with few calls accepts to stay in its group. It exceeds the
@@ -226,7 +228,8 @@ pub(super) struct Group {
     pub batch: BatchBuilder,
     /// The calls of this writer in the group.
     pub call_count: usize,
-    pub last_opened_at: Timestamp,
+    /// When a strained group admits its next call.
+    next_open_at: Timestamp,
     pub flushed_at: Timestamp,
     /// `batch` has an entry that is sent with the next flush of immediate records.
     pub is_batch_urgent: bool,
@@ -347,9 +350,8 @@ impl Group {
                 .filter(|&(first, second)| qualifies(first) && qualifies(second))
                 .count()
         };
-        let is_growing = limits_growth
-            && self.call_count >= MIN_STRAINED_CALL_COUNT
-            && now < self.last_opened_at + STRAINED_TURNOVER / self.call_count as u32;
+        let is_growing =
+            limits_growth && self.call_count >= MIN_STRAINED_CALL_COUNT && now < self.next_open_at;
         if count_quorums(&|link| !(is_growing && link.health.is_strained(now))) == 0 {
             return Err(OpenError::NoQuorum);
         }
@@ -369,6 +371,17 @@ impl Group {
             _ if !is_healthy => (load + 1) * 4,
             own_count => load - own_count / 2 - MAX_EARLY_AFFINITY.min(own_count * 16),
         })
+    }
+
+    /// Counts a new call against the admission rate of a strained group.
+    pub fn record_open(&mut self, now: Timestamp) {
+        let links = self.links.iter().flatten();
+        let quick_links =
+            links.filter(|link| link.is_responsive(now) && !link.health.is_strained(now));
+        if self.call_count >= MIN_STRAINED_CALL_COUNT && quick_links.count() <= REPLICA_COUNT / 2 {
+            self.next_open_at = self.next_open_at.max(now - STRAINED_BURST)
+                + STRAINED_TURNOVER / self.call_count as u32;
+        }
     }
 
     pub fn list_initial_replicas(&self) -> [InitialReplica; REPLICA_COUNT] {

@@ -320,7 +320,7 @@ impl Writer {
     pub fn open_call(&mut self, unix_ms: u64, now: Timestamp) -> Result<OpenedCall, OpenError> {
         let log_group = self.choose_group(true, now)?;
         let group_index = self.intern_group(log_group);
-        self.groups[usize::from(group_index)].last_opened_at = now;
+        self.groups[usize::from(group_index)].record_open(now);
         let call_id = CallId::new(unix_ms, log_group, self.rng.random());
         let resume_token = Bytes::copy_from_slice(&self.rng.random::<[u8; 16]>());
         let origin = Origin {

@@ -165,7 +165,7 @@ fn slow_group_refuses_calls_and_is_not_loaded_further() {
 fn group_near_saturation_admits_calls_only_at_their_replacement_rate() {
     let mut cluster = Cluster::start(10);
     let owners = [(); 54].map(|()| cluster.open_call(WRITERS[0]));
-    cluster.run_for(200);
+    cluster.run_for(4000);
     cluster.sync_probabilities = [0.0; 3];
     let mut admitted_count = 0;
     for round in 0..90 {
@@ -184,5 +184,5 @@ fn group_near_saturation_admits_calls_only_at_their_replacement_rate() {
         }
     }
     assert!(!cluster.writers[&WRITERS[0]].is_slow(cluster.now));
-    assert_eq!(admitted_count, 2);
+    assert_eq!(admitted_count, 4);
 }
