@@ -418,7 +418,7 @@ impl Call {
                         stream.start_close(now);
                     }
                 }
-                ..FRAMES_IN_FLIGHT_AT_HANG_UP => {}
+                1..FRAMES_IN_FLIGHT_AT_HANG_UP => {}
                 ..REDIRECT_FRAME_COUNT if !matches!(self.media, Media::Rtp(_)) => {}
                 _ => self.close(now, context, CloseReason::PlatformFailure),
             },
