@@ -209,14 +209,18 @@ fn listener_beyond_loopback_needs_a_carrier_check() {
 }
 
 #[test]
-fn adopting_gateway_moves_the_call_with_a_reinvite_and_retries_after_a_collision() {
+fn adopting_gateway_moves_the_call_with_a_reinvite_and_retries_after_a_loss_and_a_collision() {
     let mut cluster = Cluster::start();
     let gateways = [(); 2].map(|()| cluster.start_gateway());
     let (mut carrier, answer) = start_call(&cluster, &gateways[0]);
     cluster
         .lock_controller()
         .request_adoption(&gateways[1].name);
-    carrier.answer_request("INVITE", "491 Request Pending", "");
+    let lost_request = carrier.receive_message();
+    assert_eq!(
+        carrier.answer_request("INVITE", "491 Request Pending", ""),
+        lost_request
+    );
     let reinvite = carrier.answer_request("INVITE", "200 OK", &carrier.build_sdp("sendrecv"));
     assert_eq!(find_line(&reinvite, "From: "), find_line(&answer, "To: "));
     assert_eq!(

@@ -162,7 +162,7 @@ impl Carrier {
     }
 
     /// Returns the next message that is not a retransmission. Later messages go to its sender.
-    fn receive_message(&mut self) -> String {
+    pub fn receive_message(&mut self) -> String {
         let mut message = String::new();
         let mut source = self.gateway_address;
         if let Some(stream) = &mut self.stream {
