@@ -43,7 +43,7 @@ minimum iteration to matter for SIP too; at 1,000 calls a gateway it did not mea
 Twilio is inside its estimated range, and SIP at about half of it. A profile of Twilio at 1,000
 calls shows 55% in the kernel (send 27%, receive 15%, `epoll_wait` 7%) and no user function over
 4%, so the estimate overstates the system calls. My guess is that the user time is cache misses
-along each call's buffers. Sharing those buffers and `sendmmsg` are untried.
+along each call's buffers. The second pass, below, confirmed it.
 
 ## What failed
 
@@ -84,3 +84,45 @@ The test kernels default to BBR, which paces bursts, so it was a suspect. Select
 and Twilio sockets changed nothing. At 1,800 Twilio calls on three 8-core VMs, stutter was 0.1%, 92%
 and 0% with BBR, and 3%, 89% and 0.1% with Reno. It followed the generator's lateness on each VM,
 which was 3 to 133 ms at p99. The change was not kept.
+
+## Second pass
+
+At 10,000 calls SIP was just under 2,000 calls a gateway core, and Twilio runs were invalid or
+stuttered. Profiles showed 36-41% of the gateway in user code, at the first touch of each call's state.
+
+These runs are `peak` at 10,000 calls and `--duration-scale 0.13` on one 32-core VM, with temporary
+switches, in turn, three times. SIP had 12 gateways and 17 generator threads, and Twilio 20 and 25.
+The ramp is too short for latency figures. The host was slower in the third Twilio round, where three
+of five runs were invalid.
+
+| Variant | SIP gateway cores | Generator | Twilio gateway cores | Generator | Twilio stutter % |
+|---|---|---|---|---|---|
+| Before (`53bc663`) | 4.48, 4.46, 4.51 | 6.8, 6.9, 6.8 | 7.23, 7.37, 7.25 | 11.0, 11.0, 10.9 | 25, 23, 61 |
+| All changes | 2.99, 2.96, 2.85 | 5.8, 5.6, 5.5 | 5.44, 5.30, 5.63 | 9.3, 9.2, 9.7 | 0.4, 0.4, 47 |
+| But the generator waits in `epoll`, not for a 2 ms timer | 3.74, 3.73, 3.69 | 6.7, 6.8, 6.6 | 5.96, 5.89, 6.32 | 10.0, 9.7, 10.0 | 19, 15, 25 |
+| But the gateway prefetches nothing | 3.53, 3.24, 3.26 | 6.0, 5.5, 5.5 | 5.96, 5.74, 6.25 | 9.2, 9.0, 9.7 | 0.5, 1.5, 74 |
+| But its iterations are 2 ms, not 4 | 3.19, 3.12, 3.30 | 5.7, 5.6, 5.8 | 5.40, 5.34, 6.02 | 9.1, 9.0, 9.9 | 0.6, 0.6, 40 |
+
+- **Half of the SIP gain, and a third of Twilio's, is not the gateway's own.** On loopback a write
+  pays for waking its reader. A gateway with a remote carrier never paid that.
+- Prefetching 16 calls at a time gains 9% on both protocols. 4 ms gains 7% on SIP and nothing on Twilio.
+- `kiln-websocket` replaces tungstenite's buffers for each connection with one pair for each thread,
+  and keeps its handshake and header codec. It had no switch. The 12% of Twilio's cost that the other
+  rows leave unexplained is an upper bound on its gain.
+
+Headroom mattered more than cost. With the same code, 15 Twilio gateways and 17 threads gave 5%
+stutter (generator tick 4 ms), and 21 and 24 gave 0.1%, at scale 0.25. The busiest zone's gateways were
+still 55% busy then, so the default is one for 400 calls. SIP prefers fewer: 2.95 cores on 15
+gateways, and 3.73 on 20 (under a profiler, with 25 generator threads).
+
+With defaults at scale 0.5 (`8ac2e1d`, then 500 Twilio calls a gateway, data in memory), one run each:
+
+| Transport | Calls a gateway core | Calls a platform core | p90 ms | Stutter | Refused |
+|---|---|---|---|---|---|
+| SIP | 3,030 | 1,193 | 682 | 0.01% | 0.16%, for a slow log |
+| Twilio | 1,656 | 927 | 682 | 0.04% | 0 |
+
+The kernel now takes 73% of a SIP gateway, 78% of a Twilio gateway and 81% of the Twilio generator,
+mostly in the loopback delivery inside each send. System call entry and descriptor lookup are about 5%,
+which bounds the gain of `sendmmsg` or io_uring, so neither was built. GSO needs one destination for a
+batch, and calls differ. Delaying TCP acknowledgements would stall a carrier that uses Nagle's algorithm.

@@ -216,7 +216,7 @@ fn adopting_gateway_moves_the_call_with_a_reinvite_and_retries_after_a_loss_and_
     cluster
         .lock_controller()
         .request_adoption(&gateways[1].name);
-    let lost_request = carrier.receive_message();
+    let lost_request = carrier.drop_message();
     assert_eq!(
         carrier.answer_request("INVITE", "491 Request Pending", ""),
         lost_request

@@ -161,6 +161,12 @@ impl Carrier {
         }
     }
 
+    /// Returns the next message and treats it as lost, so that its retransmission is received.
+    pub fn drop_message(&mut self) -> String {
+        self.receive_message();
+        self.received_messages.pop().unwrap()
+    }
+
     /// Returns the next message that is not a retransmission. Later messages go to its sender.
     pub fn receive_message(&mut self) -> String {
         let mut message = String::new();
