@@ -107,7 +107,7 @@ fn new_calls_reserve_cpu_until_their_load_is_measurable() {
     let mut fixture = Fixture::new(480.0);
     fixture.record_cpu_samples(1.5, 5);
     let (count, refusal) = fixture.admit_burst();
-    assert!((200..300).contains(&count) && refusal == Refusal::Cpu);
+    assert!((300..400).contains(&count) && refusal == Refusal::Cpu);
     fixture.advance_time(5);
     assert_eq!(fixture.admit_burst().0, count);
     fixture.advance_time(15);
