@@ -27,3 +27,35 @@ offline on data that a test can corrupt.
   count.
 
 The [audit](measurement-audit.md) later replaced the first, second and fourth of these decisions.
+
+## Many shards
+
+**Problem.** With 40 to 76 shards, two runs gave no report and two gave `frames_lost` that were probably false
+([many machines](many-machines.md)). Each shard downloaded the whole ledger, listed all packs and read every
+pack's index, and shard 0 deleted packs by age. The rates are computed for 40,000 calls, eight log groups and
+5 s parts; only the chosen options were built.
+
+| Audio | Archive requests a second | Why not, or why |
+|---|---|---|
+| Every shard lists and indexes the packs | 23,000 | The old design |
+| Read a call's parts when its manifest appears | 8,000 | Most calls end with the run, so tens of gigabytes would be read after it |
+| Each shard digests some packs for all | Hundreds of pack reads | Needs an exchange of digests between all pairs of shards |
+| Shard 0 publishes catalogs, and every shard a progress marker | 8,700 | Chosen. A marker is an exact condition for deletion, and the verdict does not depend on shard 0 |
+
+| Ledger | Why not, or why |
+|---|---|
+| One shard reads it, and `--merge` checks it | Measurements of about 200 MB, and no dump for a ledger violation |
+| The server searches an index by call and caller | Chosen. Only requests that name no caller need the merge. Before, every other shard reported those as violations |
+
+With 24 shards, 300 SIP calls and a mock S3 server that added 15 ms and failed all reads for 8 s, the run was
+valid, no pack remained, and the last shard exited 7 s after the load. With 76 shards on the same busy machine,
+every check finished without violations, no pack remained, and the last shard exited after 12 s. Two shards were
+21 ms late, so that run was invalid.
+
+**Traps.**
+
+- A takeover on a restarted replica reads the open utterance from a pack, so a run with faults still keeps each
+  pack for 45 s.
+- Unreadable audio only shortened the log, and the exemption for a gateway's gap could then hide it. It is now a
+  violation by itself.
+- A call whose log cannot be read must be left out of the ledger check, or its requests look uncommitted.

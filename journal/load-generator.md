@@ -60,9 +60,34 @@ In the 6,000-call run no prefetch gained over 2% when it was the only change. In
 
 The remaining profile is flat: about a quarter is in the prefetch passes, 17% is in the kernel, and no function exceeds 6%. Scripted audio and the checker threads are too small to be worth changing. A further gain needs fewer cache lines per frame, such as 4-byte times instead of 16-byte `Duration`s.
 
+### Third pass: fewer cache lines for each frame
+
+The goal was 2.3 µs a frame for the generator, the client library and the check together. By my count a frame touched about 75 cache lines, and now touches about 20. At 40,000 calls on one machine, the whole process took 3.87 and 4.33 cores in two runs, which is 1.9 and 2.3 µs a frame (the second held 38,353 calls), and was at most 9 ms late at p99. That includes the gain of the [new heap](heap.md).
+
+In three simultaneous pairs of `peak` runs at 3,000 calls, each on its own four cores with default threads, the old code took 4.71, 4.50 and 4.61 µs a frame and the new code 2.57, 2.29 and 2.37. Lateness at p99 was 7.5-8.3 ms before and 3.9-13.3 ms after.
+
+The machine was shared and noisy, so variants ran at the same time: as shards of one cluster, or in a temporary single-threaded harness with 15,000 calls, virtual time and mock controllers. Each row is one run, and the first two were on an overloaded cluster.
+
+| Change | µs a frame in the caller threads | Decision |
+|---|---|---|
+| Send frames from a prediction, and let the conversation catch up once a word | 2.87 before; 2.47 and 2.63 after | Kept |
+| That, with retention in shared blocks, 16-byte queued events, one clock reading for 16 events, and per-frame samples rounded up to 0.1 ms | 3.47 before, 2.79 after. These four were not measured apart | Kept |
+| No maps between keys and handles, and no hoisted loads of cold fields | 1.55 before, 0.98 after, in the harness. The builds' inlining settings differed too | Kept |
+| Prefetch the retention slot, the batch's end and the conversation before a new agent word | 1.47 and 1.43 before; 0.91 and 1.42 after, in the harness | Kept, but the gain is unproven |
+| Sleep to a 1 ms tick instead of waking for each downlink (`21151d6`) | 2.00 before, 2.12 after; 1.50 and 1.55 in separate runs, with no gain in the controllers | Reverted, for the third time |
+| Read whole packs instead of each part | The check's threads: 0.40-0.55 before, 0.28-0.31 after, in separate runs and with the new heap | Kept |
+
+- **Prediction.** A caller's next frames are known until her word ends, or until the earliest time at which she could react. The same conversation code still runs for every frame, only later and in a batch, and debug builds assert each prediction. With due times rounded alike, 60 simulation seeds gave identical traces before and after.
+- **The dense layout first gained far less than I expected.** `perf annotate` showed why: the compiler had hoisted loads of two cold fields above the branches that guard them, and a 16-byte lookup for each event missed the cache by itself. Those three loads were about a quarter of the time.
+- **Not built.** A running digest cannot name a bad frame or align a carrier leg, and per-frame digests are cheap once they are appended in batches. Storing calls in order of their due time, and preferring a few controllers for each client, were not needed for the goal.
+
 ### Threads
 
-One thread saturated at 4,000 calls on a small VM before the second pass. The default is 1,250 calls a thread for the first six threads and at most 2,500 after that, which is 16 threads at 40,000 calls. It is not lower because every thread sends its own batches to every controller. On carrier transports the kernel takes 70% of the generator's time (SIP), and 10,000 Twilio calls need 11 cores.
+The default is 2,500 calls a thread for the first six threads and at most 5,000 after that, which is 8 threads at 40,000 calls. Fewer is better for the controllers, because every thread sends its own batches to each of them. With 7,000 calls on one thread and 8 cores 72% busy, lateness was 23 ms at p99, which is over the limit.
+
+Part of the tail is heap growth. On these virtual machines a huge-page fault takes 0.07 ms if the host backs the page, and 8-11 ms if not. A thread with 4,000 calls had one or more stalls of that length each second, and never purging the heap did not reduce them.
+
+On carrier transports the kernel takes 70% of the generator's time (SIP), and 10,000 Twilio calls need 11 cores.
 
 ## Pipecat
 
