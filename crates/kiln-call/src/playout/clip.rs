@@ -12,8 +12,6 @@ use crate::{Context, Output, Prompt, RequestBody, RequestId};
 
 /// Audio beyond this length is discarded. This bounds a clip's memory.
 const MAX_CLIP_FRAMES: usize = to_frame_count(60_000) as usize;
-/// The mean length of a word at 300 words a minute, which no usable voice exceeds.
-const MIN_WORD_FRAMES: u32 = to_frame_count(200);
 
 #[derive(Debug)]
 enum ClipAudio {
@@ -110,15 +108,6 @@ impl Clip {
             .start_index
             .map_or(0, |start| index.saturating_sub(start));
         (self.get_audio().len() as u32).saturating_sub(skipped_count)
-    }
-
-    /// Like [`Self::count_frames_from`], with a low estimate of the audio that is still to arrive.
-    pub fn estimate_frames_from(&self, index: u32) -> u32 {
-        let frame_count = self.count_frames_from(index);
-        if self.is_complete() || self.start_index.is_some() {
-            return frame_count;
-        }
-        frame_count.max(self.text.split(' ').count() as u32 * MIN_WORD_FRAMES)
     }
 
     pub fn has_request(&self, id: RequestId) -> bool {

@@ -129,7 +129,7 @@ impl Playout {
         for clip in &mut self.clips {
             clip.drive_synthesis(urgency, requester, wakeup, context);
             urgency.reply_due = Timestamp::MAX;
-            urgency.slack += FRAME_DURATION * clip.estimate_frames_from(self.next_index);
+            urgency.slack += FRAME_DURATION * clip.count_frames_from(self.next_index);
         }
     }
 
