@@ -6,6 +6,7 @@ mod fault;
 mod interrupt;
 mod layout;
 mod local;
+mod placement;
 mod ports;
 mod restart;
 mod supervisor;

@@ -11,12 +11,11 @@ use std::thread::Thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use kiln_protocol::node::Stage;
-use nix::sys::personality::{self, Persona};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
 
+use crate::placement::{pin_child, set_child_address_layout};
 use crate::usage::read_cpu_seconds;
-use crate::{ClusterConfig, NodeKind, NodeSpec, Port};
+use crate::{ClusterConfig, NodeKind, NodeSpec};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const CRASH_RESTART_DELAY: Duration = Duration::from_secs(1);
@@ -335,21 +334,10 @@ impl Process {
                 .spawn()
                 .with_context(|| format!("cannot run {}", program.display()))?,
         );
+        pin_child(&self.node, Pid::from_child(child), config.file.calls);
         Ok(std::fs::write(
             get_pid_path(config, &self.node.name),
             child.id().to_string(),
         )?)
     }
-}
-
-/// Gives the simulated workers of a loopback cluster the same addresses, so that they share the
-/// CPU's branch predictions (`journal/worker-wake-ups.md`). Other nodes keep random addresses.
-fn set_child_address_layout(node: &NodeSpec) {
-    let is_fixed = matches!(node.kind, NodeKind::Worker { stage } if stage != Stage::Tool)
-        && node.get_listen_address(Port::Main).ip().is_loopback();
-    // A container's seccomp filter may refuse this, which only costs CPU time.
-    let _ = personality::get().and_then(|mut persona| {
-        persona.set(Persona::ADDR_NO_RANDOMIZE, is_fixed);
-        personality::set(persona)
-    });
 }
