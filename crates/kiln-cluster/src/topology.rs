@@ -170,29 +170,32 @@ impl Host {
 impl ClusterConfig {
     /// Lists every process of the cluster, host by host.
     pub fn list_nodes(&self) -> Vec<NodeSpec> {
+        self.iter_nodes().collect()
+    }
+
+    /// Like [`Self::list_nodes`], without the memory for thousands of workers.
+    pub fn iter_nodes(&self) -> impl Iterator<Item = NodeSpec> {
         let mut counts = BTreeMap::<(u32, NodeKind), u32>::new();
-        let mut nodes = Vec::new();
-        for host in &self.file.hosts {
-            for (kind, index, port_offset) in host.iter_nodes() {
-                let role = if let NodeKind::Worker { stage } = kind {
-                    stage.name()
-                } else {
-                    kind.command()
-                };
-                let count = counts.entry((host.zone, kind)).or_default();
-                nodes.push(NodeSpec {
-                    name: format!("{role}-{}-{index}", host.name),
-                    kind,
-                    host: host.name.clone(),
-                    zone: host.zone,
-                    index_in_zone: *count,
-                    host_address: host.address.clone(),
-                    first_port: host.first_port + port_offset,
-                });
-                *count += 1;
+        let hosts = self.file.hosts.iter();
+        let nodes = hosts.flat_map(|host| host.iter_nodes().map(move |node| (host, node)));
+        nodes.map(move |(host, (kind, index, port_offset))| {
+            let role = if let NodeKind::Worker { stage } = kind {
+                stage.name()
+            } else {
+                kind.command()
+            };
+            let count = counts.entry((host.zone, kind)).or_default();
+            *count += 1;
+            NodeSpec {
+                name: format!("{role}-{}-{index}", host.name),
+                kind,
+                host: host.name.clone(),
+                zone: host.zone,
+                index_in_zone: *count - 1,
+                host_address: host.address.clone(),
+                first_port: host.first_port + port_offset,
             }
-        }
-        nodes
+        })
     }
 
     /// Describes `node` as its peers see it.
@@ -220,10 +223,9 @@ impl ClusterConfig {
     /// Loads the seed addresses and the TLS credentials.
     pub fn load_access(&self) -> Result<ClusterAccess> {
         let seeds = self
-            .list_nodes()
-            .iter()
+            .iter_nodes()
             .filter(|node| node.kind.is_member())
-            .map(|node| self.build_member(node))
+            .map(|node| self.build_member(&node))
             .collect();
         let tls = self
             .file
@@ -241,8 +243,7 @@ impl ClusterConfig {
     /// Returns the claims system's base URL.
     pub fn get_claims_url(&self) -> Result<String> {
         let server = self
-            .list_nodes()
-            .into_iter()
+            .iter_nodes()
             .find(|node| node.kind == NodeKind::ClaimsServer);
         let server_url = server.map(|node| format!("http://{}", node.get_address(Port::Main)));
         let url = self.file.claims.url.clone().or(server_url);

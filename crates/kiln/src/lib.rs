@@ -76,9 +76,7 @@ pub fn run_with_agent(
     build_toolbox: impl Fn(ToolBackend) -> Result<Toolbox>,
 ) -> ExitCode {
     let command = CommandLine::parse().command;
-    if !matches!(command, Command::Worker(_)) {
-        heap::select_large_heap();
-    }
+    heap::configure_heap();
     process::set_up_process()
         .and_then(|()| run_command(command, Arc::new(agent), &build_toolbox))
         .unwrap_or_else(|error| {

@@ -38,33 +38,28 @@ impl NodeArguments {
     /// Finds the node that `kiln <command>` is to run.
     pub(crate) fn load_context(&self, command: &str, stage: Option<Stage>) -> Result<NodeContext> {
         let config = ClusterConfig::load(self.config.find_path()?, &self.overrides)?;
-        let mut nodes = config.list_nodes();
-        nodes.retain(|node| {
-            node.kind.command() == command
-                && stage.is_none_or(|stage| node.kind == NodeKind::Worker { stage })
-        });
-        let is_selected = |node: &&NodeSpec| {
-            self.name
-                .as_ref()
-                .map_or(nodes.len() == 1, |name| node.name == *name)
+        let iter_candidates = || {
+            config.iter_nodes().filter(|node| {
+                node.kind.command() == command
+                    && stage.is_none_or(|stage| node.kind == NodeKind::Worker { stage })
+            })
         };
-        let Some(spec) = nodes.iter().find(is_selected) else {
-            let names: Vec<&str> = nodes
-                .iter()
-                .take(12)
-                .map(|node| node.name.as_str())
-                .collect();
+        let spec = match &self.name {
+            Some(name) => iter_candidates().find(|node| node.name == *name),
+            None => iter_candidates()
+                .next()
+                .filter(|_| iter_candidates().count() == 1),
+        };
+        let Some(spec) = spec else {
+            let names: Vec<String> = iter_candidates().take(12).map(|node| node.name).collect();
             bail!(
                 "--name must be one of the {} {command} nodes in {}: {}",
-                nodes.len(),
+                iter_candidates().count(),
                 config.path.display(),
                 names.join(", ")
             );
         };
-        Ok(NodeContext {
-            spec: spec.clone(),
-            config,
-        })
+        Ok(NodeContext { spec, config })
     }
 }
 

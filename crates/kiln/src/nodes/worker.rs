@@ -8,7 +8,7 @@ use kiln_agent::{Dialogue, Toolbox};
 use kiln_cluster::{ClusterConfig, Host};
 use kiln_models::SimulatedModel;
 use kiln_protocol::node::Stage;
-use kiln_worker::{Model, Settings, ToolModel};
+use kiln_worker::{Settings, ToolModel};
 
 use super::{NodeArguments, NodeContext};
 use crate::ToolBackend;
@@ -50,7 +50,6 @@ pub(crate) fn run(
     agent: Arc<dyn Dialogue>,
     build_toolbox: &dyn Fn(ToolBackend) -> Result<Toolbox>,
 ) -> Result<()> {
-    crate::heap::select_compact_heap()?;
     let stage = arguments.stage;
     let context = arguments.node.load_context("worker", Some(stage))?;
     let NodeContext { config, spec } = &context;
@@ -69,7 +68,7 @@ pub(crate) fn run(
     let node = context.start_node()?;
     if stage == Stage::Tool {
         let model = ToolModel::new(build_toolbox(build_tool_backend(config)?)?, node.handle())?;
-        serve_model(settings, node, model)
+        kiln_worker::run(settings, node, model)?;
     } else {
         crate::process::set_batch_scheduling()?;
         let model = SimulatedModel::new(
@@ -78,11 +77,7 @@ pub(crate) fn run(
             agent,
             context.derive_seed(),
         );
-        serve_model(settings, node, model)
+        kiln_worker::run(settings, node, model)?;
     }
-}
-
-fn serve_model(settings: Settings, node: kiln_net::Node, model: impl Model) -> Result<()> {
-    crate::heap::release_start_up_memory()?;
-    Ok(kiln_worker::run(settings, node, model)?)
+    Ok(())
 }
