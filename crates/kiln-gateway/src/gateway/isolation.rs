@@ -15,6 +15,9 @@ use kiln_protocol::{Message, Timestamp};
 use super::Gateway;
 
 const CONTROLLER_TIMEOUT: Duration = Duration::from_millis(160);
+/// With no quorum and no peer for this long, the gateway's zone counts as cut off. The loss of both
+/// other zones looks the same, so this outlasts a short one.
+const QUORUM_TIMEOUT: Duration = Duration::from_millis(2500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(750);
 /// A longer interval between checks means a pause, in which controllers may have moved calls.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(400);
@@ -75,6 +78,11 @@ impl Gateway {
             .driver
             .client
             .is_heard_by_controller(now, &self.node.member().name)
+            && self
+                .context
+                .driver
+                .client
+                .has_working_controller(now, QUORUM_TIMEOUT)
         {
             // This counts as an answer, because the peers may all be down or slow to accept.
             self.isolation.answers.record_answer(false);

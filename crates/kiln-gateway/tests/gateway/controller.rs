@@ -277,6 +277,9 @@ pub fn run_controller(mut node: Node, state: Arc<Mutex<ControllerState>>) {
         }
         let state = &mut *state;
         for (connection, name, downlink) in &mut state.gateways {
+            downlink.live_gateways = Some(LiveGateways {
+                names: vec![name.clone()],
+            });
             downlink.lacks_quorum = Some(*name == state.gateway_without_quorum);
             node.send(*connection, Lane::Bulk, &std::mem::take(downlink));
         }

@@ -422,3 +422,19 @@ fn gateway_whose_controllers_alone_lack_a_quorum_gives_up_its_streams() {
             .contains("<Connect>")
     );
 }
+
+#[test]
+fn gateway_that_reaches_only_a_controller_without_a_quorum_gives_up_its_streams() {
+    let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut stream, redirect) = twilio.start_call(&cluster, &gateways[1]);
+    gateways[0].node.request_drain();
+    wait_until(|| gateways[0].thread.is_finished());
+    cluster.lock_controller().gateway_without_quorum = gateways[1].name.clone();
+    assert_eq!(stream.receive_audio(), None);
+    assert!(
+        twilio
+            .post_form(&gateways[1], &redirect, VOICE_FORM)
+            .starts_with("HTTP/1.1 503")
+    );
+}
