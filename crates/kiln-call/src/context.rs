@@ -65,6 +65,8 @@ pub enum Output {
         /// When the speech or revision that caused the cancellation reached the host.
         invalidated_at: Timestamp,
     },
+    /// Tell the client to discard the agent frames that it has not played.
+    Pause,
     /// Send a request to a worker. Answer with [`crate::Call::handle_response`] or
     /// [`crate::Call::handle_request_failure`].
     Start(Box<StageRequest>),

@@ -7,7 +7,7 @@ mod legs;
 
 use std::collections::{BTreeSet, VecDeque};
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use kiln_protocol::frame::{AgentFrame, CallerFrame, SILENCE};
 use kiln_protocol::ingest::{Close, TransferFailed, Uplink, client_control};
 use kiln_protocol::record::CloseReason;
@@ -15,10 +15,10 @@ use kiln_protocol::{Audio, CallId, DelayEstimator, Timestamp};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use slab::Slab;
-use zerocopy::FromBytes;
 
 use crate::call::{Call, Identity, Route, State};
 use crate::connection::Connection;
+use crate::playout_buffer::{PlayoutBuffer, QueuedFrame};
 use crate::retention::Retention;
 use crate::{
     CallCredentials, CallHandle, CallOutcome, ClientEvent, ClientMetrics, ClientSettings,
@@ -32,8 +32,6 @@ const MAX_RETAINED_FRAME_COUNT: usize = 3000;
 enum Output {
     Event(Box<ClientEvent>),
     Acknowledged(CallHandle, u32),
-    /// The next of [`Client::agent_frames`], with its stream's call and its connection's index.
-    Frame(Option<CallHandle>, u32),
 }
 
 /// The sans-IO ingest client. `Id` is the driver's name for a connection to a controller.
@@ -47,8 +45,7 @@ pub struct Client<Id> {
     connections: Slab<Connection<Id>>,
     retention: Retention,
     outputs: VecDeque<Output>,
-    /// Packed agent frames that have not yet passed the fence. No batch is empty.
-    agent_frames: VecDeque<Bytes>,
+    playout_buffer: PlayoutBuffer,
     metrics: ClientMetrics,
     rng: SmallRng,
     last_scan_at: Timestamp,
@@ -77,7 +74,7 @@ impl<Id: Copy + Eq> Client<Id> {
             connections: Slab::new(),
             retention: Retention::default(),
             outputs: VecDeque::new(),
-            agent_frames: VecDeque::new(),
+            playout_buffer: PlayoutBuffer::default(),
             metrics: ClientMetrics::default(),
             rng: SmallRng::seed_from_u64(seed),
             last_scan_at: Timestamp::ZERO,
@@ -235,40 +232,46 @@ impl<Id: Copy + Eq> Client<Id> {
     /// Returns the next event. `now` must be current, because the fence checks stamps against it.
     #[inline]
     pub fn poll_event(&mut self, now: Timestamp) -> Option<ClientEvent> {
+        match self.outputs.pop_front() {
+            Some(Output::Event(event)) => {
+                if let ClientEvent::Ended { call, .. } = *event {
+                    self.remove_call(call);
+                }
+                Some(*event)
+            }
+            Some(Output::Acknowledged(call, frame_count)) => {
+                Some(ClientEvent::Acknowledged { call, frame_count })
+            }
+            None => self.poll_agent_frame(now),
+        }
+    }
+
+    #[inline]
+    fn poll_agent_frame(&mut self, now: Timestamp) -> Option<ClientEvent> {
         loop {
-            match self.outputs.pop_front()? {
-                Output::Event(event) => {
-                    if let ClientEvent::Ended { call, .. } = *event {
-                        self.remove_call(call);
-                    }
-                    return Some(*event);
-                }
-                Output::Acknowledged(call, frame_count) => {
-                    return Some(ClientEvent::Acknowledged { call, frame_count });
-                }
-                Output::Frame(call, connection_index) => {
-                    let frame = self.pop_agent_frame();
-                    let route = Route {
-                        connection_index: connection_index as usize,
-                        stream: frame.stream,
-                    };
-                    if let Some(call) = call
-                        && self.check_agent_frame(now, call, route, &frame)
-                    {
-                        let AgentFrame {
-                            epoch,
-                            index,
-                            audio,
-                            ..
-                        } = frame;
-                        return Some(ClientEvent::AgentFrame {
-                            call,
-                            epoch,
-                            index,
-                            audio,
-                        });
-                    }
-                }
+            let QueuedFrame {
+                call,
+                connection_index,
+                frame,
+                ..
+            } = self.playout_buffer.pop_due_frame(now)?;
+            let route = Route {
+                connection_index,
+                stream: frame.stream,
+            };
+            if self.check_agent_frame(now, call, route, &frame) {
+                let AgentFrame {
+                    epoch,
+                    index,
+                    audio,
+                    ..
+                } = frame;
+                return Some(ClientEvent::AgentFrame {
+                    call,
+                    epoch,
+                    index,
+                    audio,
+                });
             }
         }
     }
@@ -281,7 +284,7 @@ impl<Id: Copy + Eq> Client<Id> {
         })
     }
 
-    /// Returns when [`Self::handle_timeout`] and [`Self::poll_uplink`] must next be called.
+    /// Returns when [`Self::handle_timeout`], [`Self::poll_event`] and [`Self::poll_uplink`] must next be called.
     pub fn poll_timeout(&self) -> Timestamp {
         let scan_deadline = if self.calls.is_empty() {
             Timestamp::MAX
@@ -291,7 +294,10 @@ impl<Id: Copy + Eq> Client<Id> {
         self.connections
             .iter()
             .map(|(_, connection)| connection.get_send_deadline(self.settings.batch_interval))
-            .fold(scan_deadline, Timestamp::min)
+            .fold(
+                scan_deadline.min(self.playout_buffer.get_deadline()),
+                Timestamp::min,
+            )
     }
 
     /// Returns whether a call has made no progress for [`RESUME_TIMEOUT`], or is 15 s behind.
@@ -351,6 +357,7 @@ impl<Id: Copy + Eq> Client<Id> {
     }
 
     fn remove_call(&mut self, handle: CallHandle) {
+        self.playout_buffer.discard_frames(handle);
         let mut call = self.calls.remove(handle.index());
         self.retention
             .gather_frames(&mut call.unacknowledged_frames);
@@ -378,17 +385,6 @@ impl<Id: Copy + Eq> Client<Id> {
 
     fn push_event(&mut self, event: ClientEvent) {
         self.outputs.push_back(Output::Event(Box::new(event)));
-    }
-
-    #[inline]
-    fn pop_agent_frame(&mut self) -> AgentFrame {
-        let batch = &mut self.agent_frames[0];
-        let (frame, _) = AgentFrame::read_from_prefix(batch).expect("a batch has whole frames");
-        batch.advance(size_of::<AgentFrame>());
-        if batch.is_empty() {
-            self.agent_frames.pop_front();
-        }
-        frame
     }
 }
 

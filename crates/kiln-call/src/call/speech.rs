@@ -229,7 +229,7 @@ impl Call {
                 .find_gate_wait(turn)
                 .is_none_or(|wait| self.has_wait_ended(wait, context.now));
         if !is_open {
-            return self.playout.stop();
+            return self.playout.pause(context);
         }
         if let Some(segment) = self.playout.start_next_clip(self.durable_step) {
             if !segment.is_fixed_prompt {

@@ -13,13 +13,15 @@ use kiln_protocol::record::{PlayoutPosition, SegmentStarted};
 use kiln_protocol::{Epoch, FRAME_DURATION, Timestamp};
 
 pub(crate) use self::clip::Clip;
-use crate::Context;
 use crate::commit::DurableStep;
 use crate::request::{Requester, Urgency};
 use crate::timing::Wakeup;
+use crate::{Context, Output};
 
 /// Playout that is further behind than this continues from now instead of catching up in a burst.
 const MAX_CATCH_UP: Duration = Duration::from_millis(45);
+/// Frames are sent this long before they are due. The client paces them.
+const SEND_LEAD: Duration = Duration::from_millis(40);
 /// Playout waits when this many frames are sent but not reported as played.
 const MAX_UNPLAYED_FRAMES: u32 = 25;
 /// Frames that are not reported as played this long after the last one was sent are sent again.
@@ -87,6 +89,7 @@ impl Playout {
         let index = index.max(self.count_played_frames());
         if index < self.next_index {
             self.next_index = index;
+            self.next_due = self.next_due.min(context.now);
             context.metrics.rewinds += 1;
         }
     }
@@ -136,12 +139,11 @@ impl Playout {
     /// Drops the clips that the client has played in full.
     pub fn remove_played_clips(&mut self) {
         let played_count = self.count_played_frames();
+        self.next_index = self.next_index.max(played_count);
         while let Some(clip) = self.clips.front().filter(|clip| clip.is_complete()) {
             let length = clip.get_audio().len() as u32;
             match clip.start_index {
-                Some(start) if start + length <= played_count => {
-                    self.next_index = self.next_index.max(start + length);
-                }
+                Some(start) if start + length <= played_count => {}
                 None if length == 0 => {}
                 _ => break,
             }
@@ -175,6 +177,18 @@ impl Playout {
         self.is_running = false;
     }
 
+    /// Stops playout and recalls the frames that were sent ahead.
+    pub fn pause(&mut self, context: &mut Context) {
+        self.stop();
+        if self.next_due > context.now + FRAME_DURATION
+            && self.next_index > self.count_played_frames()
+        {
+            self.next_index = self.count_played_frames();
+            self.next_due = context.now;
+            context.outputs.push(Output::Pause);
+        }
+    }
+
     /// Runs playout, whose gate is open, if it has a frame to send. `frame_count` is the number of
     /// caller frames, each of which reports a position.
     pub fn resume(&mut self, frame_count: u32, wakeup: &mut Wakeup, context: &mut Context) {
@@ -199,7 +213,7 @@ impl Playout {
     #[inline]
     pub fn get_deadline(&self) -> Timestamp {
         if self.is_running {
-            self.next_due
+            self.next_due - SEND_LEAD
         } else {
             Timestamp::MAX
         }
@@ -239,7 +253,7 @@ impl Playout {
             self.next_due = context.now;
         }
         while let Some(audio) = self.find_next_frame() {
-            if self.next_due > horizon {
+            if self.next_due > horizon + SEND_LEAD {
                 return false;
             }
             context.frames.push(AgentFrame {

@@ -60,9 +60,12 @@ impl<Id: Copy + Eq> Client<Id> {
             self.quorum_reported_at = Some(now);
         }
 
-        // Controls that end a call or a stream follow the batch's acknowledgements and audio.
+        // Controls that end playout, a call or a stream follow the batch's acknowledgements and audio.
         let is_ending = |control: &&ControllerControl| {
-            matches!(control.kind, Some(Kind::EndCall(_) | Kind::Released(_)))
+            matches!(
+                control.kind,
+                Some(Kind::Pause(_) | Kind::EndCall(_) | Kind::Released(_))
+            )
         };
         for control in downlink
             .controls
@@ -86,13 +89,10 @@ impl<Id: Copy + Eq> Client<Id> {
             }
         }
         for frame in frames {
-            let handle = self.connections[connection_index].get_call(frame.stream);
-            self.prefetch_calls(handle.into_iter());
-            self.outputs
-                .push_back(Output::Frame(handle, connection_index as u32));
-        }
-        if !frames.is_empty() {
-            self.agent_frames.push_back(downlink.frames.clone());
+            if let Some(handle) = self.connections[connection_index].get_call(frame.stream) {
+                self.playout_buffer
+                    .push_frame(now, handle, connection_index, frame);
+            }
         }
         for control in downlink.controls.iter().filter(is_ending) {
             self.handle_control(now, connection_index, control);
@@ -210,6 +210,7 @@ impl<Id: Copy + Eq> Client<Id> {
                 self.clear_route(now, handle);
                 self.start_attempt(now, handle);
             }
+            (Kind::Pause(_), _) => self.playout_buffer.discard_frames(handle),
             (Kind::Fence(epoch), _) => {
                 call.late_since = None;
                 if call.fence.raise_epoch(*epoch) {

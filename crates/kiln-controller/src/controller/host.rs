@@ -4,7 +4,7 @@ use kiln_call::{Call, Context, Output};
 use kiln_log::{AppendError, Flush, LogLength};
 use kiln_protocol::frame::FrameAck;
 use kiln_protocol::ingest::controller_control::Kind as Control;
-use kiln_protocol::ingest::{Adoptable, EndCall, Opened, Released};
+use kiln_protocol::ingest::{Adoptable, EndCall, Opened, Pause, Released};
 use kiln_protocol::node::Stage;
 use kiln_protocol::record::{EpochCause, Record, record};
 use kiln_protocol::worker::StreamAudio;
@@ -159,6 +159,7 @@ impl Controller {
                 };
                 self.scheduler.send_audio(index, audio, now);
             }
+            Output::Pause => self.send_control(index, Control::Pause(Pause {})),
             Output::Promote(id) => self.scheduler.promote_request(index, id.0.into(), now),
             Output::Abort(id) => self.scheduler.cancel_request(index, id.0.into(), now),
             Output::EndCall(reason) => self.send_control(

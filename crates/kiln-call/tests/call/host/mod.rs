@@ -377,7 +377,7 @@ impl Host {
             }
             Output::EndCall(reason) => self.end_requests.push((now, reason)),
             Output::Closed(reason) => self.close_reason = Some(reason),
-            Output::Promote(_) | Output::LineClosed(_) => {}
+            Output::Pause | Output::Promote(_) | Output::LineClosed(_) => {}
         }
     }
 
