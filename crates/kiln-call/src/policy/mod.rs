@@ -124,7 +124,7 @@ impl TurnSettings {
     fn resolve_preset(&self) -> (u32, f32) {
         let (base_wait_ms, min_confidence) = match self.preset {
             Preset::Fast => (600, 0.17),
-            Preset::Balanced => (630, 0.42),
+            Preset::Balanced => (630, 0.4),
             Preset::Conservative => (1_150, 0.55),
             Preset::SilenceTimer => (600, 0.5),
         };
