@@ -214,9 +214,9 @@ impl Call {
     pub fn handle_rewind(&mut self, epoch: Epoch, next_index: u32, context: &mut Context) {
         if epoch == self.requester.epoch {
             self.playout.rewind(next_index, context);
-            // The caller frames of the same batch follow, and may close the gate.
+            // The rest of a backlog follows. It may close the gate, and it has a newer stamp.
             self.playout.stop();
-            self.wakeup.time = context.now;
+            self.wakeup.wake_at(context.now + Duration::from_micros(1));
         }
     }
 

@@ -165,3 +165,62 @@ fn late_audio_moves_no_call_to_a_controller_that_was_late_or_is_overloaded() {
         assert_eq!(harness.client.metrics().failover_count, 0);
     }
 }
+
+/// Has controller 0 send the frames at `indexes` with a stamp that is `age_ms` old.
+fn send_frames(harness: &mut Harness, indexes: std::ops::Range<u32>, age_ms: u64) {
+    let stamp_us = (harness.now - Duration::from_millis(age_ms)).as_micros();
+    harness.controllers[0]
+        .frames
+        .extend(indexes.map(|index| AgentFrame {
+            stream: 0,
+            epoch: EPOCH,
+            index,
+            stamp_us,
+            audio: SILENCE,
+        }));
+}
+
+fn count_played_after(harness: &mut Harness, duration_ms: u64) -> u64 {
+    harness.advance_ms(duration_ms);
+    harness.client.metrics().played_frame_count
+}
+
+#[test]
+fn frames_that_are_sent_ahead_play_one_period_apart() {
+    let harness = &mut start_call();
+    send_frames(harness, 0..3, 0);
+    let counts = [1, 15, 5, 15, 5].map(|duration_ms| count_played_after(harness, duration_ms));
+    assert_eq!(counts, [1, 1, 2, 2, 3]);
+}
+
+#[test]
+fn pause_or_cancellation_discards_buffered_frames() {
+    for control in [Kind::Pause(Default::default()), Kind::Fence(EPOCH.next())] {
+        let harness = &mut start_call();
+        send_frames(harness, 0..3, 0);
+        harness.advance_ms(1);
+        harness.controllers[0].push_control(0, control);
+        assert_eq!(count_played_after(harness, 100), 1);
+        assert_eq!(harness.controllers[0].rewinds, []);
+    }
+}
+
+#[test]
+fn buffered_frames_expire_while_the_client_is_paused() {
+    let harness = &mut start_call();
+    send_frames(harness, 0..3, 0);
+    harness.advance_ms(1);
+    harness.now += Duration::from_millis(80);
+    assert_eq!(count_played_after(harness, 20), 1);
+    assert_eq!(harness.controllers[0].rewinds.len(), 1);
+}
+
+#[test]
+fn only_the_next_frame_of_the_epoch_renews_a_late_stamp() {
+    for (next_index, expected_count) in [(2, 3), (3, 0)] {
+        let harness = &mut start_call();
+        send_frames(harness, 0..2, 90);
+        send_frames(harness, next_index..next_index + 1, 0);
+        assert_eq!(count_played_after(harness, 60), expected_count);
+    }
+}

@@ -17,12 +17,13 @@ use kiln_protocol::frame::{AgentFrame, CallerFrame};
 use kiln_protocol::node::Stage;
 use kiln_protocol::record::{CallOpened, CloseReason, PlayoutPosition, Record, record::Kind};
 use kiln_protocol::worker::{Fence, StreamAudio, ToWorker, response};
-use kiln_protocol::{Audio, CallId, Epoch, Timestamp};
+use kiln_protocol::{Audio, CallId, Epoch, FRAME_DURATION, Timestamp};
 
 use self::stages::{MODEL_STAGES, Stages, ToolProgress};
 
 pub const CALLER_NUMBER: &str = "+15550100";
 const MAX_STAMP_AGE_US: u64 = 80_000;
+const MAX_HOLD_TIME: Duration = Duration::from_millis(60);
 /// Set in the wire id of a request's second copy.
 const HEDGE_BIT: u64 = 1 << 63;
 
@@ -72,6 +73,7 @@ pub struct Host {
     pub end_requests: Vec<(Timestamp, CloseReason)>,
     pub close_reason: Option<CloseReason>,
     played: PlayoutPosition,
+    last_frame_due_at: Timestamp,
     /// The stage of each request of this term, and the copy that responded first.
     requests: BTreeMap<u64, (Stage, Option<u64>)>,
     events: BTreeMap<(Timestamp, u64), Event>,
@@ -119,6 +121,7 @@ impl Host {
             end_requests: Vec::new(),
             close_reason: None,
             played: PlayoutPosition::default(),
+            last_frame_due_at: Timestamp::ZERO,
             requests: BTreeMap::new(),
             events: BTreeMap::new(),
             event_count: 0,
@@ -314,7 +317,12 @@ impl Host {
 
     fn drain_outputs(&mut self) {
         for frame in std::mem::take(&mut self.context.frames) {
-            self.schedule_event(self.downlink_delay, Event::AgentFrame(Box::new(frame)));
+            // The client paces the frames that are sent ahead.
+            let now = self.context.now;
+            self.last_frame_due_at =
+                (self.last_frame_due_at + FRAME_DURATION).clamp(now, now + MAX_HOLD_TIME);
+            let delay = self.last_frame_due_at - now + self.downlink_delay;
+            self.schedule_event(delay, Event::AgentFrame(Box::new(frame)));
         }
         for output in std::mem::take(&mut self.context.outputs) {
             self.handle_output(output);
@@ -377,7 +385,14 @@ impl Host {
             }
             Output::EndCall(reason) => self.end_requests.push((now, reason)),
             Output::Closed(reason) => self.close_reason = Some(reason),
-            Output::Pause | Output::Promote(_) | Output::LineClosed(_) => {}
+            Output::Pause => {
+                self.last_frame_due_at = Timestamp::ZERO;
+                let arrival = now + self.downlink_delay;
+                self.events.retain(|(time, _), event| {
+                    *time <= arrival || !matches!(event, Event::AgentFrame(_))
+                });
+            }
+            Output::Promote(_) | Output::LineClosed(_) => {}
         }
     }
 
