@@ -25,6 +25,9 @@ Single runs at 1,500 SIP calls on four cores, `--duration-scale 0.25`:
 | `zone-loss` | 1,179 / 1,339, one dropped | 431 / 587, none dropped |
 | `staggered-zone-loss` | 1,164 / 1,325 | 473 / 606 (invalid: generator 25 ms late) |
 
+At `4f78446`, `staggered-zone-loss` at 3,000 calls was valid: 1,924 adoptions, 384 / 549 ms, at most
+551 ms, and none dropped.
+
 The test kernel has no netem, so no run had added delay or loss. A test drops one re-INVITE.
 
 **What failed.** I first put the dialog into `Open` (`fed79cd`), which saved a log write before the
