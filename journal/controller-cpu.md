@@ -59,3 +59,27 @@ them. Three simultaneous 48 s runs at 1,000 calls, with p90 of 677-678 ms in eac
 | The same, with streams packed onto few workers (the default) | 51,900 | 4.2 | 15.2 |
 
 Packing costs more replays when a busy worker fails: about 48 streams instead of 12.
+
+## Second round: from 5.9 to 3.3 µs
+At 2,000 calls a controller, sends were 28% of the profile (0.05 a frame at 33 µs, 40% of it the interrupt
+that wakes the receiver's core), the frame loop 12%, the allocator 10% and `memmove` 9%.
+
+To compare builds, each of one cluster's three controllers ran a different one for the same 10 s. With
+equal builds they differ by +3.7%, 0 and -2.2%, which is corrected for. Most rows have two such runs, and
+the error is about 2%, so the small gains are uncertain.
+
+| Change | Controller CPU | Note |
+|---|---|---|
+| Huge pages for the heap | -12% | One run. The earlier rejection was a measuring error |
+| `asr` packed onto the workers of the controller's zone, no `asr` message at a pause's first frame, downlinks every 8 ms | -5% | 16% fewer sends. Measured only together |
+| Every pool prefers the controller's zone; requests of one pass share a write; promotions wait | -1.5% | 6% fewer sends; p90 678 ms with and without |
+| Per-frame call state in three cache lines, and the whole call prefetched before an event | -1.5% | One run |
+| Unix sockets, `SCHED_BATCH` workers and fewer worker messages | -25% | Separate runs |
+| Prefetching the log writer's state by address | -1% | A slab lookup had 4% of the samples, but the stall mostly moved to the next miss |
+| A last-in, first-out block cache in front of mimalloc | -3% | |
+| Prefetching in blocks of 24 calls: rejected (`17e4ae7`) | +1% | It was expected to overlap more TLB misses |
+| Polling every 5 ms: rejected | -3% | One run. It adds 1 ms to each hop |
+
+A dense array of per-frame state was not built. The frame loop's samples are mostly on the prefetches of
+audio and log buffers, one page for each call, and such an array would not remove those. What remains is
+flat: system calls 36% (15 points of it wake-ups), the frame loop 12%, `memmove` 7%.

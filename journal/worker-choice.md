@@ -65,5 +65,4 @@ controllers have filled ranks last. The same run then gave 742 ms, no stutter an
 The utilization limit is too slow for a fleet that is undersized from the start. With 15 of 24 `tts`
 workers and 18 of 24 `reasoning` workers, the 30 s ramp ended before most calls reached their first
 reply, so nearly all were admitted; admission then stayed closed, no call was dropped, and p90 was
-1,459 ms. Extrapolating from young calls would close that gap, but was not built: it risks refusing
-calls during an ordinary ramp.
+1,459 ms. [admission.md](admission.md) has the fix.

@@ -154,7 +154,7 @@ impl Default for SchedulerSettings {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum WorkerChoice {
-    /// The worker on which this controller uses the least of its share of the slots.
+    /// The least loaded worker of this controller's zone, or of any zone if those are full.
     LeastLoaded,
     /// The less loaded of two random workers, by their latest reports.
     TwoChoices,

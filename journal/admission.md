@@ -1,0 +1,55 @@
+# Admission under CPU starvation and with too few workers
+
+## Problem
+Under overload, new calls must be refused and admitted ones must not slow down. Two cases broke that:
+
+- 9,000 calls offered on 4 cores were admitted until the machine collapsed, and about 7,000 were dropped.
+- With 15 of 24 `tts` and 18 of 24 `reasoning` workers for 1,000 calls, 992 were admitted and p90 was 1,770 ms.
+
+Both have one cause. A call is cheap for its first 7 s, while the greeting plays, and reaches its full
+cost, about three times as much CPU, at 14 s. An admitted call cannot be shed. Any rule that waits for
+a symptom has therefore admitted 10 s of a ramp too many.
+
+## CPU
+The first idea was to refuse on the event loop's delay alone. A trace ruled it out: with 5,700 calls
+admitted on a machine that held 3,000, a pass still came every 4-8 ms, against 3.5 ms when healthy. Three
+seconds later it took 20-60 ms. The delay remains as a second rule, for CPU quotas and a saturated thread.
+
+Idle time is linear in the load, so admission uses that, less a reservation for each new call.
+`peak`, `--duration-scale 0.5`, 4 cores, data on tmpfs, one run a row:
+
+| Offered | Idle cores kept | Reservation, millicores | Mean admitted | Dropped | p90 ms | Stutter |
+|---|---|---|---|---|---|---|
+| 9,000 | 1.1 | 0.25 | about 4,100 | 336 | collapse | |
+| 9,000 | 1.1 | 0.6 | 2,722 | 0 | 683 | 0% |
+| *Calls then became 40% cheaper* | | | | | | |
+| 10,000 | 1.1 | 0.5 | 3,658 | 0 | 679 | 0.9% |
+| 10,000 | 0.9 | 0.375 | 5,531 | 0 | 693 | 27%, invalid: generator 22 ms late |
+| 10,000 (default) | 1.1 | 0.375 | 5,146 | 0 | 671 | 30%, invalid: generator 26 ms late |
+| 10,000 (default) | 1.1 | 0.375 | 4,906 | 0 | 654 | 9.5% |
+
+The last two rows have a turn wait that is 30 ms shorter. No row had a playout buffer.
+
+A larger reservation is not free: it refuses part of a steep ramp that would have fitted. 0.6 millicores
+refused 17,131 attempts in a 15 s ramp to 40,000 calls on 32 cores, with 40% of the CPU idle, so the
+reservation now falls with the core count. A 15 s ramp to 3,000 calls on 4 cores, which use about half
+of them, had 1,260 refusals at 0.5 and has 58 at the default. The reservation is a constant that was fitted
+to a machine which also runs the workers and the callers. Scaling it by the measured load was considered and
+not built: gateways cost as much for a new call as for an old one, so no one ratio fits every deployment.
+
+Processes with a positive nice value count as idle time, so that a batch job does not close admission.
+Compilers at nice 10 on the same cores still made a run collapse.
+
+## Worker pools
+Each controller limits its calls to 85% of its share of a pool, divided by the slots that a call needs.
+Extrapolating from young calls was rejected after a trace: while they dictate policy numbers they need
+about twice the usual `turn_detector` slots and almost no `tts`. So the estimate starts from a setting and
+learns only from calls over 20 s old. The undersized fleet then admitted 810 calls at p90 716 ms, against
+1,770 ms, in one run each. With much slower models, a cold start still overshoots unless the setting is raised.
+
+## Refusals at the rated load
+The 40,000-call storm on separate machines refused 1.2% of calls. The first guess was that network delay
+had inflated the utilization. The controllers' counters show 4,919 refusals for `capacity`, 30 for `log`
+and none for `utilization`, and 2,348 calls that left their controller. The likely cause is one or two
+slow controllers: their calls filled the others' slack of 210 slots, and they advertised none of their own.
+One controller was 3.3% of the rating. Nothing was changed, because the cluster had lost that capacity.
