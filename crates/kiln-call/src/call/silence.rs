@@ -119,7 +119,10 @@ impl Call {
             if !self.has_wait_ended(wait, context.now) {
                 return None;
             }
-            due = due.max(self.estimate_wait_end(wait) + FILLER_GRACE);
+            // After a gap she has also waited through the outage.
+            if turn.is_none_or(|turn| !turn.input.has_gap) {
+                due = due.max(self.estimate_wait_end(wait) + FILLER_GRACE);
+            }
         }
         // Audio that is about to pass the gate needs no filler.
         if !self.wakeup.has_passed(due, context.now)

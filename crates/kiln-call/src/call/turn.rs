@@ -16,7 +16,7 @@ use crate::timing::{FRAME_MS, to_duration, to_frame_count};
 /// Frames of a wait that may still be in transit when it ends.
 const FRAMES_IN_TRANSIT: u32 = 2;
 /// The shortest wait after a gap, in which the caller may have resumed.
-const MIN_WAIT_AFTER_GAP_MS: u32 = 500;
+const MIN_WAIT_AFTER_GAP_MS: u32 = 240;
 /// Speculation assumes this score until the detector answers.
 const ASSUMED_SCORE: f32 = 0.95;
 /// A turn may commit without a score this long after its last utterance.

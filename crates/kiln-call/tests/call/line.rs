@@ -137,6 +137,17 @@ fn new_leg_does_not_restart_a_long_wait() {
 }
 
 #[test]
+fn new_leg_ends_a_doubtful_wait_that_is_nearly_over() {
+    let mut session = Session::start_with_open_claim();
+    session.say_words("the floor is ruined", 0.02, WordKind::Speech);
+    session.send_silence(1_400);
+    session.host.replace_gateway();
+    assert!((220..280).contains(&session.wait_for_agent()));
+    session.wait_for_words("line broke up");
+    session.finish_call();
+}
+
+#[test]
 fn gap_over_the_end_of_the_last_word_shortens_the_wait() {
     for word in ["two", "the", "floor"] {
         for frame_count in 1..=18 {
