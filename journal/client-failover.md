@@ -52,6 +52,29 @@ Late audio was first judged for each call alone. With a controller slowed by 150
 dead air was 4.8 s at p99 and one run of six dropped 5 calls. It is now also judged for each
 controller; that change has a test but no measurement.
 
+## CPU starvation
+
+At 30,000 calls clients still took scheduling delay for failure, with 116,000 resumes. To reproduce it,
+1,700 ingest calls ran on four cores, and after 10 s every node was moved to one of them. One binary had
+each rule behind a temporary switch, and the versions alternated. Resumes / dropped calls:
+
+| Version | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| Neither rule | 6,835 / 1,451 | 7,429 / 1,214 | 7,751 / 1,241 |
+| Late audio moves a call only to a controller that has been on time for 2 s | 8,983 / 1,026 | 8,111 / 1,280 | |
+| The silence timeout grows with recurring delay | 3,543 / 385 | 3,791 / 248 | |
+| Both | 25 / 0 | 0 / 253 | 143 / 47 |
+
+Either trigger alone sustains the moves. The core is still overloaded, so replies take seconds and some
+callers hang up. Four runs of 4,000 calls on four cores (0 to 1,772 resumes) were too noisy to compare.
+
+A real fault is detected as before, because a delay must recur three times to count. At 2,000 calls on
+eight cores, failover p99 was 514 and 537 ms for `node-faults` (the second under `perf`), 438 ms for
+`controller-faults` and 140 ms for `zone-loss`. So the 500 ms goal is still missed at times. Detection is
+160 to 230 ms, and the rest is the burst of takeovers on two controllers. In its profile, the kernel's
+zeroing of new pages was 19% and 48% of their time. A resident memory reserve would avoid that, and was not
+built. A 120 ms timeout was tried and dropped, because a single 140 ms stall then moves every call.
+
 ## Gateway failover
 
 | Finding | Change | Result |
@@ -61,8 +84,7 @@ controller; that change has a test but no measurement.
 | The same over Twilio: 34 frames lost, with a delay applied only if the gateway knew of a drain | Every redirect waits 150 ms | 0 lost at a handover |
 | A gateway that woke from a pause served an abandoned redirect and took a call back | An adoption is cancelled when its HTTP client leaves; a backlog's `Adopt` is ignored | 10 cases in one run with a check only before the adoption; none in one run of the same seed with the cancellation |
 
-A claim of a new leg is unconditional in the log, so the last row narrows the race but does not
-close it. It costs a logged gap.
+The last row only narrowed the race. A [handshake](leg-claims.md) closed it and replaced the 150 ms delays.
 
 Dead air after a gateway kill has a p99 of 4.2 s although the leg is back in 0.3 s. In the slow
 calls that I read, the gap took digits out of a policy number, and the agent may not speak until 4 s
