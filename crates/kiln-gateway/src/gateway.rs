@@ -65,6 +65,10 @@ impl Gateway {
         let rtp_ip = listeners
             .sip
             .map_or(Ipv4Addr::LOCALHOST.into(), |address| address.ip());
+        let mut ports = PortPool::new(rtp_ip, settings.sip.rtp_ports);
+        if listeners.sip.is_some() {
+            ports.open_spare_ports(node.registry(), 0);
+        }
         Self {
             node,
             context: Context {
@@ -82,7 +86,7 @@ impl Gateway {
             deadlines: Vec::new(),
             indexes_by_leg: FxHashMap::default(),
             indexes_by_handle: Vec::new(),
-            ports: PortPool::new(rtp_ip, settings.sip.rtp_ports),
+            ports,
             input: Default::default(),
             client_events: Vec::new(),
             admission: Admission::new(settings),

@@ -78,7 +78,7 @@ impl Gateway {
         } = &mut self.input;
         let has_more = self
             .ports
-            .receive_packets(token, |index, packet| match index {
+            .receive_packets(now, token, |index, packet| match index {
                 Some(index) => {
                     packets.push((index, packet_bytes.len()..packet_bytes.len() + packet.len()));
                     packet_bytes.extend_from_slice(packet);

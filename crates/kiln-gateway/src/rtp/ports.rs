@@ -3,7 +3,6 @@
 //! A packet's source address selects its call, so only the negotiated peer is heard, and one
 //! `recvmmsg` serves many calls. Calls with the same peer address get different ports.
 
-use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
@@ -29,8 +28,13 @@ const BATCH_SIZE: usize = 32;
 const MAX_BATCHES_PER_READ: usize = 16;
 /// Holds 200 ms of G.711 with headers and an authentication tag.
 const MAX_PACKET_BYTES: usize = 2048;
-/// How long a route stays unused, so that a call's last packets cannot reach the next call.
+/// How long a route must have had no call and no packet, so that no call gets another's audio.
 const ROUTE_REUSE_DELAY: Duration = Duration::from_secs(2);
+/// Bounds the memory that packets from unknown addresses can use.
+const MAX_BLOCKED_ROUTE_COUNT: usize = 65_536;
+/// One in this many of the range's ports is bound ahead of its use. The carrier may still be sending
+/// to a failed gateway's port, and those packets must be seen before a call gets their route.
+const PORTS_PER_SPARE_PORT: usize = 200;
 
 /// A local socket and a peer's address.
 type Route = (Token, SocketAddr);
@@ -56,11 +60,15 @@ pub(crate) struct PortPool {
     ip: IpAddr,
     range: [u16; 2],
     entries: Vec<PortEntry>,
+    /// Includes the spare ports.
+    target_port_count: usize,
     /// By call index.
     assignments: FxHashMap<usize, Assignment>,
-    /// The call index of each route; `None` during the reuse delay.
-    routes: FxHashMap<Route, Option<usize>>,
-    released_routes: VecDeque<(Timestamp, Route)>,
+    /// The call index of each route.
+    routes: FxHashMap<Route, usize>,
+    /// When each route without a call can be used again.
+    blocked_routes: FxHashMap<Route, Timestamp>,
+    next_expiry_at: Timestamp,
     headers: MultiHeaders<SockaddrStorage>,
     buffers: Box<[[u8; MAX_PACKET_BYTES]; BATCH_SIZE]>,
 }
@@ -71,9 +79,11 @@ impl PortPool {
             ip,
             range,
             entries: Vec::new(),
+            target_port_count: 0,
             assignments: FxHashMap::default(),
             routes: FxHashMap::default(),
-            released_routes: VecDeque::new(),
+            blocked_routes: FxHashMap::default(),
+            next_expiry_at: Timestamp::ZERO,
             headers: MultiHeaders::preallocate(BATCH_SIZE, None),
             buffers: Box::new([[0; MAX_PACKET_BYTES]; BATCH_SIZE]),
         }
@@ -88,23 +98,24 @@ impl PortPool {
         call_index: usize,
         remote: Option<&RemoteMedia>,
     ) -> io::Result<Rc<Port>> {
-        while let Some((_, route)) = self
-            .released_routes
-            .pop_front_if(|(reusable_at, _)| *reusable_at <= now)
-        {
-            if self.routes.get(&route) == Some(&None) {
-                self.routes.remove(&route);
-            }
+        if now >= self.next_expiry_at {
+            self.next_expiry_at = now + ROUTE_REUSE_DELAY;
+            self.blocked_routes.retain(|_, end| *end > now);
         }
         let current_index = self.release_port(now, call_index).filter(|index| {
-            list_routes(*index, remote)
-                .all(|route| !matches!(self.routes.get(&route), Some(Some(_))))
+            list_routes(*index, remote).all(|route| !self.routes.contains_key(&route))
         });
         // Filling the lowest ports first makes the batches large.
         let free_index = current_index.or_else(|| {
             (0..self.entries.len()).find(|index| {
                 self.entries[*index].free_call_count > 0
-                    && list_routes(*index, remote).all(|route| !self.routes.contains_key(&route))
+                    && list_routes(*index, remote).all(|route| {
+                        !self.routes.contains_key(&route)
+                            && self
+                                .blocked_routes
+                                .get(&route)
+                                .is_none_or(|end| *end <= now)
+                    })
             })
         });
         let port_index = match free_index {
@@ -113,20 +124,29 @@ impl PortPool {
         };
         let routes: Vec<Route> = list_routes(port_index, remote).collect();
         self.routes
-            .extend(routes.iter().map(|route| (*route, Some(call_index))));
+            .extend(routes.iter().map(|route| (*route, call_index)));
         self.assignments
             .insert(call_index, Assignment { port_index, routes });
         self.entries[port_index].free_call_count -= 1;
+        self.open_spare_ports(registry, port_index + 1);
         Ok(self.entries[port_index].port.clone())
+    }
+
+    /// Binds the spare ports that follow the first `used_count`, as far as the range allows.
+    pub fn open_spare_ports(&mut self, registry: &Registry, used_count: usize) {
+        let spare_count = usize::from(self.range[1] - self.range[0]) / 2 / PORTS_PER_SPARE_PORT;
+        if used_count + spare_count > self.target_port_count {
+            self.target_port_count = used_count + spare_count;
+            while self.entries.len() < self.target_port_count && self.open_port(registry).is_ok() {}
+        }
     }
 
     /// Removes a call's routes, and returns the index of the port that it had.
     pub fn release_port(&mut self, now: Timestamp, call_index: usize) -> Option<usize> {
         let assignment = self.assignments.remove(&call_index)?;
         for route in assignment.routes {
-            self.routes.insert(route, None);
-            self.released_routes
-                .push_back((now + ROUTE_REUSE_DELAY, route));
+            self.routes.remove(&route);
+            self.blocked_routes.insert(route, now + ROUTE_REUSE_DELAY);
         }
         self.entries[assignment.port_index].free_call_count += 1;
         Some(assignment.port_index)
@@ -136,6 +156,7 @@ impl PortPool {
     /// Returns whether more may be waiting.
     pub fn receive_packets(
         &mut self,
+        now: Timestamp,
         token: Token,
         mut handle_packet: impl FnMut(Option<usize>, &[u8]),
     ) -> bool {
@@ -159,10 +180,17 @@ impl PortPool {
             let mut packet_count = 0;
             for message in messages {
                 packet_count += 1;
-                let call_index = message
+                let route = message
                     .address
+                    .and_then(|address| Some((token, convert_address(&address)?)));
+                let call_index = route
                     .filter(|_| !message.flags.contains(MsgFlags::MSG_TRUNC))
-                    .and_then(|address| *self.routes.get(&(token, convert_address(&address)?))?);
+                    .and_then(|route| self.routes.get(&route).copied());
+                if let (Some(route), None) = (route, call_index)
+                    && self.blocked_routes.len() < MAX_BLOCKED_ROUTE_COUNT
+                {
+                    self.blocked_routes.insert(route, now + ROUTE_REUSE_DELAY);
+                }
                 handle_packet(call_index, message.iovs().next().unwrap_or_default());
             }
             if packet_count < BATCH_SIZE {
@@ -230,5 +258,41 @@ fn convert_address(address: &SockaddrStorage) -> Option<SocketAddr> {
         None => address
             .as_sockaddr_in6()
             .map(|address| (address.ip(), address.port()).into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mio::{Events, Poll};
+
+    use super::*;
+
+    #[test]
+    fn route_that_receives_packets_of_an_unknown_call_is_not_assigned() {
+        let mut poll = Poll::new().unwrap();
+        let carrier = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let address = carrier.local_addr().unwrap();
+        let remote = RemoteMedia {
+            rtp_address: address,
+            rtcp_address: address,
+            payload_type: 0,
+            event_payload_type: None,
+            is_on_hold: false,
+        };
+        let mut pool = PortPool::new(address.ip(), [10_000, 19_999]);
+        pool.open_spare_ports(poll.registry(), 0);
+        let first_port = pool.entries[0].port.number;
+        carrier
+            .send_to(b"packet", (address.ip(), first_port))
+            .unwrap();
+        poll.poll(&mut Events::with_capacity(1), Some(Duration::from_secs(30)))
+            .unwrap();
+        pool.receive_packets(Timestamp::ZERO, get_tokens(0)[0], |_, _| {});
+
+        for (call_index, time_ms, expected) in [(0, 1999, false), (1, 2000, true)] {
+            let now = Timestamp::from_millis(time_ms);
+            let port = pool.assign_port(now, poll.registry(), call_index, Some(&remote));
+            assert_eq!(port.unwrap().number == first_port, expected);
+        }
     }
 }
