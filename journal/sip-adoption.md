@@ -54,7 +54,8 @@ now waits 40 ms. I cannot show that this caused the two frames: a loss in the tu
 would a packet that is reordered by over 40 ms, which is logged as a gap. Both still count as
 `frames_lost`. A run is now also invalid if the sender's interface dropped packets.
 
-One gateway kill logged a frame that the caller never sent, and left no history. A likely cause: a
+With repeated gateway kills and four clusters on one host, two runs of four began a leg with frames
+that the caller never sent; after the next change, none of four. The likely cause is that a
 survivor on the same host bound the dead gateway's RTP port, to which a shared carrier socket was still
 sending another call. A gateway now binds 24 ports ahead of their use, and assigns no route that is
 receiving packets. A burst that needs more new ports within one packet time is not covered.
