@@ -9,9 +9,7 @@ use crossbeam_channel::{Receiver, Sender, unbounded};
 use crate::{Archive, Error, Manifest, Request, Response, Settings};
 
 // Each kind of request has its own threads, so a lookup never queues behind writes.
-const S3_PACK_THREAD_COUNT: usize = 4;
-/// A journal's sync on the same disk waits for one write of each thread.
-const DIRECTORY_PACK_THREAD_COUNT: usize = 2;
+const PACK_THREAD_COUNT: usize = 4;
 const S3_MANIFEST_THREAD_COUNT: usize = 32;
 /// More threads would only spin on the directory's lock.
 const DIRECTORY_MANIFEST_THREAD_COUNT: usize = 2;
@@ -42,11 +40,11 @@ impl ArchiveWorker {
             responses: response_sender,
             wake: Arc::new(wake),
         };
-        let (pack_thread_count, manifest_thread_count) = match settings.s3 {
-            Some(_) => (S3_PACK_THREAD_COUNT, S3_MANIFEST_THREAD_COUNT),
-            None => (DIRECTORY_PACK_THREAD_COUNT, DIRECTORY_MANIFEST_THREAD_COUNT),
+        let manifest_thread_count = match settings.s3 {
+            Some(_) => S3_MANIFEST_THREAD_COUNT,
+            None => DIRECTORY_MANIFEST_THREAD_COUNT,
         };
-        let packs = context.spawn_pool("archive-pack", pack_thread_count, Archive::execute)?;
+        let packs = context.spawn_pool("archive-pack", PACK_THREAD_COUNT, Archive::execute)?;
         let reads = context.spawn_pool("archive-read", READ_THREAD_COUNT, Archive::execute)?;
         let announced = context.spawn_pool(
             "archive-call",

@@ -33,6 +33,9 @@ const BUSY_RANK_INTERVALS: u32 = 40;
 const DEFERRAL_DURATION: Duration = Duration::from_millis(500);
 /// The longest deferral of a part, in part intervals.
 const MAX_DEFERRED_INTERVALS: u32 = 30;
+/// Nothing is deferred once the journals have this size. Some disks slow down with the number of
+/// blocks in use, and a deferral would then sustain itself.
+const MAX_DEFERRED_BYTES: u64 = 512 << 20;
 const MAX_MANIFESTS_IN_FLIGHT: usize = 1024;
 /// Reads and tombstone lookups are refused while this many requests are in flight.
 const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
@@ -159,7 +162,7 @@ impl Replica {
             .archive
             .count_jobs(|job| matches!(job, ArchiveJob::Manifest(_)));
         let usage = self.journals.usage();
-        let can_defer = usage.used_bytes < usage.quota_bytes / 4 * 3;
+        let can_defer = usage.used_bytes < MAX_DEFERRED_BYTES.min(usage.quota_bytes / 4 * 3);
         let slow_sync_at = self.archive.slow_sync_at;
         let has_slow_sync_within =
             |duration| slow_sync_at.is_some_and(|time| now < time + duration);
@@ -294,9 +297,7 @@ impl Replica {
             if call.log.add_part(part) {
                 call.log.drop_archived_frames();
                 call.archived_at = now;
-                if !call.log.is_closed() {
-                    self.write_checkpoint(call_id, now);
-                }
+                self.write_checkpoint(call_id, now);
             } else if part.first_frame > call.log.archived_frame_count() {
                 // This replica has missed an earlier part.
                 self.request_catch_up(call_id, Priority::Idle, &[], now);

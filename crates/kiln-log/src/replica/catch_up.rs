@@ -21,7 +21,8 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The limits on jobs that are waiting for a peer.
 const MAX_URGENT_JOBS: usize = 512;
 const MAX_THROTTLED_JOBS: usize = 64;
-/// Throttled jobs wait while more than this is unsynced, so that live appends stay fast.
+/// Throttled jobs wait while more than this is unsynced, and slow down from a quarter of it, so
+/// that live appends stay fast.
 const MAX_THROTTLED_BACKLOG_BYTES: u64 = 16 << 20;
 /// The largest burst that the rate limit allows.
 const THROTTLE_BURST: Duration = Duration::from_millis(10);
@@ -160,6 +161,9 @@ impl Replica {
                     || usage.backlog_bytes > MAX_THROTTLED_BACKLOG_BYTES =>
                 {
                     0
+                }
+                _ if usage.backlog_bytes > MAX_THROTTLED_BACKLOG_BYTES / 4 => {
+                    MAX_THROTTLED_JOBS / 4
                 }
                 _ => MAX_THROTTLED_JOBS,
             };

@@ -87,7 +87,9 @@ impl Replica {
         }
         let first_index = checkpoints.committed_count;
         // A replay rejects the appends that follow a promise of a higher term.
-        let append_segment = (log.promised_term == log.version().last_term)
+        let omits_frames = log.promised_term == log.version().last_term
+            && log.frames.end() > log.archived_frame_count();
+        let append_segment = omits_frames
             .then(|| checkpoints.find_append_segment(log.find_archived_prefix().entry_count()))
             .flatten();
         let mut state = if let Some(segment) = append_segment {
