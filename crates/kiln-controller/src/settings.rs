@@ -66,7 +66,7 @@ impl Default for AdmissionSettings {
             max_utilization: 0.95,
             planned_utilization: 0.85,
             initial_slots_per_call: SlotsPerCall::default(),
-            cores_per_new_call: 0.00025,
+            cores_per_new_call: 0.00015,
         }
     }
 }

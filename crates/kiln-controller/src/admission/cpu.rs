@@ -10,7 +10,7 @@ const IDLE_CORE_FACTOR: f64 = 0.55;
 const MAX_IDLE_SHARE: f64 = 0.3;
 /// On n cores a new call reserves 1 + this / n times `cores_per_new_call`. A small machine batches
 /// less, and fills in so short a time that its calls' first turns coincide.
-const SMALL_MACHINE_CORE_COUNT: f64 = 2.0;
+const SMALL_MACHINE_CORE_COUNT: f64 = 6.0;
 /// A pass of the event loop that starts later than this delays agent audio audibly.
 const MAX_LOOP_DELAY: Duration = Duration::from_millis(20);
 /// The most time that one pass counts for, so that one stall of any length refuses no call.
