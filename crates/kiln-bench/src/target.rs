@@ -13,7 +13,8 @@ use kiln_log::LogReader;
 use kiln_protocol::node::Role;
 use serde::{Deserialize, Serialize};
 
-use crate::transport::{Endpoints, GatewayAddress, TwilioCredentials};
+use crate::Shard;
+use crate::transport::{Endpoints, GatewayAddress, TwilioCredentials, select_gateways};
 
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(60);
 const LEDGER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -45,13 +46,18 @@ pub fn check_running(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
-/// Finds the addresses and credentials of `transport` in the cluster file.
-pub fn find_endpoints(cluster: &Cluster, transport: TransportKind) -> Result<Endpoints> {
+/// Finds the addresses and credentials that `shard` uses for `transport` in the cluster file.
+pub fn find_endpoints(
+    cluster: &Cluster,
+    transport: TransportKind,
+    shard: Shard,
+) -> Result<Endpoints> {
+    let find_gateways = |port| anyhow::Ok(select_gateways(&list_gateways(cluster, port)?, shard));
     Ok(match transport {
         TransportKind::Ingest => Endpoints::Ingest(cluster.access.clone()),
-        TransportKind::Sip => Endpoints::Sip(list_gateways(cluster, Port::Sip)?),
+        TransportKind::Sip => Endpoints::Sip(find_gateways(Port::Sip)?),
         TransportKind::Twilio => Endpoints::Twilio(
-            list_gateways(cluster, Port::Twilio)?,
+            find_gateways(Port::Twilio)?,
             load_twilio_credentials(cluster)?,
         ),
     })

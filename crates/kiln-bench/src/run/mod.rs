@@ -117,7 +117,7 @@ impl<'a> Run<'a> {
             cluster,
             local_cluster,
             schedule: options.build_schedule(workload),
-            endpoints: find_endpoints(cluster, options.transport)?,
+            endpoints: find_endpoints(cluster, options.transport, options.get_shard())?,
             profile: cluster.config.load_profile()?,
         })
     }

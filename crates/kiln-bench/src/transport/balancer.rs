@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use kiln_protocol::{Timestamp, ZONE_COUNT};
 
+use crate::Shard;
+
 /// A gateway that failed is avoided for this long.
 const FAILURE_BACKOFF: Duration = Duration::from_secs(2);
 
@@ -46,6 +48,28 @@ impl CarrierLink {
     pub(super) fn can_receive(&self) -> bool {
         !self.is_receiving_blocked.load(Ordering::Relaxed)
     }
+}
+
+/// Returns the gateways to which `shard` has trunks: in each zone, the fewest that give every gateway
+/// the same number of shards, and at least two, so that a refused call has an alternative.
+pub(crate) fn select_gateways(gateways: &[GatewayAddress], shard: Shard) -> Vec<GatewayAddress> {
+    let mut selected = Vec::new();
+    for zone in 0..ZONE_COUNT {
+        let candidates = gateways.iter().filter(|gateway| gateway.zone == zone);
+        let candidate_count = candidates.clone().count();
+        let trunk_count = (2..candidate_count)
+            .find(|count| (count * shard.count as usize).is_multiple_of(candidate_count))
+            .unwrap_or(candidate_count);
+        let first_index = shard.index as usize * trunk_count;
+        selected.extend(
+            candidates
+                .cycle()
+                .skip(first_index)
+                .take(trunk_count)
+                .cloned(),
+        );
+    }
+    selected
 }
 
 struct Gateway {
@@ -116,5 +140,35 @@ impl Balancer {
 
     pub fn report_failure(&mut self, now: Timestamp, index: usize) {
         self.gateways[index].avoid_until = now + FAILURE_BACKOFF;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shards_use_few_gateways_and_load_them_equally() {
+        for (gateway_count, shard_count, expected_trunk_count) in
+            [(5, 1, 5), (1, 4, 1), (36, 72, 2), (6, 4, 3)]
+        {
+            let gateways: Vec<_> = (0..gateway_count)
+                .map(|port| GatewayAddress {
+                    name: String::new(),
+                    zone: 1,
+                    address: ([127, 0, 0, 1], port).into(),
+                    link: Arc::default(),
+                })
+                .collect();
+            let mut shard_counts = vec![0; gateways.len()];
+            for index in 0..shard_count {
+                let selected = select_gateways(&gateways, Shard::ALL.split(index, shard_count));
+                assert_eq!(selected.len(), expected_trunk_count);
+                for gateway in selected {
+                    shard_counts[usize::from(gateway.address.port())] += 1;
+                }
+            }
+            assert!(shard_counts.iter().all(|count| *count == shard_counts[0]));
+        }
     }
 }

@@ -10,6 +10,7 @@ mod twilio;
 use kiln_net::ClusterAccess;
 use kiln_protocol::{Audio, CallId, Epoch, Timestamp};
 
+pub(crate) use self::balancer::select_gateways;
 pub use self::balancer::{CarrierLink, GatewayAddress};
 
 /// The addresses and credentials of one transport.

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use kiln_bench::FinishedCall;
 use kiln_bench::script::{LiveTranscript, Script, play_script};
 use kiln_bench::target::{TransportKind, check_running, find_endpoints, open_log_reader};
+use kiln_bench::{FinishedCall, Shard};
 use kiln_cluster::Cluster;
 
 #[derive(clap::Args)]
@@ -61,7 +61,7 @@ pub(super) fn place_call(
         &script.caller_name,
         shows_trace.then(|| open_log_reader(cluster)).transpose()?,
     );
-    let mut transport = find_endpoints(cluster, options.transport)?.connect()?;
+    let mut transport = find_endpoints(cluster, options.transport, Shard::ALL)?.connect()?;
     let played = play_script(script, transport.as_mut(), &mut transcript);
     transcript.finish();
     let played = played?;
