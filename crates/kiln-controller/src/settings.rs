@@ -137,7 +137,7 @@ impl Default for SchedulerSettings {
             hedge_budget: 1.0,
             hedge_quantile: 0.85,
             deadline_hedging: true,
-            hedge_max_utilization: 0.9,
+            hedge_max_utilization: 1.0,
             deferral_utilization: 0.85,
             speculation_max_utilization: 0.85,
             steering: true,
