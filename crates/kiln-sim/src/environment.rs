@@ -20,8 +20,8 @@ use crate::{NodeKind, Outcome, Scenario, TraceEntry, TraceEvent, Trigger};
 pub(crate) type SimulationRng = rand::rngs::SmallRng;
 
 /// Small, so that a short simulation creates and deletes many segments.
-const SEGMENT_BYTES: u32 = 8 << 20;
-const DISK_QUOTA_BYTES: u64 = 8 << 30;
+const SEGMENT_BYTES: u32 = 64 << 10;
+const DISK_QUOTA_BYTES: u64 = 1 << 30;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Event {

@@ -321,10 +321,19 @@ fn build_connection_id(index: usize, id: EndpointId) -> ConnectionId {
 }
 
 fn draw_latency(environment: &mut Environment, nodes: [NodeKind; 2]) -> Duration {
-    thread_local!(static F: std::cell::RefCell<Vec<(u64, f64)>> = std::cell::RefCell::new(vec![(0, 0.0); 1 << 16]));
-    static P: std::sync::LazyLock<[f64; 2]> = std::sync::LazyLock::new(|| [("MED", 4.0), ("P99", 25.0)].map(|(k, d)| std::env::var(k).map_or(d, |v| v.parse().unwrap())));
-    let now = environment.true_time.as_micros();
-    F.with_borrow_mut(|f| { let e = &mut f[nodes[0].index() * 256 + nodes[1].index()];
-        if now >= e.0 { let u: f64 = environment.rng.random(); let v: f64 = environment.rng.random(); *e = (now + 20_000, (P[0] * ((P[1] / P[0]).ln() / 2.326 * (-2.0 * (1.0 - u).ln()).sqrt() * (6.283185 * v).cos()).exp()).min(120.0)); }
-        Duration::from_secs_f64(e.1 / 1e3) })
+    let [is_delayed, is_lossy] = [Action::Delay, Action::PacketLoss].map(|action| {
+        nodes
+            .iter()
+            .any(|node| environment.faults.has_fault(*node, action))
+    });
+    let max_latency_us = match environment.rng.random_range(0..100) {
+        _ if is_delayed => 300_000,
+        0 => 15_000,
+        _ => 1200,
+    };
+    let mut latency = environment.draw_delay(50..max_latency_us);
+    while is_lossy && environment.rng.random_bool(0.1) {
+        latency += RETRANSMISSION_TIMEOUT;
+    }
+    latency
 }

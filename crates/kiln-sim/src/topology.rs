@@ -30,7 +30,7 @@ impl NodeKind {
         let zones = 0..ZONE_COUNT;
         let workers = Stage::ALL
             .into_iter()
-            .flat_map(|stage| (0..[30,6,30,30,3][stage as usize]).map(move |zone| Self::Worker(stage, zone)));
+            .flat_map(|stage| (0..ZONE_COUNT).map(move |zone| Self::Worker(stage, zone)));
         [Self::Client, Self::Claims]
             .into_iter()
             .chain((0..GATEWAY_COUNT).map(Self::Gateway))
@@ -46,7 +46,7 @@ impl NodeKind {
             Self::Gateway(index) => return 2 + index as usize,
             Self::Controller(zone) => (0, zone),
             Self::Log(zone) => (1, zone),
-            Self::Worker(stage, zone) => (2, [0,30,36,66,96][stage as usize] + zone),
+            Self::Worker(stage, zone) => (2 + stage as u32, zone),
         };
         (2 + GATEWAY_COUNT + row * ZONE_COUNT + zone) as usize
     }
@@ -55,7 +55,7 @@ impl NodeKind {
     pub(crate) fn zone(self) -> Option<u32> {
         match self {
             Self::Client | Self::Claims | Self::Gateway(_) => None,
-            Self::Controller(zone) | Self::Log(zone) | Self::Worker(_, zone) => Some(zone % 3),
+            Self::Controller(zone) | Self::Log(zone) | Self::Worker(_, zone) => Some(zone),
         }
     }
 

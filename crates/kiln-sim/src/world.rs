@@ -39,7 +39,7 @@ impl<'a> World<'a> {
         let create_node = |kind| {
             environment.schedule_event(Timestamp::ZERO, Event::Wake(kind));
             // Violations are defined on the client's clock, so it runs at the true rate.
-            let clock = Clock::new(&mut environment.rng, false);
+            let clock = Clock::new(&mut environment.rng, kind != NodeKind::Client);
             Node {
                 process: None,
                 clock,
@@ -98,8 +98,8 @@ impl<'a> World<'a> {
 
     /// Wakes `kind` a random scheduling delay after the true time `deadline`, unless it wakes earlier.
     pub(crate) fn schedule_wake(&mut self, kind: NodeKind, deadline: Timestamp) {
-        let tick = match kind { NodeKind::Controller(_) => 4001, NodeKind::Client => 2000, _ => 1003 };
-        let wake_at = Timestamp::from_micros((deadline.max(self.environment.true_time).as_micros() / tick + 1).saturating_mul(tick));
+        let wake_at =
+            deadline.max(self.environment.true_time) + self.environment.draw_delay(20..1500);
         let node = &mut self.nodes[kind.index()];
         if wake_at < node.wake_at {
             node.wake_at = wake_at;
@@ -150,6 +150,8 @@ impl<'a> World<'a> {
         let deadline = process
             .run_iteration(&mut context)
             .map(|deadline| node.clock.convert_to_true(deadline));
+        self.log_invariant
+            .check_step(kind, &self.nodes, &mut self.environment);
         if deadline.is_none() {
             self.stop_process(kind);
         }

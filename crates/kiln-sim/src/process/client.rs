@@ -74,14 +74,8 @@ impl Process for ClientProcess {
         self.generator.advance(&mut self.transport);
         while let Some(output) = self.generator.poll_output() {
             if let GeneratorOutput::Finished(call) = output {
-                drop(call);
+                context.environment.finished_calls.push(*call);
             }
-        }
-        if context.environment.true_time.as_micros() > 151_000_000 {
-            let m = self.generator.get_metrics(); let t = &m.steady_turns; let q = |p| t.voice_to_voice.get_quantile_ms(p).unwrap_or(1e9);
-            let over = |l| (0..10000).filter(|i| q(*i as f64 / 1e4) > l).count() as f64 / 100.0; let pc = |c| 100.0 * c as f64 / t.count as f64;
-            println!("n {} p50 {:.0} p90 {:.0} >700 {} >750 {} cut {:.2} early {:.2} stutter {:.2} barge {:.0} refused {}", t.count, q(0.5), q(0.9), over(700.0), over(750.0), pc(t.cut_offs), pc(t.early_starts), pc(t.stutters), t.barge_in_silence.get_quantile_ms(0.9).unwrap(), m.calls.refused);
-            std::process::exit(0);
         }
         let client = &mut self.transport.host.client;
         Some(

@@ -18,7 +18,7 @@ impl ControllerProcess {
     pub(super) fn new(context: &mut Context) -> Self {
         let seed = context.environment.rng.random();
         let mut controller = Controller::new(
-            { let mut s = Settings::default(); s.admission.rated_call_count = 428; s.admission.max_utilization = 2.0; s.admission.planned_utilization = 2.0; s.admission.cores_per_new_call = 0.0; let mut v = serde_json::to_value(s).unwrap(); for a in std::env::args().skip(3) { let (k, x) = a.split_once('=').unwrap(); let mut p = &mut v; for n in k.split('.') { p = &mut p[n]; } *p = serde_json::from_str(x).unwrap(); } serde_json::from_value(v).unwrap() },
+            Settings::default(),
             &context.node.build_member(),
             &KinrossAgent.prompts(),
             seed,
@@ -85,7 +85,6 @@ impl Process for ControllerProcess {
                 Service::Log,
             )
         });
-        if context.environment.true_time.as_micros() > 150_000_000 { static O: std::sync::Once = std::sync::Once::new(); O.call_once(|| { let s = controller.build_status(now); for (k, v) in &s.counters { if k.starts_with("refusals") && *v > 0 { print!("{k}={v} "); } } for st in ["reasoning", "tts"] { print!("{st} {}/{} ", s.counters[&format!("hedges{{stage=\"{st}\"}}")], s.counters[&format!("requests{{stage=\"{st}\"}}")]); } }); }
         controller.handle_timeout(now);
         while let Some(output) = controller.poll_output() {
             match output {

@@ -106,7 +106,7 @@ impl ReplicaProcess {
                 .has_fault(context.node, Action::ArchiveOutage);
             let is_executed = is_available || environment.rng.random();
             let response = is_executed
-                .then(|| if matches!(request, kiln_archive::Request::PutPack { .. }) { kiln_archive::Archive::in_memory().execute(request).ok() } else { environment.archive.execute(request).ok() })
+                .then(|| environment.archive.execute(request).ok())
                 .flatten();
             self.replica.handle_archive_response(
                 request_id,
