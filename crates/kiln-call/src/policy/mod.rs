@@ -157,10 +157,8 @@ impl TurnSettings {
             };
         let shortfall = to_odds(min_confidence) / odds;
         // A reply just past the base wait already misses the latency goal, so the wait steps up.
-        let extra_wait = if shortfall > 30.0 {
-            MAX_WAIT_MS as f32
-        } else if shortfall > 1.0 {
-            1_240.0 * base_wait / base_wait_ms as f32
+        let extra_wait = if shortfall > 1.0 {
+            (1_100.0 + 450.0 * shortfall.ln()) * scale
         } else {
             0.0
         };
