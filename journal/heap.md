@@ -1,0 +1,32 @@
+# The heap
+
+## Problem
+The test machines are nested virtual machines, where a TLB miss walks two sets of page tables, and their kernel
+gives transparent huge pages only on request. The allocator was also 10% of a controller's samples. An
+[earlier trial](controller-cpu.md) had rejected both mimalloc and huge pages, with a noisier method and because
+each worker grew by 7 MiB.
+
+## Options
+Cores at 2,000 `peak` calls, in simultaneous runs on four cores each:
+
+| Heap | Controllers | Log replicas | Generator | Workers |
+|---|---|---|---|---|
+| glibc, two runs (one of them earlier) | 0.66, 0.69 | 0.44, 0.46 | 0.46, 0.49 | 0.77, 0.79 |
+| mimalloc with huge pages; workers in one huge page | 0.56 | 0.36 | 0.41 | 0.73 |
+
+- **mimalloc with huge pages: kept** for everything but workers. Huge pages alone gave a controller 12%, so they
+  are most of the gain. Each controller grew by about 14 MiB and each replica by 33 MiB.
+- **One huge page for a worker's whole heap: rejected** (a696978, removed in b095879). A worker starts each
+  wake-up with an empty TLB, so I expected a large gain. It was 7% in the run above, COMPACT, because most
+  misses are for code. It needed a custom allocator, and raised private memory from 1.2 to 2.9 MiB, or by 5 GiB for
+  3,000 workers.
+- **Unmapping a worker's start-up code: rejected** (6ade9e9, removed likewise). It lowered the resident figure by
+  about 6 MiB and freed nothing, because those pages are shared.
+
+The allocator must be chosen before the arguments are parsed, since parsing allocates. It reads
+`/proc/self/cmdline` once.
+
+## Cost
+A huge-page fault took 0.07 ms if the host still backed the page, but 8 to 11 ms if the guest had reported it as
+free. An event loop whose heap grows stalls that long for each 2 MiB; a generator thread did so 1 to 5 times a
+second. Never purging did not reduce the stalls, so they come from growth.
