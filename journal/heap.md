@@ -17,9 +17,13 @@ Cores at 2,000 `peak` calls, in simultaneous runs on four cores each:
 - **mimalloc with huge pages: kept** for everything but workers. Huge pages alone gave a controller 12%, so they
   are most of the gain. Each controller grew by about 14 MiB and each replica by 33 MiB.
 - **One huge page for a worker's whole heap: rejected** (a696978, removed in b095879). A worker starts each
-  wake-up with an empty TLB, so I expected a large gain. It was 7% in the run above, COMPACT, because most
-  misses are for code. It needed a custom allocator, and raised private memory from 1.2 to 2.9 MiB, or by 5 GiB for
+  wake-up with an empty TLB, so I expected a large gain. It was 7% in the run above. Three later pairs, which
+  also differed in other commits, gave 0.48, 0.46 and 0.51 cores with it against 0.55, 0.53 and 0.50.
+  It needed a custom allocator, and raised private memory from 1.2 to 2.9 MiB, or by 5 GiB for
   3,000 workers.
+- **The main thread's block cache in front of glibc: kept** for workers. They took 0.44, 0.43 and 0.41 cores against
+  0.51, 0.46 and 0.46. Unchanged roles also differed by up to 12% in those pairs, so its own gain is about 4%. It
+  costs 0.4 MiB under load.
 - **Unmapping a worker's start-up code: rejected** (6ade9e9, removed likewise). It lowered the resident figure by
   about 6 MiB and freed nothing, because those pages are shared.
 

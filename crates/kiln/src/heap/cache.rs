@@ -1,4 +1,4 @@
-//! A cache of the blocks that the event loop freed last, in front of mimalloc.
+//! A cache of the blocks that the event loop freed last, in front of the allocator.
 //!
 //! mimalloc hands out every block of a page before it reuses one, so short-lived allocations cycle
 //! through memory that has left the processor's cache.

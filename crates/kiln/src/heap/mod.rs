@@ -1,7 +1,7 @@
 //! The global allocator. It keeps the heap in transparent huge pages, because TLB misses are a large
 //! share of every role's CPU time in a virtual machine. See `journal/heap.md`.
 //!
-//! Workers use the system allocator instead, because huge pages would multiply their memory.
+//! Workers use the system allocator instead of mimalloc, because huge pages would multiply their memory.
 
 #![allow(unsafe_code)]
 
@@ -40,7 +40,14 @@ pub(crate) fn configure_heap() {
     unsafe { mi_option_set_default(mi_option_purge_delay, PURGE_DELAY_MS) };
 }
 
-/// Returns the layout of mimalloc's block for `layout`, which lets any thread cache the block.
+/// Calls a method of this process's allocator.
+macro_rules! call_backend {
+    ($method:ident $arguments:tt) => {
+        if *IS_WORKER { System.$method $arguments } else { MiMalloc.$method $arguments }
+    };
+}
+
+/// Returns the layout of the backend's block for `layout`, which lets any thread cache the block.
 #[inline]
 fn round_layout(layout: Layout) -> Layout {
     SizeClass::from_layout(layout).map_or(layout, |class| class.layout)
@@ -50,42 +57,29 @@ fn round_layout(layout: Layout) -> Layout {
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        if *IS_WORKER {
-            return unsafe { System.alloc(layout) };
-        }
         SizeClass::from_layout(layout)
             .and_then(SizeClass::pop_block)
-            .unwrap_or_else(|| unsafe { MiMalloc.alloc(round_layout(layout)) })
+            .unwrap_or_else(|| unsafe { call_backend!(alloc(round_layout(layout))) })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        if *IS_WORKER {
-            return unsafe { System.alloc_zeroed(layout) };
-        }
-        unsafe { MiMalloc.alloc_zeroed(round_layout(layout)) }
+        unsafe { call_backend!(alloc_zeroed(round_layout(layout))) }
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        if *IS_WORKER {
-            unsafe { System.dealloc(block, layout) }
-        } else if !SizeClass::from_layout(layout)
-            .is_some_and(|class| unsafe { class.push_block(block) })
-        {
-            unsafe { MiMalloc.dealloc(block, round_layout(layout)) }
+        if !SizeClass::from_layout(layout).is_some_and(|class| unsafe { class.push_block(block) }) {
+            unsafe { call_backend!(dealloc(block, round_layout(layout))) }
         }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
         unsafe {
-            if *IS_WORKER {
-                return System.realloc(block, layout, new_size);
-            }
             let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
             match [layout, new_layout].map(SizeClass::from_layout) {
-                [None, None] => return MiMalloc.realloc(block, layout, new_size),
+                [None, None] => return call_backend!(realloc(block, layout, new_size)),
                 [class, new_class] if class == new_class => return block,
                 _ => {}
             }
