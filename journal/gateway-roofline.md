@@ -126,3 +126,10 @@ The kernel now takes 73% of a SIP gateway, 78% of a Twilio gateway and 81% of th
 mostly in the loopback delivery inside each send. System call entry and descriptor lookup are about 5%,
 which bounds the gain of `sendmmsg` or io_uring, so neither was built. GSO needs one destination for a
 batch, and calls differ. Delaying TCP acknowledgements would stall a carrier that uses Nagle's algorithm.
+
+## Refusals
+
+A SIP carrier tries three gateways, and each asked two full controllers. A gateway now refuses by
+itself while no live controller reports room. In `overload` at 300 calls on 24 controllers, the
+refusal p99 fell from 60-76 ms (three runs) to 20 ms over SIP, and from 24 to 8 ms over Twilio (one run
+each). `peak` at 300 calls still refused none.

@@ -197,6 +197,10 @@ impl Gateway {
         events: mpsc::Sender<LegEvent>,
     ) {
         let (handle, credentials) = match &source {
+            CallSource::New { .. } if self.is_cluster_full(now) => {
+                self.context.metrics.refused_count += 1;
+                return drop(events.try_send(LegEvent::Ended(LegOutcome::Refused)));
+            }
             CallSource::New { .. }
                 if self.node.is_draining() || !self.admission.admit_call(now, self.calls.len()) =>
             {
@@ -241,6 +245,12 @@ impl Gateway {
         {
             self.calls[index].handle_command(now, &mut self.context, Command::SaveState(state));
         }
+    }
+
+    /// Returns whether every live controller reports no room, so that asking one only adds delay.
+    fn is_cluster_full(&self, now: Timestamp) -> bool {
+        let client = &self.context.driver.client;
+        !client.has_capacity(now) && client.count_live_controllers(now) > 0
     }
 
     fn configure_rtp(

@@ -19,6 +19,7 @@ const TOKEN: Bytes = Bytes::from_static(b"secret");
 #[derive(Default)]
 pub struct ControllerState {
     pub is_full: bool,
+    pub free_call_count: Option<u32>,
     /// Frames are recorded but not acknowledged.
     pub is_log_stalled: bool,
     pub caller_number: String,
@@ -280,6 +281,7 @@ pub fn run_controller(mut node: Node, state: Arc<Mutex<ControllerState>>) {
             downlink.live_gateways = Some(LiveGateways {
                 names: vec![name.clone()],
             });
+            downlink.free_call_count = state.free_call_count;
             downlink.lacks_quorum = Some(*name == state.gateway_without_quorum);
             node.send(*connection, Lane::Bulk, &std::mem::take(downlink));
         }

@@ -165,6 +165,15 @@ fn unacceptable_requests_get_their_status() {
 }
 
 #[test]
+fn call_is_refused_without_an_open_if_no_controller_reports_room() {
+    let mut cluster = Cluster::start();
+    cluster.lock_controller().free_call_count = Some(0);
+    let mut carrier = Carrier::new(cluster.start_gateway().sip_address);
+    assert!(carrier.send_invite("sendrecv").starts_with("SIP/2.0 503"));
+    assert_eq!(cluster.lock_controller().caller_number, "");
+}
+
+#[test]
 fn address_outside_the_allow_list_gets_no_answer() {
     let mut cluster = Cluster::start();
     cluster.settings.sip.allowed_networks = vec!["127.0.78.1/32".parse().unwrap()];
