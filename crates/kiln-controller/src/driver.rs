@@ -15,78 +15,22 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 /// Hosts calls until `node` is asked to drain and every call has been handed over.
 ///
 /// Invalid `settings` are reported as [`io::ErrorKind::InvalidInput`].
-pub fn run(settings: Settings, node: Node, prompts: &kiln_agent::Prompts) -> io::Result<()> {
-    let mut shard = Shard::new(settings, node, prompts)?;
-    while !shard.controller.is_drained() {
-        let delay = shard.run_pass(shard.controller.poll_timeout())?;
-        std::thread::sleep(delay);
-    }
-    Ok(())
-}
-
-/// Like [`run`], as a task that any thread of a Tokio runtime may run.
-pub async fn run_task(
-    settings: Settings,
-    node: Node,
-    prompts: kiln_agent::Prompts,
-) -> io::Result<()> {
-    // Tokio rounds both a deadline and its own sleep up to milliseconds.
-    const MEAN_TIMER_DELAY: Duration = Duration::from_millis(1);
-    let mut shard = Shard::new(settings, node, &prompts)?;
-    while !shard.controller.is_drained() {
-        match shard
-            .run_pass(Timestamp::ZERO)?
-            .checked_sub(MEAN_TIMER_DELAY)
-        {
-            Some(delay) => tokio::time::sleep(delay).await,
-            None => tokio::task::yield_now().await,
-        }
-    }
-    Ok(())
-}
-
-/// A controller and its sockets.
-struct Shard {
-    controller: Controller,
-    node: Node,
-    cpu_sampler: CpuSampler,
-    poll_interval: Duration,
-    next_status_at: Timestamp,
-    was_ready: bool,
-}
-
-impl Shard {
-    fn new(settings: Settings, node: Node, prompts: &kiln_agent::Prompts) -> io::Result<Self> {
-        settings
-            .validate()
-            .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error))?;
-        Ok(Self {
-            poll_interval: Duration::from_micros(settings.process.poll_interval_us),
-            controller: Controller::new(
-                settings,
-                node.member(),
-                prompts,
-                rand::random(),
-                read_clock(),
-            ),
-            node,
-            cpu_sampler: CpuSampler::new(read_clock())?,
-            next_status_at: Timestamp::ZERO,
-            was_ready: false,
-        })
-    }
-
-    /// Waits for input until `deadline` and handles it. Returns the delay before the next pass.
-    fn run_pass(&mut self, deadline: Timestamp) -> io::Result<Duration> {
-        let Self {
-            controller,
-            node,
-            cpu_sampler,
-            poll_interval,
-            next_status_at,
-            was_ready,
-        } = self;
-        node.poll(deadline)?;
+pub fn run(settings: Settings, mut node: Node, prompts: &kiln_agent::Prompts) -> io::Result<()> {
+    settings
+        .validate()
+        .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error))?;
+    let poll_interval = Duration::from_micros(settings.process.poll_interval_us);
+    let mut controller = Controller::new(
+        settings,
+        node.member(),
+        prompts,
+        rand::random(),
+        read_clock(),
+    );
+    let (mut next_status_at, mut was_ready) = (Timestamp::ZERO, false);
+    let mut cpu_sampler = CpuSampler::new(read_clock())?;
+    while !controller.is_drained() {
+        node.poll(controller.poll_timeout())?;
         let now = read_clock();
         controller.set_unix_ms(read_unix_ms());
         if let Some(sample) = cpu_sampler.poll_sample(now)? {
@@ -132,19 +76,18 @@ impl Shard {
         }
         node.flush();
         let is_ready = controller.is_ready(now);
-        if is_ready != *was_ready {
+        if is_ready != was_ready {
             tracing::info!(is_ready, "readiness changed");
-            (*was_ready, *next_status_at) = (is_ready, now);
+            (was_ready, next_status_at) = (is_ready, now);
         }
-        if now >= *next_status_at {
-            *next_status_at = now + STATUS_INTERVAL;
+        if now >= next_status_at {
+            next_status_at = now + STATUS_INTERVAL;
             node.publish_status(controller.build_status(now));
         }
-        // Input accumulates during the delay, so one wake-up serves many connections.
-        Ok(if controller.poll_timeout() > now {
-            now + *poll_interval - read_clock()
-        } else {
-            Duration::ZERO
-        })
+        // Input accumulates during the sleep, so one wake-up serves many connections.
+        if controller.poll_timeout() > now {
+            std::thread::sleep(now + poll_interval - read_clock());
+        }
     }
+    Ok(())
 }

@@ -26,7 +26,7 @@ mod settings;
 
 pub use admission::CpuSample;
 pub use controller::Controller;
-pub use driver::{run, run_task};
+pub use driver::run;
 pub use error::SettingsError;
 pub use output::Output;
 pub use settings::{

@@ -80,8 +80,6 @@ pub struct ProcessSettings {
     pub poll_interval_us: u64,
     /// How long a drain waits for calls to reach a point between replies before it moves them anyway.
     pub drain_timeout_ms: u64,
-    /// If above 0, one process runs all controllers of a machine on this many work-stealing threads.
-    pub shared_thread_count: usize,
 }
 
 impl Default for ProcessSettings {
@@ -89,7 +87,6 @@ impl Default for ProcessSettings {
         Self {
             poll_interval_us: 3000,
             drain_timeout_ms: 8000,
-            shared_thread_count: 0,
         }
     }
 }

@@ -38,7 +38,7 @@ thread_local! {
 }
 
 /// Enables the cache of the current thread. Its blocks leak if the thread ends.
-pub(crate) fn enable_cache() {
+pub(super) fn enable_cache() {
     CACHE.with(|cache| cache.capacity.set(BLOCKS_PER_CLASS));
 }
 

@@ -15,7 +15,6 @@ use mimalloc::MiMalloc;
 use rustix::fs::{Mode, OFlags};
 
 use self::cache::SizeClass;
-pub(crate) use self::cache::enable_cache;
 
 /// How long free memory stays resident, so that periodic work does not fault it in again.
 const PURGE_DELAY_MS: std::ffi::c_long = 2500;

@@ -33,44 +33,9 @@ pub(super) fn check_settings(context: &NodeContext) -> Result<()> {
 }
 
 pub(crate) fn run(context: &NodeContext, prompts: kiln_agent::Prompts) -> Result<()> {
-    let settings = load_settings(context)?;
-    if settings.process.shared_thread_count == 0 {
-        return Ok(kiln_controller::run(
-            settings,
-            context.start_node()?,
-            &prompts,
-        )?);
-    }
-    let mut specs = context.config.list_nodes();
-    specs.retain(|spec| {
-        spec.kind == context.spec.kind && spec.host_address == context.spec.host_address
-    });
-    if specs[0].name != context.spec.name {
-        // The machine's first controller runs this node. SIGTERM ends the process.
-        loop {
-            std::thread::park();
-        }
-    }
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(settings.process.shared_thread_count)
-        .on_thread_start(crate::heap::enable_cache)
-        .enable_time()
-        .build()?;
-    let mut tasks = Vec::new();
-    for spec in specs {
-        let node = NodeContext {
-            config: context.config.clone(),
-            spec,
-        }
-        .start_node()?;
-        tasks.push(runtime.spawn(kiln_controller::run_task(
-            settings.clone(),
-            node,
-            prompts.clone(),
-        )));
-    }
-    for task in tasks {
-        runtime.block_on(task)??;
-    }
-    Ok(())
+    Ok(kiln_controller::run(
+        load_settings(context)?,
+        context.start_node()?,
+        &prompts,
+    )?)
 }
