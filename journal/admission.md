@@ -27,12 +27,16 @@ Idle time is linear in the load, so admission uses that, less a reservation for 
 | 10,000 | 0.9 | 0.375 | 5,531 | 0 | 693 | 27%, invalid: generator 22 ms late |
 | 10,000 (default) | 1.1 | 0.375 | 5,146 | 0 | 671 | 30%, invalid: generator 26 ms late |
 | 10,000 (default) | 1.1 | 0.375 | 4,906 | 0 | 654 | 9.5% |
+| 10,000 (default, with the playout buffer) | 1.1 | 0.375 | 5,314 | 0 | 655 | 0.5% |
+| The same, another seed | 1.1 | 0.375 | 5,386 | 0 | 655 | 5.9% |
 
-The last two rows have a turn wait that is 30 ms shorter. No row had a playout buffer.
+The last four rows have a turn wait that is 30 ms shorter. The machine settles at about 80% busy instead
+of 72%, because the first burst overshoots and each dip admits more calls. That is enough for some stutter.
 
 A larger reservation is not free: it refuses part of a steep ramp that would have fitted. 0.6 millicores
 refused 17,131 attempts in a 15 s ramp to 40,000 calls on 32 cores, with 40% of the CPU idle, so the
-reservation now falls with the core count. A 15 s ramp to 3,000 calls on 4 cores, which use about half
+reservation now falls with the core count. 0.28 still refused 803 in one such run, so it is 0.18 there.
+A 15 s ramp to 3,000 calls on 4 cores, which use about half
 of them, had 1,260 refusals at 0.5 and has 58 at the default. The reservation is a constant that was fitted
 to a machine which also runs the workers and the callers. Scaling it by the measured load was considered and
 not built: gateways cost as much for a new call as for an old one, so no one ratio fits every deployment.

@@ -70,7 +70,7 @@ the error is about 2%, so the small gains are uncertain.
 
 | Change | Controller CPU | Note |
 |---|---|---|
-| Huge pages for the heap | -12% | One run. The earlier rejection was a measuring error |
+| Huge pages for the heap | -12% | One run. The earlier rejection used the noisier method |
 | `asr` packed onto the workers of the controller's zone, no `asr` message at a pause's first frame, downlinks every 8 ms | -5% | 16% fewer sends. Measured only together |
 | Every pool prefers the controller's zone; requests of one pass share a write; promotions wait | -1.5% | 6% fewer sends; p90 678 ms with and without |
 | Per-frame call state in three cache lines, and the whole call prefetched before an event | -1.5% | One run |
