@@ -14,9 +14,9 @@ use crate::{Location, Position};
 
 /// The length of the largest blob.
 pub const MAX_BLOB_BYTES: usize = 1 << 30;
-/// Each batch needs a sync, so this bounds throughput: 20,000 calls at 75 ms a sync. Only a batch
+/// Each batch needs a sync, so this bounds throughput: 20,000 calls at 150 ms a sync. Only a batch
 /// that holds a single blob can be larger.
-pub(crate) const MAX_BATCH_BYTES: u32 = 16 << 20;
+pub(crate) const MAX_BATCH_BYTES: u32 = 32 << 20;
 /// A backlog beyond these buffers uses ordinary pages, which are cheaper to allocate.
 const POOLED_BUFFER_COUNT: usize = 3;
 

@@ -149,10 +149,10 @@ impl Replica {
         }
         let previous_frame_count = call.log.frames.end();
         call.log.apply_run(run)?;
+        let segment = self.journals.entries.active_segment();
         if let Payload::TermStart(_) = run.payload {
-            call.checkpoints.clear_append_marks();
+            (call.checkpoints).reset_append_marks(call.log.entry_count(), segment);
         } else if call.log.frames.end() / FRAMES_PER_MARK > previous_frame_count / FRAMES_PER_MARK {
-            let segment = self.journals.entries.active_segment();
             (call.checkpoints).push_append_mark(call.log.entry_count(), segment);
         }
         self.statistics.appended_frames +=

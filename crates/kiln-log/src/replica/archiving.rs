@@ -11,8 +11,8 @@ use kiln_archive::{Manifest, PackPart, Request, Response};
 use kiln_protocol::{CallId, ConnectionId, FRAME_DURATION, Timestamp};
 use rustc_hash::FxHashMap;
 
-use super::Replica;
 use super::catch_up::Priority;
+use super::{HEARTBEAT_INTERVAL, Replica};
 use crate::wire::{Body, CallIds, ReadReply, StoredParts};
 use crate::{FRAME_SIZE, REPLICA_COUNT};
 
@@ -33,9 +33,10 @@ const BUSY_RANK_INTERVALS: u32 = 40;
 const DEFERRAL_DURATION: Duration = Duration::from_millis(500);
 /// The longest deferral of a part, in part intervals.
 const MAX_DEFERRED_INTERVALS: u32 = 30;
-/// Nothing is deferred once the journals have this size. Some disks slow down with the number of
-/// blocks in use, and a deferral would then sustain itself.
+/// Larger journals defer parts only once syncs have been slow for `SATURATION_DURATION`. Some
+/// disks slow down with the number of blocks in use, so a short stall must not grow the journals.
 const MAX_DEFERRED_BYTES: u64 = 512 << 20;
+const SATURATION_DURATION: Duration = Duration::from_secs(3);
 const MAX_MANIFESTS_IN_FLIGHT: usize = 1024;
 /// Reads and tombstone lookups are refused while this many requests are in flight.
 const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
@@ -59,13 +60,25 @@ pub(super) struct ArchiveQueue {
     backlog_since: Option<Timestamp>,
     slow_until: Timestamp,
     /// When an append last took longer than a heartbeat interval to sync.
-    pub slow_sync_at: Option<Timestamp>,
+    slow_sync_at: Option<Timestamp>,
+    /// Rises while syncs are slow, and falls otherwise.
+    slow_sync_duration: Duration,
 }
 
 impl ArchiveQueue {
     /// Whether the archive works, but does not keep up. An outage does not count.
     pub fn is_slow(&self, now: Timestamp) -> bool {
         now < self.slow_until
+    }
+
+    /// Records whether the appends of the previous heartbeat interval are still unsynced.
+    pub fn record_sync_delay(&mut self, is_slow: bool, now: Timestamp) {
+        self.slow_sync_duration = if is_slow {
+            self.slow_sync_at = Some(now);
+            (self.slow_sync_duration + HEARTBEAT_INTERVAL).min(SATURATION_DURATION * 2)
+        } else {
+            self.slow_sync_duration.saturating_sub(HEARTBEAT_INTERVAL)
+        };
     }
 
     fn check_backlog(&mut self, now: Timestamp) {
@@ -162,7 +175,9 @@ impl Replica {
             .archive
             .count_jobs(|job| matches!(job, ArchiveJob::Manifest(_)));
         let usage = self.journals.usage();
-        let can_defer = usage.used_bytes < MAX_DEFERRED_BYTES.min(usage.quota_bytes / 4 * 3);
+        let is_saturated = self.archive.slow_sync_duration >= SATURATION_DURATION;
+        let can_defer = (is_saturated || usage.used_bytes < MAX_DEFERRED_BYTES)
+            && usage.used_bytes < usage.quota_bytes / 4 * 3;
         let slow_sync_at = self.archive.slow_sync_at;
         let has_slow_sync_within =
             |duration| slow_sync_at.is_some_and(|time| now < time + duration);
@@ -179,7 +194,9 @@ impl Replica {
             let rank = ranks[call_id.to_u128() as u32 as usize % REPLICA_COUNT];
             let part_delay = part_interval * (1 + rank * rank_intervals);
             let is_closing = log.is_close_committed()
-                && now >= call.activity.requested_at + CLOSED_CALL_DELAY * rank;
+                && now
+                    >= call.activity.requested_at
+                        + CLOSED_CALL_DELAY * (rank * rank_intervals / RANK_INTERVALS);
             let is_due = is_closing || now >= call.archived_at + part_delay;
             // A recovered call can hold a whole part although its timer has just started.
             let unarchived_count = log.frames.end().saturating_sub(log.archived_frame_count());

@@ -279,7 +279,16 @@ impl Replica {
             call.archived_at = now;
         }
         if call.log.version() != previous.1 {
-            call.checkpoints.clear_append_marks();
+            let (entry_count, segment) = (
+                call.log.entry_count(),
+                self.journals.entries.active_segment(),
+            );
+            // Within a term, a better log only has more entries.
+            if call.log.version().last_term == previous.1.last_term {
+                call.checkpoints.push_append_mark(entry_count, segment);
+            } else {
+                call.checkpoints.reset_append_marks(entry_count, segment);
+            }
         }
         if summarize(&call.log) != previous {
             self.append_to_journal(&[&encode_control(Body::State(state))]);

@@ -15,6 +15,8 @@ use crate::wire::{Body, encode_control};
 
 /// The longest time that archived data stays in the active segment of a journal with little traffic.
 const SEAL_INTERVAL: Duration = Duration::from_secs(60);
+/// How many part intervals a checkpoint may wait for a part that lets it omit the frames.
+const MAX_POSTPONED_INTERVALS: u64 = 10;
 
 /// What a replay of one call needs.
 pub(super) struct Checkpoints {
@@ -50,9 +52,10 @@ impl Checkpoints {
         self.append_marks.push_back((entry_count, segment));
     }
 
-    /// Call after every change to the log's entries or term that is not an append.
-    pub fn clear_append_marks(&mut self) {
+    /// Call when the log's last term changes. No later checkpoint then has under `entry_count` entries.
+    pub fn reset_append_marks(&mut self, entry_count: u32, segment: u32) {
         self.append_marks.clear();
+        self.push_append_mark(entry_count, segment);
     }
 
     /// Returns the oldest segment that may hold an entry after the first `entry_count`, if all of
@@ -78,6 +81,20 @@ impl Replica {
             return;
         };
         let (log, checkpoints) = (&call.log, &mut call.checkpoints);
+        // A replay rejects the appends that follow a promise of a higher term.
+        let omits_frames = log.promised_term == log.version().last_term
+            && log.frames.end() > log.archived_frame_count();
+        let append_segment = omits_frames
+            .then(|| checkpoints.find_append_segment(log.find_archived_prefix().entry_count()))
+            .flatten();
+        let max_delay =
+            Duration::from_millis(self.settings.part_interval_ms * MAX_POSTPONED_INTERVALS);
+        if append_segment.is_none()
+            && log.committed_length().frame_count > log.archived_frame_count()
+            && now < checkpoints.written_at + max_delay
+        {
+            return;
+        }
         let usage = self.journals.checkpoints.usage();
         if now >= checkpoints.full_deadline || usage.used_bytes > usage.quota_bytes / 4 {
             checkpoints.full_deadline =
@@ -86,18 +103,12 @@ impl Replica {
             (checkpoints.committed_count, checkpoints.part_count) = (0, 0);
         }
         let first_index = checkpoints.committed_count;
-        // A replay rejects the appends that follow a promise of a higher term.
-        let omits_frames = log.promised_term == log.version().last_term
-            && log.frames.end() > log.archived_frame_count();
-        let append_segment = omits_frames
-            .then(|| checkpoints.find_append_segment(log.find_archived_prefix().entry_count()))
-            .flatten();
         let mut state = if let Some(segment) = append_segment {
             checkpoints.first_entry_segment = segment;
             log.build_archived_state(call_id, first_index)
         } else {
             checkpoints.first_entry_segment = self.journals.entries.active_segment();
-            checkpoints.clear_append_marks();
+            checkpoints.reset_append_marks(log.entry_count(), checkpoints.first_entry_segment);
             log.build_state(call_id, Some(first_index))
         };
         state.parts.drain(..checkpoints.part_count as usize);

@@ -210,9 +210,8 @@ impl Replica {
         self.delete_replaced_segments();
         if now >= self.heartbeat_deadline {
             self.heartbeat_deadline = now + HEARTBEAT_INTERVAL;
-            if self.journals.entries.synced_position() < self.heartbeat_position {
-                self.archive.slow_sync_at = Some(now);
-            }
+            let is_slow = self.journals.entries.synced_position() < self.heartbeat_position;
+            self.archive.record_sync_delay(is_slow, now);
             self.heartbeat_position = self.journals.entries.appended_position();
             self.is_busy = self.is_cpu_busy || self.archive.is_slow(now);
             self.send_heartbeats();

@@ -133,9 +133,14 @@ fn parts_are_deferred_while_syncs_are_slow() {
 #[test]
 fn checkpoints_do_not_repeat_the_frames_that_arrive_during_a_slow_upload() {
     let mut cluster = Cluster::start(7);
-    let (owner, _) = cluster.start_call(100);
+    let (mut owner, call_id) = cluster.start_call(100);
     cluster.pack_interval = Duration::from_millis(2900);
-    cluster.stream_entries(&[owner], 20_000);
+    for resume_counter in 1..=8 {
+        cluster.stream_entries(&[owner], 3700);
+        cluster.release_call(owner);
+        let claim = cluster.build_resume(call_id, 0, resume_counter);
+        owner = cluster.take_over(WRITERS[0], call_id, claim).unwrap();
+    }
     let statistics = cluster.get_replica(0).statistics();
     assert!((1..statistics.journal_bytes / 20).contains(&statistics.checkpoint_bytes));
 }
