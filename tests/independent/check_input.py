@@ -59,8 +59,14 @@ def is_redirect_exempt(call: Call, history: History, stream: MediaStream) -> boo
         stream.gateway, closed_us - GATEWAY_IN_FLIGHT_US, closed_us + GATEWAY_IN_FLIGHT_US
     ):
         return True
-    words = [f.word.text for f in call.played if f.word.position == 0 and f.latest_us < closed_us]
-    return " ".join(words).endswith(APOLOGY_ENDING)
+    return has_apology_ended(call, closed_us)
+
+
+def has_apology_ended(call: Call, time_us: int) -> bool:
+    """Return whether the apology's last frame had played, or was in flight, at `time_us`."""
+    words = (f.word for f in call.played if f.earliest_us < time_us + HANG_UP_IN_FLIGHT_US)
+    text = " ".join(word.text for word in words if word.position == word.length - 1)
+    return text.endswith(APOLOGY_ENDING)
 
 
 def is_loss_exempt(call: Call, history: History, gateway: str, first_frame: int) -> bool:
@@ -68,12 +74,14 @@ def is_loss_exempt(call: Call, history: History, gateway: str, first_frame: int)
     # The call ends with the agent's last frame, but the stream stays open until that is logged.
     if call.is_ended_by_agent() and sent_us > call.played[-1].earliest_us - HANG_UP_IN_FLIGHT_US:
         return True
+    if has_apology_ended(call, sent_us):
+        return True
     start_us, end_us = sent_us - GATEWAY_IN_FLIGHT_US, sent_us + GATEWAY_IN_FLIGHT_US
-    # While acknowledgements stall, a gateway holds frames until it fails or loses the call.
+    # While acknowledgements stall, a gateway holds frames until it fails or the cluster returns.
     if history.has_outage(start_us, end_us):
         end_us = sent_us + CALL_LOST_TIMEOUT_US
-        if history.has_outage(end_us - FAILOVER_US, end_us):
-            return True
+        while history.has_outage(end_us - FAILOVER_US, end_us):
+            end_us += FAILOVER_US
     elif history.has_fault("controller", start_us, end_us):
         end_us = sent_us + FAILOVER_US
     elif call.transport == "sip" and is_only_drained(history, start_us, end_us):

@@ -93,6 +93,12 @@ def drop_frame_in_drain(history: History, call: Call) -> None:
     del call.logged[5]
 
 
+@expect_violation("frames_lost", "are not logged", CARRIERS)
+def drop_frame_in_outage(history: History, call: Call) -> None:
+    history.faults = [Fault("kill", ("log-z0-0", "log-z1-0"), 0, call.ended_us + 60_000_000)]
+    del call.logged[5]
+
+
 @expect_violation("frames_lost", "logged 0 times")
 def drop_key(history: History, call: Call) -> None:
     index = find_key_index(call)
