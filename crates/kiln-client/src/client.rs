@@ -52,7 +52,7 @@ pub struct Client<Id> {
     /// The time of the last message from a controller that has a log quorum.
     quorum_reported_at: Option<Timestamp>,
     delay_estimator: DelayEstimator,
-    /// How many more calls may move for late audio before the next scan.
+    /// How many more calls may leave live controllers before the next scan.
     move_allowance: usize,
     /// How many more stalled calls may leave live controllers.
     trial_allowance: usize,

@@ -20,7 +20,7 @@ const SUSPICION_DURATION: Duration = Duration::from_secs(1);
 const REFUSAL_DEADLINE: Duration = Duration::from_millis(35);
 /// Capacity reports can be stale, so this many controllers are asked whatever they reported.
 const MIN_OPEN_ATTEMPT_COUNT: usize = 2;
-/// The share of the calls that may move for late audio in one second. If the moves overload their
+/// The share of the calls that may leave live controllers in one second. If the moves overload their
 /// targets, that shows before many more have followed.
 const MAX_MOVE_RATE: f64 = 0.5;
 /// The longest interval between a controller's messages on an idle machine: two heartbeats.
@@ -118,6 +118,9 @@ impl<Id: Copy + Eq> Client<Id> {
                     if wait.min(now - connection.last_received_at) >= silence_timeout {
                         self.leave_controller(now, handle, route);
                     }
+                } else if self.move_allowance > 0 && self.must_leave_controller(now, route, wait) {
+                    self.move_allowance -= 1;
+                    self.leave_controller(now, handle, route);
                 } else if wait >= self.settings.live_controller_timeout
                     && self.trial_allowance > 0
                     && !self.are_all_controllers_overloaded(now)
@@ -137,6 +140,19 @@ impl<Id: Copy + Eq> Client<Id> {
         self.connections
             .iter()
             .any(|(index, other)| index != route.connection_index && other.has_headroom(now))
+    }
+
+    /// Returns whether a stalled call leaves a live controller without a trial, even in an overload.
+    fn must_leave_controller(&self, now: Timestamp, route: Route, wait: Duration) -> bool {
+        let timeout = if self.connections[route.connection_index].lacks_quorum {
+            self.settings.live_controller_timeout
+        } else {
+            RESUME_TIMEOUT / 2
+        };
+        wait >= timeout
+            && self.connections.iter().any(|(index, other)| {
+                index != route.connection_index && !other.is_silent(now) && !other.lacks_quorum
+            })
     }
 
     fn are_all_controllers_overloaded(&self, now: Timestamp) -> bool {

@@ -218,6 +218,7 @@ fn stalled_call_stays_while_every_controller_is_overloaded() {
     let calls = harness.open_calls(1);
     for controller in &mut harness.controllers {
         (controller.is_log_unavailable, controller.is_overloaded) = (true, true);
+        controller.lacks_quorum = true;
     }
     harness.send_audio(&calls, 300);
     assert_eq!(harness.client.metrics().failover_count, 0);
@@ -235,4 +236,24 @@ fn resumes_avoid_a_controller_that_lacks_a_quorum() {
     harness.client.handle_disconnected(harness.now, 0);
     harness.send_audio(&calls, 1);
     assert_eq!(harness.controllers[2].streams.len(), 20);
+}
+
+#[test]
+fn stalled_calls_reach_a_working_controller_in_time_although_all_are_overloaded() {
+    for (lacks_quorum, frame_count) in [(true, 240), (false, 370)] {
+        let mut harness = Harness::new(2, 500);
+        let calls = harness.open_calls(500);
+        for controller in &mut harness.controllers {
+            controller.is_overloaded = true;
+        }
+        harness.controllers[0].is_log_unavailable = true;
+        harness.controllers[0].lacks_quorum = lacks_quorum;
+        harness.send_audio(&calls, frame_count);
+        assert!(
+            harness
+                .logs
+                .iter()
+                .all(|log| log.frames.len() == frame_count)
+        );
+    }
 }

@@ -17,7 +17,7 @@ use super::Gateway;
 const CONTROLLER_TIMEOUT: Duration = Duration::from_millis(160);
 /// With no quorum and no peer for this long, the gateway's zone counts as cut off. The loss of both
 /// other zones looks the same, so this outlasts a short one.
-const QUORUM_TIMEOUT: Duration = Duration::from_millis(2500);
+const QUORUM_TIMEOUT: Duration = Duration::from_millis(1750);
 const PROBE_INTERVAL: Duration = Duration::from_millis(750);
 /// A longer interval between checks means a pause, in which controllers may have moved calls.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(400);
@@ -27,6 +27,8 @@ pub(super) struct Isolation {
     /// When to evaluate the last probe and send the next, while no controller is live.
     next_probe_at: Option<Timestamp>,
     peers: Vec<ConnectionId>,
+    /// The connections of the previous probe, whose late answers still count.
+    previous_peers: Vec<ConnectionId>,
     answers: ProbeAnswers,
     last_checked_at: Option<Timestamp>,
 }
@@ -35,8 +37,7 @@ pub(super) struct Isolation {
 struct ProbeAnswers {
     /// Whether any node that answered the last probe reported a live controller.
     latest: Option<bool>,
-    /// In the previous probe, a peer had a live controller and this gateway had none.
-    had_mismatch: bool,
+    has_previous_failed: bool,
 }
 
 impl ProbeAnswers {
@@ -47,10 +48,9 @@ impl ProbeAnswers {
     /// Ends a probe, and returns whether it shows that this gateway is cut off.
     fn evaluate_probe(&mut self, has_controller: bool) -> bool {
         let answer = self.latest.take();
-        // One answer may predate the failure of every controller, so a mismatch must repeat.
-        let has_mismatch = answer == Some(true) && !has_controller;
-        let had_mismatch = std::mem::replace(&mut self.had_mismatch, has_mismatch);
-        answer.is_none() || (has_mismatch && had_mismatch)
+        let has_failed = answer.is_none() || (answer == Some(true) && !has_controller);
+        // One answer may be late, or predate the failure of every controller.
+        std::mem::replace(&mut self.has_previous_failed, has_failed) && has_failed
     }
 }
 
@@ -104,10 +104,14 @@ impl Gateway {
             .has_working_controller(now, PROBE_INTERVAL + CONTROLLER_TIMEOUT);
         let probe = &mut self.isolation;
         probe.next_probe_at = None;
-        let is_cut_off =
-            probe.answers.evaluate_probe(has_controller) && is_suspect && !probe.peers.is_empty();
+        let is_cut_off = if is_suspect && !probe.peers.is_empty() {
+            probe.answers.evaluate_probe(has_controller)
+        } else {
+            probe.answers = ProbeAnswers::default();
+            false
+        };
         self.signalling.link.set_cut_off(is_cut_off);
-        for peer in probe.peers.drain(..) {
+        for peer in std::mem::replace(&mut probe.previous_peers, std::mem::take(&mut probe.peers)) {
             self.node.close(peer);
         }
         if is_cut_off {
@@ -187,7 +191,15 @@ mod tests {
 
     #[test]
     fn gateway_that_hears_heartbeats_but_cannot_send_is_cut_off() {
-        assert_eq!(evaluate_probes(true, [&[], &[true]]), [true, false]);
+        assert_eq!(
+            evaluate_probes(true, [&[], &[], &[true]]),
+            [false, true, false]
+        );
+    }
+
+    #[test]
+    fn single_unanswered_probe_is_not_isolation() {
+        assert_eq!(evaluate_probes(false, [&[], &[false], &[]]), [false; 3]);
     }
 
     #[test]
