@@ -247,7 +247,6 @@ impl Replica {
             archived_count: self.archived_calls.total_count(),
             is_busy: self.is_busy,
             archive_id: self.archive_id,
-            call_count: self.calls.len() as u32,
             has_capacity: !self.is_draining
                 && !self.is_busy
                 && !usage.is_over_limit()

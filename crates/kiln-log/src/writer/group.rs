@@ -29,9 +29,6 @@ const STRAINED_TURNOVER: Duration = Duration::from_secs(100);
 const STRAINED_BURST: Duration = Duration::from_secs(4);
 /// Fewer calls than this are not the cause of a group's latency.
 const MIN_STRAINED_CALL_COUNT: usize = 50;
-/// The imbalance, in calls, that a writer with few calls accepts to stay in its group. It exceeds the
-/// calls that arrive between two statuses, so that writers do not all change groups together.
-const MAX_EARLY_AFFINITY: i64 = 512;
 const SLOT_PAIRS: [(usize, usize); 3] = [(0, 1), (0, 2), (1, 2)];
 
 /// Runs that have not been sent yet.
@@ -338,8 +335,12 @@ impl Group {
 
     /// Returns the cost of opening a call here; the cheapest group is chosen. A group without
     /// three healthy replicas gets calls only while it has a quarter of the load of the others.
-    /// A writer prefers the group that has its other calls, which makes its batches larger.
-    pub fn compute_open_cost(&self, limits_growth: bool, now: Timestamp) -> Result<i64, OpenError> {
+    /// Spreading a writer's calls over all groups keeps the rate of each connection low.
+    pub fn compute_open_cost(
+        &self,
+        limits_growth: bool,
+        now: Timestamp,
+    ) -> Result<usize, OpenError> {
         let count_quorums = |predicate: &dyn Fn(&Link) -> bool| {
             let qualifies = |slot: usize| {
                 self.links[slot]
@@ -361,16 +362,7 @@ impl Group {
         let is_healthy =
             count_quorums(&|link| link.status.has_capacity && !link.status.is_degraded)
                 == SLOT_PAIRS.len();
-        let reported_counts = self
-            .links
-            .iter()
-            .flatten()
-            .map(|link| link.status.call_count);
-        let load = i64::from(reported_counts.fold(self.call_count as u32, u32::max));
-        Ok(match self.call_count as i64 {
-            _ if !is_healthy => (load + 1) * 4,
-            own_count => load - own_count / 2 - MAX_EARLY_AFFINITY.min(own_count * 16),
-        })
+        Ok((self.call_count + 1) * if is_healthy { 1 } else { 4 })
     }
 
     /// Counts a new call against the admission rate of a strained group.
