@@ -10,12 +10,14 @@ assumption in any of the three passes both. `tests/independent` was written from
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| Transport | Own ingest client for two thirds of the callers, Twilio for the rest | Ingest only: it would test the check's fence and failover, not Kiln's. All but the first fault below appeared only over Twilio |
+| Transport | Own ingest client, Twilio and SIP, for a third of the callers each | Ingest only: it would test the check's fence and failover, not Kiln's. Nearly every fault below appeared only through a gateway |
 | Partitions | A TCP proxy that names each peer from its `Hello`. At the heal it delivers the delayed bytes or resets the connections | Packet filters need root, which CI may lack |
+| TLS | The proxy terminates it with the cluster's key | Passing it through hides the `Hello`. The cost is that slow handshakes in Python delay all of a proxy's links |
+| RTP from a gateway that no longer has the call | Played | Filtering by source, as some carriers do, would have hidden three faults below |
 | Arrival times | A lower bound from the event loop's last iterations | The time of the read: on a loaded machine it reports the check's own delay as stale audio |
 | Proof that a check can fail | Mutations of the history that the same test run recorded | A synthetic history shows nothing about the real export format |
 
-## Faults found in Kiln
+## First round: ingest and Twilio
 
 | Fault | Evidence | Fix |
 |---|---|---|
@@ -29,19 +31,58 @@ assumption in any of the three passes both. `tests/independent` was written from
 | A probe answer from just before all controllers failed made every gateway close its streams | 20 streams in one run | The mismatch must hold in two probes |
 
 The third and fourth are one kind: a `Resume` without a leg carries no fencing token, so a delayed one always
-wins. The fixes shorten the delay, but do not remove it. The complete fix is for the request to name the
+wins. The fixes shorten the delay, but do not remove it. The complete fix, made later, is for the request to name the
 leg that it replaces, and for the log to check that.
 
-## Result on the final code
+### Result
 
 Commit `fe0fa7c`, with 60 callers: the last failing seed for 2 minutes, and new seeds of seven mixes for
 3 minutes each. The eight runs had 1,377 faults, 1,275 calls, 4.0 million caller frames, 2.3 million
 agent frames, 19,450 cancellations, 7,522 takeovers and 599 payouts. Outages dropped 111 calls.
 
 Seven runs passed. `--faults long --seed 138332 --callers 60 --duration-s 180 --overload` had one
-`frames_lost`, which is **not fixed**. After 21 s without a quorum a gateway had apologized and closed
+`frames_lost`, which `b8a76ac` fixed in the second round. After 21 s without a quorum a gateway had apologized and closed
 the stream. The quorum returned during the redirect, and the new leg superseded the old gateway before
 it logged its last 230 frames. The check was not changed to excuse this.
+
+## Second round: SIP, the keypad and TLS
+
+A comparison of the promises with the checks showed three gaps, all now closed: SIP, key presses and
+mutual TLS. Half the ingest callers became SIP callers, so the failing seed also ran with the first
+round's unchanged check, and passed on `b8a76ac`. The first SIP run with faults failed.
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| A. A cut-off gateway sent its apology into a SIP call that another had adopted | `talk_overs` and `audio_disorder` in any partition over 10 s | First fix: not while isolated. It recurred after a heal without a quorum, and in a zone partition. Now only while the carrier's packets arrive |
+| B. SIP calls on a gateway that could send but not receive were never adopted | 7 calls dropped | It stops sending after 1 s |
+| C. Adoptions raced with a healthy gateway or with each other | 2 to 123 frames lost; one dialog forgotten | The leg query |
+| D. The apology played over typed digits | 5 calls | A key press counts as a sound |
+| E. A retried `Open` left an orphan with the same SIP dialog, whose adoption took the live call's RTP | 4,235 frames lost, and two agents talking at once | The dialog is logged only after `Opened` |
+| F. A gateway and controller that were cut off together kept playing after the adoption | `stale_audio` of 373 ms | Playout pauses without acknowledgements and caller audio |
+| G. A key was committed before earlier speech that awaited its final | "9 yes i approve" | Words are ordered by frame |
+| H. A gateway in a cut-off zone still heard its controller, and kept its Twilio streams | 5 calls dropped | Controllers without a quorum do not count. The fix for I undid this once |
+| I. Healthy gateways closed their streams after short stalls | 20 calls lost 3.7 s | A controller that names the gateway cancels the verdict |
+| J. Calls stayed on a controller that was cut off from the log | 24 calls dropped | New failover damping held calls while all controllers reported overload. Calls now leave if another controller has a quorum |
+| K. A healthy gateway closed a stream while all controllers were down | 12.5 s lost | Isolation needs two failed probes |
+
+Every run, with its seed. `+` is `--tls`, and `known` is the failing command above. Runs had 60 callers
+and lasted 180 s, except those on `8cbd601` (36 or 60 callers, 55 or 100 s). The machine was shared with
+builds and benchmarks, and in the worst runs the callers fell seconds behind their schedule.
+
+| Commit | Passed | Failed, with the faults above |
+|---|---|---|
+| `8cbd601` | none+ 978301 | gateways 103673 and 399723 (A), long 498765 (B, C), extended+ 513213 (C), overlapping 302083 (C) |
+| `b8a76ac` | known (first round's check), stalls 760221 | known (A, B), gateways 568271 (A), outages+ 629248 (D, and no payout at all), overlapping 173341 (a mistake in the check) |
+| `06a2fa0` | | known (A, B), gateways 538367 (A), overlapping 660128 (F), extended+ 191042 (E, G, and the proxy's TLS mistake) |
+| `484c320` | known, gateways 420233 | storage+ 203766 (D, E, G) |
+| `53bc663` | storage+ 203766, extended+ 575902, outages 624556 | overlapping 660128 (A), long 689048 (A, H) |
+| `1c3a337` | basic 372342, storage 25667 | stalls+ 654604 (I) |
+| `309a8ee` | long 424605, overlapping 956177 | stalls 707783 (I) |
+| `20d3165` | stalls 707783, stalls+ 654604 | long 689048 (H) |
+| `8251986` | gateways+ 510155, outages 829491, storage 585665 | |
+| `bcee08a` | long 689048, overlapping 760352, stalls 62212 | |
+| `3949365` | extended+ 668758, gateways 917984, storage 663432, outages 95677 | known (J), outages+ 980789 (K) |
+| `c19165b` | known, long 689048, outages+ 980789 | |
 
 ## Planted bugs
 
@@ -70,6 +111,20 @@ A second model reviewed every correction but the first, which only made the chec
 - Frames produced between two Twilio streams were charged to the earlier gateway. Now each written frame
   must be logged, and a stream may end early only in its gateway's fault or after the apology. That
   second rule found the last two faults.
+
+In the second round, a second model reviewed the first three of these corrections, which changed
+existing checks, and found the last.
+
+- A stream's close was timed by the frame's schedule, which late callers missed by 2 s. It is now the
+  time of the send.
+- A talk-over was judged by the lower bound of a frame's arrival, which blamed frames read after the
+  word. Both bounds must now lie in it. An overlap shorter than the read's delay, at a word's end, is missed.
+- A paused gateway's last frame counted as disorder when it woke. That is the documented exception, so
+  up to five frames are now counted apart, as `held_frames`.
+- The silence after `#` counted as a word, although that key ends the turn.
+- An INVITE that timed out shared its RTP port with the next attempt, so two calls reached one caller.
+- With TLS, the proxy kept a dead node's connections open for 30 s, awaiting `close_notify`.
+- Any loss was excused in an outage of over 10 s, although the guarantee had become stricter.
 
 ## Wrong guesses
 
