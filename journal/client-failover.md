@@ -68,6 +68,10 @@ each rule behind a temporary switch, and the versions alternated. Resumes / drop
 Either trigger alone sustains the moves. The core is still overloaded, so replies take seconds and some
 callers hang up. Four runs of 4,000 calls on four cores (0 to 1,772 resumes) were too noisy to compare.
 
+My first version also stopped all trials while every controller reported an overload. The independent check
+then lost 24 calls on a controller that was cut off from the log. Stalled calls now leave after 2.5 to 5 s
+if another controller has a quorum (c19165b). The table predates that change.
+
 A real fault is detected as before, because a delay must recur three times to count. At 2,000 calls on
 eight cores, failover p99 was 514 and 537 ms for `node-faults` (the second under `perf`), 438 ms for
 `controller-faults` and 140 ms for `zone-loss`. So the 500 ms goal is still missed at times. Detection is
