@@ -20,3 +20,8 @@ The `fsync` puts the whole pack in the device's queue ahead of the journals. The
 - A missing bucket or an unmounted directory answers "not found", which would read as "no tombstone". A marker object turns that into an error.
 - A manifest is visible before its writer syncs the directory. A replica that finds one therefore syncs the directory itself before it drops the call.
 - SeaweedFS accepted an administrator's write to a missing bucket, so the tests use an ordinary identity.
+
+## Reusing files
+A benchmark's check frees each pack within a second. `recycle_pack` lets the next pack overwrite that file,
+so the archive touches few new blocks; [disk overload](disk-overload.md) shows why that matters. Its gain
+was not measured alone. Retention and erasure still unlink.

@@ -74,3 +74,42 @@ recovery coincided with the disk's fall, and acknowledgements took seconds.
 seeds 101 to 103. The p99.9 acknowledgement time outside and inside the fault windows was 86 and 114,
 100 and 139, and 88 and 149 ms. The third run misses the goal of at most 50 ms more. All replicas share
 one disk here, so one replica's recovery also delays the others' syncs; that was not isolated.
+
+Seed 103 was repeated with one cluster on disk and one on tmpfs at the same time:
+
+| Machine | Disk, ms | tmpfs, ms |
+|---|---|---|
+| Compiling (8c266ca) | 155 and 282 | 290 and 172 |
+| Idle (e94cb77) | 82.4 and 84.4 | 82.5 and 82.9 |
+| Idle, without the rollback | 82.4 and 83.8 | 82.5 and 82.8 |
+
+So a fault itself costs about 2 ms. On a busy machine the difference has either sign: it measures which
+period the host's worst stalls fell in, and the fault windows cover most of the run. The original code was
+not rerun on the idle machine.
+
+## Second round
+The whole system at 20,000 calls took 2.57 µs a frame in the replicas, and 220 journal bytes for each replica.
+
+| Change | Effect |
+|---|---|
+| Incremental checkpoints (see [disk overload](disk-overload.md)) | Checkpoints fall from 17-26 bytes a frame to 3.4, or 7 with parts every 2 s |
+| Delta-encoded headers, and a run sent at its fourth frame instead of every 60 ms | 200 bytes a frame fall to 176, records included. The first frame waits 60 ms either way |
+| Those, with prefetching and a faster CRC (e94cb77) | 2.35 µs at 20,000 calls, on a contended host |
+| Huge pages and mimalloc (see [heap](heap.md)), Unix sockets (6ade9e9) | 1.65-1.84 µs at 40,000 |
+| Frames stay encoded in memory, reads every 3 ms, parts every 2 s, which costs CPU (309a8ee) | 1.62-1.64 µs |
+| Reads every 4 ms, fewer scans and allocations (8251986) | 1.52 and 1.58 µs; 2.05 on a contended host |
+
+These are one to three runs each on different hosts, not alternating runs, and the changes in one row were
+not measured apart. The remaining profile is flat: syncs and their wake-ups are about 30%, cache misses on
+appending 13%, copies 12% and scans 6% (8,000 calls, before the last row).
+
+The writer encodes a run while its call is in the cache, skips the third reply, and no longer recounts all
+votes at each status. In `log_benchmark` it fell from 0.76 µs to 0.64-0.67 µs, on different machines. That
+includes the benchmark's own loop and the sends; the aim was half.
+
+**Group affinity failed on a network.** Keeping a writer's calls in one group (7e4d91a) saves messages. On
+separate machines it put 15 MB/s on single connections, which fell 1 to 5 s behind, so eff2b15 removed it.
+Its gain on one machine was never measured alone.
+
+Not built: keeping received batches as shared buffers, because an open turn would pin whole batches.
+`O_DSYNC` cost the same CPU as a write and `fdatasync` (133 and 126 µs for 256 KiB).

@@ -1,0 +1,55 @@
+# A disk that cannot keep up
+
+## Problem
+40,000 calls on one disk collapsed in 20 s and dropped 58,048 calls. New calls should be refused instead.
+
+## Small scale
+A preloaded library put all direct writes through one queue of 60 MB/s, 70% of what `peak` needs at 2,000
+calls (`--duration-scale 0.45`, with quota, segments and in-flight limit at about a tenth). One run each,
+on a machine that was also compiling. Client failover fixes landed between the rows too.
+
+| Step | Admitted | Dropped | Resumes | Checkpoint bytes a frame | Uploads of a frame |
+|---|---|---|---|---|---|
+| Start (8cbd601) | 1,858 | 821 | 11,601 | 26 | 1.11 |
+| Limit admission from 40 ms, 16 MiB batches, oldest parts first | 1,675 | 399 | 8,040 | 20 | 1.04 |
+| Defer parts while syncs are slow | 1,727 | 1,469 | 304 | 52 | 1.52 |
+| Incremental checkpoints, no uploads for a busy peer | 1,593 | 0 | 0 | 3.4 | 0.78 |
+
+Deferral alone made it worse. A checkpoint repeated every frame that had arrived during its upload, and
+peers took a late part for a failure and uploaded it too. Admitted calls were still slow in the last row
+(p90 1.7 s), because the archive's load follows admission by seconds and admission overshoots.
+
+## Checkpoints
+Rewriting all of a call's records every 10 s cost more the older the call was, and kept 10 s of segments.
+A checkpoint now holds only the records up to the end of the archived part, in a second journal. That is
+a past state of the log, so a replay applies the checkpoints and then the remaining entries. Journals at
+40,000 calls fell from 13.8 GB to 3.2 GB after the ramp and 6.5 GB after a minute, with parts every 2 s.
+
+## The virtual disk
+Six writers of 1 MiB with `fdatasync`, on an idle machine:
+
+| Writes | MB/s |
+|---|---|
+| The first 7.5 GB of new blocks | 3,100-3,300 |
+| Overwriting them | 3,700-4,400 |
+| The same, beside 40 deletions a second or 335 MB/s of reads | 3,800-4,700 |
+| New blocks beyond about 13 GB in all | 520-620 |
+| Overwriting the first 7.5 GB afterwards | 670-1,170 |
+
+That looks like the host's limit on dirty pages. We had suspected discards, wrongly. On such a disk a
+deferral sustains itself: at 40,000 calls one slow sync started it, and the journals grew to 19-28 GB.
+Journals over 512 MiB therefore defer only after 3 s of slow syncs.
+
+## Full scale
+40,000 calls on one machine, `--duration-scale 0.5`, one run each. No run had a violation. The cells are
+dropped calls; most runs were invalid because the generator was late, and the second host was contended.
+
+| Fault | Deferral after one slow sync (8251986) | None over 512 MiB (856a865) | After 3 s, 32 MiB batches, postponed checkpoints |
+|---|---|---|---|
+| A zone's replicas restart after 5 s | 131 | 33,429 | not run |
+| `zone-loss` | 13,534 | 30,170 | not run |
+| 100 ms added to every sync for 15 s | 30,680 | 37,237 | not run |
+| Writes limited to 1,000 MB/s | not run | 26,141 | not run |
+
+The middle column showed another amplifier: after a takeover or a catch-up, checkpoints fell back to
+repeating frames, at up to 52 bytes a frame. They now wait for the next part.
