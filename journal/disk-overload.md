@@ -44,12 +44,13 @@ Journals over 512 MiB therefore defer only after 3 s of slow syncs.
 40,000 calls on one machine, `--duration-scale 0.5`, one run each. No run had a violation. The cells are
 dropped calls; most runs were invalid because the generator was late, and the second host was contended.
 
-| Fault | Deferral after one slow sync (8251986) | None over 512 MiB (856a865) | After 3 s, 32 MiB batches, postponed checkpoints |
-|---|---|---|---|
-| A zone's replicas restart after 5 s | 131 | 33,429 | not run |
-| `zone-loss` | 13,534 | 30,170 | not run |
-| 100 ms added to every sync for 15 s | 30,680 | 37,237 | not run |
-| Writes limited to 1,000 MB/s | not run | 26,141 | not run |
+| Fault | Deferral after one slow sync (8251986) | None over 512 MiB (856a865) |
+|---|---|---|
+| A zone's replicas restart after 5 s | 131 | 33,429 |
+| `zone-loss` | 13,534 | 30,170 |
+| 100 ms added to every sync for 15 s | 30,680 | 37,237 |
+| Writes limited to 1,000 MB/s | not run | 26,141 |
 
-The middle column showed another amplifier: after a takeover or a catch-up, checkpoints fell back to
-repeating frames, at up to 52 bytes a frame. They now wait for the next part.
+The last column showed another amplifier: after a takeover or a catch-up, checkpoints fell back to
+repeating frames, at up to 52 bytes a frame. They now wait for the next part. That change, the deferral
+after 3 s and 32 MiB batches (16517e2) have not been run at full scale, so the goal is not shown there.
