@@ -28,6 +28,7 @@ This is where the first version was wrong. The simulator got two competing gatew
 | Simulator, 5 of 1,500 seeds | A controller with a reset, packet loss or a healed partition took a healthy gateway for failed | Controllers publish which gateways they hear, and a gateway objects if the querier omits one |
 | Simulator, 3 of 1,500 seeds | After a total power loss or a long partition, the claimant redialled before the holder's TCP had noticed | For 4 s after its own outage, a controller needs every gateway |
 | 1,200 SIP calls with all nodes on one core | 1,493 adoptions from slow gateways, 133,811 frames lost | The timeout follows the gateway's recent delays, and a gateway that still sends is always awaited. With the first fix too: no adoption and no loss, in one run |
+| Simulator, 1 of 10,000 seeds | The answers are not a snapshot. A handover moved between two of them, and a needless adoption won | A gateway objects to an adoption query that predates its release of the leg |
 | Reading | With the first fix, a zone that could only send would block every claim | A cut-off controller's list is ignored |
 | Independent check | A gateway that could not receive kept its SIP calls | A client stops sending to a controller that is silent for 1 s |
 | Independent check | A retried `Open` logged its dialog in two calls, and the abandoned one was adopted | The dialog is logged after `Opened`, and the 200 waits for it |

@@ -5,7 +5,7 @@ mod downlink;
 mod failover;
 mod legs;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use kiln_protocol::frame::{AgentFrame, CallerFrame, SILENCE};
@@ -49,6 +49,8 @@ pub struct Client<Id> {
     metrics: ClientMetrics,
     rng: SmallRng,
     last_scan_at: Timestamp,
+    /// When this client gave up each recently abandoned leg.
+    leg_release_times: BTreeMap<CallId, Timestamp>,
     /// The time of the last message from a controller that has a log quorum.
     quorum_reported_at: Option<Timestamp>,
     delay_estimator: DelayEstimator,
@@ -80,6 +82,7 @@ impl<Id: Copy + Eq> Client<Id> {
             last_scan_at: Timestamp::ZERO,
             delay_estimator: DelayEstimator::default(),
             quorum_reported_at: None,
+            leg_release_times: BTreeMap::new(),
             move_allowance: 0,
             trial_allowance: 0,
             last_trial_at: Timestamp::ZERO,
@@ -234,8 +237,8 @@ impl<Id: Copy + Eq> Client<Id> {
     pub fn poll_event(&mut self, now: Timestamp) -> Option<ClientEvent> {
         match self.outputs.pop_front() {
             Some(Output::Event(event)) => {
-                if let ClientEvent::Ended { call, .. } = *event {
-                    self.remove_call(call);
+                if let ClientEvent::Ended { call, outcome } = *event {
+                    self.remove_call(now, call, outcome);
                 }
                 Some(*event)
             }
@@ -356,13 +359,16 @@ impl<Id: Copy + Eq> Client<Id> {
         CallHandle(self.calls.insert(Call::new(now, identity)) as u32)
     }
 
-    fn remove_call(&mut self, handle: CallHandle) {
+    fn remove_call(&mut self, now: Timestamp, handle: CallHandle, outcome: CallOutcome) {
         self.playout_buffer.discard_frames(handle);
         let mut call = self.calls.remove(handle.index());
         self.retention
             .gather_frames(&mut call.unacknowledged_frames);
         if let Identity::Admitted(credentials) = call.identity {
             self.admitted_calls.remove(&(credentials.call_id, handle));
+            if outcome == CallOutcome::Abandoned {
+                self.leg_release_times.insert(credentials.call_id, now);
+            }
         }
     }
 

@@ -57,6 +57,8 @@ impl<Id: Copy + Eq> Client<Id> {
             return;
         }
         self.last_scan_at = now;
+        self.leg_release_times
+            .retain(|_, time| now - *time < RESUME_TIMEOUT);
         if elapsed > PAUSE_THRESHOLD {
             // A pause of this process says nothing about the controllers, so it counts in no timeout.
             self.unpaused_at = now;

@@ -54,6 +54,15 @@ impl<Id: Copy + Eq> Client<Id> {
         connection_index: usize,
         query: &LegQuery,
     ) -> Option<RefusalReason> {
+        // The leg's successor may have answered this adoption before it got the audio.
+        if query.carrier_sequence == Some(0)
+            && self
+                .leg_release_times
+                .get(&query.call_id)
+                .is_some_and(|time| query.stamp_us <= time.as_micros())
+        {
+            return Some(RefusalReason::Unavailable);
+        }
         let claimant = query
             .claimant_stream
             .and_then(|stream| self.connections[connection_index].get_call(stream));
@@ -80,7 +89,8 @@ impl<Id: Copy + Eq> Client<Id> {
         let is_older_claim =
             carrier_sequence.is_some_and(|sequence| sequence <= call.carrier_sequence.unwrap_or(0));
         match (&mut call.state, call.leg) {
-            (State::Ended, _) => None,
+            // The release is recorded only when its event is polled.
+            (State::Ended, _) => Some(RefusalReason::Unavailable),
             (_, Some(_)) if is_older_claim => Some(RefusalReason::Superseded),
             (state, Some(_)) => {
                 if let State::Backoff { retry_at } = state {

@@ -1,9 +1,10 @@
 use std::time::Duration;
 
 use kiln_client::{CallOutcome, ClientEvent, RESUME_TIMEOUT};
-use kiln_protocol::ingest::Released;
 use kiln_protocol::ingest::controller_control::Kind;
+use kiln_protocol::ingest::{Downlink, LegQuery, Released};
 use kiln_protocol::record::CloseReason;
+use kiln_protocol::{CallId, Timestamp};
 
 use crate::harness::Harness;
 
@@ -178,7 +179,7 @@ fn adoption_starts_a_new_leg_and_supersedes_the_old_one() {
 #[test]
 fn adoption_request_in_a_backlog_is_ignored() {
     let mut harness = Harness::new(1, 10);
-    let downlink = kiln_protocol::ingest::Downlink {
+    let downlink = Downlink {
         adoptions: vec![Default::default()],
         ..Default::default()
     };
@@ -256,4 +257,34 @@ fn stalled_calls_reach_a_working_controller_in_time_although_all_are_overloaded(
                 .all(|log| log.frames.len() == frame_count)
         );
     }
+}
+
+#[test]
+fn adoption_query_that_predates_the_release_of_the_leg_gets_an_objection() {
+    let mut harness = Harness::new(1, 10);
+    let calls = harness.open_calls(1);
+    let earlier = harness.now;
+    harness.client.abandon_call(calls[0]);
+    harness.advance_ms(10);
+    let build_query = |stamp: Timestamp| LegQuery {
+        call_id: CallId::from_u128(0),
+        carrier_sequence: Some(0),
+        stamp_us: stamp.as_micros(),
+        ..Default::default()
+    };
+    let downlink = Downlink {
+        leg_queries: [earlier, harness.now].map(build_query).into(),
+        ..Default::default()
+    };
+    harness
+        .client
+        .handle_downlink(harness.now, 0, &downlink)
+        .unwrap();
+    let (_, uplink) = harness.client.poll_uplink(harness.now).unwrap();
+    let objections: Vec<_> = uplink
+        .leg_answers
+        .iter()
+        .map(|answer| answer.objection.is_some())
+        .collect();
+    assert_eq!(objections, [true, false]);
 }

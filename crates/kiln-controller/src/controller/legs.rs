@@ -69,8 +69,9 @@ impl LegClaims {
 }
 
 impl PendingClaim {
-    fn build_query(&self, client_index: usize) -> LegQuery {
+    fn build_query(&self, client_index: usize, stamp_us: u64) -> LegQuery {
         LegQuery {
+            stamp_us,
             claimant_stream: (self.claimant.client_index as usize == client_index)
                 .then_some(self.claimant.stream),
             ..self.query
@@ -111,6 +112,7 @@ impl Controller {
                 call_id: hosted.call_id,
                 carrier_sequence: takeover.carrier_sequence,
                 claimant_stream: None,
+                stamp_us: 0,
             },
             queried_at: now,
             earliest_confirmation_at: if probe_duration >= CLIENT_TIMEOUT {
@@ -120,7 +122,7 @@ impl Controller {
             },
         };
         for (client_index, client) in &mut self.clients {
-            client.push_leg_query(claim.build_query(client_index));
+            client.push_leg_query(claim.build_query(client_index, client.clock_us));
         }
         claims.pending.insert(claims.last_query_id, claim);
     }
@@ -174,7 +176,7 @@ impl Controller {
                     self.leg_claims.recovery_deadline = now + RECOVERY_TIMEOUT;
                 }
                 for claim in self.leg_claims.pending.values() {
-                    client.push_leg_query(claim.build_query(client_index));
+                    client.push_leg_query(claim.build_query(client_index, 0));
                 }
             } else {
                 unanswered_ranges.push(std::mem::take(&mut gateway.unanswered_query_ids));

@@ -202,6 +202,7 @@ impl ControllerState {
                 let query = LegQuery {
                     query_id: self.leg_query_count,
                     call_id: CALL_ID,
+                    stamp_us: u64::MAX,
                     carrier_sequence: resume.carrier_sequence,
                     claimant_stream: (route.0 == connection).then_some(route.1),
                 };
