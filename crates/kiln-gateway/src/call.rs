@@ -441,6 +441,9 @@ impl Call {
             if frame.is_speech || frame.keypad != 0 {
                 self.last_caller_speech_at = now;
             }
+            if frame.flags & (CallerFrame::SUPPRESSED | CallerFrame::ON_HOLD) == 0 {
+                self.idle_since = now;
+            }
             self.sent_frame_count += 1;
             context.metrics.caller_frame_count += 1;
             context.metrics.lost_frame_count += u64::from(frame.flags & CallerFrame::LOST != 0);

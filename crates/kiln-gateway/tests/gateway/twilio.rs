@@ -438,3 +438,20 @@ fn gateway_that_reaches_only_a_controller_without_a_quorum_gives_up_its_streams(
             .starts_with("HTTP/1.1 503")
     );
 }
+
+#[test]
+fn claim_closes_a_stream_only_after_its_audio_has_stopped() {
+    let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut stream, redirect) = twilio.start_call(&cluster, &gateways[0]);
+    // The leg must be older than the idle timeout of 200 ms.
+    std::thread::sleep(std::time::Duration::from_millis(250));
+    let sent_at = std::time::Instant::now();
+    stream.send_audio(20, &[2; 160]);
+    cluster.wait_for_controller(|state| state.frames.len() == 2);
+    std::thread::scope(|scope| {
+        scope.spawn(|| Twilio::default().post_form(&gateways[1], &redirect, VOICE_FORM));
+        assert!(stream.0.read().unwrap().is_close());
+        assert!(sent_at.elapsed().as_millis() >= 150);
+    });
+}
