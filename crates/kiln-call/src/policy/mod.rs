@@ -182,7 +182,10 @@ impl TurnSettings {
         let digit_count = count_trailing_digits(pause.transcript);
         let is_complete = digit_count == self.number_length
             || (expects_number && digit_count == pause.expectation.digit_count);
-        let (wait_ms, confidence) = match (pause.transcript.ends_with('#'), is_complete) {
+        let (wait_ms, confidence) = match (
+            pause.transcript.ends_with('#'),
+            is_complete && pause.gap.is_none(),
+        ) {
             (true, _) => (300, 1.0),
             // Long enough for a closing "#".
             (false, true) => (1_200, 0.8),
@@ -199,11 +202,12 @@ impl TurnSettings {
         let score = pause.score.unwrap_or(NEUTRAL_SCORE);
         let expected_kind = pause.expectation.kind();
         let digit_count = count_trailing_digits(pause.transcript);
-        // Lost digits cannot complete one number, but a gap can join parts of two.
-        let is_number_complete = match pause.gap {
-            None => digit_count.is_multiple_of(self.number_length),
-            Some(_) => digit_count == self.number_length && !pause.may_have_split_word,
-        };
+        // A gap can join parts of two numbers, and an unrecognized word need not be one digit.
+        let has_unknown_word = (pause.transcript.rsplit(' ')).find(|word| count_digits(word) == 0)
+            == Some(UNKNOWN_WORD);
+        let is_number_complete = pause.gap.is_none()
+            && !has_unknown_word
+            && digit_count.is_multiple_of(self.number_length);
         let word_factor = if pause.may_have_split_word && pause.transcript.ends_with(UNKNOWN_WORD) {
             0.0
         } else if digit_count == 0 {
@@ -241,4 +245,37 @@ fn count_trailing_digits(transcript: &str) -> u32 {
         }
     }
     digit_count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn number_with_a_gap_or_an_unknown_word_is_never_complete() {
+        let gap = Some(GapPosition::Earlier);
+        for (transcript, gap, is_keypad, is_complete) in [
+            ("3 5 8 1 2 0 4 3 5 8", None, false, true),
+            ("3 5 8 1 2 0 4 3 5 8", None, true, true),
+            ("3 5 8 1 2 0 4 3 5 8", gap, false, false),
+            ("3 5 8 1 2 0 4 3 5 8", gap, true, false),
+            ("3 5 8 <unk> <unk> 0 <unk> 3 5 8", gap, false, false),
+            ("3 5 8 1 2 0 <unk> 3 5 8", None, false, false),
+        ] {
+            let pause = Pause {
+                transcript,
+                score: Some(0.99),
+                expectation: Expectation::default(),
+                is_keypad,
+                gap,
+                may_have_split_word: false,
+            };
+            let decision = TurnSettings::default().decide_wait(&pause, PauseStatistics::default());
+            assert_eq!(
+                decision.wait_ms < PROTECTED_WAIT_MS,
+                is_complete,
+                "{pause:?}"
+            );
+        }
+    }
 }

@@ -179,10 +179,10 @@ fn gap_over_the_end_of_the_last_word_shortens_the_wait() {
 }
 
 #[test]
-fn number_after_a_gap_gets_the_long_wait_only_if_it_may_be_incomplete() {
-    for (remainder, expected_ms) in [
-        ("two six three seven eight nine zero", 600..700),
-        ("six three seven eight nine zero", 4_000..4_300),
+fn number_with_a_gap_gets_the_long_wait() {
+    for remainder in [
+        "two six three seven eight nine zero",
+        "six three seven eight nine zero",
     ] {
         let mut session = Session::start_after_greeting();
         session.say_words("four one five", 0.002, WordKind::InsideNumber);
@@ -190,7 +190,7 @@ fn number_after_a_gap_gets_the_long_wait_only_if_it_may_be_incomplete() {
         session.say_sentence(remainder);
         let latency_ms = session.wait_for_agent();
         assert!(
-            expected_ms.contains(&latency_ms),
+            (4_000..4_300).contains(&latency_ms),
             "{remainder}: {latency_ms}"
         );
         assert_contains(&session.listen_to_reply(), "line broke up");
