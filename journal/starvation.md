@@ -38,3 +38,7 @@ the run invalid.
 | Twilio, 1,100 calls, all nodes on one core, generator on time | None | |
 | Ingest, 1,700 calls, the same | None | |
 | SIP, 1,200 calls, the same | 133,811 `frames_lost` in a valid run | Slow gateways were taken for failed ones, and adopted each other's calls 1,493 times. Each history that was read had a logged gap |
+
+A gateway's timeout now follows its recent delays (aa3014c). On fae6e53, 1,500 calls with all nodes on one core
+gave valid runs without violations over both SIP and Twilio. The faster code starved less than before: 0 and 48
+calls dropped.

@@ -57,6 +57,9 @@ Rejected:
 - Counting unsynthesized clauses in the next one's slack (efd2f60): 1,728 and 1,739 `tts` wake-ups against 1,725 and
   1,743.
 
+[The whole-machine runs](one-machine-scale.md) cover pinning and link-time optimization. In them 3,000 workers take
+5.4 to 5.6 cores.
+
 Not tried: one system call a wake-up through io_uring.
 
 The `tool` stage is unchanged, and is now a fifth of the workers' CPU in a short run.
