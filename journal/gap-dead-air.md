@@ -60,3 +60,10 @@ Two runs on a machine that compilers had starved were invalid, and showed the fi
 
 A later starved Twilio run (generator 137 ms late) still reported three `talk_overs`, each at exactly
 120 ms. Whether the gateway or the late generator held those frames is not established.
+
+## Reverted: ten digits across a gap
+
+The independent check then saw a long gap join two attempts into ten digits, and the agent spoke after
+the third digit of the second. A number with a gap is now never complete (`ab06c17`). In one run each of
+`gateway-kill` over SIP at 300 calls, that raised dead air at p99 from 2.5 to 4.2 s. Exempting short gaps
+would need their length, which is only an estimate from wall clocks.
