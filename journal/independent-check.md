@@ -64,6 +64,9 @@ round's unchanged check, and passed on `b8a76ac`. The first SIP run with faults 
 | I. Healthy gateways closed their streams after short stalls | 20 calls lost 3.7 s | A controller that names the gateway cancels the verdict |
 | J. Calls stayed on a controller that was cut off from the log | 24 calls dropped | New failover damping held calls while all controllers reported overload. Calls now leave if another controller has a quorum |
 | K. A healthy gateway closed a stream while all controllers were down | 12.5 s lost | Isolation needs two failed probes |
+| L. A gap joined parts of two numbers into ten digits, which a new shortcut took as complete | The agent started 620 ms after the third digit | A number with a gap or `<unk>` is never complete |
+| M. A woken gateway's abandoned claim closed a live stream | 14 frames lost | The leg's idle time was never reset by audio |
+| N. With TLS on saturated cores, healthy gateways close their streams in an outage of all replicas or controllers | 39 calls in three runs, with gaps of 3 to 9 s in those examined | **Not fixed** |
 
 Every run, with its seed. `+` is `--tls`, and `known` is the failing command above. Runs had 60 callers
 and lasted 180 s, except those on `8cbd601` (36 or 60 callers, 55 or 100 s). The machine was shared with
@@ -83,6 +86,22 @@ builds and benchmarks, and in the worst runs the callers fell seconds behind the
 | `bcee08a` | long 689048, overlapping 760352, stalls 62212 | |
 | `3949365` | extended+ 668758, gateways 917984, storage 663432, outages 95677 | known (J), outages+ 980789 (K) |
 | `c19165b` | known, long 689048, outages+ 980789 | |
+| `d8abd20` | long 659187, overlapping+ 161128, stalls 445963 | |
+| `e7a8d55` | known, basic+ 967352, extended 879911, long+ 65734, outages 487784, stalls 755360, storage+ 327832 | overlapping 537267 (L), gateways+ 396762 (M) |
+| `ab06c17` | known (both versions of the check), basic 379544, extended+ 921284, long 92463, gateways 947945, storage 971260, overlapping 537267, gateways+ 396762 | outages+ 114978, overlapping+ 777914, stalls+ 709237 (all N) |
+
+### Result on the final code
+
+On `ab06c17`, the known case and a new seed of each mix ran at once on 16 shared cores, at a load
+average of 47. They had 1,010 faults, 1,426 calls, 4.6 million caller frames,
+5,785 takeovers, 333 re-INVITEs, 5,980 key presses and 651 payouts. Outages dropped
+193 calls. **Six runs passed and three failed**, all with fault N and nothing else.
+
+Each isolation probe opens a new TLS connection, which must be answered within 1.5 s. To test whether
+slow proxies were the cause, the three seeds ran again with the proxies' event loops timed. At a load
+average of 22 the longest iteration took 0.2 to 0.5 s, and N did not occur. On one core it took 0.8 s,
+and N recurred. That supports the explanation, but the failed runs themselves were not timed, and they
+count as failures. Probes over a standing connection would not depend on a handshake.
 
 ## Planted bugs
 
