@@ -59,6 +59,7 @@ have moved. The independent check refuted three of my rules in turn:
   enough for an adoption. The apology now always needs a packet that follows its start.
 - "A probe without an answer in 750 ms means isolation." Short stalls covered a probe, and healthy gateways
   closed all their streams. A controller's list of live gateways now counts as an answer, and two probes
-  must fail.
+  must fail. That was not enough in an outage with TLS, where each probe opened new connections.
+  Probes now use standing ones.
 - That made a partitioned zone's own controller vouch for its gateway. It now counts only with a quorum.
   A gateway cannot tell this from the loss of both other zones, and gives up its streams then too.

@@ -3,6 +3,7 @@
 mod drain;
 mod input;
 mod isolation;
+mod peers;
 
 use std::net::Ipv4Addr;
 use std::time::Duration;
@@ -51,6 +52,7 @@ pub(crate) struct Gateway {
     client_events: Vec<ClientEvent>,
     admission: Admission,
     isolation: isolation::Isolation,
+    peers: peers::Peers,
 }
 
 impl Gateway {
@@ -91,6 +93,7 @@ impl Gateway {
             client_events: Vec::new(),
             admission: Admission::new(settings),
             isolation: Default::default(),
+            peers: Default::default(),
         }
     }
 
@@ -154,13 +157,21 @@ impl Gateway {
     }
 
     fn handle_node_event(&mut self, now: Timestamp, event: Event) {
-        if let Some(Event::Message {
-            connection,
-            service: Service::Admin,
-            payload,
-        }) = self.context.driver.handle_event(&mut self.node, now, event)
-        {
-            self.handle_peer_message(now, connection, payload);
+        if let Event::MembersChanged = event {
+            self.peers.update_members(&self.node);
+        }
+        match self.context.driver.handle_event(&mut self.node, now, event) {
+            Some(Event::Message {
+                connection,
+                service: Service::Admin,
+                payload,
+            }) => self.handle_peer_message(now, connection, payload),
+            Some(Event::Disconnected {
+                connection,
+                service: Service::Admin,
+                ..
+            }) => self.peers.handle_disconnected(connection),
+            _ => {}
         }
     }
 

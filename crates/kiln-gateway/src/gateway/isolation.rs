@@ -26,9 +26,7 @@ const PAUSE_THRESHOLD: Duration = Duration::from_millis(400);
 pub(super) struct Isolation {
     /// When to evaluate the last probe and send the next, while no controller is live.
     next_probe_at: Option<Timestamp>,
-    peers: Vec<ConnectionId>,
-    /// The connections of the previous probe, whose late answers still count.
-    previous_peers: Vec<ConnectionId>,
+    is_probing: bool,
     answers: ProbeAnswers,
     last_checked_at: Option<Timestamp>,
 }
@@ -56,6 +54,7 @@ impl ProbeAnswers {
 
 impl Gateway {
     pub(super) fn check_isolation(&mut self, now: Timestamp) {
+        self.peers.open_connections(now, &mut self.node);
         if (self.isolation.last_checked_at.replace(now))
             .is_some_and(|time| now - time > PAUSE_THRESHOLD)
         {
@@ -84,7 +83,7 @@ impl Gateway {
                 .client
                 .has_working_controller(now, QUORUM_TIMEOUT)
         {
-            // This counts as an answer, because the peers may all be down or slow to accept.
+            // This counts as an answer, because the peers may all be down.
             self.isolation.answers.record_answer(false);
         }
         if is_suspect
@@ -104,16 +103,14 @@ impl Gateway {
             .has_working_controller(now, PROBE_INTERVAL + CONTROLLER_TIMEOUT);
         let probe = &mut self.isolation;
         probe.next_probe_at = None;
-        let is_cut_off = if is_suspect && !probe.peers.is_empty() {
+        let is_cut_off = if is_suspect && probe.is_probing {
             probe.answers.evaluate_probe(has_controller)
         } else {
             probe.answers = ProbeAnswers::default();
             false
         };
         self.signalling.link.set_cut_off(is_cut_off);
-        for peer in std::mem::replace(&mut probe.previous_peers, std::mem::take(&mut probe.peers)) {
-            self.node.close(peer);
-        }
+        probe.is_probing = is_suspect && !self.peers.is_empty();
         if is_cut_off {
             self.context.last_cut_off_at = Some(now);
             for index in 0..self.deadlines.len() {
@@ -121,16 +118,9 @@ impl Gateway {
             }
         }
         if is_suspect {
-            self.isolation.peers = self.connect_peers();
-            for peer in &self.isolation.peers {
-                self.node.send(
-                    *peer,
-                    Lane::Bulk,
-                    &GatewayMessage {
-                        kind: Some(Kind::Probe(Default::default())),
-                    },
-                );
-            }
+            let kind = Some(Kind::Probe(Default::default()));
+            self.peers
+                .broadcast_message(&mut self.node, &GatewayMessage { kind });
         }
     }
 
@@ -170,7 +160,10 @@ impl Gateway {
                 self.isolation.answers.record_answer(has_controller)
             }
             Ok(None) => {}
-            Err(_) => self.node.close(connection),
+            Err(_) => {
+                self.node.close(connection);
+                self.peers.handle_disconnected(connection);
+            }
         }
     }
 }

@@ -99,7 +99,7 @@ impl Cluster {
         wait_until(|| is_satisfied(&self.lock_controller()));
     }
 
-    fn start_node(&mut self, role: Role) -> Node {
+    pub fn start_node(&mut self, role: Role) -> Node {
         let node = Node::start(NodeOptions {
             member: Member {
                 name: format!("node-{}", self.seeds.len()),

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod controller;
+mod isolation;
 mod sip;
 mod sip_carrier;
 mod twilio;
