@@ -8,7 +8,7 @@ clean_up() {
     rm -rf "$directory"
 }
 trap clean_up EXIT
-archive_path=$(scripts/build-release.sh "$directory")
+archive_path=$(BUILD_PROFILE=release scripts/build-release.sh "$directory")
 tar --extract --strip-components=1 --directory "$directory" --file "$archive_path"
 cd "$directory"
 
