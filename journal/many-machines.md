@@ -5,7 +5,7 @@
 4-core virtual machines whose traffic passes through software tunnels. A tunnel costs about as much
 CPU as the Kiln process beside it. All runs used mutual TLS and went through the gateways.
 
-## Runs
+## First series
 
 | Calls | Commit | Setup | Result |
 |---|---|---|---|
@@ -38,15 +38,55 @@ their gain. From the third `peak` run on, the 17 of 247 machines with the most C
   gateway adopted her call. The gap was logged, but the checker missed it because the new leg had no
   audio; it now accepts that. Two single frames outside the fault window are unexplained.
 
-## What is still missed
+## What the first series missed
 
 - **Latency.** The controllers' own p90 was under 700 ms, and the median at the caller is 28 ms above
   loopback's. The two network round trips account for 19 ms of that, and they double at p90. The
   default wait leaves 25 ms of slack and ignores the path's delay. Subtracting a measured round trip
-  from the wait is untried.
+  from the wait was untried.
 - **Gateway adoption.** About 1% of 26,616 adoptions took 6 s, which is the shortest silence timeout
   among the callers. 77 dropped calls' histories were kept, and all had changed gateway.
 - **The check itself.** Each shard downloads the whole ledger from one claims server. After five
   runs on one ledger that took longer than the machines could be kept. The first guess, a backlog of
   packs in the scanner, was wrong. Start each run with an empty ledger. SeaweedFS's single filer was
   also saturated by 40 checkers, hence the in-memory stand-in.
+
+## What the tunnels cost
+
+Before the second series, groups of six machines exchanged 172-byte UDP packets, polling every 1.5 ms.
+
+| Cores | Packets a second, each way | Peers | Round trip p50, ms | Cores busy |
+|---|---|---|---|---|
+| 1 | 20,000 | 5 | 30-71 | Saturated |
+| 2 | 45,000 | 5 | 6.7-7.6 | 1.1 |
+| 4 | 45,000 | 5 | 4.7-5.9 | 1.1-1.4 |
+| 4 | 30,000 | 5 | 4.1-4.3 | 1.0-1.2 |
+| 4 | 30,000 | 1 | 4.1-4.5 | 0.6-0.7 |
+
+The cost depends on the number of peers, so each shard now dials about two gateways a zone. A zone loss
+undoes that, because adoption scatters a shard's calls over all surviving gateways.
+
+## Second series
+
+All at 40,000 calls. [Latency](network-latency.md) and [the check](history-checker.md) have the changes
+in between.
+
+| Commit | Workload | Result |
+|---|---|---|
+| `8251986` | Zone loss, twice | No data. The shards started before the cluster was ready, and then after `--start-at` |
+| `8251986` | Zone loss | Invalid: one generator was late and dropped 812 packets, with 786 `frames_lost`. One call dropped. p90 855 ms outside the fault window, and 2,094 failovers over 2 s |
+| `eff2b15` | Zone loss over `ingest` | Valid, no violations, none dropped, p90 655 ms. 13,608 failovers, p99 752 ms |
+| `e7a8d55` | `peak`, storm, `overload` | Valid, no violations, none dropped. p90 676, 708 and 668 ms |
+| `ab06c17` | Zone loss | Invalid: one generator, whose host took a quarter of its CPU, dropped 1,812 packets, with 1,799 `frames_lost`. The other 65 had no violation. None dropped, p90 680 ms, leg outage p99 1,435 ms |
+| `ab06c17` | The same with that machine replaced, at `--duration-scale 0.8` to save machine time | Valid, no violations, none dropped, p90 677 ms, leg outage p99 1,100 ms |
+
+**The slow run was caused by an optimization for one machine.** A writer kept its calls in few log
+groups, for larger batches, so one connection carried 15 MB/s instead of 2. The first guess was a
+saturated `tts` pool, because of 49,000 deferrals. The histories showed equal stage times on all 24
+controllers, and the whole excess between commit and durability on seven of them, each with one group.
+Those connections were a second behind, and their calls had moved before the fault. `eff2b15` spreads a
+writer's calls again. One machine's CPU did not measurably rise.
+
+**Still missed.** The leg outage after a zone loss is over 1 s at p99; at 1,500 calls on the same network
+it was 548 ms, so the rest is presumably queueing among 26,000 adoptions. Stutter was 0.25-1.8% against
+0.5%. A refusal took 76 ms at p99 against 50, since the carrier tries three gateways.
