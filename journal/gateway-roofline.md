@@ -133,3 +133,13 @@ A SIP carrier tries three gateways, and each asked two full controllers. A gatew
 itself while no live controller reports room. In `overload` at 300 calls on 24 controllers, the
 refusal p99 fell from 60-76 ms (three runs) to 20 ms over SIP, and from 24 to 8 ms over Twilio (one run
 each). `peak` at 300 calls still refused none.
+
+## Final figures
+
+Three seeds of `peak` at 10,000 calls on `2046cac`, with defaults and a real disk, on a 32-core VM with
+little steal. All were valid, with no violations and no refused or dropped calls.
+
+| Transport | Scale | Calls a core | p90 ms | Stutter |
+|---|---|---|---|---|
+| SIP | 0.5 | 3,470, 3,230, 3,420 (gateways) | 649-650 | 0.02-0.05% |
+| Twilio | 0.75 | 1,125, 1,041, 1,066 (platform) | 651-652 | 0-0.1% |
