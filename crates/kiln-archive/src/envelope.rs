@@ -8,7 +8,7 @@ use prost::Message;
 use crate::Error;
 
 const MAGIC: &[u8; 4] = b"KLNA";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 pub(crate) const HEADER_BYTES: usize = 16;
 
 pub(crate) fn encode_envelope(message: &impl Message) -> Bytes {

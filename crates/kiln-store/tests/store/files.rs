@@ -140,7 +140,7 @@ fn newer_format_version_is_refused() {
         .unwrap()
         .1;
     let mut content = fs::read(path).unwrap();
-    content[8] = 2;
+    content[8] = 99;
     let checksum =
         kiln_store::compute_crc32c(u32::from_str_radix(salt, 16).unwrap(), &content[4..24]);
     content[..4].copy_from_slice(&checksum.to_le_bytes());
@@ -149,7 +149,7 @@ fn newer_format_version_is_refused() {
         open_journal(&settings),
         Err(OpenError::UnsupportedVersion {
             segment: 0,
-            version: 2
+            version: 99
         })
     ));
 }
