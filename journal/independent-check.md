@@ -66,7 +66,8 @@ round's unchanged check, and passed on `b8a76ac`. The first SIP run with faults 
 | K. A healthy gateway closed a stream while all controllers were down | 12.5 s lost | Isolation needs two failed probes |
 | L. A gap joined parts of two numbers into ten digits, which a new shortcut took as complete | The agent started 620 ms after the third digit | A number with a gap or `<unk>` is never complete |
 | M. A woken gateway's abandoned claim closed a live stream | 14 frames lost | The leg's idle time was never reset by audio |
-| N. With TLS on saturated cores, healthy gateways close their streams in an outage of all replicas or controllers | 39 calls in three runs, with gaps of 3 to 9 s in those examined | **Not fixed** |
+| N. With TLS on saturated cores, healthy gateways close their streams in an outage of all replicas or controllers | 39 calls in three runs, with gaps of 3 to 9 s in those examined | Probes use standing connections. That fixed the outages, but **it still occurs** in the `stalls` mix, whose resets force new handshakes |
+| O. With two gateways failing, a new leg took 7 to 9 s | 2 or 3 turns a run were answered after 10 s, on idle cores too | **Not fixed.** The timing fits the gateway timeout, which an earlier fault had raised to 5 s |
 
 Every run, with its seed. `+` is `--tls`, and `known` is the failing command above. Runs had 60 callers
 and lasted 180 s, except those on `8cbd601` (36 or 60 callers, 55 or 100 s). The machine was shared with
@@ -89,8 +90,10 @@ builds and benchmarks, and in the worst runs the callers fell seconds behind the
 | `d8abd20` | long 659187, overlapping+ 161128, stalls 445963 | |
 | `e7a8d55` | known, basic+ 967352, extended 879911, long+ 65734, outages 487784, stalls 755360, storage+ 327832 | overlapping 537267 (L), gateways+ 396762 (M) |
 | `ab06c17` | known (both versions of the check), basic 379544, extended+ 921284, long 92463, gateways 947945, storage 971260, overlapping 537267, gateways+ 396762 | outages+ 114978, overlapping+ 777914, stalls+ 709237 (all N) |
+| `ab06c17`, at low load | outages 341248, overlapping 986253, stalls 198607 | |
+| `684d4f8` | known, basic 598622, extended 987472, long 503578, outages+ 143341, overlapping 976179, storage 233714, outages+ 114978, overlapping+ 777914 | gateways 780651 (O), stalls+ 666079 and 709237 (N), long 689048 (see below) |
 
-### Result on the final code
+### Result on `ab06c17`
 
 On `ab06c17`, the known case and a new seed of each mix ran at once on 16 shared cores, at a load
 average of 47. They had 1,010 faults, 1,426 calls, 4.6 million caller frames,
@@ -101,7 +104,17 @@ Each isolation probe opens a new TLS connection, which must be answered within 1
 slow proxies were the cause, the three seeds ran again with the proxies' event loops timed. At a load
 average of 22 the longest iteration took 0.2 to 0.5 s, and N did not occur. On one core it took 0.8 s,
 and N recurred. That supports the explanation, but the failed runs themselves were not timed, and they
-count as failures. Probes over a standing connection would not depend on a handshake.
+count as failures.
+
+### Result on the final code
+
+On `684d4f8`, thirteen runs shared 16 cores at a load average of 62, and the callers fell up to 11 s
+behind. That was more load than intended. **Nine passed and four failed**, all over Twilio. In long 689048
+one stream ended on a healthy gateway while its caller was 9 s late; which side closed it is unknown.
+No run lost a frame that had reached a healthy gateway, or broke another safety key.
+
+The four seeds then ran on nearly idle cores. O recurred, and the other three passed, which does not
+cancel their failures. A first attempt at those three was void, because a SIGHUP killed some nodes.
 
 ## Planted bugs
 
