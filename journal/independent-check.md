@@ -92,6 +92,7 @@ builds and benchmarks, and in the worst runs the callers fell seconds behind the
 | `ab06c17` | known (both versions of the check), basic 379544, extended+ 921284, long 92463, gateways 947945, storage 971260, overlapping 537267, gateways+ 396762 | outages+ 114978, overlapping+ 777914, stalls+ 709237 (all N) |
 | `ab06c17`, at low load | outages 341248, overlapping 986253, stalls 198607 | |
 | `684d4f8` | known, basic 598622, extended 987472, long 503578, outages+ 143341, overlapping 976179, storage 233714, outages+ 114978, overlapping+ 777914 | gateways 780651 (O), stalls+ 666079 and 709237 (N), long 689048 (see below) |
+| `000e36d` | known, basic+ 490958, extended 847042, long 69668, outages+ 489120, overlapping+ 781207, gateways 707037, stalls+ 791662, storage 978965, gateways 780651 | |
 
 ### Result on `ab06c17`
 
@@ -106,7 +107,7 @@ average of 22 the longest iteration took 0.2 to 0.5 s, and N did not occur. On o
 and N recurred. That supports the explanation, but the failed runs themselves were not timed, and they
 count as failures.
 
-### Result on the final code
+### Result on `684d4f8`
 
 On `684d4f8`, thirteen runs shared 16 cores at a load average of 62, and the callers fell up to 11 s
 behind. That was more load than intended. **Nine passed and four failed**, all over Twilio. In long 689048
@@ -115,6 +116,13 @@ No run lost a frame that had reached a healthy gateway, or broke another safety 
 
 The four seeds then ran on nearly idle cores. O recurred, and the other three passed, which does not
 cancel their failures. A first attempt at those three was void, because a SIGHUP killed some nodes.
+
+### Result on the final code
+
+On `000e36d`, the known case and a new seed of each mix **all passed**, at a load average of 23. They had
+1,245 faults, 1,493 calls, 4.7 million caller frames, 6,197 takeovers, 368 re-INVITEs,
+6,052 key presses and 692 payouts. Outages dropped 169 calls. That commit differs from
+`684d4f8` only in two format versions, so N and O remain.
 
 ## Planted bugs
 
