@@ -122,7 +122,8 @@ cancel their failures. A first attempt at those three was void, because a SIGHUP
 On `000e36d`, the known case and a new seed of each mix **all passed**, at a load average of 23. They had
 1,245 faults, 1,493 calls, 4.7 million caller frames, 6,197 takeovers, 368 re-INVITEs,
 6,052 key presses and 692 payouts. Outages dropped 169 calls. That commit differs from
-`684d4f8` only in two format versions, so N and O remain.
+`684d4f8` only in two format versions, so N and O remain. Seed 780651 passed this time, and has
+failed in two of its three runs.
 
 ## Planted bugs
 
