@@ -54,3 +54,21 @@ three times on each of two 8-core VMs, with a fresh seed for each pair. Ranges a
 
 Each commit ran with its own callers and checker, which the measurement audit changed in between.
 The baseline's one valid run is the fair comparison for latency: 716 ms against 677 ms.
+
+## Against `e7a8d55`
+
+The same command, alternating three times on one 8-core VM. All six runs were valid, without violations.
+
+| | `baseline` | `e7a8d55` |
+|---|---|---|
+| p90, ms | 706-721 | 646-647 |
+| p90 of the worst window, ms | 787-849 | 659-669 |
+| Cut-offs | 0.29-0.40% | 0.29-0.31% |
+| Early starts | 1.9-2.2% | 2.2-2.5% |
+| Stutter | 0-1.4% | 0.05-0.14% |
+| Controller cores | 1.22 | 0.60-0.65 |
+| Log cores | 0.75-0.77 | 0.50-0.55 |
+| Worker cores | 1.24-1.25 | 0.72-0.81 |
+| Generator cores | 1.37-1.38 | 0.52-0.56 |
+
+The median fell by 40 ms, mostly because the default wait is shorter.

@@ -83,3 +83,6 @@ for controllers, logs and workers together, by 7 to 14% without the workers, and
 refusing for the log about twice as often as for CPU. That was too late in a 6 s ramp: the roles took 28 cores,
 acknowledgements took 1.8 s at the median, and 4,934 calls dropped. The run does not show whether CPU or the disk
 saturated first.
+
+On `000e36d`, one more `peak` run at 40,000 calls was valid: p90 651 ms on 4.94, 3.02, 4.96 and 4.12 cores.
+`zone-loss` at that load, with 123 s of steal, was invalid: failover took 9 s at the median and 206 calls dropped.
