@@ -3,28 +3,26 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-
-const STATISTICS_PATH: &str = "/proc/net/dev";
-/// The index of `tx_dropped` among an interface's columns.
-const DROP_COLUMN_INDEX: usize = 11;
+use procfs::Current;
+use procfs::net::InterfaceDeviceStatus;
 
 /// Each network interface's count of dropped outgoing packets.
 pub(super) struct DropCounts(BTreeMap<String, u64>);
 
 impl DropCounts {
     pub fn read() -> Result<Self> {
-        let text = std::fs::read_to_string(STATISTICS_PATH)
-            .with_context(|| format!("cannot read {STATISTICS_PATH}"))?;
-        Ok(Self::parse(&text))
+        InterfaceDeviceStatus::current()
+            .map(Self::from_status)
+            .context("cannot read /proc/net/dev")
     }
 
-    fn parse(text: &str) -> Self {
-        let parse_line = |line: &str| {
-            let (name, columns) = line.split_once(':')?;
-            let count = columns.split_whitespace().nth(DROP_COLUMN_INDEX)?;
-            Some((name.trim().to_owned(), count.parse().ok()?))
-        };
-        Self(text.lines().filter_map(parse_line).collect())
+    fn from_status(status: InterfaceDeviceStatus) -> Self {
+        let devices = status.0.into_values();
+        Self(
+            devices
+                .map(|device| (device.name, device.sent_drop))
+                .collect(),
+        )
     }
 
     /// Describes the drops since `earlier`. RTP has no acknowledgements, so the check takes every
@@ -44,16 +42,19 @@ impl DropCounts {
 
 #[cfg(test)]
 mod tests {
+    use procfs::FromRead;
+
     use super::*;
 
     #[test]
     fn only_new_outgoing_drops_are_reported() {
         let [earlier, later] = [(1, 5), (9, 12)].map(|(rx_dropped, tx_dropped)| {
-            DropCounts::parse(&format!(
+            let text = format!(
                 "Inter-| Receive | Transmit\n\
                  lo: 0 0 0 {rx_dropped} 0 0 0 0 0 0 0 3 0 0 0 0\n\
                  eth0: 0 0 0 0 0 0 0 0 0 0 0 {tx_dropped} 0 0 0 0\n"
-            ))
+            );
+            DropCounts::from_status(InterfaceDeviceStatus::from_read(text.as_bytes()).unwrap())
         });
         let problems = later.describe_drops_since(&earlier);
         assert_eq!(problems.len(), 1);
