@@ -128,6 +128,12 @@ fn extract_text<'a>(document: &'a str, prefix: &str, terminator: char) -> &'a st
     tail.split(terminator).next().unwrap()
 }
 
+#[track_caller]
+fn assert_redirect_refused(twilio: &Twilio, gateway: &Gateway, redirect: &str) {
+    let response = twilio.post_form(gateway, redirect, VOICE_FORM);
+    assert!(response.starts_with("HTTP/1.1 503"), "{response}");
+}
+
 #[test]
 fn call_carries_audio_gaps_keys_marks_and_clear() {
     let mut cluster = Cluster::start();
@@ -320,11 +326,7 @@ fn gateway_that_reaches_no_other_node_gives_up_its_streams() {
         node.request_drain();
     }
     assert_eq!(stream.receive_audio(), None);
-    assert!(
-        twilio
-            .post_form(&gateways[1], &redirect, VOICE_FORM)
-            .starts_with("HTTP/1.1 503")
-    );
+    assert_redirect_refused(&twilio, &gateways[1], &redirect);
 }
 
 #[test]
@@ -411,11 +413,7 @@ fn gateway_whose_controllers_alone_lack_a_quorum_gives_up_its_streams() {
     let (mut stream, redirect) = twilio.start_call(&cluster, &gateways[1]);
     cluster.lock_controller().gateway_without_quorum = gateways[1].name.clone();
     assert_eq!(stream.receive_audio(), None);
-    assert!(
-        twilio
-            .post_form(&gateways[1], &redirect, VOICE_FORM)
-            .starts_with("HTTP/1.1 503")
-    );
+    assert_redirect_refused(&twilio, &gateways[1], &redirect);
     assert!(
         twilio
             .post_form(&gateways[0], &redirect, VOICE_FORM)
@@ -432,11 +430,7 @@ fn gateway_that_reaches_only_a_controller_without_a_quorum_gives_up_its_streams(
     wait_until(|| gateways[0].thread.is_finished());
     cluster.lock_controller().gateway_without_quorum = gateways[1].name.clone();
     assert_eq!(stream.receive_audio(), None);
-    assert!(
-        twilio
-            .post_form(&gateways[1], &redirect, VOICE_FORM)
-            .starts_with("HTTP/1.1 503")
-    );
+    assert_redirect_refused(&twilio, &gateways[1], &redirect);
 }
 
 #[test]
