@@ -143,3 +143,10 @@ little steal. All were valid, with no violations and no refused or dropped calls
 |---|---|---|---|---|
 | SIP | 0.5 | 3,470, 3,230, 3,420 (gateways) | 649-650 | 0.02-0.05% |
 | Twilio | 0.75 | 1,125, 1,041, 1,066 (platform) | 651-652 | 0-0.1% |
+
+## The same loads on another machine
+
+One run each of `peak` at 10,000 calls and `--duration-scale 0.5`, on `b68b3d8` and another 32-core VM.
+SIP was valid: p90 651 ms and 3,060 calls a gateway core. Twilio was invalid, with the generator 31 ms
+late: no violations, p90 678 ms, 857 calls a core and 32% stutter. The platform took about a quarter more
+CPU than in the published runs, so that load leaves little slack beside its generator. Steal was not recorded.
