@@ -6,6 +6,7 @@ use std::time::Duration;
 use kiln_protocol::Timestamp;
 use kiln_protocol::node::{Member, Role};
 use procfs::{CurrentSI, KernelStats};
+use rustix::process::getpriority_process;
 use rustix::thread::sched_getaffinity;
 
 use crate::CpuSample;
@@ -14,15 +15,21 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct CpuSampler {
     sampled_at: Timestamp,
+    /// Empty if the last read failed.
     idle_times: Vec<Duration>,
+    has_warned: bool,
     controller_count: u32,
 }
 
-/// Returns each core's total time idle or in processes with a positive nice value.
+/// Returns each core's total time idle or in processes with a positive nice value. The latter count
+/// as busy if this process is one of them.
 fn read_idle_times() -> io::Result<Vec<Duration>> {
+    let is_nice_time_idle = getpriority_process(None)? <= 0;
     let cores = KernelStats::current().map_err(io::Error::other)?.cpu_time;
     let idle_times = cores.iter().map(|core| {
-        core.idle_duration() + core.iowait_duration().unwrap_or_default() + core.nice_duration()
+        core.idle_duration()
+            + core.iowait_duration().unwrap_or_default()
+            + core.nice_duration() * is_nice_time_idle.into()
     });
     Ok(idle_times.collect())
 }
@@ -32,12 +39,13 @@ fn get_host(member: &Member) -> Option<&str> {
 }
 
 impl CpuSampler {
-    pub fn new(now: Timestamp) -> io::Result<Self> {
-        Ok(Self {
-            sampled_at: now,
-            idle_times: read_idle_times()?,
+    pub fn new() -> Self {
+        Self {
+            sampled_at: Timestamp::ZERO,
+            idle_times: Vec::new(),
+            has_warned: false,
             controller_count: 1,
-        })
+        }
     }
 
     /// Counts the controllers among `members` that share the machine of `local_member`.
@@ -50,27 +58,63 @@ impl CpuSampler {
         self.controller_count = members.iter().filter(is_local_controller).count() as u32;
     }
 
-    /// Returns a sample if one is due.
-    pub fn poll_sample(&mut self, now: Timestamp) -> io::Result<Option<CpuSample>> {
+    /// Returns a sample if one is due. A failed read, as at the descriptor limit, only skips samples.
+    pub fn poll_sample(&mut self, now: Timestamp) -> Option<CpuSample> {
         let interval = now - self.sampled_at;
         if interval < SAMPLE_INTERVAL {
-            return Ok(None);
+            return None;
         }
-        let (affinity, idle_times) = (sched_getaffinity(None)?, read_idle_times()?);
+        self.sampled_at = now;
+        self.read_sample(interval).unwrap_or_else(|error| {
+            if !std::mem::replace(&mut self.has_warned, true) {
+                tracing::warn!(%error, "cannot measure idle CPU; admission keeps its last sample");
+            }
+            None
+        })
+    }
+
+    fn read_sample(&mut self, interval: Duration) -> io::Result<Option<CpuSample>> {
+        let previous_times = std::mem::take(&mut self.idle_times);
+        let affinity = sched_getaffinity(None)?;
+        self.idle_times = read_idle_times()?;
         let mut sample = CpuSample {
             core_count: 0,
             idle_core_count: 0.0,
             controller_count: self.controller_count,
         };
-        for (index, (total, previous)) in idle_times.iter().zip(&self.idle_times).enumerate() {
+        for (index, (total, previous)) in self.idle_times.iter().zip(previous_times).enumerate() {
             if affinity.is_set(index) {
                 sample.core_count += 1;
-                sample.idle_core_count +=
-                    total.saturating_sub(*previous).div_duration_f64(interval);
+                sample.idle_core_count += total.saturating_sub(previous).div_duration_f64(interval);
             }
         }
-        (self.sampled_at, self.idle_times) = (now, idle_times);
         // A container may number the cores in `/proc/stat` differently from the affinity mask.
         Ok((sample.core_count > 0).then_some(sample))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiln_net::read_clock;
+    use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+
+    use super::*;
+
+    #[test]
+    fn own_load_is_not_idle_at_a_positive_nice_value() {
+        // Affinity and priority belong to the thread.
+        let busy_thread = std::thread::spawn(|| {
+            let mut affinity = CpuSet::new();
+            affinity.set(sched_getcpu());
+            sched_setaffinity(None, &affinity).unwrap();
+            rustix::process::nice(1).unwrap();
+            let mut sampler = CpuSampler::new();
+            let deadline = read_clock() + Duration::from_secs(10);
+            std::iter::repeat_with(read_clock)
+                .take_while(|now| *now < deadline)
+                .find_map(|now| sampler.poll_sample(now))
+        });
+        let sample = busy_thread.join().unwrap().unwrap();
+        assert!(sample.idle_core_count < 0.5, "{sample:?}");
     }
 }

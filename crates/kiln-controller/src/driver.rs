@@ -28,12 +28,12 @@ pub fn run(settings: Settings, mut node: Node, prompts: &kiln_agent::Prompts) ->
         read_clock(),
     );
     let (mut next_status_at, mut was_ready) = (Timestamp::ZERO, false);
-    let mut cpu_sampler = CpuSampler::new(read_clock())?;
+    let mut cpu_sampler = CpuSampler::new();
     while !controller.is_drained() {
         node.poll(controller.poll_timeout())?;
         let now = read_clock();
         controller.set_unix_ms(read_unix_ms());
-        if let Some(sample) = cpu_sampler.poll_sample(now)? {
+        if let Some(sample) = cpu_sampler.poll_sample(now) {
             controller.record_cpu_sample(sample);
         }
         if node.is_draining() {

@@ -1,10 +1,12 @@
-//! Local clusters never share ports.
+//! Clusters that `kiln cluster up` starts.
 
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use kiln_cluster::ClusterConfig;
+use rustix::process::{Pid, Resource, Rlimit, prlimit, test_kill_process};
 
 const RESERVATION_PORT_OFFSET: u16 = 39;
 
@@ -73,4 +75,22 @@ fn ports_stay_reserved_from_their_selection_until_the_cluster_stops() {
         );
     }
     assert!(first.build_command(&["status"]).status().unwrap().success());
+}
+
+#[test]
+fn controller_survives_its_descriptor_limit() {
+    let directory = ClusterDirectory::new();
+    let status = directory.build_command(&["up", "--calls=4"]).status();
+    assert!(status.unwrap().success());
+    let config = ClusterConfig::load(&directory.get_config_path(), &[]).unwrap();
+    let pid_path = config.get_data_path("run/controller-z0m0-0.pid");
+    let pid = std::fs::read_to_string(pid_path).unwrap().parse().unwrap();
+    let pid = Pid::from_raw(pid).unwrap();
+    let limit = Rlimit {
+        current: Some(0),
+        maximum: Some(0),
+    };
+    prlimit(Some(pid), Resource::Nofile, limit).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(test_kill_process(pid), Ok(()), "the controller exited");
 }
