@@ -20,7 +20,6 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 use slab::Slab;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::group::{Group, Link, Outbox};
 use self::read::PendingRead;
@@ -498,10 +497,9 @@ impl Writer {
                 if cost == Err(OpenError::DiskFull) {
                     error = OpenError::DiskFull;
                 }
-                let rank = xxh3_64_with_seed(&log_group.to_le_bytes(), self.outbox.writer_id);
-                Some((cost.ok()?, rank, log_group))
+                Some((cost.ok()?, log_group))
             });
-        costs.min().map(|(_, _, log_group)| log_group).ok_or(error)
+        costs.min().map(|(_, log_group)| log_group).ok_or(error)
     }
 
     fn intern_group(&mut self, log_group: u16) -> u16 {
