@@ -11,32 +11,19 @@ use kiln_archive::{Manifest, PackPart, Request, Response};
 use kiln_protocol::{CallId, ConnectionId, FRAME_DURATION, Timestamp};
 use rustc_hash::FxHashMap;
 
+use super::Replica;
 use super::catch_up::Priority;
-use super::{HEARTBEAT_INTERVAL, Replica};
 use crate::wire::{Body, CallIds, ReadReply, StoredParts};
 use crate::{FRAME_SIZE, REPLICA_COUNT};
 
 const MAX_PACK_BYTES: usize = 16 << 20;
-const MAX_PACKS_IN_FLIGHT: usize = 4;
-/// The archive is slow if due calls have been waiting for this long, other than in an outage.
-const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(1500);
-/// It is also slow if it takes this long to store a pack.
-const MAX_PACK_LATENCY: Duration = Duration::from_secs(3);
-/// How long the archive counts as slow after its backlog has ended.
-const SLOW_HOLD: Duration = Duration::from_secs(2);
 /// How many part intervals a call is left to each replica of a lower rank.
 const RANK_INTERVALS: u32 = 2;
 /// The same while the group is busy. That replica is then probably behind, and a duplicate upload
 /// would only add load.
 const BUSY_RANK_INTERVALS: u32 = 40;
-/// After a slow sync, parts wait for this long, because the archive may share the journal's disk.
-const DEFERRAL_DURATION: Duration = Duration::from_millis(500);
 /// The longest deferral of a part, in part intervals.
 const MAX_DEFERRED_INTERVALS: u32 = 30;
-/// Larger journals defer parts only once syncs have been slow for `SATURATION_DURATION`. Some
-/// disks slow down with the number of blocks in use, so a short stall must not grow the journals.
-const MAX_DEFERRED_BYTES: u64 = 512 << 20;
-const SATURATION_DURATION: Duration = Duration::from_secs(3);
 const MAX_MANIFESTS_IN_FLIGHT: usize = 1024;
 /// Reads and tombstone lookups are refused while this many requests are in flight.
 const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
@@ -56,37 +43,9 @@ pub(super) struct ArchiveQueue {
     requests: VecDeque<(u64, Request)>,
     jobs: FxHashMap<u64, ArchiveJob>,
     next_request_id: u64,
-    /// Since when due calls have been waiting for `MAX_PACKS_IN_FLIGHT`.
-    backlog_since: Option<Timestamp>,
-    slow_until: Timestamp,
-    /// When an append last took longer than a heartbeat interval to sync.
-    slow_sync_at: Option<Timestamp>,
-    /// Rises while syncs are slow, and falls otherwise.
-    slow_sync_duration: Duration,
 }
 
 impl ArchiveQueue {
-    /// Whether the archive works, but does not keep up. An outage does not count.
-    pub fn is_slow(&self, now: Timestamp) -> bool {
-        now < self.slow_until
-    }
-
-    /// Records whether the appends of the previous heartbeat interval are still unsynced.
-    pub fn record_sync_delay(&mut self, is_slow: bool, now: Timestamp) {
-        self.slow_sync_duration = if is_slow {
-            self.slow_sync_at = Some(now);
-            (self.slow_sync_duration + HEARTBEAT_INTERVAL).min(SATURATION_DURATION * 2)
-        } else {
-            self.slow_sync_duration.saturating_sub(HEARTBEAT_INTERVAL)
-        };
-    }
-
-    fn check_backlog(&mut self, now: Timestamp) {
-        if (self.backlog_since).is_some_and(|since| now >= since + MAX_BACKLOG_DURATION) {
-            self.slow_until = now + SLOW_HOLD;
-        }
-    }
-
     pub fn try_submit_lookup(&mut self, request: Request, job: ArchiveJob) -> Option<u64> {
         (self.jobs.len() < MAX_REQUESTS_IN_FLIGHT).then(|| self.submit_request(request, job))
     }
@@ -129,10 +88,7 @@ impl Replica {
             (ArchiveJob::Pack(call_ids, submitted_at), response) => {
                 self.clear_archiving_flags(&call_ids);
                 if let Some(Response::PackStored(parts)) = response {
-                    self.archive.check_backlog(now);
-                    if now >= submitted_at + MAX_PACK_LATENCY {
-                        self.archive.slow_until = now + SLOW_HOLD;
-                    }
+                    self.archive_throttle.record_pack(submitted_at, now);
                     let frame_counts = parts.iter().map(|part| u64::from(part.frame_count));
                     self.statistics.archived_frames += frame_counts.sum::<u64>();
                     let stored = StoredParts { call_ids, parts };
@@ -174,19 +130,9 @@ impl Replica {
         let mut manifest_count = self
             .archive
             .count_jobs(|job| matches!(job, ArchiveJob::Manifest(_)));
-        let usage = self.journals.usage();
-        let is_saturated = self.archive.slow_sync_duration >= SATURATION_DURATION;
-        let can_defer = (is_saturated || usage.used_bytes < MAX_DEFERRED_BYTES)
-            && usage.used_bytes < usage.quota_bytes / 4 * 3;
-        let slow_sync_at = self.archive.slow_sync_at;
-        let has_slow_sync_within =
-            |duration| slow_sync_at.is_some_and(|time| now < time + duration);
-        let is_deferring = can_defer && has_slow_sync_within(DEFERRAL_DURATION);
-        let max_pack_count = if can_defer && has_slow_sync_within(DEFERRAL_DURATION * 2) {
-            1
-        } else {
-            MAX_PACKS_IN_FLIGHT
-        };
+        let limits = self
+            .archive_throttle
+            .compute_limits(self.journals.usage(), now);
         let mut due_calls = Vec::new();
         let mut has_backlog = false;
         for (&call_id, call) in self.calls.iter_mut().filter(|(_, call)| !call.is_archiving) {
@@ -223,8 +169,8 @@ impl Replica {
                 continue;
             }
             let duration = FRAME_DURATION * frames.len() as u32;
-            let is_deferred =
-                is_deferring && duration < part_interval * MAX_DEFERRED_INTERVALS + part_delay;
+            let is_deferred = limits.is_deferring
+                && duration < part_interval * MAX_DEFERRED_INTERVALS + part_delay;
             if is_due || duration >= part_delay {
                 if is_deferred && !is_closing {
                     has_backlog = true;
@@ -233,12 +179,9 @@ impl Replica {
                 }
             }
         }
-        self.submit_packs(&mut due_calls, max_pack_count, now);
-        self.archive.backlog_since = (has_backlog || !due_calls.is_empty())
-            .then(|| self.archive.backlog_since.unwrap_or(now));
-        if has_slow_sync_within(DEFERRAL_DURATION) || self.archive.is_slow(now) {
-            self.archive.check_backlog(now);
-        }
+        self.submit_packs(&mut due_calls, limits.max_pack_count, now);
+        self.archive_throttle
+            .record_backlog(has_backlog || !due_calls.is_empty(), now);
     }
 
     /// The calls with the most frames go first, because they keep the oldest segments in use.

@@ -3,6 +3,7 @@
 //! Each call's records and unarchived frames are in memory. The journal is read only at start.
 
 mod append;
+mod archive_throttle;
 mod archiving;
 mod calls;
 mod catch_up;
@@ -24,6 +25,7 @@ use kiln_store::{JournalPair, Position};
 use rustc_hash::{FxHashMap, FxHashSet};
 pub use settings::{ReplicaSettings, ReplicaStatistics};
 
+use self::archive_throttle::ArchiveThrottle;
 use self::archiving::ArchiveQueue;
 use self::calls::{ArchivedCalls, Call};
 use self::catch_up::{CatchUp, Priority};
@@ -64,6 +66,7 @@ pub struct Replica {
     announced_status: ReplicaStatus,
     catch_up: CatchUp,
     archive: ArchiveQueue,
+    archive_throttle: ArchiveThrottle,
     archive_id: Option<u64>,
     outgoing: VecDeque<(ConnectionId, Bytes)>,
     /// Votes, each of which is sent once the journal is synced to its position.
@@ -122,6 +125,7 @@ impl Replica {
             announced_status: ReplicaStatus::default(),
             catch_up: CatchUp::default(),
             archive: ArchiveQueue::default(),
+            archive_throttle: ArchiveThrottle::default(),
             archive_id: None,
             outgoing: VecDeque::new(),
             unsynced_votes: VecDeque::new(),
@@ -211,9 +215,9 @@ impl Replica {
         if now >= self.heartbeat_deadline {
             self.heartbeat_deadline = now + HEARTBEAT_INTERVAL;
             let is_slow = self.journals.entries.synced_position() < self.heartbeat_position;
-            self.archive.record_sync_delay(is_slow, now);
+            self.archive_throttle.record_sync_delay(is_slow, now);
             self.heartbeat_position = self.journals.entries.appended_position();
-            self.is_busy = self.is_cpu_busy || self.archive.is_slow(now);
+            self.is_busy = self.is_cpu_busy || self.archive_throttle.is_slow(now);
             self.send_heartbeats();
         }
         if now >= self.maintenance_deadline {
