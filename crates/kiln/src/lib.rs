@@ -71,6 +71,8 @@ enum Command {
 }
 
 /// Parses the command line and runs it with `agent`. Each tool worker calls `build_toolbox` once.
+///
+/// Call it from `main` before any other thread starts, because it configures the allocator.
 pub fn run_with_agent(
     agent: impl Dialogue,
     build_toolbox: impl Fn(ToolBackend) -> Result<Toolbox>,

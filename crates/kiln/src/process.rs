@@ -58,10 +58,10 @@ pub(crate) fn set_up_process() -> Result<()> {
 }
 
 /// Keeps this thread's wake-ups from preempting the sender, and lets its timers share interrupts.
+/// A container may refuse either request, which only costs CPU time.
 #[allow(unsafe_code)]
-pub(crate) fn set_batch_scheduling() -> Result<()> {
-    rustix::thread::set_current_timer_slack(NonZeroU64::new(BATCH_TIMER_SLACK_NS))?;
-    // SAFETY: the kernel only reads the parameter. A refusal leaves the inherited policy.
+pub(crate) fn set_batch_scheduling() {
+    let _ = rustix::thread::set_current_timer_slack(NonZeroU64::new(BATCH_TIMER_SLACK_NS));
+    // SAFETY: the kernel only reads the parameter.
     unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
-    Ok(())
 }

@@ -92,3 +92,14 @@ unsafe impl GlobalAlloc for Allocator {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    /// `IS_WORKER` reads only the first argument.
+    #[test]
+    fn no_option_can_precede_the_subcommand() {
+        assert_eq!(crate::CommandLine::command().get_arguments().count(), 0);
+    }
+}

@@ -70,7 +70,7 @@ pub(crate) fn run(
         let model = ToolModel::new(build_toolbox(build_tool_backend(config)?)?, node.handle())?;
         kiln_worker::run(settings, node, model)?;
     } else {
-        crate::process::set_batch_scheduling()?;
+        crate::process::set_batch_scheduling();
         let model = SimulatedModel::new(
             stage,
             Arc::new(config.load_profile()?),
