@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiln_protocol::ingest::{Open, Resume, client_control};
+use kiln_protocol::ingest::{ConfirmLeg, Open, Resume, client_control};
 use kiln_protocol::{Timestamp, prefetch_bytes};
 use smallvec::SmallVec;
 
@@ -57,6 +57,9 @@ pub(crate) struct Call {
     pub next_sequence: u32,
     /// Absent until the log has granted an adopted call its leg.
     pub leg: Option<u16>,
+    /// The leg was granted before the carrier moved, so another gateway may have earlier frames.
+    /// No frame and no close is sent until it is confirmed.
+    pub is_provisional: bool,
     pub is_closing: bool,
     /// No frame has been acknowledged since the call left a controller.
     pub is_failing_over: bool,
@@ -70,6 +73,8 @@ pub(crate) struct Call {
     pub identity: Identity,
     /// See `Resume::carrier_sequence`.
     pub carrier_sequence: Option<u32>,
+    /// Before the call's own claim: the highest competing `carrier_sequence`, and its first query's time.
+    pub competing_claim: (u32, Timestamp),
     /// The call left a live controller to test whether another one is quicker.
     pub is_on_trial: bool,
     /// The rewinds sent since `late_since`.
@@ -88,9 +93,11 @@ impl Call {
             leg: matches!(identity, Identity::New { .. }).then_some(0),
             identity,
             carrier_sequence: None,
+            competing_claim: (0, Timestamp::ZERO),
             next_sequence: 0,
             unacknowledged_frames: FrameQueue::default(),
             unacknowledged_controls: Vec::new(),
+            is_provisional: false,
             is_closing: false,
             is_on_trial: false,
             fence: PlayoutFence::default(),
@@ -118,11 +125,17 @@ impl Call {
                 .any(|(_, control)| matches!(control, client_control::Kind::TransferFailed(_)))
     }
 
+    /// Returns whether a frame or a close is unacknowledged.
+    #[inline]
+    pub fn has_pending_input(&self) -> bool {
+        self.is_closing || !self.unacknowledged_frames.is_empty()
+    }
+
     /// Returns whether the call expects a message from a controller.
     #[inline]
     pub fn is_waiting(&self) -> bool {
         match self.state {
-            State::Attached(_) => self.is_closing || !self.unacknowledged_frames.is_empty(),
+            State::Attached(_) => self.has_pending_input(),
             State::Backoff { .. } | State::Requested(_) => true,
             State::Ended => false,
         }
@@ -172,6 +185,12 @@ impl Call {
                 })
             }
         }
+    }
+
+    pub fn build_confirmation_request(&self) -> client_control::Kind {
+        client_control::Kind::ConfirmLeg(ConfirmLeg {
+            carrier_sequence: self.carrier_sequence.unwrap_or(0),
+        })
     }
 
     /// Discards the frames below `next_sequence`. Returns whether there were any.

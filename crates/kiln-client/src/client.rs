@@ -125,6 +125,9 @@ impl<Id: Copy + Eq> Client<Id> {
     /// `carrier_sequence` is the sequence number of the request that moved it to this client, or 0
     /// if there was none. A running client gives up its leg only to a higher number. Calling this
     /// again updates the number.
+    ///
+    /// A leg that is granted to number 0 is provisional: send no frame before the carrier has moved.
+    /// If another client turns out to have earlier frames, `Adopted` is repeated with a later leg.
     pub fn claim_leg(&mut self, now: Timestamp, handle: CallHandle, carrier_sequence: u32) {
         if let Some(call) = self.calls.get_mut(handle.index())
             && call.carrier_sequence.replace(carrier_sequence).is_none()
@@ -188,7 +191,12 @@ impl<Id: Copy + Eq> Client<Id> {
         self.retention
             .push_frame(&mut call.unacknowledged_frames, &frame);
         if let State::Attached(route) = call.state {
-            self.connections[route.connection_index].push_frames(route.stream, [&frame]);
+            let connection = &mut self.connections[route.connection_index];
+            if !call.is_provisional {
+                connection.push_frames(route.stream, [&frame]);
+            } else if frame.sequence == 0 {
+                connection.push_control(route.stream, call.build_confirmation_request());
+            }
         }
     }
 
@@ -377,7 +385,12 @@ impl<Id: Copy + Eq> Client<Id> {
             return;
         };
         if let State::Attached(route) = call.state {
-            self.connections[route.connection_index].push_control(route.stream, kind.clone());
+            let connection = &mut self.connections[route.connection_index];
+            if !call.is_provisional || !matches!(kind, client_control::Kind::Close(_)) {
+                connection.push_control(route.stream, kind.clone());
+            } else if !call.has_pending_input() {
+                connection.push_control(route.stream, call.build_confirmation_request());
+            }
         }
         call.unacknowledged_controls
             .push((call.next_sequence, kind));

@@ -48,6 +48,7 @@ pub enum ClientEvent {
         credentials: CallCredentials,
     },
     /// The log granted `leg` to an adopted call. `carrier_state` is the latest logged, or empty.
+    /// The event repeats if a provisional leg is replaced.
     Adopted {
         call: CallHandle,
         leg: u16,

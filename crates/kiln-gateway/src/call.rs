@@ -10,7 +10,7 @@ use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::ingest::Adopt;
 use kiln_protocol::record::CloseReason;
 use kiln_protocol::{Audio, FRAME_DURATION, Timestamp};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use self::apology::{Apology, Step};
 use crate::leg::{Command, LegEvent, LegId, LegOutcome, StartedCall};
@@ -67,6 +67,7 @@ pub(crate) struct Call {
     phase: Phase,
     /// Absent once the signalling task has been told of the end.
     events: Option<mpsc::Sender<LegEvent>>,
+    frame_notifier: Option<oneshot::Sender<()>>,
     /// A controller has admitted the call or granted this leg.
     has_started: bool,
     is_ringing_transfer_target: bool,
@@ -98,6 +99,7 @@ impl Call {
             is_handle_released: false,
             phase: Phase::Active,
             events: Some(events),
+            frame_notifier: None,
             has_started: false,
             is_ringing_transfer_target: false,
             sent_frame_count: 0,
@@ -197,7 +199,7 @@ impl Call {
             ClientEvent::Adopted {
                 leg, carrier_state, ..
             } => {
-                context.metrics.adopted_count += 1;
+                context.metrics.adopted_count += u64::from(!self.has_started);
                 self.notify_started(now, leg, carrier_state);
             }
             ClientEvent::EndRequested { reason, .. } if self.phase == Phase::Active => match reason
@@ -273,6 +275,7 @@ impl Call {
     pub fn handle_command(&mut self, now: Timestamp, context: &mut Context, command: Command) {
         match command {
             Command::SaveState(state) => self.save_state(now, context, state),
+            Command::NotifyOnFrame(sender) => self.frame_notifier = Some(sender),
             Command::StartTransfer => self.start_transfer(now),
             Command::FailTransfer => self.fail_transfer(now, context),
             Command::Close(reason) => self.close(now, context, reason),
@@ -322,7 +325,9 @@ impl Call {
     }
 
     pub fn update_hold(&mut self, now: Timestamp) {
-        let is_held_by_caller = matches!(&self.media, Media::Rtp(session) if session.is_on_hold());
+        // A leg's first frame must show that the carrier has moved, and a hold generates frames.
+        let is_held_by_caller = matches!(&self.media, Media::Rtp(session)
+            if session.is_on_hold() && !session.is_move_pending());
         self.timeline
             .set_hold(now, is_held_by_caller || self.is_ringing_transfer_target);
     }
@@ -443,6 +448,11 @@ impl Call {
             }
             if frame.flags & (CallerFrame::SUPPRESSED | CallerFrame::ON_HOLD) == 0 {
                 self.idle_since = now;
+            }
+            if self.sent_frame_count == 0
+                && let Some(notifier) = self.frame_notifier.take()
+            {
+                let _ = notifier.send(());
             }
             self.sent_frame_count += 1;
             context.metrics.caller_frame_count += 1;

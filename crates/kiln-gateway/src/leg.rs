@@ -60,6 +60,8 @@ pub(crate) enum Command {
     AttachStream(Box<TwilioStream>),
     /// Starts or changes the RTP session. The reply is the local port.
     ConfigureRtp(Box<RtpParameters>, oneshot::Sender<u16>),
+    /// Replies at the call's first frame. The sender is dropped if the leg ends first.
+    NotifyOnFrame(oneshot::Sender<()>),
     SaveState(Bytes),
     /// The carrier is ringing the transfer target; the call is on hold until the outcome.
     StartTransfer,

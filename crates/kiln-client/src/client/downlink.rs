@@ -200,6 +200,10 @@ impl<Id: Copy + Eq> Client<Id> {
             (Kind::Resumed(resumed), State::Requested(route)) => {
                 self.handle_resumed(now, handle, route, resumed)
             }
+            (Kind::LegConfirmed(_), State::Attached(route)) if call.is_provisional => {
+                call.is_provisional = false;
+                self.send_pending_input(handle, route);
+            }
             (Kind::Adoptable(_), _) => self.push_event(ClientEvent::Adoptable { call: handle }),
             (Kind::Refused(refused), _) => self.handle_refusal(now, handle, refused.reason()),
             (Kind::Released(released), _) if released.is_closed => {
@@ -260,6 +264,7 @@ impl<Id: Copy + Eq> Client<Id> {
         } else {
             let leg = resumed.leg as u16;
             call.leg = Some(leg);
+            call.is_provisional = resumed.is_provisional();
             for frame in self
                 .retention
                 .gather_frames(&mut call.unacknowledged_frames)
@@ -286,7 +291,25 @@ impl<Id: Copy + Eq> Client<Id> {
         call.fence.clear_rewind();
         let connection = &mut self.connections[route.connection_index];
         for (_, control) in &call.unacknowledged_controls {
-            connection.push_control(route.stream, control.clone());
+            if !matches!(control, client_control::Kind::Close(_)) {
+                connection.push_control(route.stream, control.clone());
+            }
+        }
+        if !call.is_provisional {
+            self.send_pending_input(handle, route);
+        } else if call.has_pending_input() {
+            connection.push_control(route.stream, call.build_confirmation_request());
+        }
+    }
+
+    /// Sends the call's unacknowledged frames, and its close if it has one.
+    fn send_pending_input(&mut self, handle: CallHandle, route: Route) {
+        let call = &mut self.calls[handle.index()];
+        let connection = &mut self.connections[route.connection_index];
+        if let Some((_, close @ client_control::Kind::Close(_))) =
+            call.unacknowledged_controls.last()
+        {
+            connection.push_control(route.stream, close.clone());
         }
         let frames = self
             .retention

@@ -184,6 +184,10 @@ impl<Id: Copy + Eq> Client<Id> {
         if let State::Attached(route) | State::Requested(route) = call.state {
             call.tried_connections.push(route.connection_index);
         }
+        if call.is_provisional && call.has_pending_input() {
+            // No frame was sent, so all can go into a leg that follows another gateway's.
+            (call.is_provisional, call.leg) = (false, None);
+        }
         call.state = State::Backoff { retry_at: now };
     }
 
@@ -201,6 +205,7 @@ impl<Id: Copy + Eq> Client<Id> {
         handle: CallHandle,
         reason: RefusalReason,
     ) {
+        let requested_leg = self.calls[handle.index()].leg;
         self.clear_route(now, handle);
         if !self.calls[handle.index()].is_admitted() {
             return self.retry_open(now, handle);
@@ -209,6 +214,10 @@ impl<Id: Copy + Eq> Client<Id> {
             RefusalReason::Overloaded => self.start_attempt(now, handle),
             RefusalReason::Unavailable => self.start_backoff(now, handle),
             RefusalReason::UnknownCall => self.end_call(handle, CallOutcome::UnknownCall),
+            // The refusal concerns a provisional leg that `clear_route` has dropped.
+            RefusalReason::Superseded if self.calls[handle.index()].leg != requested_leg => {
+                self.start_attempt(now, handle)
+            }
             RefusalReason::Superseded => self.end_call(handle, CallOutcome::Superseded),
             RefusalReason::CallClosed => self.end_call(handle, CallOutcome::Closed),
         }

@@ -12,6 +12,8 @@ use crate::{CallHandle, ClientEvent};
 
 /// How long a silent controller's last `LiveGateways` counts.
 const LIVE_GATEWAYS_LIFETIME: Duration = Duration::from_millis(500);
+/// The time in which audio that the carrier sent before a competing claim becomes a frame here.
+const AUDIO_IN_FLIGHT_TIMEOUT: Duration = Duration::from_millis(200);
 
 impl<Id: Copy + Eq> Client<Id> {
     /// Returns whether a live controller lists `gateway_name` among the gateways that it hears.
@@ -88,9 +90,16 @@ impl<Id: Copy + Eq> Client<Id> {
         let call = &mut self.calls[handle.index()];
         let is_older_claim =
             carrier_sequence.is_some_and(|sequence| sequence <= call.carrier_sequence.unwrap_or(0));
+        // A provisional leg that has no `carrier_sequence` yet is about to move the carrier.
+        let has_earlier_frames = carrier_sequence > Some(0)
+            && (is_older_claim || (call.is_provisional && call.carrier_sequence == Some(0)));
         match (&mut call.state, call.leg) {
             // The release is recorded only when its event is polled.
             (State::Ended, _) => Some(RefusalReason::Unavailable),
+            // The claimant had the audio first. It gets a leg once it has refused the confirmation.
+            (_, Some(_)) if call.is_provisional && has_earlier_frames => {
+                Some(RefusalReason::Unavailable)
+            }
             (_, Some(_)) if is_older_claim => Some(RefusalReason::Superseded),
             (state, Some(_)) => {
                 if let State::Backoff { retry_at } = state {
@@ -102,8 +111,21 @@ impl<Id: Copy + Eq> Client<Id> {
             }
             // The log may have granted this request. Random backoffs order the two claimants.
             (State::Requested(_), None) => Some(RefusalReason::Unavailable),
+            // A handover before `claim_leg`: the carrier may have accepted it before the claimant's.
+            (
+                State::Backoff {
+                    retry_at: Timestamp::MAX,
+                },
+                None,
+            ) if call.unacknowledged_frames.is_empty() => {
+                let sequence = carrier_sequence.filter(|sequence| *sequence > 0)?;
+                if sequence > call.competing_claim.0 {
+                    call.competing_claim = (sequence, now);
+                }
+                (now - call.competing_claim.1 < AUDIO_IN_FLIGHT_TIMEOUT)
+                    .then_some(RefusalReason::Unavailable)
+            }
             (_, None) => {
-                let has_earlier_frames = is_older_claim && carrier_sequence != Some(0);
                 let has_media =
                     call.carrier_sequence > Some(0) || !call.unacknowledged_frames.is_empty();
                 (has_media && !has_earlier_frames).then_some(RefusalReason::Unavailable)

@@ -220,7 +220,7 @@ impl Controller {
             Request::Detach(_) => return Some(Reply::Released(Released { is_closed: false })),
             Request::Close(_) => self.closing_streams.push(stream),
             Request::Rewind(rewind) => self.rewinds.push(rewind),
-            Request::CarrierState(_) | Request::TransferFailed(_) => {}
+            Request::CarrierState(_) | Request::TransferFailed(_) | Request::ConfirmLeg(_) => {}
         }
         None
     }

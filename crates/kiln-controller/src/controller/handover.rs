@@ -120,9 +120,8 @@ impl Controller {
     pub(super) fn handle_client_loss(&mut self, index: usize) {
         // Only an unconfirmed claim of a leg is dropped. Any other takeover continues, because the
         // replicas take seconds to report a call that a live controller has removed.
-        if (self.calls[index].takeover.as_ref())
-            .is_some_and(|takeover| self.leg_claims.is_pending(takeover.leg_query_id))
-        {
+        let hosted = &self.calls[index];
+        if hosted.takeover.is_some() && self.leg_claims.is_pending(hosted.leg_query_id) {
             self.remove_call(index);
         } else {
             self.schedule_adoption(index);

@@ -45,9 +45,7 @@ impl Controller {
     pub(super) fn remove_call(&mut self, index: usize) -> Removed {
         self.release_stream(index, Control::Released(Released { is_closed: false }));
         self.adoption_deadlines.remove(&index);
-        if let Some(takeover) = &self.calls[index].takeover {
-            self.leg_claims.remove_claim(takeover.leg_query_id);
-        }
+        self.leg_claims.remove_claim(self.calls[index].leg_query_id);
         self.scheduler.remove_call(index, self.context.now);
         self.writer.release_call(self.calls.remove(index).handle);
         Removed

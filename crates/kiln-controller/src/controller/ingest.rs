@@ -196,6 +196,9 @@ impl Controller {
             (Kind::Detach(_), Some(index)) => _ = self.detach_call(index),
             // The client repeats these after `Resumed`.
             (_, Some(index)) if self.calls[index].takeover.is_some() => {}
+            (Kind::ConfirmLeg(request), Some(index)) => {
+                self.start_leg_query(index, Some(request.carrier_sequence), self.context.now)
+            }
             (Kind::Close(close), Some(index)) => {
                 self.calls[index].pending_close = Some(close);
                 _ = self.close_if_complete(index);

@@ -1,4 +1,5 @@
 //! Asks every gateway before a new leg is claimed, so that the claim supersedes no unlogged frame.
+//! An adoption precedes the carrier's move, so its leg is provisional until a second query after it.
 //!
 //! A controller that does not hear a gateway may itself be at fault. So it tells the gateways whom
 //! it hears, and they object if another controller hears more.
@@ -7,9 +8,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use kiln_log::TakeoverError;
 use kiln_protocol::Timestamp;
-use kiln_protocol::ingest::{LegAnswer, LegQuery, LiveGateways, RefusalReason};
+use kiln_protocol::ingest::{
+    LegAnswer, LegConfirmed, LegQuery, LiveGateways, RefusalReason, Released, controller_control,
+};
 use kiln_protocol::node::{Member, Role};
 
 use super::Controller;
@@ -81,7 +83,23 @@ impl PendingClaim {
 
 impl Controller {
     /// Queries the gateways, once the log has fixed the number of the leg that the call claims.
-    pub(super) fn start_leg_query(&mut self, call_index: usize) {
+    pub(super) fn handle_leg_proposed(&mut self, call_index: usize) {
+        let takeover = self.calls[call_index]
+            .takeover
+            .as_ref()
+            .expect("the writer proposes a leg only during a takeover");
+        self.start_leg_query(call_index, takeover.carrier_sequence, takeover.started_at);
+    }
+
+    /// Queries the gateways for a `Resume` or `ConfirmLeg` that arrived at `requested_at`.
+    pub(super) fn start_leg_query(
+        &mut self,
+        call_index: usize,
+        carrier_sequence: Option<u32>,
+        requested_at: Timestamp,
+    ) {
+        self.leg_claims
+            .remove_claim(self.calls[call_index].leg_query_id);
         let is_live = |name: &String| {
             self.iter_live_gateways()
                 .any(|gateway| gateway.name == *name)
@@ -89,28 +107,27 @@ impl Controller {
         if self.context.now < self.leg_claims.recovery_deadline
             && !self.leg_claims.member_gateways.iter().all(is_live)
         {
-            self.handle_takeover_failure(call_index, TakeoverError::Unavailable);
-            return;
+            self.metrics.takeover_failures += 1;
+            return self.refuse_leg_claim(call_index, RefusalReason::Unavailable);
         }
         let (now, hosted) = (self.context.now, &mut self.calls[call_index]);
         let route = hosted
             .route
             .filter(|route| self.clients[route.client_index as usize].is_live(now));
-        let (Some(claimant), Some(takeover)) = (route, &mut hosted.takeover) else {
-            self.remove_call(call_index);
-            return;
+        let Some(claimant) = route else {
+            return self.refuse_leg_claim(call_index, RefusalReason::Unavailable);
         };
         let claims = &mut self.leg_claims;
         claims.last_query_id += 1;
-        takeover.leg_query_id = claims.last_query_id;
-        let probe_duration = now - takeover.started_at;
+        hosted.leg_query_id = claims.last_query_id;
+        let probe_duration = now - requested_at;
         let claim = PendingClaim {
             call_index,
             claimant,
             query: LegQuery {
                 query_id: claims.last_query_id,
                 call_id: hosted.call_id,
-                carrier_sequence: takeover.carrier_sequence,
+                carrier_sequence,
                 claimant_stream: None,
                 stamp_us: 0,
             },
@@ -147,9 +164,20 @@ impl Controller {
     fn refuse_leg_claims(&mut self, query_ids: Range<u64>, reason: RefusalReason) {
         for query_id in query_ids {
             if let Some(claim) = self.leg_claims.pending.remove(&query_id) {
-                self.release_stream(claim.call_index, build_refusal(reason));
-                self.remove_call(claim.call_index);
+                self.refuse_leg_claim(claim.call_index, reason);
             }
+        }
+    }
+
+    fn refuse_leg_claim(&mut self, call_index: usize, reason: RefusalReason) {
+        if self.calls[call_index].takeover.is_some() {
+            self.release_stream(call_index, build_refusal(reason));
+            self.remove_call(call_index);
+        } else {
+            // A provisional leg's call stays hosted, because the claimant may be the failed gateway.
+            let released = Released { is_closed: false };
+            self.release_stream(call_index, controller_control::Kind::Released(released));
+            self.schedule_adoption(call_index);
         }
     }
 
@@ -229,8 +257,13 @@ impl Controller {
                 && now >= reconnect_deadline.min(claim.queried_at + CLIENT_TIMEOUT)
         };
         for (_, claim) in claims.pending.extract_if(..first_awaited_id, is_due) {
-            self.writer
-                .confirm_new_leg(self.calls[claim.call_index].handle);
+            let hosted = &self.calls[claim.call_index];
+            if hosted.takeover.is_some() {
+                self.writer.confirm_new_leg(hosted.handle);
+            } else if let Some(route) = hosted.route {
+                let confirmation = controller_control::Kind::LegConfirmed(LegConfirmed {});
+                self.clients[route.client_index as usize].push_control(route.stream, confirmation);
+            }
         }
     }
 }

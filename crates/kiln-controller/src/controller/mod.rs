@@ -287,7 +287,7 @@ impl Controller {
                     self.metrics.calls_fenced += 1;
                     self.remove_call(handle.index());
                 }
-                WriterEvent::LegProposed { handle } => self.start_leg_query(handle.index()),
+                WriterEvent::LegProposed { handle } => self.handle_leg_proposed(handle.index()),
                 WriterEvent::TakenOver {
                     handle,
                     term,

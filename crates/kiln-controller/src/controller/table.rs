@@ -47,6 +47,8 @@ pub(super) struct HostedCall {
     /// `None` until a takeover completes.
     pub call: Option<Box<Call>>,
     pub takeover: Option<Box<Takeover>>,
+    /// The id of the latest `LegQuery`, or 0.
+    pub leg_query_id: u64,
     pub call_id: CallId,
     /// The client clock for records while there is no `route`.
     pub detached_clock_us: u64,
@@ -73,6 +75,7 @@ impl HostedCall {
             continuations: VecDeque::new(),
             call: None,
             takeover: None,
+            leg_query_id: 0,
             call_id,
             detached_clock_us: 0,
             resume_token,

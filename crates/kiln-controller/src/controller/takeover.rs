@@ -27,8 +27,6 @@ pub(super) struct Takeover {
     pub started_at: Timestamp,
     /// From the `Resume`.
     pub carrier_sequence: Option<u32>,
-    /// The id of the latest `LegQuery`, or 0.
-    pub leg_query_id: u64,
     /// The resuming client's position; `None` for an orphan.
     played: Option<PlayoutPosition>,
     /// The client is a replacement gateway, which needs the carrier state.
@@ -222,6 +220,8 @@ impl Controller {
                 .carrier_state
                 .clone()
                 .filter(|_| takeover.is_replacement),
+            is_provisional: (takeover.is_replacement && takeover.carrier_sequence == Some(0))
+                .then_some(true),
             ..Default::default()
         };
         // The owner that granted this leg may have failed before it logged the leg's start.

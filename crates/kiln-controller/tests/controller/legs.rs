@@ -6,6 +6,7 @@ use kiln_client::{CallCredentials, CallHandle, CallOutcome, ClientEvent, ClientS
 use kiln_protocol::frame::SILENCE;
 use kiln_protocol::ingest::Uplink;
 use kiln_protocol::node::{Member, Role};
+use kiln_protocol::record::CloseReason;
 
 use crate::cluster::Cluster;
 
@@ -112,6 +113,35 @@ impl Harness {
                 call
             }
         });
+    }
+
+    /// Moves the carrier's audio to a gateway that already has a call.
+    fn move_media(&mut self, index: usize, carrier_sequence: u32) {
+        for (other_index, gateway) in self.gateways.iter_mut().enumerate() {
+            gateway.has_media = other_index == index;
+        }
+        let gateway = &mut self.gateways[index];
+        gateway
+            .client
+            .claim_leg(self.cluster.now, gateway.call.unwrap(), carrier_sequence);
+    }
+
+    fn prepare_handover(&mut self, index: usize) {
+        let (gateway, credentials) = (&mut self.gateways[index], self.credentials.clone().unwrap());
+        gateway.call = Some(
+            gateway
+                .client
+                .prepare_adoption(self.cluster.now, credentials),
+        );
+    }
+
+    /// Gateway 0 has failed, and gateway 2 has the leg of an adoption but no media yet.
+    fn start_with_adoption() -> Self {
+        let mut harness = Self::start();
+        harness.disconnect_gateway(0);
+        harness.claim_leg(2, Some(0));
+        harness.wait_for_leg(2);
+        harness
     }
 
     /// Advances by 4 ms.
@@ -273,6 +303,90 @@ fn handovers_during_an_outage_get_their_legs_in_the_order_of_the_audio() {
     harness.assert_all_frames_logged(0, Some(CallOutcome::Abandoned));
     harness.assert_all_frames_logged(1, Some(CallOutcome::Abandoned));
     harness.assert_all_frames_logged(2, None);
+}
+
+#[test]
+fn handover_that_an_adoption_overtakes_logs_its_frames_first() {
+    for has_claimed in [true, false] {
+        let mut harness = Harness::start_with_adoption();
+        harness.prepare_handover(1);
+        if has_claimed {
+            harness.move_media(1, 100);
+            harness.run_for(300);
+        }
+        harness.move_media(2, 1 << 15);
+        if !has_claimed {
+            // The handover's audio and response are still in flight.
+            harness.run_for(100);
+            harness.gateways[1].has_media = true;
+            harness.run_for(100);
+            let gateway = &mut harness.gateways[1];
+            gateway.has_media = false;
+            gateway
+                .client
+                .claim_leg(harness.cluster.now, gateway.call.unwrap(), 100);
+        }
+        harness.run_for(2000);
+        harness.assert_all_frames_logged(1, Some(CallOutcome::Abandoned));
+        harness.assert_all_frames_logged(2, None);
+        assert_eq!(
+            [1, 2].map(|index| harness.gateways[index].leg),
+            [Some(2), Some(3)]
+        );
+    }
+}
+
+#[test]
+fn close_of_an_adopted_call_waits_for_the_frames_of_a_handover() {
+    let mut harness = Harness::start_with_adoption();
+    harness.prepare_handover(1);
+    harness.move_media(1, 100);
+    harness.run_for(300);
+    harness.move_media(2, 1 << 15);
+    let gateway = &mut harness.gateways[2];
+    gateway.client.close_call(
+        harness.cluster.now,
+        gateway.call.unwrap(),
+        CloseReason::CallerHungUp,
+    );
+    harness.run_for(2000);
+    harness.assert_all_frames_logged(1, Some(CallOutcome::Abandoned));
+    assert_eq!(harness.gateways[2].outcome, Some(CallOutcome::Closed));
+}
+
+#[test]
+fn uncontested_adoption_needs_one_takeover() {
+    let mut harness = Harness::start_with_adoption();
+    harness.move_media(2, 1 << 15);
+    harness.run_for(60);
+    assert!(harness.gateways[2].acknowledged_count > 0);
+    harness.assert_all_frames_logged(2, None);
+    assert_eq!(harness.cluster.sum_counter("takeovers"), 1);
+}
+
+#[test]
+fn unanswered_handover_does_not_block_an_adoption() {
+    let mut harness = Harness::start_with_adoption();
+    harness.prepare_handover(1);
+    harness.move_media(2, 1 << 15);
+    harness.run_for(300);
+    harness.assert_all_frames_logged(2, None);
+}
+
+#[test]
+fn call_is_offered_again_if_its_gateway_fails_during_the_confirmation() {
+    let mut harness = Harness::start_with_adoption();
+    let gateway = &mut harness.gateways[2];
+    gateway
+        .client
+        .save_carrier_state(harness.cluster.now, gateway.call.unwrap(), "dialog".into());
+    gateway.is_receiving_blocked = true;
+    harness.move_media(2, 1 << 15);
+    harness.run_for(60);
+    harness.disconnect_gateway(2);
+    // The adoption delay, one scan interval and one log write.
+    harness.run_for(25 + 100 + 25);
+    assert_eq!(harness.cluster.sum_counter("adoption_requests"), 1);
 }
 
 #[test]

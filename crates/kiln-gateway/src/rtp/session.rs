@@ -100,6 +100,11 @@ impl RtpSession {
         self.receiver.is_source_continuous() && !self.is_on_hold()
     }
 
+    /// Returns whether the carrier has yet to accept the re-INVITE of an adoption or a handover.
+    pub fn is_move_pending(&self) -> bool {
+        self.parameters.is_adopted && !self.parameters.is_established
+    }
+
     pub fn is_on_hold(&self) -> bool {
         self.parameters
             .remote
@@ -136,7 +141,8 @@ impl RtpSession {
                     timeline,
                 );
             }
-        } else {
+        } else if !(self.is_move_pending() && self.is_on_hold()) {
+            // The timeline discards hold music only after the move.
             self.receiver.handle_packet(now, packet, timeline)?;
         }
         self.last_received_at = now;

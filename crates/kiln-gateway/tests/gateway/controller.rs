@@ -226,6 +226,7 @@ impl ControllerState {
                     leg: self.leg,
                     next_sequence,
                     carrier_state: Some(self.carrier_state.clone()),
+                    is_provisional: Some(resume.carrier_sequence == Some(0)),
                     ..Default::default()
                 }));
             }
@@ -248,6 +249,7 @@ impl ControllerState {
                 self.send_control(Reply::Adoptable(Adoptable {}));
             }
             Request::TransferFailed(_) => self.transfer_failure_count += 1,
+            Request::ConfirmLeg(_) => self.send_control(Reply::LegConfirmed(Default::default())),
             Request::Rewind(_) => {}
         }
         Ok(())

@@ -409,6 +409,55 @@ fn draining_gateway_hands_its_call_to_another_gateway() {
 }
 
 #[test]
+fn handover_logs_the_audio_of_a_late_acceptance_whose_response_is_lost() {
+    let mut cluster = Cluster::start();
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut carrier, _) = start_call(&cluster, &gateways[1]);
+    gateways[1].node.request_drain();
+    wait_until(|| {
+        cluster.lock_controller().play_frame([9; 160]);
+        gateways[0].node.get_status().gauges["carrier_calls"] == 1.0
+    });
+    // The carrier gets the fourth transmission, after 3.5 s.
+    let transmissions = [(); 4].map(|()| carrier.drop_message());
+    carrier.send_audio(parse_media_address(&transmissions[0]), 1, 2);
+    cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (1, 2)]);
+}
+
+#[test]
+fn adopted_call_on_hold_logs_no_frame_until_the_carrier_has_moved() {
+    let mut cluster = Cluster::start();
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut carrier, _) = start_call(&cluster, &gateways[0]);
+    let has_hold_frame = |leg| {
+        let frames = &cluster.lock_controller().frames;
+        frames
+            .iter()
+            .any(|frame| frame.leg == leg && frame.has_flag(CallerFrame::ON_HOLD))
+    };
+    carrier.send_invite("sendonly");
+    wait_until(|| has_hold_frame(0));
+    // The hold's carrier state precedes any frame that is generated from now on.
+    let frame_count = cluster.lock_controller().frames.len();
+    cluster.wait_for_controller(|state| state.frames.len() > frame_count + 5);
+    cluster
+        .lock_controller()
+        .request_adoption(&gateways[1].name);
+    let reinvite = carrier.drop_message();
+    carrier.send_audio(parse_media_address(&reinvite), 1, 2);
+    assert_eq!(carrier.drop_message(), reinvite);
+    assert!(
+        cluster
+            .lock_controller()
+            .frames
+            .iter()
+            .all(|frame| frame.leg == 0)
+    );
+    carrier.answer_request("INVITE", "200 OK", &carrier.build_sdp("sendonly"));
+    wait_until(|| has_hold_frame(1));
+}
+
+#[test]
 fn frames_of_a_stalled_call_are_logged_after_the_gateway_has_hung_up() {
     let mut cluster = Cluster::start();
     let gateway = cluster.start_gateway();

@@ -11,9 +11,7 @@ use rand::Rng;
 
 use super::ingest::IngestConnections;
 use super::{Context, Process};
-use crate::NodeKind;
 use crate::network::Input;
-use crate::topology::GATEWAY_COUNT;
 
 /// The carrier's call continues for this long after the last fault.
 const CARRIER_QUIET_PERIOD: Duration = Duration::from_secs(6);
@@ -185,14 +183,7 @@ fn check_superseded_leg(context: &mut Context, leg: &Leg) {
     /// The longest time that connections need to recover from a fault.
     const RECOVERY_DURATION: Duration = Duration::from_secs(2);
     let environment = &mut *context.environment;
-    // Until its first acknowledgement, a handover also depends on the gateway that it comes from.
-    let has_had_fault = (0..GATEWAY_COUNT)
-        .map(NodeKind::Gateway)
-        .filter(|gateway| *gateway == context.node || leg.acknowledged_count == 0)
-        .any(|gateway| {
-            environment.has_had_fault_since(gateway, leg.progressed_at - RECOVERY_DURATION)
-        });
-    if has_had_fault {
+    if environment.has_had_fault_since(context.node, leg.progressed_at - RECOVERY_DURATION) {
         environment
             .outcome
             .coverage

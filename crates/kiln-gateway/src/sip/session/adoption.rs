@@ -1,18 +1,14 @@
 //! Continues another gateway's dialog, as a new leg of the call.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use kiln_client::CallCredentials;
 use kiln_protocol::CallId;
-use tokio::time::timeout;
+use tokio::sync::oneshot;
 
 use super::{Input, Session, SessionState, is_success};
 use crate::leg::{CallSource, CarrierState, Command, Leg};
 use crate::sip::server::{DialogQueue, SipServer};
-
-/// Allows three transmissions of the re-INVITE, and ends before the draining gateway's next attempt.
-const HANDOVER_TIMEOUT: Duration = Duration::from_millis(1800);
 
 /// Takes over a failed gateway's call. The log decides between competing gateways, so the fence
 /// comes before the re-INVITE. If that gateway is still running, it refuses the claim.
@@ -56,22 +52,27 @@ pub(in crate::sip) async fn receive_handover(
         .link
         .start_leg(CallSource::Handover(credentials))
         .await;
+    let (notifier, mut first_frame) = oneshot::channel();
+    leg.send_command(Command::NotifyOnFrame(notifier)).await;
     state.dialog.start_handover(attempt);
     let mut session = offer_session(server, queue, leg, call_id, state).await;
-    let exchange = async {
-        loop {
-            match session.queue.receiver.recv().await? {
-                Input::Response(_, response) => {
-                    return response.filter(|response| is_success(response));
+    // The carrier can accept the re-INVITE until its transaction ends, so there is no earlier timeout
+    // than that of a stalled leg. Audio shows an acceptance whose response is lost or late.
+    loop {
+        tokio::select! {
+            Some(input) = session.queue.receiver.recv() => match input {
+                Input::Response(_, Some(response)) if is_success(&response) => {
+                    break session.handle_reinvite_response(Some(&response)).await;
                 }
+                Input::Response(..) => return,
                 input => session.handle_input(input).await,
-            }
+            },
+            result = &mut first_frame => match result {
+                Ok(()) => break,
+                Err(_) => return,
+            },
         }
-    };
-    let Ok(Some(response)) = timeout(HANDOVER_TIMEOUT, exchange).await else {
-        return;
-    };
-    session.handle_reinvite_response(Some(&response)).await;
+    }
     run_adopted_session(session).await;
 }
 
