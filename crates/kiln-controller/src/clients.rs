@@ -26,7 +26,12 @@ const NOMINAL_UPLINK_INTERVAL: Duration = Duration::from_millis(120);
 /// A gateway that is wrongly presumed failed loses frames. So the timeout grows by this multiple of
 /// any recent excess over that interval, which includes this controller's own stalls.
 const DELAY_MARGIN_FACTOR: u32 = 12;
-const MAX_CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The longest timeout, by how often the excess occurred. Starvation recurs, whereas a single long
+/// silence is a fault, which must not delay the failover after the next one by seconds.
+const MAX_CLIENT_TIMEOUTS: [(usize, Duration); 2] = [
+    (1, Duration::from_millis(1500)),
+    (3, Duration::from_secs(5)),
+];
 
 /// A call's stream on an ingest connection.
 #[derive(Clone, Copy)]
@@ -96,12 +101,13 @@ impl ClientConnection {
     pub fn record_uplink(&mut self, now: Timestamp) {
         let interval = now - std::mem::replace(&mut self.last_heard_at, now);
         self.delay_estimator.record_interval(now, interval);
-        let delay = self
-            .delay_estimator
-            .estimate_interval(1)
-            .saturating_sub(NOMINAL_UPLINK_INTERVAL);
-        self.live_until =
-            now + MAX_CLIENT_TIMEOUT.min(CLIENT_TIMEOUT + delay * DELAY_MARGIN_FACTOR);
+        let [timeout_after_one, timeout_after_several] =
+            MAX_CLIENT_TIMEOUTS.map(|(occurrence_count, max_timeout)| {
+                let delay = (self.delay_estimator.estimate_interval(occurrence_count))
+                    .saturating_sub(NOMINAL_UPLINK_INTERVAL);
+                max_timeout.min(CLIENT_TIMEOUT + delay * DELAY_MARGIN_FACTOR)
+            });
+        self.live_until = now + timeout_after_one.max(timeout_after_several);
     }
 
     #[inline]

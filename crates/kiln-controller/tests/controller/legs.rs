@@ -430,6 +430,24 @@ fn failed_gateway_delays_a_new_leg_by_at_most_its_timeout_and_one_backoff() {
 }
 
 #[test]
+fn only_recurring_silences_raise_the_gateway_timeout_to_its_maximum() {
+    for (silences_ms, timeout_ms) in [(&[3000][..], 1500), (&[600; 3], 5000)] {
+        let mut harness = Harness::start();
+        for &silence_ms in silences_ms {
+            harness.gateways[0].is_sending_blocked = true;
+            harness.run_for(silence_ms);
+            harness.gateways[0].is_sending_blocked = false;
+            harness.run_for(400);
+        }
+        harness.gateways[0].is_sending_blocked = true;
+        harness.claim_leg(1, None);
+        harness.run_for(timeout_ms - 40);
+        assert_eq!(harness.gateways[1].leg, None);
+        assert!(harness.wait_for_leg(1) < Duration::from_millis(400));
+    }
+}
+
+#[test]
 fn controller_that_was_cut_off_keeps_the_call_open_for_the_retained_frames() {
     let mut harness = Harness::start();
     for is_cut_off in [true, false] {
