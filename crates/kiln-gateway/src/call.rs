@@ -76,7 +76,8 @@ pub(crate) struct Call {
     carrier_state: Bytes,
     /// The value of `sent_frame_count` at a save of the carrier state that is not yet durable.
     unsaved_state_position: Option<u32>,
-    last_caller_speech_at: Timestamp,
+    /// The audio since the caller's last sound. Elapsed time would count a delay as silence.
+    caller_silence: Duration,
     last_agent_frame_at: Timestamp,
     /// The latest of the leg's start, the carrier's last audio and the first claim of an RTP leg.
     idle_since: Timestamp,
@@ -106,7 +107,7 @@ impl Call {
             acknowledged_frame_count: 0,
             carrier_state: Bytes::new(),
             unsaved_state_position: None,
-            last_caller_speech_at: Timestamp::ZERO,
+            caller_silence: Duration::MAX,
             last_agent_frame_at: Timestamp::ZERO,
             idle_since: Timestamp::ZERO,
             is_leg_requested: false,
@@ -348,8 +349,7 @@ impl Call {
 
     /// Returns whether the agent is speaking and the caller has not for `min_silence`.
     pub fn is_caller_listening(&self, now: Timestamp, min_silence: Duration) -> bool {
-        now - self.last_caller_speech_at >= min_silence
-            && now - self.last_agent_frame_at <= 2 * FRAME_DURATION
+        self.caller_silence >= min_silence && now - self.last_agent_frame_at <= 2 * FRAME_DURATION
     }
 
     /// Starts to move the call. For SIP, returns the request to send to another gateway.
@@ -408,7 +408,7 @@ impl Call {
             }
             return;
         }
-        match apology.poll_step(now, self.last_caller_speech_at, context.apology.len()) {
+        match apology.poll_step(now, self.caller_silence, context.apology.len()) {
             None => {}
             Some(Step::Play { frame_index }) => {
                 self.media.play_frame(now, &context.apology[frame_index])
@@ -442,9 +442,14 @@ impl Call {
     #[inline]
     fn send_frames(&mut self, now: Timestamp, context: &mut Context) {
         let is_logging = self.is_logging();
-        for frame in self.timeline.drain_frames().filter(|_| is_logging) {
+        for frame in self.timeline.drain_frames() {
             if frame.is_speech || frame.keypad != 0 {
-                self.last_caller_speech_at = now;
+                self.caller_silence = Duration::ZERO;
+            } else if frame.flags & CallerFrame::LOST == 0 {
+                self.caller_silence = self.caller_silence.saturating_add(FRAME_DURATION);
+            }
+            if !is_logging {
+                continue;
             }
             if frame.flags & (CallerFrame::SUPPRESSED | CallerFrame::ON_HOLD) == 0 {
                 self.idle_since = now;

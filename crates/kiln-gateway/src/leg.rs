@@ -8,7 +8,7 @@ use kiln_client::CallCredentials;
 use kiln_net::NodeHandle;
 use kiln_protocol::record::CloseReason;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::rtp::RtpParameters;
 use crate::sip::SessionState;
@@ -115,7 +115,7 @@ pub(crate) struct MediaLink {
     node: NodeHandle,
     next_leg_id: Arc<AtomicU64>,
     has_capacity: Arc<AtomicBool>,
-    is_cut_off: Arc<AtomicBool>,
+    is_cut_off: watch::Sender<bool>,
 }
 
 impl MediaLink {
@@ -127,7 +127,7 @@ impl MediaLink {
                 node,
                 next_leg_id: Arc::default(),
                 has_capacity: Arc::default(),
-                is_cut_off: Arc::default(),
+                is_cut_off: watch::Sender::new(false),
             },
             receiver,
         )
@@ -155,11 +155,17 @@ impl MediaLink {
 
     /// Returns whether every request, even for an existing call, should go to another gateway.
     pub fn is_unavailable(&self) -> bool {
-        self.is_draining() || self.is_cut_off.load(Ordering::Relaxed)
+        self.is_draining() || *self.is_cut_off.borrow()
     }
 
     pub fn set_cut_off(&self, is_cut_off: bool) {
-        self.is_cut_off.store(is_cut_off, Ordering::Relaxed);
+        self.is_cut_off
+            .send_if_modified(|value| std::mem::replace(value, is_cut_off) != is_cut_off);
+    }
+
+    pub async fn wait_until_cut_off(&self) {
+        // Waiting fails only without a sender, and `self` is one.
+        _ = self.is_cut_off.subscribe().wait_for(|value| *value).await;
     }
 
     pub fn set_capacity(&self, has_capacity: bool) {

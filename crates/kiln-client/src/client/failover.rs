@@ -85,15 +85,18 @@ impl<Id: Copy + Eq> Client<Id> {
             })
             .map(|(index, _)| CallHandle(index as u32))
             .collect();
-        let delay = self
-            .delay_estimator
-            .estimate_interval(MIN_DELAY_OCCURRENCE_COUNT)
-            .saturating_sub(NOMINAL_MESSAGE_INTERVAL);
-        let silence_timeout = (shortest_timeout + delay * DELAY_MARGIN_FACTOR)
+        let silence_timeout = (shortest_timeout + self.estimate_delay() * DELAY_MARGIN_FACTOR)
             .min(self.settings.live_controller_timeout);
         for handle in candidates {
             self.check_timeouts(now, handle, silence_timeout);
         }
+    }
+
+    /// Returns the recurring excess of the intervals between the controllers' latest messages.
+    pub fn estimate_delay(&self) -> Duration {
+        self.delay_estimator
+            .estimate_interval(MIN_DELAY_OCCURRENCE_COUNT)
+            .saturating_sub(NOMINAL_MESSAGE_INTERVAL)
     }
 
     /// Returns whether this process has run without a pause from `start` to `now`.

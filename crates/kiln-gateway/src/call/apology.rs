@@ -53,11 +53,11 @@ impl Apology {
     pub fn poll_step(
         &mut self,
         now: Timestamp,
-        last_speech_at: Timestamp,
+        caller_silence: Duration,
         frame_count: usize,
     ) -> Option<Step> {
-        if self.next_index < frame_count {
-            let silent_at = last_speech_at + MIN_SILENCE;
+        if self.next_index < frame_count && caller_silence < MIN_SILENCE {
+            let silent_at = now + (MIN_SILENCE - caller_silence);
             if silent_at > self.started_at + MAX_DELAY {
                 (self.next_index, self.due_at) = (frame_count, now);
             } else {
@@ -86,7 +86,8 @@ mod tests {
     const START_MS: u64 = 100_000;
 
     /// Returns the times of a three-frame prompt's frames, and then of its end.
-    fn list_step_times_ms(is_speaking: impl Fn(u64) -> bool) -> Vec<u64> {
+    /// The caller's audio arrives `slowdown` times slower than real time.
+    fn list_step_times_ms(slowdown: u32, is_speaking: impl Fn(u64) -> bool) -> Vec<u64> {
         let mut apology = Apology::new(Timestamp::from_millis(START_MS));
         let (mut times_ms, mut last_speech_at) = (Vec::new(), Timestamp::ZERO);
         for time_ms in (0..60_000).step_by(10) {
@@ -99,7 +100,7 @@ mod tests {
                 | Step::Finished {
                     elapsed_frame_count: 0,
                 },
-            ) = apology.poll_step(now, last_speech_at, 3)
+            ) = apology.poll_step(now, (now - last_speech_at) / slowdown, 3)
             {
                 times_ms.push(time_ms);
             }
@@ -109,13 +110,18 @@ mod tests {
 
     #[test]
     fn prompt_plays_in_real_time_on_a_silent_line() {
-        assert_eq!(list_step_times_ms(|_| false), [0, 20, 40, 60]);
+        assert_eq!(list_step_times_ms(1, |_| false), [0, 20, 40, 60]);
     }
 
     #[test]
     fn speech_pauses_the_prompt_and_a_pause_inside_a_number_does_not_resume_it() {
-        let times_ms = list_step_times_ms(|time_ms| matches!(time_ms, 30..=1000 | 5000..=6000));
+        let times_ms = list_step_times_ms(1, |time_ms| matches!(time_ms, 30..=1000 | 5000..=6000));
         assert_eq!(times_ms, [0, 20, 10_100, 10_120]);
+    }
+
+    #[test]
+    fn delay_of_the_audio_does_not_count_as_silence() {
+        assert_eq!(list_step_times_ms(2, |time_ms| time_ms == 0)[0], 8200);
     }
 
     #[test]
@@ -137,6 +143,6 @@ mod tests {
 
     #[test]
     fn continuous_speech_skips_the_prompt() {
-        assert_eq!(list_step_times_ms(|_| true), [25_910]);
+        assert_eq!(list_step_times_ms(1, |_| true), [25_910]);
     }
 }

@@ -5,10 +5,13 @@ use std::time::Duration;
 
 use kiln_net::{ConnectionId, Lane, Node};
 use kiln_protocol::Timestamp;
-use kiln_protocol::ingest::GatewayMessage;
+use kiln_protocol::ingest::{GatewayMessage, Probe, gateway_message};
 use kiln_protocol::node::{Role, Service};
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE: GatewayMessage = GatewayMessage {
+    kind: Some(gateway_message::Kind::Probe(Probe {})),
+};
 
 #[derive(Default)]
 struct Peer {
@@ -38,7 +41,10 @@ impl Peers {
     pub fn open_connections(&mut self, now: Timestamp, node: &mut Node) {
         for (address, peer) in &mut self.0 {
             if peer.connection.is_none() && now >= peer.reconnect_at {
-                peer.connection = Some(node.connect(address, Service::Admin));
+                let connection = node.connect(address, Service::Admin);
+                // The answer marks the end of the handshake.
+                node.send(connection, Lane::Bulk, &PROBE);
+                peer.connection = Some(connection);
                 peer.reconnect_at = now + RECONNECT_INTERVAL;
             }
         }
@@ -50,9 +56,9 @@ impl Peers {
         }
     }
 
-    pub fn broadcast_message(&self, node: &mut Node, message: &GatewayMessage) {
+    pub fn send_probes(&self, node: &mut Node) {
         for connection in self.0.values().filter_map(|peer| peer.connection) {
-            node.send(connection, Lane::Bulk, message);
+            node.send(connection, Lane::Bulk, &PROBE);
         }
     }
 }

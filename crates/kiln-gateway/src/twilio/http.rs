@@ -131,7 +131,12 @@ impl Server {
             (&Method::GET, path) if path.ends_with("/twilio/stream") => {
                 self.upgrade_connection(request)
             }
-            (&Method::POST, _) => self.serve_webhook(request).await,
+            (&Method::POST, _) => tokio::select! {
+                biased;
+                response = self.serve_webhook(request) => response,
+                // The load balancer can then try another gateway without waiting for its timeout.
+                () = self.link.wait_until_cut_off() => Err(StatusCode::SERVICE_UNAVAILABLE),
+            },
             _ => Err(StatusCode::NOT_FOUND),
         }
     }

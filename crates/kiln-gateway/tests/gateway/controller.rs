@@ -29,6 +29,8 @@ pub struct ControllerState {
     pub carrier_state: Bytes,
     /// The gateway to which the controller reports that it has no quorum.
     pub gateway_without_quorum: String,
+    /// The gateway that the controller omits from `LiveGateways`.
+    pub unheard_gateway: String,
     leg_query_count: u64,
     /// The gateway that must agree to a new leg.
     leg_holder: Option<ConnectionId>,
@@ -282,7 +284,7 @@ pub fn run_controller(mut node: Node, state: Arc<Mutex<ControllerState>>) {
         let state = &mut *state;
         for (connection, name, downlink) in &mut state.gateways {
             downlink.live_gateways = Some(LiveGateways {
-                names: vec![name.clone()],
+                names: Vec::from_iter((*name != state.unheard_gateway).then(|| name.clone())),
             });
             downlink.free_call_count = state.free_call_count;
             downlink.lacks_quorum = Some(*name == state.gateway_without_quorum);

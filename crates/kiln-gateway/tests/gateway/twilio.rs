@@ -14,6 +14,7 @@ use crate::cluster::{
 };
 
 const VOICE_FORM: &str = "From=%2B15550100&CallSid=CA1";
+const APOLOGY_PAUSE_FRAME_COUNT: usize = 205;
 
 #[derive(Default)]
 struct Twilio<'a> {
@@ -84,6 +85,13 @@ impl Stream {
 
     fn send_audio(&mut self, timestamp_ms: u32, samples: &[u8]) {
         self.send_json(json!({"event": "media", "media": {"timestamp": timestamp_ms.to_string(), "payload": STANDARD.encode_to_string(samples)}}));
+    }
+
+    /// Sends `frame_count` frames of silence, which follow the previous audio without a gap.
+    fn send_silence(&mut self, frame_count: usize) {
+        for _ in 0..frame_count {
+            self.send_audio(0, &[0xFF; 160]);
+        }
     }
 
     /// Skips to the next message of the kind `event`. Returns `None` if the stream closes first.
@@ -293,6 +301,7 @@ fn lost_call_gets_the_whole_apology_before_the_stream_closes() {
     cluster
         .lock_controller()
         .send_control(Kind::Released(Released { is_closed: true }));
+    stream.send_silence(APOLOGY_PAUSE_FRAME_COUNT);
     assert_eq!(
         std::iter::from_fn(|| stream.receive_audio()).collect::<Vec<_>>(),
         [[APOLOGY_SAMPLE; 160]; 2]
@@ -379,6 +388,7 @@ fn redirect_after_an_apology_continues_the_call_once_the_retained_frames_are_log
     // The call has left the controller, so only the gateway has the next frame.
     wait_until(|| gateways[0].node.get_status().counters["failovers"] == 1);
     stream.send_audio(20, &[2; 160]);
+    stream.send_silence(APOLOGY_PAUSE_FRAME_COUNT);
     assert_eq!(std::iter::from_fn(|| stream.receive_audio()).count(), 2);
 
     cluster.lock_controller().is_log_stalled = false;
@@ -389,21 +399,43 @@ fn redirect_after_an_apology_continues_the_call_once_the_retained_frames_are_log
 }
 
 #[test]
-fn apology_waits_for_a_pause_after_a_key_press() {
+fn apology_waits_for_silent_audio_after_a_key_press() {
     let mut cluster = Cluster::start();
     let gateway = cluster.start_gateway();
-    let twilio = Twilio::default();
-    let twiml = twilio.post_form(&gateway, "/twilio/voice", VOICE_FORM);
-    let mut stream = twilio.open_stream(&gateway, &twiml).unwrap();
-    let pressed_at = std::time::Instant::now();
-    stream.send_json(json!({"event": "dtmf", "dtmf": {"digit": "5"}}));
-    stream.send_audio(0, &[0xFF; 160]);
-    cluster.wait_for_controller(|state| state.frames.len() == 1);
+    let (mut stream, _) = Twilio::default().start_call(&cluster, &gateway);
     cluster
         .lock_controller()
         .send_control(Kind::Released(Released { is_closed: true }));
-    assert!(stream.receive_audio().is_some());
-    assert!(pressed_at.elapsed().as_secs() >= 4);
+    wait_until(|| gateway.node.get_status().counters["carrier_calls_failed"] == 1);
+    stream.send_silence(APOLOGY_PAUSE_FRAME_COUNT - 1);
+    stream.send_json(json!({"event": "dtmf", "dtmf": {"digit": "5"}}));
+    // The first of these frames has the key.
+    stream.send_silence(APOLOGY_PAUSE_FRAME_COUNT);
+    // No audio follows, so the stream times out first.
+    assert_eq!(stream.receive_audio(), None);
+}
+
+#[test]
+fn idle_gateway_that_no_node_hears_fails_its_health_check() {
+    let mut cluster = Cluster::start();
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    gateways[0].node.request_drain();
+    cluster.lock_controller().unheard_gateway = gateways[1].name.clone();
+    wait_until(|| {
+        let mut stream = connect_stream(gateways[1].twilio_address, None);
+        write!(stream, "GET /twilio/health HTTP/1.0\r\n\r\n").unwrap();
+        std::io::read_to_string(stream).unwrap().contains(" 503 ")
+    });
+}
+
+#[test]
+fn waiting_redirect_is_refused_when_its_gateway_is_cut_off() {
+    let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (_stream, redirect) = twilio.start_call(&cluster, &gateways[0]);
+    cluster.lock_controller().is_log_stalled = true;
+    cluster.lock_controller().gateway_without_quorum = gateways[1].name.clone();
+    assert_redirect_refused(&twilio, &gateways[1], &redirect);
 }
 
 #[test]

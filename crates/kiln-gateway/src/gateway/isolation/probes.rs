@@ -1,0 +1,181 @@
+//! Turns the answers to a series of probes into a verdict.
+
+use std::time::Duration;
+
+use kiln_net::{ConnectionId, Event};
+use kiln_protocol::Timestamp;
+
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(750);
+/// One answer may be late, or predate the failure of every controller, so two probes must fail.
+const MIN_FAILURE_DURATION: Duration = PROBE_INTERVAL.saturating_mul(2);
+/// The verdict must precede the apology, which starts 10 s after the last acknowledgement.
+const MAX_FAILURE_DURATION: Duration = PROBE_INTERVAL.saturating_mul(10);
+/// Reconnecting takes several round trips, each of which suffers the delay in both directions.
+const DELAY_MARGIN_FACTOR: u32 = 24;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Verdict {
+    #[default]
+    Connected,
+    /// One more failed probe means `CutOff`.
+    Doubtful,
+    CutOff,
+}
+
+#[derive(Default)]
+pub(super) struct Probes {
+    pub verdict: Verdict,
+    /// Whether any node that answered the last probe reported a live controller.
+    answer: Option<bool>,
+    /// How long consecutive probes have failed.
+    failure_duration: Duration,
+    /// Connections that a host has accepted and that have delivered no message, with their times.
+    /// They show that packets pass in both directions, and that the node there is slow.
+    handshakes: Vec<(ConnectionId, Timestamp)>,
+}
+
+impl Probes {
+    pub fn record_event(&mut self, now: Timestamp, event: &Event) {
+        match *event {
+            Event::Connected { connection, .. } => self.handshakes.push((connection, now)),
+            Event::Message { connection, .. } | Event::Disconnected { connection, .. } => self
+                .handshakes
+                .retain(|&(id, time)| id != connection && now - time < MAX_FAILURE_DURATION),
+            _ => {}
+        }
+    }
+
+    pub fn record_answer(&mut self, peer_has_controller: bool) {
+        self.answer = self.answer.max(Some(peer_has_controller));
+    }
+
+    pub fn clear_failures(&mut self) {
+        self.verdict = Verdict::Connected;
+        self.answer = None;
+        self.failure_duration = Duration::ZERO;
+    }
+
+    /// Ends a probe. `delay` is the excess that recurred in the controllers' last messages.
+    pub fn evaluate_probe(&mut self, now: Timestamp, has_controller: bool, delay: Duration) {
+        let answer = self.answer.take();
+        if answer == Some(false) || (answer.is_some() && has_controller) {
+            return self.clear_failures();
+        }
+        self.failure_duration += PROBE_INTERVAL;
+        let timeout = match self.handshakes.last() {
+            Some(&(_, time)) if now - time < MAX_FAILURE_DURATION => MAX_FAILURE_DURATION,
+            _ => MAX_FAILURE_DURATION.min(MIN_FAILURE_DURATION.max(delay * DELAY_MARGIN_FACTOR)),
+        };
+        if self.failure_duration >= timeout {
+            self.verdict = Verdict::CutOff;
+        } else if self.failure_duration + PROBE_INTERVAL >= timeout
+            && self.verdict == Verdict::Connected
+        {
+            self.verdict = Verdict::Doubtful;
+        }
+    }
+
+    /// Returns whether the controllers may have taken this gateway for failed, whatever the verdict.
+    pub fn has_repeated_failures(&self) -> bool {
+        self.failure_duration >= MIN_FAILURE_DURATION
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiln_protocol::node::Service;
+
+    use super::Verdict::*;
+    use super::*;
+
+    const START: Timestamp = Timestamp::from_millis(100_000);
+
+    fn evaluate_probes<const N: usize>(
+        has_controller: bool,
+        answers: [&[bool]; N],
+    ) -> [Verdict; N] {
+        let mut probes = Probes::default();
+        answers.map(|answers| {
+            for answer in answers {
+                probes.record_answer(*answer);
+            }
+            probes.evaluate_probe(START, has_controller, Duration::ZERO);
+            probes.verdict
+        })
+    }
+
+    fn count_probes_until_cut_off(events: &[Event], delay_ms: u64) -> Option<u32> {
+        let mut probes = Probes::default();
+        for event in events {
+            probes.record_event(START, event);
+        }
+        (1..100).find(|count| {
+            let now = START + PROBE_INTERVAL * *count;
+            probes.evaluate_probe(now, false, Duration::from_millis(delay_ms));
+            probes.verdict == CutOff
+        })
+    }
+
+    #[test]
+    fn gateway_that_hears_heartbeats_but_cannot_send_is_cut_off() {
+        assert_eq!(
+            evaluate_probes(true, [&[], &[], &[true]]),
+            [Doubtful, CutOff, Connected]
+        );
+    }
+
+    #[test]
+    fn single_unanswered_probe_is_not_isolation() {
+        assert_eq!(
+            evaluate_probes(false, [&[], &[false], &[]]),
+            [Doubtful, Connected, Doubtful]
+        );
+    }
+
+    #[test]
+    fn outage_of_the_log_or_of_every_controller_is_not_isolation() {
+        assert_eq!(evaluate_probes(true, [&[true], &[true]]), [Connected; 2]);
+        // The first answer predates the outage.
+        assert_eq!(
+            evaluate_probes(false, [&[true], &[false], &[false]]),
+            [Doubtful, Connected, Connected]
+        );
+    }
+
+    #[test]
+    fn gateway_is_cut_off_if_only_its_peers_hear_controllers_in_two_probes() {
+        assert_eq!(
+            evaluate_probes(false, [&[true, false], &[false, true]]),
+            [Doubtful, CutOff]
+        );
+    }
+
+    #[test]
+    fn recurring_delays_defer_the_verdict_up_to_a_limit() {
+        let counts = [0, 50, 150, 5000].map(|delay_ms| count_probes_until_cut_off(&[], delay_ms));
+        assert_eq!(counts, [2, 2, 5, 10].map(Some));
+    }
+
+    #[test]
+    fn only_an_unfinished_handshake_defers_the_verdict() {
+        let (connection, service) = (ConnectionId::new(1, 1), Service::Ingest);
+        let message = Event::Message {
+            connection,
+            service,
+            payload: Default::default(),
+        };
+        let disconnection = Event::Disconnected {
+            connection,
+            service,
+            reason: String::new(),
+        };
+        for (last_event, expected) in [(None, 10), (Some(message), 2), (Some(disconnection), 2)] {
+            let mut events = vec![Event::Connected {
+                connection,
+                service,
+            }];
+            events.extend(last_event);
+            assert_eq!(count_probes_until_cut_off(&events, 0), Some(expected));
+        }
+    }
+}
