@@ -1,5 +1,6 @@
 """Starts each node of a three-zone cluster as a child process, behind fault proxies."""
 
+import contextlib
 import json
 import math
 import multiprocessing
@@ -17,6 +18,7 @@ from pathlib import Path
 from history import Json
 from proxy import Rule, run_proxy
 from tls import list_accepted_credentials
+from volatile_disk import VolatileDisk
 
 ZONES = range(3)
 FIRST_PORT = 7000
@@ -66,6 +68,7 @@ class Cluster:
         seed: int,
         log_group_count: int,
         has_tls: bool,
+        has_volatile_disks: bool,
     ) -> None:
         self.binary = binary
         self.directory = directory
@@ -78,7 +81,16 @@ class Cluster:
         self.proxy_lock = threading.Lock()
         self.errors: list[str] = []
         (directory / "output").mkdir(parents=True)
-        self.config_path.write_text(self.build_config(capacity, seed, log_group_count))
+        config = self.build_config(capacity, seed, log_group_count)
+        # The key is a node's name or "archive".
+        self.disks: dict[str, VolatileDisk] = {}
+        if has_volatile_disks:
+            # Small segments are recycled every few seconds, so power losses interrupt that too.
+            config += f"[log.store]\nsegment_bytes = {1 << 20}\n"
+            for name in ["archive", *(n.name for n in self.get_nodes("log", "claims-server"))]:
+                image_path = directory / f"{name}.image"
+                self.disks[name] = VolatileDisk(image_path, directory / "data" / name, seed)
+        self.config_path.write_text(config)
 
     def build_config(self, capacity: int, seed: int, log_group_count: int) -> str:
         lines = [f"calls = {capacity}", f"seed = {seed}"]
@@ -129,6 +141,8 @@ class Cluster:
         }
 
     def start_processes(self) -> None:
+        for disk in self.disks.values():
+            disk.mount_file_system()
         if self.tls_directory:
             self.create_certificates(self.tls_directory)
         for zone in ZONES:
@@ -157,6 +171,9 @@ class Cluster:
         for process, _ in self.proxies:
             process.kill()
             process.join()
+        with contextlib.ExitStack() as stack:
+            for disk in self.disks.values():
+                stack.callback(disk.unmount_file_system)
 
     def start_node(self, node: Node) -> None:
         command = ["worker", "--stage", node.role] if node.role in FLEET else [node.role]
@@ -168,12 +185,15 @@ class Cluster:
                 stderr=output,
             )
 
-    def kill_node(self, node: Node) -> None:
+    def send_sigkill(self, node: Node) -> subprocess.Popen[bytes]:
         process = self.processes.pop(node)
         if process.poll() is not None:
             self.errors.append(f"{node.name} exited by itself with status {process.returncode}")
         process.kill()
-        process.wait()
+        return process
+
+    def kill_node(self, node: Node) -> None:
+        self.send_sigkill(node).wait()
 
     def drain_node(self, node: Node) -> None:
         process = self.processes[node]

@@ -14,17 +14,24 @@ from pathlib import Path
 from cluster import FLEET, MEMBER_PORT_OFFSETS, ZONES, Cluster, Node, wait_until
 from history import Fault, read_clock_us
 from proxy import Rule
+from volatile_disk import VolatileDisk
 
 MEMBERS = list(MEMBER_PORT_OFFSETS)
 DISK_ACTIONS = ("wipe_disk", "rollback_disk", "corrupt_disk")
+# Nodes run for up to this long after their disks stop completing syncs.
+MAX_SYNC_STALL_S = 0.3
 
 
 @dataclass(frozen=True)
 class FaultMix:
-    # Pairs of action and target: a role (one node), "every ROLE", "zone", "cluster" or "archive".
+    # Pairs of action and target: a role (one node), "every ROLE", "zone", "cluster", "archive",
+    # or "all" (the cluster, the claims server and the archive).
     faults: list[tuple[str, str]]
     duration_range_s: tuple[float, float]
     concurrency: int
+
+    def has_power_loss(self) -> bool:
+        return any(action == "power_loss" for action, _ in self.faults)
 
 
 BASIC = [(action, role) for action in ("kill", "pause", "partition") for role in [*MEMBERS, *FLEET]]
@@ -48,6 +55,9 @@ GATEWAYS = [fault for fault in EXTENDED if fault[1] == "gateway"]
 STALLS = [
     (action, role) for action in ("block_outbound", "block_inbound", "pause") for role in MEMBERS
 ]
+POWER = [("power_loss", target) for target in ("zone", "all", "every log", "claims-server")]
+# A killed replica leaves unsynced writes, which its next process reads.
+POWER += [("kill", "log")]
 MIXES = {
     "none": FaultMix([], (0, 0), 0),
     "basic": FaultMix(BASIC, (0.5, 2.5), 1),
@@ -58,6 +68,7 @@ MIXES = {
     "gateways": FaultMix(GATEWAYS, (0.1, 14), 2),
     "stalls": FaultMix(STALLS, (0.03, 0.7), 3),
     "storage": FaultMix(STORAGE, (0.05, 1.5), 3),
+    "power": FaultMix(POWER, (0.1, 4), 1),
 }
 
 
@@ -84,7 +95,11 @@ class FaultInjector:
 
     def inject_faults(self) -> list[Fault]:
         with ThreadPoolExecutor() as executor:
-            list(executor.map(self.run_sequence, range(self.mix.concurrency)))
+            try:
+                list(executor.map(self.run_sequence, range(self.mix.concurrency)))
+            finally:
+                # After an interrupt, each sequence ends with its current fault.
+                self.end_us = 0
         return sorted(self.faults, key=lambda fault: fault.start_us)
 
     def run_sequence(self, sequence_index: int) -> None:
@@ -100,6 +115,8 @@ class FaultInjector:
     def select_nodes(self, target: str, rng: random.Random) -> list[Node]:
         if target == "archive":
             return []
+        if target == "all":
+            return self.cluster.nodes
         if target in ("zone", "cluster"):
             zones = [rng.choice(ZONES)] if target == "zone" else ZONES
             return [node for node in self.cluster.get_nodes(*MEMBERS, *FLEET) if node.zone in zones]
@@ -117,6 +134,9 @@ class FaultInjector:
                 stack.enter_context(self.pause_nodes(nodes))
             elif action == "unmount":
                 stack.enter_context(self.unmount_archive())
+            elif action == "power_loss":
+                disk_names = (*names, "archive") if target == "all" else names
+                stack.enter_context(self.cut_power(nodes, disk_names, rng))
             elif action in ("kill", "drain", *DISK_ACTIONS):
                 stack.enter_context(self.stop_nodes(action, nodes, rng))
             else:
@@ -165,6 +185,26 @@ class FaultInjector:
             snapshot.rename(disk)
         if action == "corrupt_disk":
             corrupt_segments(disk, random.Random(rng.random()))
+        yield
+        for node in nodes:
+            self.cluster.start_node(node)
+
+    @contextlib.contextmanager
+    def cut_power(
+        self, nodes: list[Node], disk_names: tuple[str, ...], rng: random.Random
+    ) -> Iterator[None]:
+        disks = [disk for name, disk in self.cluster.disks.items() if name in disk_names]
+        # The delays make the replicas diverge, and expose an acknowledgement sent before its sync.
+        for disk in rng.sample(disks, len(disks)):
+            disk.cut_power()
+            time.sleep(rng.uniform(0, MAX_SYNC_STALL_S / len(disks)))
+        processes = [self.cluster.send_sigkill(node) for node in nodes]
+        with ThreadPoolExecutor(len(disks)) as executor:
+            # Concurrent, because a process that is blocked on one disk keeps its other disks busy.
+            list(executor.map(VolatileDisk.unmount_file_system, disks))
+            list(executor.map(VolatileDisk.mount_file_system, disks))
+        for process in processes:
+            process.wait()
         yield
         for node in nodes:
             self.cluster.start_node(node)

@@ -147,6 +147,7 @@ def record_history(binary: Path, directory: Path, scenario: Scenario) -> History
         scenario.seed,
         scenario.log_group_count,
         scenario.has_tls,
+        MIXES[scenario.fault_mix].has_power_loss(),
     )
     rating = scenario.get_capacity() // len(ZONES)
     try:

@@ -6,6 +6,7 @@ import os
 import pickle
 import random
 import shutil
+import signal
 import sys
 import tempfile
 from pathlib import Path
@@ -13,6 +14,7 @@ from pathlib import Path
 from checker import check_history, summarize_history
 from faults import MIXES
 from recorder import Scenario, record_history
+from volatile_disk import list_missing_requirements
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -27,11 +29,16 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--overload", action="store_true", help="offer 1.5 times the callers")
     parser.add_argument("--tls", action="store_true", help="use mutual TLS inside the cluster")
     parser.add_argument("--keep", action="store_true", help="keep the files of a passing run too")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if MIXES[arguments.faults].has_power_loss() and (missing := list_missing_requirements()):
+        parser.error(f"--faults {arguments.faults} requires {', '.join(missing)}")
+    return arguments
 
 
 def main() -> int:
     arguments = parse_arguments()
+    # Stop the nodes and unmount the disks on SIGTERM too.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     scenario = Scenario(
         arguments.seed,
         arguments.faults,
