@@ -6,6 +6,7 @@ import itertools
 import random
 import socket
 import struct
+from dataclasses import dataclass
 
 from caller import Caller
 from history import Address, MediaStream, PollClock, SentFrame, read_clock_us
@@ -47,32 +48,27 @@ def build_sdp(host: str, port: int) -> str:
     return "\r\n".join([*lines, "a=ptime:20", ""])
 
 
+@dataclass(eq=False)
 class SipLine:
     """One call through the gateways. `gateways` maps each SIP address to the node's name.
 
     RTP from any gateway is played, because the promises hold at the carrier's socket.
     """
 
-    def __init__(
-        self,
-        caller: Caller,
-        gateways: dict[Address, str],
-        endpoint: SipEndpoint,
-        clock: PollClock,
-        rng: random.Random,
-    ) -> None:
-        self.caller = caller
-        self.call = caller.call
-        self.gateways = gateways
-        self.endpoint = endpoint
-        self.clock = clock
-        self.rng = rng
+    caller: Caller
+    gateways: dict[Address, str]
+    endpoint: SipEndpoint
+    clock: PollClock
+    rng: random.Random
+
+    def __post_init__(self) -> None:
+        self.call = self.caller.call
         self.destination: Address = ("", 0)
         self.received_us = read_clock_us()
-        self.ssrc = rng.getrandbits(32)
+        self.ssrc = self.rng.getrandbits(32)
         # Both counters wrap within the first minute.
-        self.sequence = -rng.randrange(3000)
-        self.timestamp = -rng.randrange(3000 * FRAME_SAMPLE_COUNT)
+        self.sequence = -self.rng.randrange(3000)
+        self.timestamp = -self.rng.randrange(3000 * FRAME_SAMPLE_COUNT)
         # The packets that remain of the current key press: payload type, timestamp and payload.
         self.event_packets: list[tuple[int, int, bytes]] = []
 

@@ -4,6 +4,7 @@ import asyncio
 import base64
 import contextlib
 import random
+from dataclasses import dataclass
 from urllib.parse import urljoin, urlsplit
 from xml.etree import ElementTree
 
@@ -25,23 +26,18 @@ async def send_event(socket: aiohttp.ClientWebSocketResponse, event: str, body: 
     return False
 
 
+@dataclass(eq=False)
 class TwilioLine:
     """One call through the gateways. `gateways` maps each `host:port` to the node's name."""
 
-    def __init__(
-        self,
-        caller: Caller,
-        gateways: dict[str, str],
-        session: aiohttp.ClientSession,
-        clock: PollClock,
-        rng: random.Random,
-    ) -> None:
-        self.caller = caller
-        self.call = caller.call
-        self.gateways = gateways
-        self.session = session
-        self.clock = clock
-        self.rng = rng
+    caller: Caller
+    gateways: dict[str, str]
+    session: aiohttp.ClientSession
+    clock: PollClock
+    rng: random.Random
+
+    def __post_init__(self) -> None:
+        self.call = self.caller.call
         self.twiml = ElementTree.Element("Response")
         self.socket: aiohttp.ClientWebSocketResponse | None = None
         # Frames for the current stream. None ends the call.
