@@ -342,6 +342,9 @@ impl Call {
         } else {
             reason
         };
+        if let (CloseReason::CallerHungUp, Media::Rtp(session)) = (reason, &mut self.media) {
+            session.handle_hang_up(now, &mut self.timeline);
+        }
         self.flush_frames(now, context);
         self.phase = Phase::Closing(reason);
         context.driver.client.close_call(now, self.handle, reason);

@@ -174,6 +174,20 @@ fn hang_up_in_the_hold_pays_unless_speech_precedes_it() {
 }
 
 #[test]
+fn hang_up_directly_after_a_gap_pays_nothing() {
+    for (delay_ms, suppressed_ms) in [(0, 0), (300, 0), (1_000, 0), (0, 6_000), (1_000, 6_000)] {
+        let mut session = Session::start_at_approval();
+        session.send_silence(delay_ms);
+        if suppressed_ms > 0 {
+            session.send_frames(Silence, CallerFrame::SUPPRESSED, suppressed_ms);
+            session.send_frames(Silence, CallerFrame::LOST | CallerFrame::REVEALS_LOSS, 20);
+        }
+        session.send_frames(Silence, CallerFrame::LOST, 480);
+        assert_eq!(session.finish_call(), 0, "{suppressed_ms} ms at {delay_ms}");
+    }
+}
+
+#[test]
 fn hang_up_before_the_commit_pays_only_a_complete_approval() {
     for delay_ms in (0..800).step_by(20) {
         let mut session = Session::start_at_approval();

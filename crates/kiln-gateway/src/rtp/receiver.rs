@@ -21,6 +21,8 @@ const INTERRUPTED_SPEECH_DELAY: Duration = Duration::from_secs(2);
 /// The same for a source that sends its silence. Delayed packets are logged after the silence that
 /// replaced them, so filling a stall would count a pause twice.
 const CONTINUOUS_SOURCE_DELAY: Duration = Duration::from_secs(5);
+/// How much later than the last packet a hang-up may arrive, because signalling takes another path.
+const MAX_HANG_UP_DELAY: Duration = Duration::from_millis(500);
 /// A source that sends this many quiet samples (1 s) in a row does not suppress silence.
 const MAX_HANGOVER_SAMPLE_COUNT: u32 = 8000;
 /// If the logged silence exceeds the sender's own by this many samples (200 ms), its packets were
@@ -94,6 +96,21 @@ impl RtpReceiver {
             self.depacketizer
                 .handle_packet(now, packet, continuity, timeline)
         });
+    }
+
+    /// Logs a gap if the audio broke off before a hang-up at `now`. No later packet will reveal
+    /// that loss, and the hang-up would release a payout to which she may have objected.
+    pub fn handle_hang_up(&mut self, now: Timestamp, timeline: &mut Timeline) {
+        self.flush_packets(now, timeline);
+        let source = &self.depacketizer;
+        let delay = now - source.next_audio_at.unwrap_or(now);
+        if delay > MAX_HANG_UP_DELAY
+            && !source.is_silence_announced
+            && (source.is_source_continuous || source.is_in_speech)
+        {
+            timeline.resolve_silence(true);
+            timeline.push_loss(MAX_HANG_UP_DELAY.div_duration_f64(SAMPLE_DURATION) as usize);
+        }
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp, timeline: &mut Timeline) {

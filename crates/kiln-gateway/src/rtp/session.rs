@@ -154,6 +154,10 @@ impl RtpSession {
         self.receiver.flush_packets(now, timeline);
     }
 
+    pub fn handle_hang_up(&mut self, now: Timestamp, timeline: &mut Timeline) {
+        self.receiver.handle_hang_up(now, timeline);
+    }
+
     pub fn play_frame(&mut self, now: Timestamp, audio: &Audio) {
         let Some(remote) = self
             .parameters

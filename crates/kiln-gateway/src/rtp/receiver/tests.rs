@@ -374,3 +374,25 @@ fn mutated_packets_add_a_bounded_number_of_frames() {
         assert!(line.take_frames().len() <= 3 * 255, "{packet:?}");
     }
 }
+
+#[test]
+fn hang_up_long_after_a_continuous_source_stopped_is_a_gap() {
+    for (frame_count, delay_ms, expected_lost_count) in
+        [(60, 400, 0), (60, 600, 25), (60, 8000, 25), (10, 600, 0)]
+    {
+        let mut line = Line::new();
+        for index in 0..frame_count {
+            line.send_packet(PCMU, index, u32::from(index) * 160, &[0xFF; 160]);
+            line.advance_ms(20);
+        }
+        line.advance_ms(delay_ms);
+        line.receiver.handle_hang_up(line.now, &mut line.timeline);
+        let summary = line.take_summary();
+        assert_eq!(
+            summary.matches('_').count(),
+            expected_lost_count,
+            "{summary}"
+        );
+        assert_eq!(summary.contains(".!_"), delay_ms == 8000, "{summary}");
+    }
+}
