@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng};
 use crate::fault::ActiveFaults;
 use crate::network::EndpointId;
 use crate::process::Carrier;
-use crate::{NodeKind, Outcome, Scenario, TraceEntry, TraceEvent, Trigger};
+use crate::{Action, NodeKind, Outcome, Scenario, TraceEntry, TraceEvent, Trigger};
 
 pub(crate) type SimulationRng = rand::rngs::SmallRng;
 
@@ -117,19 +117,42 @@ impl<'a> Environment<'a> {
         self.true_time - Timestamp::ZERO
     }
 
-    /// Returns whether a fault of `node` was in effect at any time from `start` until now.
-    pub(crate) fn has_had_fault_since(&self, node: NodeKind, start: Timestamp) -> bool {
-        let mut active_count = 0;
-        for entry in self.outcome.trace.iter().filter(|entry| entry.node == node) {
+    /// Returns whether a fault of `gateway` that can make it count as failed was in effect at any
+    /// time from `start` until now. A delay cannot, and neither can a short pause or partition.
+    pub(crate) fn may_have_failed_since(&self, gateway: NodeKind, start: Timestamp) -> bool {
+        /// With a heartbeat interval and a retransmission, this can silence a gateway for 500 ms.
+        const MIN_FAULT_DURATION: Duration = Duration::from_millis(200);
+        let start = start - Timestamp::ZERO;
+        // Overlapping faults count as one.
+        let (mut active_count, mut started_at) = (0, Duration::ZERO);
+        for entry in self
+            .outcome
+            .trace
+            .iter()
+            .filter(|entry| entry.node == gateway)
+        {
             match entry.event {
-                TraceEvent::FaultStarted(_) => active_count += 1,
-                TraceEvent::FaultEnded(_) if Timestamp::ZERO + entry.time < start => {
-                    active_count -= 1
+                TraceEvent::FaultStarted(Action::ResetConnections) if entry.time >= start => {
+                    return true;
                 }
+                TraceEvent::FaultStarted(Action::Delay | Action::ResetConnections)
+                | TraceEvent::FaultEnded(Action::Delay | Action::ResetConnections) => {}
+                TraceEvent::FaultStarted(_) => {
+                    if active_count == 0 {
+                        started_at = entry.time;
+                    }
+                    active_count += 1;
+                }
+                TraceEvent::FaultEnded(_)
+                    if entry.time >= start.max(started_at + MIN_FAULT_DURATION) =>
+                {
+                    return true;
+                }
+                TraceEvent::FaultEnded(_) => active_count -= 1,
                 _ => {}
             }
         }
-        active_count > 0
+        active_count > 0 && self.get_elapsed_time() >= started_at + MIN_FAULT_DURATION
     }
 
     pub(crate) fn record_event(&mut self, node: NodeKind, event: TraceEvent) {

@@ -287,7 +287,7 @@ impl<Id: Copy + Eq> Client<Id> {
     }
 
     /// Waits for a random share of the time already spent, which is an exponential backoff.
-    fn start_backoff(&mut self, now: Timestamp, handle: CallHandle) {
+    pub(super) fn start_backoff(&mut self, now: Timestamp, handle: CallHandle) {
         let call = &mut self.calls[handle.index()];
         let elapsed = now - call.stalled_since;
         let limit = if elapsed < RESUME_TIMEOUT {
@@ -301,7 +301,7 @@ impl<Id: Copy + Eq> Client<Id> {
         };
     }
 
-    fn detach_stream(&mut self, route: Route) {
+    pub(super) fn detach_stream(&mut self, route: Route) {
         let connection = &mut self.connections[route.connection_index];
         connection.streams[route.stream as usize] = None;
         connection.push_control(route.stream, client_control::Kind::Detach(Detach {}));

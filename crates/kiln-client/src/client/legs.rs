@@ -109,6 +109,14 @@ impl<Id: Copy + Eq> Client<Id> {
                 self.push_event(ClientEvent::LegRequested { call: handle });
                 Some(RefusalReason::Unavailable)
             }
+            // This request cannot be granted before the claimant's, and its controller may be stalled.
+            (&mut State::Requested(route), None)
+                if has_earlier_frames && carrier_sequence != call.carrier_sequence =>
+            {
+                self.detach_stream(route);
+                self.start_backoff(now, handle);
+                None
+            }
             // The log may have granted this request. Random backoffs order the two claimants.
             (State::Requested(_), None) => Some(RefusalReason::Unavailable),
             // A handover before `claim_leg`: the carrier may have accepted it before the claimant's.
@@ -125,10 +133,19 @@ impl<Id: Copy + Eq> Client<Id> {
                 (now - call.competing_claim.1 < AUDIO_IN_FLIGHT_TIMEOUT)
                     .then_some(RefusalReason::Unavailable)
             }
-            (_, None) => {
+            (state, None) => {
                 let has_media =
                     call.carrier_sequence > Some(0) || !call.unacknowledged_frames.is_empty();
-                (has_media && !has_earlier_frames).then_some(RefusalReason::Unavailable)
+                if !has_media || has_earlier_frames {
+                    return None;
+                }
+                if let State::Backoff { retry_at } = state
+                    && *retry_at != Timestamp::MAX
+                {
+                    // The claimant waits for this call's claim, whose backoff may be seconds long.
+                    *retry_at = now;
+                }
+                Some(RefusalReason::Unavailable)
             }
         }
     }

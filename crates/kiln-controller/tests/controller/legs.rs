@@ -306,6 +306,38 @@ fn handovers_during_an_outage_get_their_legs_in_the_order_of_the_audio() {
 }
 
 #[test]
+fn later_claim_ends_the_backoff_of_the_handover_that_blocks_it() {
+    let mut harness = Harness::start();
+    // Gateway 0 keeps its leg until gateway 1 retries only every few seconds.
+    harness.gateways[1].has_media = true;
+    harness.claim_leg(1, Some(100));
+    harness.run_for(10_500);
+    harness.disconnect_gateway(0);
+    harness.prepare_handover(2);
+    harness.move_media(2, 200);
+    let elapsed = harness.wait_for_leg(2);
+    assert!(elapsed < Duration::from_millis(500), "{elapsed:?}");
+    harness.assert_all_frames_logged(1, Some(CallOutcome::Abandoned));
+}
+
+#[test]
+fn unanswered_later_claim_does_not_block_an_earlier_handover() {
+    let mut harness = Harness::start();
+    harness.prepare_handover(2);
+    harness.move_media(2, 200);
+    // No controller answers this claim.
+    while harness.gateways[2]
+        .client
+        .poll_uplink(harness.cluster.now)
+        .is_some()
+    {}
+    harness.gateways[1].has_media = true;
+    harness.claim_leg(1, Some(100));
+    let elapsed = harness.wait_for_leg(1);
+    assert!(elapsed < Duration::from_millis(500), "{elapsed:?}");
+}
+
+#[test]
 fn handover_that_an_adoption_overtakes_logs_its_frames_first() {
     for has_claimed in [true, false] {
         let mut harness = Harness::start_with_adoption();

@@ -1,16 +1,17 @@
 //! A gateway's ingest client. The gateways compete for the legs of one silent carrier call.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kiln_client::{CallCredentials, CallHandle, CallOutcome, Client, ClientEvent, ClientSettings};
 use kiln_protocol::frame::SILENCE;
 use kiln_protocol::record::CloseReason;
-use kiln_protocol::{ConnectionId, FRAME_DURATION, Timestamp};
+use kiln_protocol::{CallId, ConnectionId, FRAME_DURATION, Timestamp};
 use rand::Rng;
 
 use super::ingest::IngestConnections;
 use super::{Context, Process};
+use crate::environment::Environment;
 use crate::network::Input;
 
 /// The carrier's call continues for this long after the last fault.
@@ -23,20 +24,53 @@ pub(crate) struct Carrier {
     credentials: Option<CallCredentials>,
     /// The audio goes to the leg with this `carrier_sequence`.
     sequence: u32,
+    /// The `carrier_sequence` of the latest request, which may still be in flight.
+    last_request_sequence: u32,
+    /// The calls that the agent has ended.
+    ended_calls: BTreeSet<CallId>,
 }
 
 impl Carrier {
-    fn move_audio(&mut self) -> u32 {
-        self.sequence += 1;
-        self.sequence
+    fn allocate_sequence(&mut self) -> u32 {
+        self.last_request_sequence += 1;
+        self.last_request_sequence
     }
+
+    /// Returns false if the carrier has already accepted a later request.
+    fn move_audio(&mut self, carrier_sequence: u32) -> bool {
+        self.sequence = self.sequence.max(carrier_sequence);
+        self.sequence == carrier_sequence
+    }
+}
+
+/// Starts a re-INVITE, of which one in four is retransmitted or slow.
+fn start_reinvite(now: Timestamp, environment: &mut Environment) -> (u32, LegKind) {
+    let max_delay_us = if environment.rng.random_bool(0.25) {
+        1_500_000
+    } else {
+        30_000
+    };
+    let carrier_sequence = environment.carrier.allocate_sequence();
+    let arrives_at = now + environment.draw_delay(0..max_delay_us);
+    (
+        carrier_sequence,
+        LegKind::Reinvite {
+            carrier_sequence,
+            arrives_at,
+        },
+    )
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum LegKind {
     /// The carrier's audio has moved to this leg.
     Media { carrier_sequence: u32 },
-    /// An adoption, which moves the audio if it is granted.
+    /// A handover or a granted adoption has asked the carrier to move.
+    Reinvite {
+        carrier_sequence: u32,
+        arrives_at: Timestamp,
+    },
+    /// An adoption, which sends a re-INVITE if it is granted.
     Adoption,
     /// A redirect that the carrier has given up, so it never gets audio.
     AbandonedRedirect { cancel_at: Timestamp },
@@ -44,6 +78,8 @@ enum LegKind {
 
 struct Leg {
     kind: LegKind,
+    /// Absent until a new call is admitted.
+    call_id: Option<CallId>,
     sent_count: u32,
     acknowledged_count: u32,
     /// The true time of the last acknowledgement, or of the leg's creation.
@@ -77,35 +113,40 @@ impl GatewayProcess {
         let (now, environment) = (context.now, &mut *context.environment);
         let cancel_at = now + environment.draw_delay(1000..3_000_000);
         let carrier = &mut environment.carrier;
+        let call_id = carrier
+            .credentials
+            .as_ref()
+            .map(|credentials| credentials.call_id);
         let (handle, kind) = match (
             carrier.credentials.clone(),
             environment.rng.random_range(0..3),
         ) {
             (None, _) if std::mem::replace(&mut carrier.has_call, true) => return,
-            (None, _) => (
-                self.client.open_call(now, "+15550100", 0),
-                LegKind::Media {
-                    carrier_sequence: carrier.move_audio(),
-                },
-            ),
+            (None, _) => {
+                let carrier_sequence = carrier.allocate_sequence();
+                carrier.move_audio(carrier_sequence);
+                (
+                    self.client.open_call(now, "+15550100", 0),
+                    LegKind::Media { carrier_sequence },
+                )
+            }
             (Some(credentials), 0) => (
                 self.client.adopt_call(now, credentials),
                 LegKind::AbandonedRedirect { cancel_at },
             ),
             (Some(credentials), choice) => {
                 let handle = self.client.prepare_adoption(now, credentials);
-                let (carrier_sequence, kind) = if choice == 1 {
-                    (0, LegKind::Adoption)
+                if choice == 1 {
+                    self.client.claim_leg(now, handle, 0);
+                    (handle, LegKind::Adoption)
                 } else {
-                    let carrier_sequence = carrier.move_audio();
-                    (carrier_sequence, LegKind::Media { carrier_sequence })
-                };
-                self.client.claim_leg(now, handle, carrier_sequence);
-                (handle, kind)
+                    (handle, start_reinvite(now, environment).1)
+                }
             }
         };
         let leg = Leg {
             kind,
+            call_id,
             sent_count: 0,
             acknowledged_count: 0,
             progressed_at: environment.true_time,
@@ -113,17 +154,35 @@ impl GatewayProcess {
         self.legs.insert(handle, leg);
     }
 
-    fn advance_legs(&mut self, context: &Context, is_ending: bool) {
-        let (now, carrier_sequence) = (context.now, context.environment.carrier.sequence);
+    fn advance_legs(&mut self, context: &mut Context, is_ending: bool) {
+        let (now, carrier) = (context.now, &mut context.environment.carrier);
         for (&handle, leg) in &mut self.legs {
             match leg.kind {
-                _ if is_ending => self
-                    .client
-                    .close_call(now, handle, CloseReason::CallerHungUp),
+                LegKind::Reinvite { arrives_at, .. } if now < arrives_at => {}
+                LegKind::Reinvite {
+                    carrier_sequence, ..
+                } => {
+                    if carrier.move_audio(carrier_sequence) {
+                        leg.kind = LegKind::Media { carrier_sequence };
+                        self.client.claim_leg(now, handle, carrier_sequence);
+                    } else {
+                        self.client.abandon_call(handle);
+                    }
+                }
+                // The caller's hang-up reaches only the leg that has her audio.
+                LegKind::Media { carrier_sequence }
+                    if is_ending && carrier_sequence == carrier.sequence =>
+                {
+                    self.client
+                        .close_call(now, handle, CloseReason::CallerHungUp)
+                }
+                _ if is_ending && leg.acknowledged_count == leg.sent_count => {
+                    self.client.abandon_call(handle)
+                }
                 LegKind::AbandonedRedirect { cancel_at } if now >= cancel_at => {
                     self.client.abandon_call(handle)
                 }
-                kind if kind == (LegKind::Media { carrier_sequence }) => {
+                LegKind::Media { carrier_sequence } if carrier_sequence == carrier.sequence => {
                     self.client.send_frame(now, handle, &SILENCE);
                     leg.sent_count += 1;
                 }
@@ -144,12 +203,15 @@ impl GatewayProcess {
             };
         let unacknowledged_count = leg.sent_count - leg.acknowledged_count;
         match event {
-            ClientEvent::Opened { credentials, .. } => carrier.credentials = Some(credentials),
+            ClientEvent::Opened { credentials, .. } => {
+                leg.call_id = Some(credentials.call_id);
+                carrier.credentials = Some(credentials);
+            }
             ClientEvent::Adopted { call, .. } => {
                 environment.outcome.coverage.add_count("legs.granted", 1);
                 if leg.kind == LegKind::Adoption {
-                    let carrier_sequence = carrier.move_audio();
-                    leg.kind = LegKind::Media { carrier_sequence };
+                    let (carrier_sequence, kind) = start_reinvite(now, environment);
+                    leg.kind = kind;
                     self.client.claim_leg(now, call, carrier_sequence);
                 }
             }
@@ -163,13 +225,20 @@ impl GatewayProcess {
                     .add_count("legs.claims_during_flush", 1);
             }
             ClientEvent::LegRequested { call } if !has_media => self.client.abandon_call(call),
-            ClientEvent::EndRequested { call, reason } => self.client.close_call(now, call, reason),
+            ClientEvent::EndRequested { call, reason } => {
+                carrier.ended_calls.extend(leg.call_id);
+                self.client.close_call(now, call, reason);
+            }
             ClientEvent::Ended { call, outcome } => {
                 if has_media {
                     (carrier.has_call, carrier.credentials) = (false, None);
                 }
-                if outcome == CallOutcome::Superseded && unacknowledged_count > 0 {
-                    check_superseded_leg(context, leg);
+                // A refused call has no promise, and frames may cross the agent's hang-up.
+                let is_exempt = leg.call_id.is_none_or(|call_id| {
+                    outcome == CallOutcome::Closed && carrier.ended_calls.contains(&call_id)
+                });
+                if unacknowledged_count > 0 && !is_exempt {
+                    check_lost_frames(context, leg, outcome);
                 }
                 self.legs.remove(&call);
             }
@@ -179,18 +248,18 @@ impl GatewayProcess {
 }
 
 /// Fails the simulation unless a fault of this gateway explains the loss of `leg`'s last frames.
-fn check_superseded_leg(context: &mut Context, leg: &Leg) {
+fn check_lost_frames(context: &mut Context, leg: &Leg, outcome: CallOutcome) {
     /// The longest time that connections need to recover from a fault.
     const RECOVERY_DURATION: Duration = Duration::from_secs(2);
     let environment = &mut *context.environment;
-    if environment.has_had_fault_since(context.node, leg.progressed_at - RECOVERY_DURATION) {
+    if environment.may_have_failed_since(context.node, leg.progressed_at - RECOVERY_DURATION) {
         environment
             .outcome
             .coverage
             .add_count("legs.superseded_in_fault", 1);
     } else {
         let evidence = format!(
-            "{} at {:?}: frames {}..{} were not acknowledged",
+            "{} at {:?}: frames {}..{} were not acknowledged when the leg ended as {outcome:?}",
             context.node,
             environment.get_elapsed_time(),
             leg.acknowledged_count,
