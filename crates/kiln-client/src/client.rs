@@ -150,19 +150,23 @@ impl<Id: Copy + Eq> Client<Id> {
     /// Sends the call's next 20 ms. Frames may be sent before the call is admitted.
     #[inline]
     pub fn send_frame(&mut self, now: Timestamp, handle: CallHandle, audio: &Audio) {
-        self.send_flagged_frame(now, handle, audio, 0, 0);
+        self.send_flagged_frame(now, now, handle, audio, 0, 0);
     }
 
     /// Logs the call's next 20 ms as lost on the line.
     pub fn send_gap(&mut self, now: Timestamp, handle: CallHandle) {
-        self.send_flagged_frame(now, handle, &SILENCE, CallerFrame::LOST, 0);
+        self.send_flagged_frame(now, now, handle, &SILENCE, CallerFrame::LOST, 0);
     }
 
     /// Sends the call's next 20 ms with the `flags` and `keypad` of [`CallerFrame`].
+    ///
+    /// The wait for the acknowledgement counts from `now`. `received_at` is logged with the playout
+    /// position, so it must not precede the frame's arrival or the last [`Self::poll_event`].
     #[inline]
     pub fn send_flagged_frame(
         &mut self,
         now: Timestamp,
+        received_at: Timestamp,
         handle: CallHandle,
         audio: &Audio,
         flags: u8,
@@ -179,7 +183,7 @@ impl<Id: Copy + Eq> Client<Id> {
             leg: call.leg.unwrap_or_default(),
             flags,
             keypad,
-            client_clock_us: now.as_micros(),
+            client_clock_us: received_at.as_micros(),
             played_epoch: call.fence.played_epoch,
             played_frame_count: call.fence.played_frame_count,
             audio: *audio,
@@ -189,7 +193,7 @@ impl<Id: Copy + Eq> Client<Id> {
             call.audio_received_at = now;
         }
         self.retention
-            .push_frame(&mut call.unacknowledged_frames, &frame);
+            .push_frame(&mut call.unacknowledged_frames, &frame, now);
         if let State::Attached(route) = call.state {
             let connection = &mut self.connections[route.connection_index];
             if !call.is_provisional {

@@ -25,6 +25,8 @@ pub(crate) struct FrameQueue {
     first_index: u32,
     last_index: u32,
     backlog: VecDeque<CallerFrame>,
+    /// When the wait for each frame of `backlog` started.
+    backlog_wait_starts: VecDeque<Timestamp>,
 }
 
 impl FrameQueue {
@@ -45,7 +47,7 @@ impl FrameQueue {
 /// What an acknowledgement needs of a frame, apart from it so that the frame is not read again.
 #[derive(Clone, Copy, Default)]
 struct Link {
-    client_clock_us: u64,
+    waiting_since: Timestamp,
     next_index: u32,
 }
 
@@ -70,7 +72,12 @@ impl Retention {
     }
 
     #[inline]
-    pub fn push_frame(&mut self, queue: &mut FrameQueue, frame: &CallerFrame) {
+    pub fn push_frame(
+        &mut self,
+        queue: &mut FrameQueue,
+        frame: &CallerFrame,
+        waiting_since: Timestamp,
+    ) {
         if queue.shared_count == MAX_SHARED_FRAME_COUNT {
             self.gather_frames(queue);
         }
@@ -84,7 +91,7 @@ impl Retention {
             size_of::<CallerFrame>(),
         );
         self.frames[index] = *frame;
-        self.links[index].client_clock_us = frame.client_clock_us;
+        self.links[index].waiting_since = waiting_since;
         if queue.shared_count == 0 {
             queue.first_index = index as u32;
         } else {
@@ -95,19 +102,21 @@ impl Retention {
         queue.frame_count += 1;
     }
 
-    /// Removes the oldest frame of `queue`, and returns when the client received it.
+    /// Removes the oldest frame of `queue`, and returns its `waiting_since`.
     #[inline]
     pub fn pop_frame(&mut self, queue: &mut FrameQueue) -> Option<Timestamp> {
         queue.frame_count = queue.frame_count.checked_sub(1)?;
         if queue.frame_count < queue.shared_count {
             let index = self.unlink_frame(queue);
-            return Some(Timestamp::from_micros(self.links[index].client_clock_us));
+            return Some(self.links[index].waiting_since);
         }
-        let frame = queue.backlog.pop_front()?;
+        queue.backlog.pop_front();
+        let waiting_since = queue.backlog_wait_starts.pop_front();
         if queue.backlog.is_empty() {
             queue.backlog.shrink_to_fit();
+            queue.backlog_wait_starts.shrink_to_fit();
         }
-        Some(Timestamp::from_micros(frame.client_clock_us))
+        waiting_since
     }
 
     /// Moves the frames of `queue` out of the shared blocks, and returns all its frames.
@@ -119,6 +128,9 @@ impl Retention {
         while queue.shared_count > 0 {
             let index = self.unlink_frame(queue);
             queue.backlog.push_back(self.frames[index]);
+            queue
+                .backlog_wait_starts
+                .push_back(self.links[index].waiting_since);
         }
         &mut queue.backlog
     }
@@ -169,12 +181,13 @@ mod tests {
                 client_clock_us: clock_us,
                 ..CallerFrame::new_zeroed()
             };
-            retention.push_frame(queue, &frame);
+            retention.push_frame(queue, &frame, Timestamp::from_micros(clock_us / 2));
             expected.push_back(frame);
             // Call 0 is never acknowledged.
             if call_index > 0 && rng.random_bool(0.2) {
                 for _ in 0..rng.random_range(0..20) {
-                    let expected_clock_us = expected.pop_front().map(|frame| frame.client_clock_us);
+                    let expected_clock_us =
+                        expected.pop_front().map(|frame| frame.client_clock_us / 2);
                     assert_eq!(
                         retention.pop_frame(queue).map(Timestamp::as_micros),
                         expected_clock_us

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kiln_client::{CallCredentials, CallHandle, CallOutcome, ClientDriver, ClientEvent};
+use kiln_net::read_clock;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::ingest::Adopt;
 use kiln_protocol::record::CloseReason;
@@ -445,6 +446,8 @@ impl Call {
     #[inline]
     fn send_frames(&mut self, now: Timestamp, context: &mut Context) {
         let is_logging = self.is_logging();
+        // `now` is from the start of the iteration, and the frames may have arrived since.
+        let received_at = read_clock();
         for frame in self.timeline.drain_frames() {
             if frame.is_speech || frame.keypad != 0 {
                 self.caller_silence = Duration::ZERO;
@@ -467,6 +470,7 @@ impl Call {
             context.metrics.lost_frame_count += u64::from(frame.flags & CallerFrame::LOST != 0);
             context.driver.client.send_flagged_frame(
                 now,
+                received_at,
                 self.handle,
                 &frame.audio,
                 frame.flags,

@@ -48,7 +48,7 @@ fn playout_stops_without_acknowledgements_and_caller_audio() {
             harness.advance_ms(20);
             harness
                 .client
-                .send_flagged_frame(harness.now, call, &SILENCE, flags, 0);
+                .send_flagged_frame(harness.now, harness.now, call, &SILENCE, flags, 0);
         }
         assert_eq!(
             deliver_frame(harness, EPOCH, 0, 1),
