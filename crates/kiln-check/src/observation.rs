@@ -72,6 +72,10 @@ pub struct CallObservation {
     pub(crate) heard_runs: Vec<HeardRun>,
     pub(crate) lost_packet_count: u64,
     has_pending_packet_loss: bool,
+    /// The arrival time and `uncertainty_us` announced for the next agent frame.
+    pending_uncertainty: Option<(Timestamp, u32)>,
+    /// The caller frames that can have been delivered late, and by how much, in order.
+    delivery_uncertainties: Vec<(u32, Duration)>,
 }
 
 #[derive(Debug, Clone)]
@@ -99,6 +103,9 @@ pub(crate) struct HeardRun {
     pub(crate) frame_count: u32,
     pub(crate) first_arrival: Timestamp,
     pub(crate) last_arrival: Timestamp,
+    /// How long before `first_arrival` and `last_arrival` those frames can have arrived.
+    first_uncertainty_us: u32,
+    last_uncertainty_us: u32,
     pub(crate) follows_packet_loss: bool,
 }
 
@@ -128,6 +135,8 @@ impl CallObservation {
             heard_runs: Vec::new(),
             lost_packet_count: 0,
             has_pending_packet_loss: false,
+            pending_uncertainty: None,
+            delivery_uncertainties: Vec::new(),
         }
     }
 
@@ -156,6 +165,18 @@ impl CallObservation {
         let previous_ticks = self.delivery_ticks.last().copied().unwrap_or(0);
         self.delivery_ticks
             .push(self.convert_to_ticks(delivered_at).max(previous_ticks));
+    }
+
+    /// Records that `frame` reached the edge up to `uncertainty` after its recorded time.
+    pub fn record_delivery_uncertainty(&mut self, frame: u32, uncertainty: Duration) {
+        self.delivery_uncertainties.push((frame, uncertainty));
+    }
+
+    /// Records that the next agent frame, if its time is `arrived_at`, left the edge up to
+    /// `uncertainty` earlier.
+    pub fn record_arrival_uncertainty(&mut self, arrived_at: Timestamp, uncertainty: Duration) {
+        let uncertainty_us = uncertainty.as_micros().try_into().unwrap_or(u32::MAX);
+        self.pending_uncertainty = Some((arrived_at, uncertainty_us));
     }
 
     /// Records that the first `frame_count` frames are acknowledged.
@@ -227,6 +248,10 @@ impl CallObservation {
         envelope: Option<(Epoch, u32)>,
     ) {
         let follows_packet_loss = std::mem::take(&mut self.has_pending_packet_loss);
+        let uncertainty_us = match self.pending_uncertainty.take() {
+            Some((time, uncertainty_us)) if time == arrived_at => uncertainty_us,
+            _ => 0,
+        };
         if let Some(run) = self.heard_runs.last_mut()
             && run.is_continued_by(frame)
             && envelope == run.get_next_envelope()
@@ -234,6 +259,7 @@ impl CallObservation {
         {
             run.frame_count += 1;
             run.last_arrival = arrived_at;
+            run.last_uncertainty_us = uncertainty_us;
             return;
         }
         self.heard_runs.push(HeardRun {
@@ -242,6 +268,8 @@ impl CallObservation {
             frame_count: 1,
             first_arrival: arrived_at,
             last_arrival: arrived_at,
+            first_uncertainty_us: uncertainty_us,
+            last_uncertainty_us: uncertainty_us,
             follows_packet_loss,
         });
     }
@@ -259,6 +287,15 @@ impl CallObservation {
     pub(crate) fn get_delivery_time(&self, frame: u32) -> Timestamp {
         self.started_at
             + Duration::from_micros(u64::from(self.delivery_ticks[frame as usize]) * TICK_US)
+    }
+
+    /// Returns the longest time by which the delivery of any of `frames` can have been later.
+    pub(crate) fn get_delivery_uncertainty(&self, frames: Range<u32>) -> Duration {
+        self.delivery_uncertainties
+            .iter()
+            .filter_map(|(frame, uncertainty)| frames.contains(frame).then_some(*uncertainty))
+            .max()
+            .unwrap_or_default()
     }
 
     /// Counts the frames, lost ones included, that were due at the edge by `time`.
@@ -293,6 +330,14 @@ impl CallObservation {
 }
 
 impl HeardRun {
+    pub(crate) fn get_min_first_arrival(&self) -> Timestamp {
+        self.first_arrival - Duration::from_micros(self.first_uncertainty_us.into())
+    }
+
+    pub(crate) fn get_min_last_arrival(&self) -> Timestamp {
+        self.last_arrival - Duration::from_micros(self.last_uncertainty_us.into())
+    }
+
     /// The epoch under which a reply was synthesized, or a fixed prompt was delivered.
     pub(crate) fn get_epoch(&self) -> Option<Epoch> {
         if self.first.is_fixed_prompt {

@@ -63,9 +63,11 @@ impl<S: Read + Write> WebSocket<S> {
 
     /// Passes each text message to `handle_message`, answers pings and ignores binary messages.
     /// The peer's close is an error, and any error ends the connection.
+    ///
+    /// The handler's last argument is whether the message ends at the last byte read so far.
     pub fn read_messages<T>(
         &mut self,
-        mut handle_message: impl FnMut(&S, &str) -> ControlFlow<T>,
+        mut handle_message: impl FnMut(&S, &str, bool) -> ControlFlow<T>,
     ) -> io::Result<ReadOutcome<T>> {
         READ_BUFFER.with_borrow_mut(|buffer| {
             let (mut start, mut end, mut read_count) = (0, self.unparsed_input.len(), 0);
@@ -75,7 +77,9 @@ impl<S: Read + Write> WebSocket<S> {
             let outcome = loop {
                 if let Some((header, payload, length)) = parse_frame(&mut buffer[start..end])? {
                     start += length;
-                    match self.handle_frame(&header, payload, &mut handle_message)? {
+                    let mut handle_text =
+                        |stream: &S, text: &str| handle_message(stream, text, start == end);
+                    match self.handle_frame(&header, payload, &mut handle_text)? {
                         ControlFlow::Break(value) => break ReadOutcome::Stopped(value),
                         ControlFlow::Continue(()) => continue,
                     }

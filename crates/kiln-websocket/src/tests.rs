@@ -63,7 +63,7 @@ fn encode_client_frames(frames: impl IntoIterator<Item = Frame>) -> Vec<u8> {
 fn read_to_end(socket: &mut WebSocket<RandomStream>) -> (Vec<String>, ErrorKind) {
     let mut messages = Vec::new();
     loop {
-        let result = socket.read_messages(|_, text| {
+        let result = socket.read_messages(|_, text, _| {
             messages.push(text.to_owned());
             if text.len() < 2 {
                 ControlFlow::Break(())

@@ -44,6 +44,7 @@ impl Report {
             "speculation": self.describe_speculation(),
             "checked": self.totals.checked,
             "violations": self.totals.violations,
+            "inconclusive": self.totals.inconclusive,
             "violation_examples": self.violation_examples,
             "unpaid_examples": self.unpaid_examples,
             "example_calls": self.totals.examples,

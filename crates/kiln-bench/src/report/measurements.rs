@@ -66,6 +66,9 @@ define_mergeable! {
         pub callers: Metrics,
         pub cluster: ClusterMetrics,
         pub violations: BTreeMap<String, u64>,
+        /// The violations that the timestamps of a late generator neither prove nor refute.
+        #[serde(default)]
+        pub inconclusive: BTreeMap<String, u64>,
         pub checked: BTreeMap<String, u64>,
         pub payouts: BTreeMap<String, u64>,
         pub faults_scheduled: u64,
@@ -110,8 +113,12 @@ impl Measurements {
         }
     }
 
-    /// Adds the verdict of the history check.
-    pub(crate) fn add_check(&mut self, check: kiln_check::Report) -> Result<()> {
+    /// Adds the verdict of the history check. Inconclusive violations are counted apart only if
+    /// the generator's lateness makes the run invalid, so they never let a run pass.
+    pub(crate) fn add_check(&mut self, mut check: kiln_check::Report) -> Result<()> {
+        if self.get_excessive_lateness_ms().is_some() {
+            self.totals.inconclusive = convert_counts(&check.violations.take_inconclusive())?;
+        }
         self.totals.add_violations(&check.violations)?;
         self.totals.checked = convert_counts(&check.checked)?;
         self.totals.payouts = convert_counts(&check.payouts)?;

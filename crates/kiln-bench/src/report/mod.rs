@@ -223,11 +223,16 @@ impl Measurements {
 
     /// Lists the reasons why this share is invalid.
     pub fn list_problems(&self) -> Vec<String> {
-        let lateness_ms = self.totals.callers.generator_lateness.get_quantile_ms(0.99);
-        let lateness = lateness_ms.filter(|lateness_ms| *lateness_ms > MAX_LATENESS_MS).map(|lateness_ms| {
+        let lateness = self.get_excessive_lateness_ms().map(|lateness_ms| {
             format!("generator {} was {lateness_ms} ms late at p99 (limit {MAX_LATENESS_MS} ms); it needs more CPU or --threads", self.shard.index)
         });
         self.problems.iter().cloned().chain(lateness).collect()
+    }
+
+    /// Returns the generator's p99 lateness if that makes the run invalid.
+    fn get_excessive_lateness_ms(&self) -> Option<f64> {
+        let lateness_ms = self.totals.callers.generator_lateness.get_quantile_ms(0.99);
+        lateness_ms.filter(|lateness_ms| *lateness_ms > MAX_LATENESS_MS)
     }
 }
 

@@ -23,6 +23,9 @@ use crate::timeline::{CallEvent, EndReason, Timeline};
 use crate::transport::{CallKey, Disconnection, Transport, TransportEvent, TransportEventKind};
 use crate::workload::Trunk;
 
+/// A carrier frame that is written this soon after the clock reading counts as sent at that time.
+const MAX_EXACT_SEND_DURATION: Duration = Duration::from_millis(1);
+
 /// An admitted call after its release.
 #[derive(Debug)]
 pub struct FinishedCall {
@@ -155,6 +158,7 @@ impl<B: Behavior> Session<B> {
         transport: &mut (impl Transport + ?Sized),
         metrics: &mut Metrics,
     ) -> Result<(), EndReason> {
+        let is_carrier = !transport.has_acknowledgements();
         while self.get_deadline() <= clock {
             let is_lost = self.uplink.is_lost(self.uplink.sent_count);
             let is_planned = self.uplink.sent_count < self.planned_end;
@@ -166,6 +170,14 @@ impl<B: Behavior> Session<B> {
             let audio = self.encoder.encode_frame(&self.next_content);
             let audio = (!is_lost).then_some(&audio);
             let is_sent = transport.send_frame(clock, self.key, audio);
+            if is_carrier {
+                let uncertainty = transport.read_clock() - clock;
+                if uncertainty > MAX_EXACT_SEND_DURATION {
+                    self.conversation
+                        .observation
+                        .record_delivery_uncertainty(self.uplink.sent_count, uncertainty);
+                }
+            }
             metrics
                 .generator_lateness
                 .record_rounded(clock - self.get_deadline());
@@ -278,6 +290,9 @@ impl<B: Behavior> Session<B> {
             ..
         } = &mut *self.conversation;
         match &event.kind {
+            TransportEventKind::ArrivalUncertain(uncertainty) => {
+                observation.record_arrival_uncertainty(event.time, *uncertainty)
+            }
             TransportEventKind::AgentPacketsLost(packet_count) => {
                 observation.record_agent_packet_loss(*packet_count)
             }

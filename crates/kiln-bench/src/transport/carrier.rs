@@ -22,6 +22,10 @@ pub(super) struct Poller {
     events: Events,
     next_scan_at: Timestamp,
     next_poll_at: Timestamp,
+    /// The start of the last poll that returned every ready socket.
+    complete_poll_at: Timestamp,
+    /// The value of `complete_poll_at` before the last poll.
+    drained_at: Timestamp,
 }
 
 impl Poller {
@@ -31,6 +35,8 @@ impl Poller {
             events: Events::with_capacity(MAX_EVENT_COUNT),
             next_scan_at: Timestamp::ZERO,
             next_poll_at: Timestamp::ZERO,
+            complete_poll_at: Timestamp::ZERO,
+            drained_at: Timestamp::ZERO,
         })
     }
 
@@ -42,13 +48,24 @@ impl Poller {
     /// If the thread waited in `epoll`, each of the gateway's writes would have to wake it.
     pub fn poll_sockets(&mut self) -> io::Result<Vec<(Token, bool)>> {
         std::thread::sleep(self.next_poll_at - read_clock());
-        let next_tick_us = (read_clock().as_micros() + 1).next_multiple_of(TICK_US);
+        let polled_at = read_clock();
+        let next_tick_us = (polled_at.as_micros() + 1).next_multiple_of(TICK_US);
         self.next_poll_at = Timestamp::from_micros(next_tick_us);
         self.poll.poll(&mut self.events, Some(Duration::ZERO))?;
         let events = self.events.iter();
-        Ok(events
+        let sockets: Vec<_> = events
             .map(|event| (event.token(), event.is_read_closed()))
-            .collect())
+            .collect();
+        self.drained_at = self.complete_poll_at;
+        if sockets.len() < MAX_EVENT_COUNT {
+            self.complete_poll_at = polled_at;
+        }
+        Ok(sockets)
+    }
+
+    /// Returns a time up to which all input was reported by the polls before the last one.
+    pub fn get_drain_time(&self) -> Timestamp {
+        self.drained_at
     }
 
     /// Returns true once in each [`SCAN_INTERVAL`].
@@ -69,6 +86,14 @@ impl EventQueue {
     pub fn push(&mut self, call: CallKey, kind: TransportEventKind) {
         let time = read_clock();
         self.0.push_back(TransportEvent { call, time, kind });
+    }
+
+    /// Announces that the next agent frame can have arrived up to `uncertainty` before `time`.
+    pub fn push_uncertainty(&mut self, call: CallKey, time: Timestamp, uncertainty: Duration) {
+        if !uncertainty.is_zero() {
+            let kind = TransportEventKind::ArrivalUncertain(uncertainty);
+            self.0.push_back(TransportEvent { call, time, kind });
+        }
     }
 
     pub fn push_agent_frame(&mut self, call: CallKey, time: Timestamp, audio: Audio) {

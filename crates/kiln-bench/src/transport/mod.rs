@@ -7,6 +7,8 @@ mod sip;
 mod timestamping;
 mod twilio;
 
+use std::time::Duration;
+
 use kiln_net::ClusterAccess;
 use kiln_protocol::{Audio, CallId, Epoch, Timestamp};
 
@@ -93,6 +95,8 @@ pub enum TransportEventKind {
         /// The frame's epoch and its index in the epoch, if the protocol carries them.
         position: Option<(Epoch, u32)>,
     },
+    /// The next agent frame has the timestamp of later input, and arrived up to this much earlier.
+    ArrivalUncertain(Duration),
     /// The network lost this many RTP packets before the next agent frame.
     AgentPacketsLost(u32),
     /// The last frames sent, this many, may not have reached the gateway.

@@ -104,7 +104,13 @@ impl CallCheck<'_> {
                     (last.last_arrival - cancelled_at).as_millis(),
                     self.observation.format_time(cancelled_at)
                 );
-                self.report_violation(StaleAudio, explanation);
+                let min_arrival = last.get_min_last_arrival();
+                self.report_timing_violation(
+                    StaleAudio,
+                    explanation,
+                    last.last_arrival - min_arrival,
+                    min_arrival - cancelled_at > MAX_STALE_TIME,
+                );
             }
         }
     }

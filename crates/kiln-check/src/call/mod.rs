@@ -8,6 +8,8 @@ mod replies;
 mod talk_over;
 mod words;
 
+use std::time::Duration;
+
 use kiln_protocol::record::StepCommitted;
 use kiln_protocol::record::record::Kind;
 
@@ -72,6 +74,26 @@ impl<'a> CallCheck<'a> {
 
     fn report_violation(&mut self, key: ViolationKey, explanation: String) {
         self.report_violations(key, 1, explanation);
+    }
+
+    /// Reports a violation at the recorded times. It `is_conclusive` if it also holds at the other
+    /// bound of their `uncertainty`.
+    fn report_timing_violation(
+        &mut self,
+        key: ViolationKey,
+        explanation: String,
+        uncertainty: Duration,
+        is_conclusive: bool,
+    ) {
+        if is_conclusive {
+            return self.report_violation(key, explanation);
+        }
+        let explanation = format!(
+            "{explanation}; inconclusive, because the caller's timestamps are uncertain by {uncertainty:.1?}"
+        );
+        self.findings
+            .violations
+            .add_inconclusive(key, &self.call_name, explanation);
     }
 
     fn iter_record_kinds(&self) -> impl Iterator<Item = &'a Kind> + use<'a> {

@@ -1,5 +1,6 @@
 //! `talk_overs`: the moments at which the agent must not start to speak.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use kiln_protocol::{FRAME_DURATION, Timestamp};
@@ -13,52 +14,91 @@ use crate::observation::{MAX_FRAME_INTERVAL, SpokenWord, WordKind};
 /// 120 ms of speech.
 const ONGOING_SPEECH_FRAMES: u32 = 6;
 const PROTECTED_PAUSE: Duration = Duration::from_secs(4);
+/// The interval between the start times that are tried within the uncertainty of an arrival.
+const SEARCH_STEP: Duration = Duration::from_millis(1);
 const FUNCTION_WORDS: [&str; 13] = [
     "a", "an", "the", "my", "your", "our", "their", "and", "or", "but", "because", "um", "uh",
 ];
 
+/// Why the agent must not start at a given time.
+struct Conflict {
+    /// From the start of her speech, or of the word before her pause, up to that time.
+    frames: Range<u32>,
+    is_in_speech: bool,
+    description: String,
+}
+
 impl CallCheck<'_> {
     pub(super) fn check_talk_overs(&mut self, log_indexes: &LogIndexes) {
         let observation = self.observation;
+        let mut last_arrival = None;
         for burst in observation.heard_runs.chunk_by(|previous, next| {
             next.first_arrival - previous.last_arrival <= MAX_FRAME_INTERVAL
         }) {
+            let previous_arrival = last_arrival.replace(burst[burst.len() - 1].last_arrival);
             let started_at = burst[0].first_arrival;
-            let frame_count = observation.count_frames_by(started_at);
-            let words = &observation.spoken_words[..observation
-                .spoken_words
-                .partition_point(|word| word.frames.start < frame_count)];
-            let problem = match words.last() {
-                None => None,
-                Some(word) if frame_count <= word.frames.end => {
-                    let first_word = words
-                        .chunk_by(|previous, next| previous.frames.end >= next.frames.start)
-                        .next_back()
-                        .map_or(word, |speech| &speech[0]);
-                    let problem = self.describe_ongoing_speech(first_word, frame_count, started_at);
-                    let frames = first_word.frames.start..frame_count;
-                    if problem.is_some()
-                        && self.has_started_in_time(frames, ONGOING_SPEECH_FRAMES, log_indexes)
-                    {
-                        self.findings.checked.frames_held_after_fence +=
-                            u64::from(count_frames(burst.iter()));
-                        continue;
-                    }
-                    problem
-                }
-                Some(word) => {
-                    self.describe_protected_pause(word, frame_count, started_at, log_indexes)
-                }
+            let Some(conflict) = self.find_conflict(started_at, log_indexes) else {
+                continue;
             };
-            if let Some(problem) = problem
-                && !self.exempt_audio_held_by_gateway(burst.iter())
+            let frames = conflict.frames;
+            if conflict.is_in_speech
+                && self.has_started_in_time(frames.clone(), ONGOING_SPEECH_FRAMES, log_indexes)
             {
-                self.report_violation(
-                    TalkOvers,
-                    format!("{} started {problem}", self.describe_run(&burst[0])),
-                );
+                self.findings.checked.frames_held_after_fence +=
+                    u64::from(count_frames(burst.iter()));
+                continue;
             }
+            if self.exempt_audio_held_by_gateway(burst.iter()) {
+                continue;
+            }
+            let min_arrival = burst[0].get_min_first_arrival();
+            let follows_gap =
+                previous_arrival.is_none_or(|time| min_arrival - time > MAX_FRAME_INTERVAL);
+            // A later delivery of her frames is equivalent to an earlier start of the agent.
+            let min_start = min_arrival - observation.get_delivery_uncertainty(frames);
+            let is_conclusive =
+                follows_gap && self.has_conflict_throughout(min_start..started_at, log_indexes);
+            self.report_timing_violation(
+                TalkOvers,
+                format!(
+                    "{} started {}",
+                    self.describe_run(&burst[0]),
+                    conflict.description
+                ),
+                started_at - min_start,
+                is_conclusive,
+            );
         }
+    }
+
+    fn has_conflict_throughout(&self, period: Range<Timestamp>, log_indexes: &LogIndexes) -> bool {
+        std::iter::successors(Some(period.start), |time| Some(*time + SEARCH_STEP))
+            .take_while(|time| *time < period.end)
+            .all(|time| self.find_conflict(time, log_indexes).is_some())
+    }
+
+    fn find_conflict(&self, started_at: Timestamp, log_indexes: &LogIndexes) -> Option<Conflict> {
+        let frame_count = self.observation.count_frames_by(started_at);
+        let words = &self.observation.spoken_words;
+        let words = &words[..words.partition_point(|word| word.frames.start < frame_count)];
+        let last_word = words.last()?;
+        let is_in_speech = frame_count <= last_word.frames.end;
+        let (first_word, description) = if is_in_speech {
+            let first_word = &words
+                .chunk_by(|previous, next| previous.frames.end >= next.frames.start)
+                .next_back()?[0];
+            let description = self.describe_ongoing_speech(first_word, frame_count, started_at)?;
+            (first_word, description)
+        } else {
+            let description =
+                self.describe_protected_pause(last_word, frame_count, started_at, log_indexes)?;
+            (last_word, description)
+        };
+        Some(Conflict {
+            frames: first_word.frames.start..frame_count,
+            is_in_speech,
+            description,
+        })
     }
 
     fn describe_ongoing_speech(

@@ -32,6 +32,8 @@ const GATEWAY_CLOCK_OFFSET_US: u64 = 7_000_000_000;
 
 pub struct AgentFrame {
     pub arrived_at: Timestamp,
+    /// How long before `arrived_at` the frame can have arrived.
+    pub uncertainty: Duration,
     pub content: AgentWordFrame,
     pub envelope: (Epoch, u32),
 }
@@ -52,6 +54,8 @@ pub struct History {
     pub faults: FaultHistory,
     /// The time from the client's fence to an agent frame's arrival.
     pub downlink_delay: Duration,
+    /// A caller frame, and how long after its time it can have been delivered.
+    pub delivery_uncertainty: Option<(u32, Duration)>,
 }
 
 pub fn get_frame_time(frame: u32) -> Timestamp {
@@ -74,6 +78,7 @@ impl History {
             ledger: Vec::new(),
             faults: FaultHistory::default(),
             downlink_delay: Duration::ZERO,
+            delivery_uncertainty: None,
         };
         let mut encoder = ScriptEncoder::new(1);
         for sequence in 0..FRAME_COUNT {
@@ -242,6 +247,7 @@ impl History {
                 };
                 self.agent_frames.push(AgentFrame {
                     arrived_at: get_frame_time(reply_frame + frame_index),
+                    uncertainty: Duration::ZERO,
                     content,
                     envelope: (epoch, frame_index),
                 });
@@ -326,7 +332,11 @@ impl History {
         self.withdrawal_frame
             .into_iter()
             .for_each(|frame| observation.record_withdrawal(frame));
+        if let Some((frame, uncertainty)) = self.delivery_uncertainty {
+            observation.record_delivery_uncertainty(frame, uncertainty);
+        }
         for frame in &self.agent_frames {
+            observation.record_arrival_uncertainty(frame.arrived_at, frame.uncertainty);
             observation.record_agent_frame(
                 frame.arrived_at,
                 &frame.content,

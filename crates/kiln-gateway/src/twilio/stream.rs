@@ -67,7 +67,7 @@ impl TwilioStream {
         let start = loop {
             tokio::task::consume_budget().await;
             match websocket
-                .read_messages(|_, text| convert_to_flow(parse_start(text).transpose()))?
+                .read_messages(|_, text, _| convert_to_flow(parse_start(text).transpose()))?
             {
                 ReadOutcome::Stopped(start) => break start?,
                 ReadOutcome::WouldBlock => drop(readiness.peek(&mut [0]).await?),
@@ -117,7 +117,7 @@ impl TwilioStream {
         metrics: &mut Metrics,
     ) -> Result<bool, MediaEnd> {
         self.websocket.stream.set_readable(must_exhaust);
-        let outcome = self.websocket.read_messages(|_, text| {
+        let outcome = self.websocket.read_messages(|_, text, _| {
             convert_to_flow(
                 self.state
                     .handle_message(now, text, timeline, metrics)

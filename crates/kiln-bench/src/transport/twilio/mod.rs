@@ -158,7 +158,7 @@ impl TwilioTransport {
             return Ok(());
         }
         let was_started = stream.is_started();
-        stream.handle_readiness(|event| match event {
+        stream.handle_readiness(self.poller.get_drain_time(), |event| match event {
             StreamEvent::Started if call.is_answered => {
                 self.events.push(key, TransportEventKind::LegReplaced)
             }
@@ -167,7 +167,14 @@ impl TwilioTransport {
                 self.events
                     .push(key, TransportEventKind::Answered(target.call_id))
             }
-            StreamEvent::AgentFrame(time, audio) => self.events.push_agent_frame(key, time, audio),
+            StreamEvent::AgentFrame {
+                time,
+                uncertainty,
+                audio,
+            } => {
+                self.events.push_uncertainty(key, time, uncertainty);
+                self.events.push_agent_frame(key, time, audio)
+            }
         })?;
         if stream.is_started() {
             self.liveness[call.gateway_index].unanswered_since = None;

@@ -4,6 +4,7 @@ use std::io::{self, Read, Write};
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -31,9 +32,35 @@ const MAX_WRITE_BUFFER_BYTES: usize = 64 * 1024;
 #[derive(Debug)]
 struct Socket {
     stream: TcpStream,
+    /// The kernel's timestamp for the last read, which is that of the newest segment.
     receive_time: Timestamp,
+    /// Whether the last read emptied the kernel's buffer.
+    was_short_read: bool,
+    /// No byte of the last read arrived before this time.
+    min_receive_time: Timestamp,
     /// A short read has emptied the kernel's buffer, so the next read needs no system call.
     is_drained: bool,
+}
+
+impl Socket {
+    fn new(stream: TcpStream) -> Self {
+        Self {
+            stream,
+            receive_time: Timestamp::ZERO,
+            was_short_read: false,
+            min_receive_time: Timestamp::ZERO,
+            is_drained: false,
+        }
+    }
+
+    /// Returns how long before `receive_time` a message of the last read can have arrived. TCP
+    /// coalesces unread segments, so only the last message of the buffer has its own timestamp.
+    fn get_uncertainty(&self, is_last_message: bool, drained_at: Timestamp) -> Duration {
+        if is_last_message && self.was_short_read {
+            return Duration::ZERO;
+        }
+        self.receive_time - self.min_receive_time.max(drained_at)
+    }
 }
 
 impl Read for Socket {
@@ -42,8 +69,12 @@ impl Read for Socket {
             return Err(io::ErrorKind::WouldBlock.into());
         }
         let received = receive_with_timestamp(&self.stream, buffer)?;
+        if self.was_short_read {
+            self.min_receive_time = self.receive_time;
+        }
         self.receive_time = received.time;
-        self.is_drained = received.byte_count < buffer.len();
+        self.was_short_read = received.byte_count < buffer.len();
+        self.is_drained = self.was_short_read;
         Ok(received.byte_count)
     }
 }
@@ -73,7 +104,12 @@ struct Media<'a> {
 
 pub(super) enum StreamEvent {
     Started,
-    AgentFrame(Timestamp, Audio),
+    /// A frame that arrived at `time`, or up to `uncertainty` earlier.
+    AgentFrame {
+        time: Timestamp,
+        uncertainty: Duration,
+        audio: Audio,
+    },
 }
 
 pub(super) struct MediaStream {
@@ -107,11 +143,7 @@ impl MediaStream {
                 .headers_mut()
                 .insert(SIGNATURE_HEADER, signature.parse()?);
         }
-        let socket = Socket {
-            stream,
-            receive_time: Timestamp::ZERO,
-            is_drained: false,
-        };
+        let socket = Socket::new(stream);
         let stream_sid = format!("MZ{:032x}", rand::random::<u128>());
         let start = json!({
             "accountSid": ACCOUNT_SID,
@@ -138,8 +170,13 @@ impl MediaStream {
         self.socket.is_some()
     }
 
-    /// Continues the handshake, then reads all available messages.
-    pub fn handle_readiness(&mut self, mut on_event: impl FnMut(StreamEvent)) -> Result<()> {
+    /// Continues the handshake, then reads all available messages. All input that arrived before
+    /// `drained_at` must have been read by earlier calls.
+    pub fn handle_readiness(
+        &mut self,
+        drained_at: Timestamp,
+        mut on_event: impl FnMut(StreamEvent),
+    ) -> Result<()> {
         if let Some((handshake, start)) = self.handshake.take().map(|boxed| *boxed) {
             match handshake.handshake() {
                 // The gateway sends no message before `start`, so none has been read yet.
@@ -164,8 +201,15 @@ impl MediaStream {
         let socket = self.get_socket()?;
         let mut marks = Vec::new();
         loop {
-            let outcome = socket.read_messages(|stream, text| {
-                match handle_message(text, stream.receive_time, &mut marks, &mut on_event) {
+            let outcome = socket.read_messages(|stream, text, is_last_message| {
+                let uncertainty = stream.get_uncertainty(is_last_message, drained_at);
+                match handle_message(
+                    text,
+                    stream.receive_time,
+                    uncertainty,
+                    &mut marks,
+                    &mut on_event,
+                ) {
                     Ok(()) => ControlFlow::Continue(()),
                     Err(error) => ControlFlow::Break(error),
                 }
@@ -265,6 +309,7 @@ impl MediaStream {
 fn handle_message(
     text: &str,
     receive_time: Timestamp,
+    uncertainty: Duration,
     marks: &mut Vec<Value>,
     on_event: &mut impl FnMut(StreamEvent),
 ) -> Result<()> {
@@ -281,10 +326,14 @@ fn handle_message(
         samples.len()
     );
     for (index, audio) in (0..).zip(frames) {
-        on_event(StreamEvent::AgentFrame(
-            receive_time + FRAME_DURATION * index,
-            *audio,
-        ));
+        on_event(StreamEvent::AgentFrame {
+            time: receive_time + FRAME_DURATION * index,
+            uncertainty,
+            audio: *audio,
+        });
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests;
