@@ -204,7 +204,8 @@ impl Generator {
         &self.metrics
     }
 
-    fn handle_events(&mut self, transport: &mut (impl Transport + ?Sized)) {
+    /// The first part of [`Self::advance`], which sends no frame.
+    pub(crate) fn handle_events(&mut self, transport: &mut (impl Transport + ?Sized)) {
         let mut batch = std::mem::take(&mut self.event_batch);
         loop {
             batch.clear();
