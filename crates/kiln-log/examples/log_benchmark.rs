@@ -80,6 +80,13 @@ struct Call {
     samples: VecDeque<(u32, Timestamp, &'static str)>,
 }
 
+impl Call {
+    /// Two callers in five are 3 s into a turn. The call's next writer must agree on which.
+    fn is_in_turn(&self) -> bool {
+        self.call_id.to_u128() as u32 % 5 < 2
+    }
+}
+
 struct LoadGenerator {
     shared: Arc<Shared>,
     writer: Writer,
@@ -127,7 +134,7 @@ impl LoadGenerator {
             else {
                 continue;
             };
-            if call.handle.index() % 5 < 2 {
+            if call.is_in_turn() {
                 let replay_start = length.frame_count.saturating_sub(150);
                 self.writer.set_replay_start(call.handle, replay_start);
             } else {
@@ -188,8 +195,7 @@ impl LoadGenerator {
                     if length.frame_count >= self.calls[handle.index()].durable_frame_count =>
                 {
                     self.shared.record_latency("takeover", takeover_duration);
-                    // Two callers in five are 3 s into a turn.
-                    if handle.index() % 5 < 2 {
+                    if self.calls[handle.index()].is_in_turn() {
                         self.writer.read_frames(
                             handle,
                             length.frame_count.saturating_sub(150),
@@ -200,6 +206,8 @@ impl LoadGenerator {
                 WriterEvent::FramesRead { .. } => {
                     self.shared.record_latency("turn audio", takeover_duration)
                 }
+                // The report of a stopped writer's call can precede `take_over_calls`.
+                WriterEvent::Orphan { .. } if self.shared.arguments.kill_zone_at_s.is_some() => {}
                 event => bail!("unexpected event {event:?}"),
             }
         }
