@@ -44,6 +44,11 @@ not built: gateways cost as much for a new call as for an old one, so no one rat
 Processes with a positive nice value count as idle time, so that a batch job does not close admission.
 Compilers at nice 10 on the same cores still made a run collapse.
 
+A review found two defects in the sampler. A cluster that itself ran at a positive nice value counted its own load
+as idle, so nice time now counts as busy for such a controller. And the sampler opens `/proc/stat` five times a
+second and treated an error as fatal, so a controller at its descriptor limit exited with all its calls
+(reproduced with `prlimit --nofile`). It now keeps its last sample.
+
 ## Worker pools
 Each controller limits its calls to 85% of its share of a pool, divided by the slots that a call needs.
 Extrapolating from young calls was rejected after a trace: while they dictate policy numbers they need
