@@ -71,7 +71,12 @@ def serve_image(image_path: Path, mount_path: Path, pipe: Connection, seed: floa
     with image_path.open("r+b") as image:
         cache = WriteCache(image.fileno(), pipe)
         fuse = importlib.import_module(FUSE_MODULE)
-        fuse.FUSE(cache, str(mount_path), foreground=True, nothreads=True)
+        try:
+            fuse.FUSE(cache, str(mount_path), foreground=True, nothreads=True)
+        except RuntimeError:
+            # libfuse fails with ECONNABORTED if the unmount races with its read of a request.
+            if not pipe.poll():
+                raise
         rng = random.Random(seed)
         persist_probability = rng.choice([0, 0, 0.5, 0.9])
         for offset, block in cache.dirty_blocks:
