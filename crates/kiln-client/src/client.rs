@@ -346,6 +346,13 @@ impl<Id: Copy + Eq> Client<Id> {
             .count()
     }
 
+    /// Returns whether most of the connected controllers have yet to send their first message.
+    pub fn are_most_handshakes_pending(&self) -> bool {
+        let pending_connections = (self.connections.iter())
+            .filter(|(_, connection)| connection.last_received_at == Timestamp::ZERO);
+        2 * pending_connections.count() > self.connections.len()
+    }
+
     /// Returns whether a controller with a log quorum has been heard within `duration`.
     pub fn has_working_controller(&self, now: Timestamp, duration: std::time::Duration) -> bool {
         self.quorum_reported_at

@@ -157,7 +157,6 @@ impl Gateway {
     }
 
     fn handle_node_event(&mut self, now: Timestamp, event: Event) {
-        self.isolation.record_event(now, &event);
         if let Event::MembersChanged = event {
             self.peers.update_members(&self.node);
         }

@@ -9,7 +9,7 @@ mod probes;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kiln_net::{ConnectionId, Event, Lane};
+use kiln_net::{ConnectionId, Lane};
 use kiln_protocol::ingest::GatewayMessage;
 use kiln_protocol::ingest::gateway_message::Kind;
 use kiln_protocol::{Message, Timestamp};
@@ -31,12 +31,6 @@ pub(super) struct Isolation {
     is_probing: bool,
     probes: Probes,
     last_checked_at: Option<Timestamp>,
-}
-
-impl Isolation {
-    pub fn record_event(&mut self, now: Timestamp, event: &Event) {
-        self.probes.record_event(now, event);
-    }
 }
 
 impl Gateway {
@@ -63,7 +57,13 @@ impl Gateway {
             // A slow log makes the reports alternate, so the lack must have lasted the whole probe.
             let has_controller =
                 client.has_working_controller(now, PROBE_INTERVAL + CONTROLLER_TIMEOUT);
-            (state.probes).evaluate_probe(now, has_controller, client.estimate_delay());
+            // An accepted connection shows that packets pass both ways, and that the node is slow.
+            let delay = if client.are_most_handshakes_pending() {
+                Duration::MAX
+            } else {
+                client.estimate_delay()
+            };
+            state.probes.evaluate_probe(has_controller, delay);
         } else {
             state.probes.clear_failures();
         }

@@ -41,10 +41,7 @@ impl Peers {
     pub fn open_connections(&mut self, now: Timestamp, node: &mut Node) {
         for (address, peer) in &mut self.0 {
             if peer.connection.is_none() && now >= peer.reconnect_at {
-                let connection = node.connect(address, Service::Admin);
-                // The answer marks the end of the handshake.
-                node.send(connection, Lane::Bulk, &PROBE);
-                peer.connection = Some(connection);
+                peer.connection = Some(node.connect(address, Service::Admin));
                 peer.reconnect_at = now + RECONNECT_INTERVAL;
             }
         }

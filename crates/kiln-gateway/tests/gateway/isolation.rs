@@ -24,7 +24,7 @@ fn probes_use_a_connection_from_before_the_outage() {
                 _ => {}
             }
         }
-        probe_count >= 3
+        probe_count >= 2
     });
     assert_eq!(connection_count, 1);
 }

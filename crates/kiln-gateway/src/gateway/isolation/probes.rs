@@ -2,9 +2,6 @@
 
 use std::time::Duration;
 
-use kiln_net::{ConnectionId, Event};
-use kiln_protocol::Timestamp;
-
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(750);
 /// One answer may be late, or predate the failure of every controller, so two probes must fail.
 const MIN_FAILURE_DURATION: Duration = PROBE_INTERVAL.saturating_mul(2);
@@ -29,22 +26,9 @@ pub(super) struct Probes {
     answer: Option<bool>,
     /// How long consecutive probes have failed.
     failure_duration: Duration,
-    /// Connections that a host has accepted and that have delivered no message, with their times.
-    /// They show that packets pass in both directions, and that the node there is slow.
-    handshakes: Vec<(ConnectionId, Timestamp)>,
 }
 
 impl Probes {
-    pub fn record_event(&mut self, now: Timestamp, event: &Event) {
-        match *event {
-            Event::Connected { connection, .. } => self.handshakes.push((connection, now)),
-            Event::Message { connection, .. } | Event::Disconnected { connection, .. } => self
-                .handshakes
-                .retain(|&(id, time)| id != connection && now - time < MAX_FAILURE_DURATION),
-            _ => {}
-        }
-    }
-
     pub fn record_answer(&mut self, peer_has_controller: bool) {
         self.answer = self.answer.max(Some(peer_has_controller));
     }
@@ -56,16 +40,14 @@ impl Probes {
     }
 
     /// Ends a probe. `delay` is the excess that recurred in the controllers' last messages.
-    pub fn evaluate_probe(&mut self, now: Timestamp, has_controller: bool, delay: Duration) {
+    pub fn evaluate_probe(&mut self, has_controller: bool, delay: Duration) {
         let answer = self.answer.take();
         if answer == Some(false) || (answer.is_some() && has_controller) {
             return self.clear_failures();
         }
         self.failure_duration += PROBE_INTERVAL;
-        let timeout = match self.handshakes.last() {
-            Some(&(_, time)) if now - time < MAX_FAILURE_DURATION => MAX_FAILURE_DURATION,
-            _ => MAX_FAILURE_DURATION.min(MIN_FAILURE_DURATION.max(delay * DELAY_MARGIN_FACTOR)),
-        };
+        let timeout = (delay.saturating_mul(DELAY_MARGIN_FACTOR))
+            .clamp(MIN_FAILURE_DURATION, MAX_FAILURE_DURATION);
         if self.failure_duration >= timeout {
             self.verdict = Verdict::CutOff;
         } else if self.failure_duration + PROBE_INTERVAL >= timeout
@@ -83,12 +65,8 @@ impl Probes {
 
 #[cfg(test)]
 mod tests {
-    use kiln_protocol::node::Service;
-
     use super::Verdict::*;
     use super::*;
-
-    const START: Timestamp = Timestamp::from_millis(100_000);
 
     fn evaluate_probes<const N: usize>(
         has_controller: bool,
@@ -99,19 +77,15 @@ mod tests {
             for answer in answers {
                 probes.record_answer(*answer);
             }
-            probes.evaluate_probe(START, has_controller, Duration::ZERO);
+            probes.evaluate_probe(has_controller, Duration::ZERO);
             probes.verdict
         })
     }
 
-    fn count_probes_until_cut_off(events: &[Event], delay_ms: u64) -> Option<u32> {
+    fn count_probes_until_cut_off(delay: Duration) -> Option<u32> {
         let mut probes = Probes::default();
-        for event in events {
-            probes.record_event(START, event);
-        }
-        (1..100).find(|count| {
-            let now = START + PROBE_INTERVAL * *count;
-            probes.evaluate_probe(now, false, Duration::from_millis(delay_ms));
+        (1..100).find(|_| {
+            probes.evaluate_probe(false, delay);
             probes.verdict == CutOff
         })
     }
@@ -152,30 +126,8 @@ mod tests {
 
     #[test]
     fn recurring_delays_defer_the_verdict_up_to_a_limit() {
-        let counts = [0, 50, 150, 5000].map(|delay_ms| count_probes_until_cut_off(&[], delay_ms));
-        assert_eq!(counts, [2, 2, 5, 10].map(Some));
-    }
-
-    #[test]
-    fn only_an_unfinished_handshake_defers_the_verdict() {
-        let (connection, service) = (ConnectionId::new(1, 1), Service::Ingest);
-        let message = Event::Message {
-            connection,
-            service,
-            payload: Default::default(),
-        };
-        let disconnection = Event::Disconnected {
-            connection,
-            service,
-            reason: String::new(),
-        };
-        for (last_event, expected) in [(None, 10), (Some(message), 2), (Some(disconnection), 2)] {
-            let mut events = vec![Event::Connected {
-                connection,
-                service,
-            }];
-            events.extend(last_event);
-            assert_eq!(count_probes_until_cut_off(&events, 0), Some(expected));
-        }
+        let delays = [0, 50, 150].map(Duration::from_millis);
+        assert_eq!(delays.map(count_probes_until_cut_off), [2, 2, 5].map(Some));
+        assert_eq!(count_probes_until_cut_off(Duration::MAX), Some(10));
     }
 }
