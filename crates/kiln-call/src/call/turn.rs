@@ -151,11 +151,7 @@ impl Call {
             .chain(self.line.get_open_gap());
         let gap = match gaps.clone().last() {
             Some(gap) if gap.end >= sound_end_frame.min(word_end_frame) => {
-                Some(if gap.start < word_end_frame {
-                    GapPosition::OverLastWordEnd
-                } else {
-                    GapPosition::AfterLastWord
-                })
+                Some(GapPosition::Trailing)
             }
             _ => input.has_gap.then_some(GapPosition::Earlier),
         };

@@ -98,10 +98,8 @@ pub struct Pause<'a> {
 pub enum GapPosition {
     /// Speech follows the gap.
     Earlier,
-    /// The gap hides the end of the last word, and any words that followed it.
-    OverLastWordEnd,
-    /// The last word is logged in full, and only silence follows the gap.
-    AfterLastWord,
+    /// Only silence follows the gap.
+    Trailing,
 }
 
 /// The policy's verdict on a pause.
@@ -165,8 +163,7 @@ impl TurnSettings {
         let wait_ms = (base_wait + extra_wait) as u32;
         // She must repeat a turn with a gap, so only an unfinished phrase justifies a long wait.
         let wait_ms = match pause.gap {
-            Some(GapPosition::OverLastWordEnd) => TRAILING_GAP_WAIT_MS,
-            Some(GapPosition::AfterLastWord) if odds > 0.0 => TRAILING_GAP_WAIT_MS,
+            Some(GapPosition::Trailing) if odds > 0.0 => TRAILING_GAP_WAIT_MS,
             Some(GapPosition::Earlier) if odds > 0.0 => wait_ms.min(MAX_GAP_WAIT_MS),
             Some(_) => wait_ms.min(PROTECTED_WAIT_MS),
             None => wait_ms,

@@ -148,7 +148,7 @@ fn new_leg_ends_a_doubtful_wait_that_is_nearly_over() {
 }
 
 #[test]
-fn gap_over_the_end_of_the_last_word_shortens_the_wait() {
+fn gap_over_the_end_of_the_last_word_keeps_only_a_protected_wait() {
     for word in ["two", "the", "floor"] {
         for frame_count in 1..=18 {
             for is_new_leg in [false, true] {
@@ -160,11 +160,12 @@ fn gap_over_the_end_of_the_last_word_shortens_the_wait() {
                 } else {
                     session.send_frames(Silence, CallerFrame::LOST, 400);
                 }
-                let is_protected = frame_count == 18 && word != "floor";
-                let expected_ms = if is_protected {
-                    4_000..4_300
-                } else {
-                    1_100..1_500
+                // With under half its frames, a word is unrecognized and may be a digit.
+                let is_protected = word != "floor" || frame_count < 9;
+                let expected_ms = match (is_protected, frame_count) {
+                    (true, 18) => 4_000..4_300,
+                    (true, _) => 4_100..4_500,
+                    (false, _) => 1_100..1_500,
                 };
                 let latency_ms = session.wait_for_agent();
                 assert!(
