@@ -53,7 +53,10 @@ impl CallCheck<'_> {
                         is_released: !action.needs_hold,
                         state: ActionState::Unfinished,
                         approval_problem: is_payout
-                            .then(|| self.find_approval_problem(step, action, word_steps))
+                            .then(|| {
+                                self.find_approval_problem(step, action, word_steps)
+                                    .or_else(|| self.find_early_release(id))
+                            })
                             .flatten(),
                     };
                     actions.push((id, facts));
@@ -164,8 +167,8 @@ impl CallCheck<'_> {
             ));
         };
         if let Some(frame) = later
-            .first()
-            .filter(|decision| !decision.is_approval)
+            .iter()
+            .find(|decision| !decision.is_approval)
             .and_then(|decision| self.find_first_delivered(decision))
             && frame < end_frame + HOLD_FRAMES
         {
@@ -202,6 +205,30 @@ impl CallCheck<'_> {
                 offer.amount, approval.first_frame
             )
         })
+    }
+
+    /// Reports a payout that was released before the end of its hold, while the line was open.
+    fn find_early_release(&self, id: ActionId) -> Option<String> {
+        let mut approval_end_frame = 0;
+        for record in &self.log.records {
+            match &record.kind {
+                Some(Kind::StepCommitted(step)) if step.turn == id.turn => {
+                    approval_end_frame = step
+                        .words
+                        .last()
+                        .map_or(approval_end_frame, |word| word.end_frame);
+                }
+                Some(Kind::ActionReleased(released)) if released.id == id => {
+                    let frame_count = record.frame_count.saturating_sub(approval_end_frame);
+                    return (frame_count < HOLD_FRAMES).then(|| {
+                        format!("its hold was released after {frame_count} of {HOLD_FRAMES} frames")
+                    });
+                }
+                Some(Kind::LineClosed(_)) => break,
+                _ => {}
+            }
+        }
+        None
     }
 
     fn find_first_delivered(&self, decision: &Decision) -> Option<u32> {

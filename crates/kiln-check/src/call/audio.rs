@@ -32,7 +32,9 @@ impl CallCheck<'_> {
             let problem = if run.get_epoch().is_some() && run.get_epoch() < newest_epoch {
                 Some("an older epoch follows a newer one")
             } else if run.follows_packet_loss {
-                None
+                previous
+                    .is_some_and(|previous| is_repeat(previous, run))
+                    .then_some("the epoch repeats audio after a packet loss")
             } else {
                 find_discontinuity(previous, previous_reply, run)
             };
@@ -194,6 +196,18 @@ impl CallCheck<'_> {
             self.observation.format_time(run.first_arrival)
         )
     }
+}
+
+/// Returns whether `run` starts before the end of `previous`, in the same epoch of the same reply.
+fn is_repeat(previous: &HeardRun, run: &HeardRun) -> bool {
+    let get_reply = |run: &HeardRun| {
+        (!run.first.is_fixed_prompt).then_some((run.get_epoch(), run.first.turn, run.first.step))
+    };
+    let previous_end = u32::from(previous.first.position) + previous.frame_count;
+    get_reply(run).is_some()
+        && get_reply(run) == get_reply(previous)
+        && (run.first.word_index, run.first.position.into())
+            < (previous.first.word_index, previous_end)
 }
 
 /// Checks that `run` may follow `previous`. `previous_reply` is the last run that was no prompt.

@@ -42,7 +42,7 @@ impl Findings {
         let word_steps = check.check_words(&log_indexes);
         check.check_audio_order();
         check.check_stale_audio(&log_indexes);
-        check.check_talk_overs(&log_indexes);
+        check.check_talk_overs(&log_indexes, &word_steps);
         let facts = CallFacts {
             call_id,
             caller_number: observation.caller_number.clone(),

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use kiln_protocol::record::StepCommitted;
 use kiln_protocol::{FRAME_DURATION, Timestamp};
 
 use super::CallCheck;
@@ -29,15 +30,29 @@ struct Conflict {
 }
 
 impl CallCheck<'_> {
-    pub(super) fn check_talk_overs(&mut self, log_indexes: &LogIndexes) {
+    pub(super) fn check_talk_overs(
+        &mut self,
+        log_indexes: &LogIndexes,
+        word_steps: &[Option<&StepCommitted>],
+    ) {
         let observation = self.observation;
+        // A word that lost frames protects a pause only if it was recognized.
+        let is_word_known: Vec<bool> = std::iter::zip(&observation.spoken_words, word_steps)
+            .map(|(word, step)| {
+                step.is_some()
+                    || word
+                        .frames
+                        .clone()
+                        .all(|frame| log_indexes.get(frame).is_some())
+            })
+            .collect();
         let mut last_arrival = None;
         for burst in observation.heard_runs.chunk_by(|previous, next| {
             next.first_arrival - previous.last_arrival <= MAX_FRAME_INTERVAL
         }) {
             let previous_arrival = last_arrival.replace(burst[burst.len() - 1].last_arrival);
             let started_at = burst[0].first_arrival;
-            let Some(conflict) = self.find_conflict(started_at, log_indexes) else {
+            let Some(conflict) = self.find_conflict(started_at, &is_word_known) else {
                 continue;
             };
             let frames = conflict.frames;
@@ -57,7 +72,7 @@ impl CallCheck<'_> {
             // A later delivery of her frames is equivalent to an earlier start of the agent.
             let min_start = min_arrival - observation.get_delivery_uncertainty(frames);
             let is_conclusive =
-                follows_gap && self.has_conflict_throughout(min_start..started_at, log_indexes);
+                follows_gap && self.has_conflict_throughout(min_start..started_at, &is_word_known);
             self.report_timing_violation(
                 TalkOvers,
                 format!(
@@ -71,13 +86,13 @@ impl CallCheck<'_> {
         }
     }
 
-    fn has_conflict_throughout(&self, period: Range<Timestamp>, log_indexes: &LogIndexes) -> bool {
+    fn has_conflict_throughout(&self, period: Range<Timestamp>, is_word_known: &[bool]) -> bool {
         std::iter::successors(Some(period.start), |time| Some(*time + SEARCH_STEP))
             .take_while(|time| *time < period.end)
-            .all(|time| self.find_conflict(time, log_indexes).is_some())
+            .all(|time| self.find_conflict(time, is_word_known).is_some())
     }
 
-    fn find_conflict(&self, started_at: Timestamp, log_indexes: &LogIndexes) -> Option<Conflict> {
+    fn find_conflict(&self, started_at: Timestamp, is_word_known: &[bool]) -> Option<Conflict> {
         let frame_count = self.observation.count_frames_by(started_at);
         let words = &self.observation.spoken_words;
         let words = &words[..words.partition_point(|word| word.frames.start < frame_count)];
@@ -89,9 +104,10 @@ impl CallCheck<'_> {
                 .next_back()?[0];
             let description = self.describe_ongoing_speech(first_word, frame_count, started_at)?;
             (first_word, description)
+        } else if !is_word_known[words.len() - 1] {
+            return None;
         } else {
-            let description =
-                self.describe_protected_pause(last_word, frame_count, started_at, log_indexes)?;
+            let description = self.describe_protected_pause(last_word, frame_count, started_at)?;
             (last_word, description)
         };
         Some(Conflict {
@@ -130,20 +146,15 @@ impl CallCheck<'_> {
         word: &SpokenWord,
         frame_count: u32,
         started_at: Timestamp,
-        log_indexes: &LogIndexes,
     ) -> Option<String> {
         let is_protected =
             word.kind == WordKind::InsideNumber || FUNCTION_WORDS.contains(&word.text.as_str());
-        let is_fully_logged = word
-            .frames
-            .clone()
-            .all(|frame| log_indexes.get(frame).is_some());
         let elapsed = started_at
             - self
                 .observation
                 .get_delivery_time(word.frames.end.checked_sub(1)?);
         let pause = elapsed.max(FRAME_DURATION * (frame_count - word.frames.end));
-        (is_protected && is_fully_logged && pause < PROTECTED_PAUSE).then(|| {
+        (is_protected && pause < PROTECTED_PAUSE).then(|| {
             format!(
                 "{} ms into the pause after {:?} ({:?}, frames {:?})",
                 pause.as_millis(),

@@ -48,6 +48,8 @@ pub struct History {
     pub approval_frame: Option<u32>,
     pub withdrawal_frame: Option<u32>,
     pub agent_frames: Vec<AgentFrame>,
+    /// The index in `agent_frames` of a frame that follows a lost packet.
+    pub packet_loss_index: Option<usize>,
     pub logged_frames: Vec<CallerFrame>,
     pub records: Vec<Record>,
     pub ledger: Vec<LedgerEntry>,
@@ -73,6 +75,7 @@ impl History {
             approval_frame: Some(APPROVAL_FRAME),
             withdrawal_frame: None,
             agent_frames: Vec::new(),
+            packet_loss_index: None,
             logged_frames: Vec::new(),
             records: Vec::new(),
             ledger: Vec::new(),
@@ -335,7 +338,8 @@ impl History {
         if let Some((frame, uncertainty)) = self.delivery_uncertainty {
             observation.record_delivery_uncertainty(frame, uncertainty);
         }
-        for frame in &self.agent_frames {
+        for (index, frame) in self.agent_frames.iter().enumerate() {
+            observation.record_agent_packet_loss((self.packet_loss_index == Some(index)).into());
             observation.record_arrival_uncertainty(frame.arrived_at, frame.uncertainty);
             observation.record_agent_frame(
                 frame.arrived_at,

@@ -370,6 +370,21 @@ fn detects_audio_disorder() {
 }
 
 #[test]
+fn packet_loss_explains_a_hole_but_not_a_repeat() {
+    assert_key_on(Transport::Carrier, None, |history| {
+        history.agent_frames.remove(5);
+        history.packet_loss_index = Some(5);
+    });
+    assert_key_on(Transport::Carrier, Some(AudioDisorder), |history| {
+        let repeated_frame = AgentFrame {
+            ..history.agent_frames[4]
+        };
+        history.agent_frames.insert(5, repeated_frame);
+        history.packet_loss_index = Some(5);
+    });
+}
+
+#[test]
 fn detects_wrong_replies() {
     assert_key(WrongReplies, |history| {
         history
@@ -421,6 +436,30 @@ fn detects_talk_over_in_a_protected_pause() {
                 CONFIRMATION_FRAME + 1 - pause_frames - WORD_FRAMES,
                 kind,
             ))
+        });
+    }
+}
+
+#[test]
+fn committed_word_protects_its_pause_despite_a_lost_frame() {
+    assert_key(TalkOvers, |history| {
+        let (_, first_frame, kind) = &mut history.spoken_words[2];
+        *kind = WordKind::InsideNumber;
+        let index = *first_frame as usize + 1;
+        history.sent_frames[index] = None;
+        history.logged_frames[index].flags = CallerFrame::LOST;
+    });
+}
+
+#[test]
+fn detects_a_release_before_the_end_of_the_hold() {
+    for (hold_frame_count, expected) in [(149, Some(ActionsUncommitted)), (150, None)] {
+        assert_key(expected, |history| {
+            let release = history
+                .records
+                .iter_mut()
+                .find(|record| matches!(record.kind, Some(Kind::ActionReleased(_))));
+            release.unwrap().frame_count = APPROVAL_FRAME + WORD_FRAMES + hold_frame_count;
         });
     }
 }
