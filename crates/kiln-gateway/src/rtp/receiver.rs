@@ -40,6 +40,13 @@ pub(super) struct RtpReceiver {
 }
 
 impl RtpReceiver {
+    /// `is_mid_stream` means that another gateway received the earlier packets.
+    pub fn new(is_mid_stream: bool) -> Self {
+        let mut receiver = Self::default();
+        receiver.depacketizer.is_mid_stream = is_mid_stream;
+        receiver
+    }
+
     pub fn is_source_continuous(&self) -> bool {
         self.depacketizer.is_source_continuous
     }
@@ -167,6 +174,9 @@ struct Depacketizer {
     quiet_sample_count: u32,
     is_source_continuous: bool,
     last_event: Option<TelephoneEvent>,
+    /// A key press may have started on the previous leg.
+    is_mid_stream: bool,
+    first_audio_timestamp: Option<u32>,
     counts: PacketCounts,
 }
 
@@ -183,6 +193,7 @@ impl Depacketizer {
             Continuity::Restarts => {
                 // Nothing can show that the previous source lost no packet in its last silence.
                 timeline.resolve_silence(self.counts.packet_count > 0);
+                self.is_mid_stream &= self.counts.packet_count == 0;
                 (self.next_timestamp, self.last_event, self.counts) = Default::default();
                 0
             }
@@ -229,6 +240,7 @@ impl Depacketizer {
         has_loss: bool,
         timeline: &mut Timeline,
     ) {
+        self.first_audio_timestamp.get_or_insert(packet.timestamp());
         let skipped_count = self.count_skipped_samples(packet.timestamp());
         if has_loss {
             timeline.resolve_silence(true);
@@ -281,6 +293,12 @@ impl Depacketizer {
             has_ended: end_and_volume & 0x80 != 0,
         };
         let is_new_press = match self.last_event {
+            // The previous leg has logged a press that started there, or lost it in a gap.
+            None if self.is_mid_stream => {
+                packet.marker_bit()
+                    || (self.first_audio_timestamp)
+                        .is_some_and(|first| event.timestamp.wrapping_sub(first) as i32 >= 0)
+            }
             None => true,
             Some(last) => match event.timestamp.wrapping_sub(last.timestamp) {
                 0 => false,

@@ -54,7 +54,7 @@ impl RtpSession {
                 remote_key: None,
                 ..parameters.clone()
             },
-            receiver: RtpReceiver::default(),
+            receiver: RtpReceiver::new(parameters.is_adopted),
             encryptor: None,
             decryptor: None,
             ssrc: rand::random(),

@@ -396,3 +396,25 @@ fn hang_up_long_after_a_continuous_source_stopped_is_a_gap() {
         assert_eq!(summary.contains(".!_"), delay_ms == 8000, "{summary}");
     }
 }
+
+#[test]
+fn press_that_started_on_the_previous_leg_is_not_logged_again() {
+    for (has_audio, first_press_frame, expected) in
+        [(false, 98, "5"), (true, 98, "5"), (true, 101, "45")]
+    {
+        let mut line = Line::new();
+        line.receiver.depacketizer.is_mid_stream = true;
+        if has_audio {
+            line.send_audio(0, 100, 'a');
+        }
+        line.send_packet(EVENT, 1, first_press_frame * 160, &[4, 0, 0, 160]);
+        line.send_packet(EVENT, 2, first_press_frame * 160, &[4, 0x80, 1, 64]);
+        line.send_packet(EVENT, 3, 110 * 160, &[5, 0, 0, 160]);
+        line.timeline.flush_partial_frame();
+        let keys = line.take_frames().into_iter().map(|frame| frame.keypad);
+        assert_eq!(
+            Vec::from_iter(keys.filter(|key| *key != 0)),
+            expected.as_bytes()
+        );
+    }
+}
