@@ -346,11 +346,10 @@ impl<Id: Copy + Eq> Client<Id> {
             .count()
     }
 
-    /// Returns whether most of the connected controllers have yet to send their first message.
-    pub fn are_most_handshakes_pending(&self) -> bool {
-        let pending_connections = (self.connections.iter())
-            .filter(|(_, connection)| connection.last_received_at == Timestamp::ZERO);
-        2 * pending_connections.count() > self.connections.len()
+    /// Returns whether a connected controller has yet to send its first message.
+    pub fn has_pending_handshake(&self) -> bool {
+        (self.connections.iter())
+            .any(|(_, connection)| connection.last_received_at == Timestamp::ZERO)
     }
 
     /// Returns whether a controller with a log quorum has been heard within `duration`.

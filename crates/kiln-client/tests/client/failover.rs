@@ -290,14 +290,10 @@ fn adoption_query_that_predates_the_release_of_the_leg_gets_an_objection() {
 }
 
 #[test]
-fn handshakes_count_as_pending_only_while_most_controllers_have_not_answered() {
+fn handshake_is_pending_until_the_first_message() {
     let mut harness = Harness::new(3, 10);
-    for (controller_index, expected) in [(0, false), (1, true)] {
-        harness
-            .client
-            .handle_connected(harness.now, controller_index, 0);
-        assert_eq!(harness.client.are_most_handshakes_pending(), expected);
-    }
+    harness.client.handle_connected(harness.now, 0, 0);
+    assert!(harness.client.has_pending_handshake());
     harness.advance_ms(40);
-    assert!(!harness.client.are_most_handshakes_pending());
+    assert!(!harness.client.has_pending_handshake());
 }

@@ -58,7 +58,7 @@ impl Gateway {
             let has_controller =
                 client.has_working_controller(now, PROBE_INTERVAL + CONTROLLER_TIMEOUT);
             // An accepted connection shows that packets pass both ways, and that the node is slow.
-            let delay = if client.are_most_handshakes_pending() {
+            let delay = if !has_controller && client.has_pending_handshake() {
                 Duration::MAX
             } else {
                 client.estimate_delay()

@@ -24,8 +24,11 @@ pub(super) struct Probes {
     pub verdict: Verdict,
     /// Whether any node that answered the last probe reported a live controller.
     answer: Option<bool>,
-    /// How long consecutive probes have failed.
-    failure_duration: Duration,
+    /// The consecutive probes that have failed.
+    failure_count: u32,
+    /// Their share of the timeout. Each counts by the timeout of its own time, so that the end of
+    /// a delay does not bring the verdict at once.
+    elapsed_percent: u128,
 }
 
 impl Probes {
@@ -34,9 +37,7 @@ impl Probes {
     }
 
     pub fn clear_failures(&mut self) {
-        self.verdict = Verdict::Connected;
-        self.answer = None;
-        self.failure_duration = Duration::ZERO;
+        *self = Self::default();
     }
 
     /// Ends a probe. `delay` is the excess that recurred in the controllers' last messages.
@@ -45,13 +46,18 @@ impl Probes {
         if answer == Some(false) || (answer.is_some() && has_controller) {
             return self.clear_failures();
         }
-        self.failure_duration += PROBE_INTERVAL;
-        let timeout = (delay.saturating_mul(DELAY_MARGIN_FACTOR))
-            .clamp(MIN_FAILURE_DURATION, MAX_FAILURE_DURATION);
-        if self.failure_duration >= timeout {
+        let timeout = match answer {
+            // The network works, so the controllers are more likely slow than unreachable.
+            Some(_) => MAX_FAILURE_DURATION,
+            None => (delay.saturating_mul(DELAY_MARGIN_FACTOR))
+                .clamp(MIN_FAILURE_DURATION, MAX_FAILURE_DURATION),
+        };
+        let probe_percent = (100 * PROBE_INTERVAL.as_millis()).div_ceil(timeout.as_millis());
+        self.failure_count += 1;
+        self.elapsed_percent += probe_percent;
+        if self.elapsed_percent >= 100 {
             self.verdict = Verdict::CutOff;
-        } else if self.failure_duration + PROBE_INTERVAL >= timeout
-            && self.verdict == Verdict::Connected
+        } else if self.elapsed_percent + probe_percent >= 100 && self.verdict == Verdict::Connected
         {
             self.verdict = Verdict::Doubtful;
         }
@@ -59,7 +65,7 @@ impl Probes {
 
     /// Returns whether the controllers may have taken this gateway for failed, whatever the verdict.
     pub fn has_repeated_failures(&self) -> bool {
-        self.failure_duration >= MIN_FAILURE_DURATION
+        self.failure_count >= 2
     }
 }
 
@@ -112,16 +118,25 @@ mod tests {
         // The first answer predates the outage.
         assert_eq!(
             evaluate_probes(false, [&[true], &[false], &[false]]),
-            [Doubtful, Connected, Connected]
+            [Connected; 3]
         );
     }
 
     #[test]
-    fn gateway_is_cut_off_if_only_its_peers_hear_controllers_in_two_probes() {
+    fn gateway_is_cut_off_if_only_its_peers_hear_controllers_in_ten_probes() {
         assert_eq!(
-            evaluate_probes(false, [&[true, false], &[false, true]]),
-            [Doubtful, CutOff]
+            evaluate_probes(false, [&[true, false]; 10])[7..],
+            [Connected, Doubtful, CutOff]
         );
+    }
+
+    #[test]
+    fn end_of_a_delay_does_not_bring_the_verdict_at_once() {
+        let mut probes = Probes::default();
+        for delay in [Duration::MAX, Duration::MAX, Duration::MAX, Duration::ZERO] {
+            probes.evaluate_probe(false, delay);
+        }
+        assert_eq!(probes.verdict, Doubtful);
     }
 
     #[test]
