@@ -59,7 +59,7 @@ Two runs on a machine that compilers had starved were invalid, and showed the fi
 - If "the line broke up" started in a pause, the rest of her sentence was acted on as a new turn.
 
 A later starved Twilio run (generator 137 ms late) still reported three `talk_overs`, each at exactly
-120 ms. Whether the gateway or the late generator held those frames is not established.
+120 ms. In [a reproduction](late-generator.md), every such report came from the generator's timestamps.
 
 ## Reverted: ten digits across a gap
 
