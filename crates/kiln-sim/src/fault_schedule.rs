@@ -53,7 +53,8 @@ pub(crate) fn draw_faults(
     }
 }
 
-/// Draws faults of one gateway, which delay its claims. The other must lose no frame.
+/// Draws faults of one gateway, which delay its claims. In half the schedules, the other
+/// gateway also fails just before the end of one of them.
 pub(crate) fn draw_gateway_faults(rng: &mut SimulationRng, period: Duration) -> Vec<Fault> {
     const ACTIONS: [Action; 6] = [
         Action::Pause,
@@ -63,8 +64,9 @@ pub(crate) fn draw_gateway_faults(rng: &mut SimulationRng, period: Duration) -> 
         Action::ResetConnections,
         Action::Delay,
     ];
-    let gateway = NodeKind::Gateway(rng.random_range(0..GATEWAY_COUNT));
-    (0..rng.random_range(0..8))
+    let index = rng.random_range(0..GATEWAY_COUNT);
+    let gateway = NodeKind::Gateway(index);
+    let mut faults: Vec<_> = (0..rng.random_range(0..8))
         .map(|_| Fault {
             trigger: Trigger::Start,
             delay: rng.random_range(FIRST_FAULT_TIME..period),
@@ -72,7 +74,19 @@ pub(crate) fn draw_gateway_faults(rng: &mut SimulationRng, period: Duration) -> 
             action: choose_item(rng, &ACTIONS),
             target: Target::Nodes(vec![gateway]),
         })
-        .collect()
+        .collect();
+    if let Some(longest) = faults.iter().max_by_key(|fault| fault.duration)
+        && rng.random()
+    {
+        faults.push(Fault {
+            trigger: Trigger::Start,
+            delay: longest.delay + longest.duration - draw_duration(rng, 10..1000),
+            duration: draw_duration(rng, 3000..8000),
+            action: choose_item(rng, &ACTIONS),
+            target: Target::Nodes(vec![NodeKind::Gateway((index + 1) % GATEWAY_COUNT)]),
+        });
+    }
+    faults
 }
 
 fn draw_sequential_faults(rng: &mut SimulationRng, period: Duration) -> Vec<Fault> {

@@ -31,6 +31,7 @@ fn build_adoption(hosted: &HostedCall) -> Adopt {
         call_id: hosted.call_id,
         resume_token: hosted.resume_token.clone(),
         carrier_state: hosted.carrier_state.clone().unwrap_or_default(),
+        carrier_sequence: hosted.carrier_sequence,
         ..Default::default()
     }
 }
@@ -153,6 +154,20 @@ impl Controller {
     ) -> Result<(), Removed> {
         let state = build_adoption(&self.calls[index]).encode_to_vec();
         self.append_host_record(index, Kind::CarrierState(state.into()), continuation)
+    }
+
+    /// Logs a leg's `carrier_sequence` before its frames, so that no earlier audio can follow them.
+    pub(super) fn append_carrier_sequence(
+        &mut self,
+        index: usize,
+        carrier_sequence: Option<u32>,
+    ) -> Result<(), Removed> {
+        let hosted = &mut self.calls[index];
+        if carrier_sequence <= Some(0) || carrier_sequence == hosted.carrier_sequence {
+            return Ok(());
+        }
+        hosted.carrier_sequence = carrier_sequence;
+        self.append_carrier_state(index, None)
     }
 
     /// Sends the request to the live gateways in turn.

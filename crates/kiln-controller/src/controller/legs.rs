@@ -256,13 +256,20 @@ impl Controller {
             now >= claim.earliest_confirmation_at
                 && now >= reconnect_deadline.min(claim.queried_at + CLIENT_TIMEOUT)
         };
-        for (_, claim) in claims.pending.extract_if(..first_awaited_id, is_due) {
+        let due_claims: Vec<_> = claims
+            .pending
+            .extract_if(..first_awaited_id, is_due)
+            .collect();
+        for (_, claim) in due_claims {
             let hosted = &self.calls[claim.call_index];
             if hosted.takeover.is_some() {
                 self.writer.confirm_new_leg(hosted.handle);
-            } else if let Some(route) = hosted.route {
+            } else if self
+                .append_carrier_sequence(claim.call_index, claim.query.carrier_sequence)
+                .is_ok()
+            {
                 let confirmation = controller_control::Kind::LegConfirmed(LegConfirmed {});
-                self.clients[route.client_index as usize].push_control(route.stream, confirmation);
+                self.send_control(claim.call_index, confirmation);
             }
         }
     }

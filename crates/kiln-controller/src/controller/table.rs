@@ -55,6 +55,8 @@ pub(super) struct HostedCall {
     pub resume_token: Bytes,
     /// The latest dialog state of a call that another gateway can adopt.
     pub carrier_state: Option<Bytes>,
+    /// The latest `carrier_sequence` that is logged with the carrier state.
+    pub carrier_sequence: Option<u32>,
 }
 
 impl HostedCall {
@@ -80,6 +82,7 @@ impl HostedCall {
             detached_clock_us: 0,
             resume_token,
             carrier_state: None,
+            carrier_sequence: None,
         }
     }
 }

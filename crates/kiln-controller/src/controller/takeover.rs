@@ -203,11 +203,19 @@ impl Controller {
             .takeover
             .take()
             .expect("frames are read only during a takeover");
-        let summary = LogSummary::from_records(&takeover.records);
+        let summary = LogSummary::from_records(
+            &takeover.records,
+            hosted.leg_first_frame + hosted.next_sequence,
+        );
         if let Some(adoption) = summary.adoption {
-            (hosted.resume_token, hosted.carrier_state) =
-                (adoption.resume_token, Some(adoption.carrier_state));
+            hosted.resume_token = adoption.resume_token;
+            hosted.carrier_state = Some(adoption.carrier_state).filter(|state| !state.is_empty());
+            hosted.carrier_sequence = adoption.carrier_sequence;
         }
+        // The gateway that logged the later audio may have failed, and so raised no objection.
+        let precedes_logged_audio = takeover.is_replacement
+            && takeover.carrier_sequence > Some(0)
+            && takeover.carrier_sequence < summary.last_frame_carrier_sequence;
         let (call_id, leg, term) = (hosted.call_id, hosted.leg, takeover.term);
         let age = Duration::from_millis(self.unix_ms.saturating_sub(call_id.unix_ms()));
         let logged_duration =
@@ -229,7 +237,10 @@ impl Controller {
         self.append_term_start(index, term)?;
         if summary.is_line_closed {
             self.release_stream(index, build_refusal(RefusalReason::CallClosed));
+        } else if precedes_logged_audio {
+            self.release_stream(index, build_refusal(RefusalReason::Superseded));
         } else {
+            self.append_carrier_sequence(index, takeover.carrier_sequence)?;
             self.calls[index].accepts_frames = true;
             self.send_control(index, controller_control::Kind::Resumed(resumed));
             if self.calls[index].carrier_state.is_some() && !takeover.is_replacement {
@@ -294,19 +305,29 @@ struct LogSummary {
     /// The total of the gaps between legs.
     gap_duration: Duration,
     adoption: Option<Adopt>,
+    /// The `carrier_sequence` of the leg that logged the last frame.
+    last_frame_carrier_sequence: Option<u32>,
     is_line_closed: bool,
 }
 
 impl LogSummary {
-    fn from_records(records: &[Record]) -> Self {
+    fn from_records(records: &[Record], frame_count: u32) -> Self {
         let mut summary = Self::default();
-        for kind in records.iter().filter_map(|record| record.kind.as_ref()) {
+        for record in records {
+            let Some(kind) = &record.kind else { continue };
             match kind {
                 Kind::LegStarted(started) => {
                     summary.leg = started.leg;
                     summary.gap_duration += Duration::from_millis(started.gap_ms.into());
                 }
-                Kind::CarrierState(state) => summary.adoption = Adopt::decode(state.clone()).ok(),
+                Kind::CarrierState(state) => {
+                    summary.adoption = Adopt::decode(state.clone()).ok();
+                    if let Some(adoption) = &summary.adoption
+                        && record.frame_count < frame_count
+                    {
+                        summary.last_frame_carrier_sequence = adoption.carrier_sequence;
+                    }
+                }
                 Kind::LineClosed(_) => summary.is_line_closed = true,
                 _ => {}
             }

@@ -387,6 +387,41 @@ fn close_of_an_adopted_call_waits_for_the_frames_of_a_handover() {
 }
 
 #[test]
+fn retained_frames_are_not_logged_after_later_audio_of_a_failed_gateway() {
+    for (is_first_adoption, is_second_adoption) in
+        [(true, true), (true, false), (false, true), (false, false)]
+    {
+        let mut harness = Harness::start();
+        harness.disconnect_gateway(0);
+        for (index, is_adoption) in [(1, is_first_adoption), (2, is_second_adoption)] {
+            if is_adoption {
+                harness.claim_leg(index, Some(0));
+                harness.wait_for_leg(index);
+            } else {
+                harness.prepare_handover(index);
+            }
+            harness.disconnect_gateway(1);
+            harness.move_media(index, 100 * index as u32);
+            harness.run_for(1000);
+        }
+        harness.assert_all_frames_logged(2, None);
+        harness.disconnect_gateway(2);
+        harness.connect_gateway(1);
+        harness.run_for(2000);
+        let gateway = &harness.gateways[1];
+        assert_eq!(
+            (gateway.acknowledged_count, gateway.outcome),
+            (0, Some(CallOutcome::Superseded))
+        );
+
+        harness.connect_gateway(0);
+        harness.run_for(1000);
+        harness.claim_leg(0, Some(0));
+        harness.wait_for_leg(0);
+    }
+}
+
+#[test]
 fn uncontested_adoption_needs_one_takeover() {
     let mut harness = Harness::start_with_adoption();
     harness.move_media(2, 1 << 15);

@@ -28,6 +28,8 @@ pub(crate) struct Carrier {
     last_request_sequence: u32,
     /// The calls that the agent has ended.
     ended_calls: BTreeSet<CallId>,
+    /// The `carrier_sequence` of each leg that has an acknowledged frame, by leg number.
+    logged_legs: BTreeMap<Option<CallId>, BTreeMap<u16, u32>>,
 }
 
 impl Carrier {
@@ -80,6 +82,7 @@ struct Leg {
     kind: LegKind,
     /// Absent until a new call is admitted.
     call_id: Option<CallId>,
+    number: u16,
     sent_count: u32,
     acknowledged_count: u32,
     /// The true time of the last acknowledgement, or of the leg's creation.
@@ -147,6 +150,7 @@ impl GatewayProcess {
         let leg = Leg {
             kind,
             call_id,
+            number: 0,
             sent_count: 0,
             acknowledged_count: 0,
             progressed_at: environment.true_time,
@@ -207,7 +211,10 @@ impl GatewayProcess {
                 leg.call_id = Some(credentials.call_id);
                 carrier.credentials = Some(credentials);
             }
-            ClientEvent::Adopted { call, .. } => {
+            ClientEvent::Adopted {
+                call, leg: number, ..
+            } => {
+                leg.number = number;
                 environment.outcome.coverage.add_count("legs.granted", 1);
                 if leg.kind == LegKind::Adoption {
                     let (carrier_sequence, kind) = start_reinvite(now, environment);
@@ -216,6 +223,15 @@ impl GatewayProcess {
                 }
             }
             ClientEvent::Acknowledged { frame_count, .. } => {
+                if let (0, LegKind::Media { carrier_sequence }) = (leg.acknowledged_count, leg.kind)
+                {
+                    let sequences = carrier.logged_legs.entry(leg.call_id).or_default();
+                    sequences.insert(leg.number, carrier_sequence);
+                    if !sequences.values().is_sorted() {
+                        let evidence = format!("the carrier sequences by leg are {sequences:?}");
+                        environment.outcome.add_failure("leg_disorder", evidence);
+                    }
+                }
                 (leg.acknowledged_count, leg.progressed_at) = (frame_count, environment.true_time);
             }
             ClientEvent::LegRequested { .. } if unacknowledged_count > 0 => {
