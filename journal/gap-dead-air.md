@@ -67,3 +67,15 @@ The independent check then saw a long gap join two attempts into ten digits, and
 the third digit of the second. A number with a gap is now never complete (`ab06c17`). In one run each of
 `gateway-kill` over SIP at 300 calls, that raised dead air at p99 from 2.5 to 4.2 s. Exempting short gaps
 would need their length, which is only an estimate from wall clocks.
+
+## Reverted: a short wait after a truncated word
+
+The history checker exempted the pause after any word that had lost a frame. Once it checked committed
+words too, 3 of 10,000 simulator seeds had the agent start 1.3 s into a pause inside a number. A truncated
+word now keeps its protected wait (`c94890b`). `measure_policy` on `gateway-kill` at 1,000 calls:
+
+| Seed | Exchanges over 2 s after the fault, before / after | p99 ms, before / after |
+|---|---|---|
+| 201 | 7.34% / 7.80% | 4,211 / 4,248 |
+| 202 | 6.76% / 6.92% | 4,211 / 4,211 |
+| 203 | 6.38% / 6.79% | 4,211 / 4,268 |

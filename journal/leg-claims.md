@@ -33,8 +33,31 @@ This is where the first version was wrong. The simulator got two competing gatew
 | Independent check | A gateway that could not receive kept its SIP calls | A client stops sending to a controller that is silent for 1 s |
 | Independent check | A retried `Open` logged its dialog in two calls, and the abandoned one was adopted | The dialog is logged after `Opened`, and the 200 waits for it |
 
-One case remains, and the simulator excuses it (2 of the first 1,500 seeds). If a draining gateway fails
-during its own handover, an adoption can win, and the frames that the handover's target retained are a gap.
+## A handover and an adoption at once
+
+If a draining gateway failed during its own handover, an adoption could win, and the frames that the
+handover's target had retained were lost. The simulator excused this. Without the excuse, 2 of 3,000 seeds
+failed. An adoption's query precedes its re-INVITE, so it says nothing about who gets audio in between.
+
+| Option | Outcome |
+|---|---|
+| The target refuses a handover after it has consented to an adoption | Not built. A needless adoption would block a drain |
+| The target queries the gateways before its re-INVITE | Not built. A paused adopter is not asked, and still moves the audio later |
+| Every adoption claims a second leg after its re-INVITE | Not built. It doubles the takeovers of a gateway's failure |
+| The adoption's leg is provisional until a second query, which its first frame starts | Chosen (17aaa4a). Only an objection costs a second takeover. The SIP leg outage was 78 / 92 ms in one run like those below |
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Reading | A handover discarded its audio if the 200 took over 1.8 s | It waits until the leg stalls, and a packet counts as the answer |
+| Reading | A call on hold generated frames before the carrier had moved | The hold starts after the answer |
+| A new test | A provisional leg yielded just before its own re-INVITE | It does not yield to a gateway that had the audio first |
+| Simulator, once it checked legs that end as closed or lost: 5 of 3,000 seeds | After an outage the earliest claim was in a 5 s backoff and blocked the rest, until the call was closed as lost | A blocked claim ends that backoff (3.7 s before, under 0.5 s after, in the test) |
+| Simulator, 1 of 10,000 seeds | A later claim on a stalled controller blocked the earliest | The later claimant detaches (2.6 s before, under 0.5 s after) |
+| Independent check, then 8 of 400 seeds once both gateways had faults | A gateway returned and logged its retained frames after a later leg's, whose gateway had failed | The log has each leg's carrier sequence, and a lower one is refused (87fd08e) |
+
+The last was my wrong guess: I assumed that objections order the legs, but a failed gateway raises none.
+Handovers already had that race, and provisional legs extended it to adoptions. The simulator failed only
+one gateway in a seed and did not check the order.
 
 ## Leg outage after a kill
 
