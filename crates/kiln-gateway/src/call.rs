@@ -80,9 +80,10 @@ pub(crate) struct Call {
     /// The audio since the caller's last sound. Elapsed time would count a delay as silence.
     caller_silence: Duration,
     last_agent_frame_at: Timestamp,
-    /// The latest of the leg's start, the carrier's last audio and the first claim of an RTP leg.
+    /// The later of the leg's start and the carrier's last audio.
     idle_since: Timestamp,
-    is_leg_requested: bool,
+    /// When an RTP leg ends for another gateway's claim, unless audio arrives first.
+    yield_at: Timestamp,
 }
 
 impl Call {
@@ -111,7 +112,7 @@ impl Call {
             caller_silence: Duration::MAX,
             last_agent_frame_at: Timestamp::ZERO,
             idle_since: Timestamp::ZERO,
-            is_leg_requested: false,
+            yield_at: Timestamp::MAX,
         }
     }
 
@@ -212,7 +213,7 @@ impl Call {
                 }
                 _ => self.close(now, context, reason),
             },
-            ClientEvent::LegRequested { .. } => self.yield_leg_if_idle(now, context),
+            ClientEvent::LegRequested { .. } => self.handle_leg_request(now, context),
             ClientEvent::Ended { outcome, .. } => self.handle_ended(now, context, outcome),
             ClientEvent::EndRequested { .. }
             | ClientEvent::Adoptable { .. }
@@ -222,21 +223,21 @@ impl Call {
     }
 
     /// Ends the media path if the carrier has left it. The leg ends once its frames are logged.
-    fn yield_leg_if_idle(&mut self, now: Timestamp, context: &mut Context) {
-        let timeout = if let Media::Rtp(_) = self.media {
-            if !std::mem::replace(&mut self.is_leg_requested, true) {
-                self.idle_since = now;
-            }
-            RTP_IDLE_TIMEOUT
-        } else {
-            STREAM_IDLE_TIMEOUT
-        };
-        if !self.is_logging() || now - self.idle_since < timeout {
-            return;
-        }
-        if let Media::Twilio(stream) = &mut self.media {
+    fn handle_leg_request(&mut self, now: Timestamp, context: &mut Context) {
+        let is_idle = now - self.idle_since >= STREAM_IDLE_TIMEOUT && self.is_logging();
+        match &mut self.media {
+            Media::Rtp(_) => self.yield_at = self.yield_at.min(now + RTP_IDLE_TIMEOUT),
             // The closing handshake delivers any audio that is still in flight.
-            return stream.start_close(now);
+            Media::Twilio(stream) if is_idle => stream.start_close(now),
+            Media::None if is_idle => self.yield_leg(now, context),
+            Media::Twilio(_) | Media::None => {}
+        }
+    }
+
+    fn yield_leg(&mut self, now: Timestamp, context: &mut Context) {
+        self.yield_at = Timestamp::MAX;
+        if !self.is_logging() {
+            return;
         }
         self.flush_frames(now, context);
         self.media = Media::None;
@@ -388,6 +389,9 @@ impl Call {
         let result = self.media.handle_timeout(now, &mut self.timeline);
         self.advance_apology(now, context);
         self.handle_media_result(now, context, result);
+        if now >= self.yield_at {
+            self.yield_leg(now, context);
+        }
     }
 
     fn advance_apology(&mut self, now: Timestamp, context: &mut Context) {
@@ -436,7 +440,11 @@ impl Call {
 
     #[inline]
     pub fn poll_timeout(&self) -> Timestamp {
-        let deadline = self.media.poll_timeout().min(self.timeline.poll_timeout());
+        let deadline = self
+            .media
+            .poll_timeout()
+            .min(self.timeline.poll_timeout())
+            .min(self.yield_at);
         match self.phase {
             Phase::Apologizing(apology) => deadline.min(apology.due_at),
             _ => deadline,
@@ -458,7 +466,7 @@ impl Call {
                 continue;
             }
             if frame.flags & (CallerFrame::SUPPRESSED | CallerFrame::ON_HOLD) == 0 {
-                self.idle_since = now;
+                (self.idle_since, self.yield_at) = (now, Timestamp::MAX);
             }
             if self.sent_frame_count == 0
                 && let Some(notifier) = self.frame_notifier.take()
