@@ -5,7 +5,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use kiln_protocol::node::{Member, MemberList, NodeStatus, Service};
 use kiln_protocol::{ConnectionId, Lane, Message, Timestamp};
 use signal_hook::consts::{SIGTERM, SIGUSR1};
@@ -165,17 +165,6 @@ impl Node {
     /// Queues a protobuf message.
     pub fn send(&mut self, connection: ConnectionId, lane: Lane, message: &impl Message) {
         self.transport.send(connection, lane, message);
-    }
-
-    /// Queues the message that `encode` appends to the send buffer.
-    pub fn send_with(
-        &mut self,
-        connection: ConnectionId,
-        lane: Lane,
-        encode: impl FnOnce(&mut BytesMut),
-    ) {
-        self.transport
-            .enqueue_message(connection, |outbox| outbox.push_with(lane, encode));
     }
 
     /// Queues one message that is the concatenation of `parts`. Large parts are not copied.

@@ -104,9 +104,7 @@ fn worker_reconnects_after_a_malformed_message_or_a_close() {
     let mut pair = Pair::start();
     let (first_connection, greeting) = pair.receive_message();
     pair.controller
-        .send_with(first_connection, Lane::Bulk, |buffer| {
-            buffer.extend_from_slice(&[0xFF; 3])
-        });
+        .send_parts(first_connection, Lane::Bulk, &[vec![0xFF; 3].into()]);
     let (second_connection, _) = pair.receive_message();
     assert_ne!(first_connection, second_connection);
     pair.controller.close(second_connection);
