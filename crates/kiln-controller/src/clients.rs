@@ -55,7 +55,7 @@ pub(crate) struct ClientConnection {
     pub gateway: Option<GatewayLink>,
     /// The clock of the latest uplink.
     pub clock_us: u64,
-    last_heard_at: Timestamp,
+    pub last_heard_at: Timestamp,
     live_until: Timestamp,
     delay_estimator: DelayEstimator,
     /// The call index of each stream.

@@ -26,7 +26,7 @@ pub(super) struct Drain {
     calls_per_scan: usize,
 }
 
-fn build_adoption(hosted: &HostedCall) -> Adopt {
+pub(super) fn build_adoption(hosted: &HostedCall) -> Adopt {
     Adopt {
         call_id: hosted.call_id,
         resume_token: hosted.resume_token.clone(),
@@ -170,11 +170,14 @@ impl Controller {
         self.append_carrier_state(index, None)
     }
 
-    /// Sends the request to the live gateways in turn.
     pub(super) fn request_adoption(&mut self, index: usize) {
-        if !self.needs_adoption(&self.calls[index]) {
-            return;
+        if self.needs_adoption(&self.calls[index]) {
+            self.send_adoption(build_adoption(&self.calls[index]));
         }
+    }
+
+    /// Sends requests to the live gateways in turn. Returns false if there is none.
+    pub(super) fn send_adoption(&mut self, adoption: Adopt) -> bool {
         let now = self.context.now;
         let mut gateways: Vec<_> = (self.clients.iter_mut().map(|(_, client)| client))
             .filter(|client| client.gateway.is_some() && client.is_live(now))
@@ -184,8 +187,9 @@ impl Controller {
             .adoption_requests
             .checked_rem(gateways.len() as u64)
         {
-            gateways[position as usize].push_adoption(build_adoption(&self.calls[index]));
+            gateways[position as usize].push_adoption(adoption);
             self.metrics.adoption_requests += 1;
         }
+        !gateways.is_empty()
     }
 }

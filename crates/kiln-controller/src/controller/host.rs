@@ -166,10 +166,12 @@ impl Controller {
                     reason: reason.into(),
                 }),
             ),
-            Output::LineClosed(_) => {
+            Output::LineClosed(reason) => {
+                self.record_hang_up(index, reason);
                 self.release_stream(index, Control::Released(Released { is_closed: true }))
             }
-            Output::Closed(_) => {
+            Output::Closed(reason) => {
+                self.record_hang_up(index, reason);
                 self.metrics.calls_closed += 1;
                 self.release_stream(index, Control::Released(Released { is_closed: true }));
                 return Err(self.remove_call(index));

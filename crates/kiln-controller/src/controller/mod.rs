@@ -1,6 +1,7 @@
 //! The sans-IO core: connection events in, messages out.
 
 mod handover;
+mod hang_ups;
 mod host;
 mod ingest;
 mod legs;
@@ -62,6 +63,7 @@ pub struct Controller {
     /// Indexes of the calls whose term has started and whose records are not decoded yet.
     restoration_queue: VecDeque<usize>,
     leg_claims: LegClaims,
+    pending_hang_ups: Vec<hang_ups::PendingHangUp>,
     drain: Option<Drain>,
     drain_timeout: Duration,
     next_scan_at: Timestamp,
@@ -103,6 +105,7 @@ impl Controller {
             adoption_deadlines: BTreeMap::new(),
             restoration_queue: VecDeque::new(),
             leg_claims: LegClaims::default(),
+            pending_hang_ups: Vec::new(),
             drain: None,
             drain_timeout: Duration::from_millis(settings.process.drain_timeout_ms),
             next_scan_at: now,
@@ -241,6 +244,7 @@ impl Controller {
         if now >= self.next_scan_at {
             self.next_scan_at = now + SCAN_INTERVAL;
             self.advance_adoptions();
+            self.advance_hang_ups();
             self.advance_drain();
             let samples = self
                 .scheduler

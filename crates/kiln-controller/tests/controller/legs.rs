@@ -622,3 +622,27 @@ fn gateway_that_reconnects_late_after_an_outage_keeps_its_leg() {
     harness.run_for(1000);
     harness.assert_all_frames_logged(0, None);
 }
+
+#[test]
+fn closed_call_is_offered_for_adoption_only_if_its_gateway_fails_at_once() {
+    for (delay_ms, expected_count) in [(4, 1), (500, 1), (2500, 0)] {
+        let mut harness = Harness::start();
+        let (now, gateway) = (harness.cluster.now, &mut harness.gateways[0]);
+        let call = gateway.call.unwrap();
+        gateway
+            .client
+            .save_carrier_state(now, call, "dialog".into());
+        gateway
+            .client
+            .close_call(now, call, CloseReason::AgentHungUp);
+        gateway.has_media = false;
+        harness.run_for(delay_ms);
+        harness.disconnect_gateway(0);
+        harness.run_for(3000);
+        assert_eq!(harness.cluster.sum_counter("calls_closed"), 1);
+        assert_eq!(
+            harness.cluster.sum_counter("adoption_requests"),
+            expected_count
+        );
+    }
+}

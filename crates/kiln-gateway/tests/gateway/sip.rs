@@ -489,3 +489,17 @@ fn gateway_that_is_cut_off_apologizes_only_if_the_carrier_still_sends_to_it() {
     receive_apology(&gateways[1], &carrier, &answer);
     carrier.answer_request("BYE", "200 OK", "");
 }
+
+#[test]
+fn adopter_of_a_closed_call_sends_the_bye() {
+    let mut cluster = Cluster::start();
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut carrier, answer) = start_call(&cluster, &gateways[0]);
+    cluster.lock_controller().close_reason = Some(CloseReason::AgentHungUp);
+    cluster
+        .lock_controller()
+        .request_adoption(&gateways[1].name);
+    let bye = carrier.answer_request("BYE", "200 OK", "");
+    assert_eq!(find_line(&bye, "From: "), find_line(&answer, "To: "));
+    assert!(find_line(&bye, "Via: ").contains(&gateways[1].sip_address.to_string()));
+}

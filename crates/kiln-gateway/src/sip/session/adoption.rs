@@ -7,7 +7,7 @@ use kiln_protocol::CallId;
 use tokio::sync::oneshot;
 
 use super::{Input, Session, SessionState, is_success};
-use crate::leg::{CallSource, CarrierState, Command, Leg};
+use crate::leg::{CallSource, CarrierState, Command, Leg, LegOutcome};
 use crate::sip::server::{DialogQueue, SipServer};
 
 /// Takes over a failed gateway's call. The log decides between competing gateways, so the fence
@@ -18,6 +18,7 @@ pub(in crate::sip) async fn adopt_call(
     credentials: CallCredentials,
     mut state: SessionState,
 ) {
+    let call_id = credentials.call_id;
     let mut leg = server
         .link
         .start_leg(CallSource::Handover(credentials))
@@ -26,15 +27,21 @@ pub(in crate::sip) async fn adopt_call(
         carrier_sequence: 0,
     })
     .await;
-    let Ok(call) = leg.wait_until_started().await else {
-        return;
+    let call = match leg.wait_until_started().await {
+        Ok(call) => call,
+        // The failed gateway may not have sent its BYE, and a second one is harmless.
+        Err(LegOutcome::Completed) => {
+            state.dialog.start_leg(u16::MAX);
+            return Session::new(server, queue, leg, call_id, state).send_bye(false);
+        }
+        Err(_) => return,
     };
     // The state read after the fence may be newer than the one in the adoption request.
     if let Some(CarrierState::Sip(logged_state)) = CarrierState::decode(&call.carrier_state) {
         state = *logged_state;
     }
     state.dialog.start_leg(call.leg_number);
-    let session = offer_session(server, queue, leg, call.credentials.call_id, state).await;
+    let session = offer_session(server, queue, leg, call_id, state).await;
     run_adopted_session(session).await;
 }
 

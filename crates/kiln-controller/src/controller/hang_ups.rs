@@ -1,0 +1,59 @@
+//! Has another gateway end a closed call's dialog if its own gateway fails before it can.
+
+use std::time::Duration;
+
+use kiln_protocol::ingest::Adopt;
+use kiln_protocol::record::CloseReason;
+use kiln_protocol::{ConnectionId, Timestamp};
+
+use super::Controller;
+use super::handover::build_adoption;
+
+/// A gateway that still sends this long after a close has received it and told the carrier.
+const CONFIRMATION_DELAY: Duration = Duration::from_secs(2);
+/// How long a hang-up waits for any live gateway.
+const HANG_UP_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(super) struct PendingHangUp {
+    closed_at: Timestamp,
+    connection: Option<ConnectionId>,
+    adoption: Adopt,
+}
+
+impl Controller {
+    /// Records a durable close, before the call's stream is released.
+    pub(super) fn record_hang_up(&mut self, index: usize, reason: CloseReason) {
+        let hosted = &mut self.calls[index];
+        if reason == CloseReason::AgentHungUp && hosted.carrier_state.is_some() {
+            self.pending_hang_ups.push(PendingHangUp {
+                closed_at: self.context.now,
+                connection: (hosted.route)
+                    .map(|route| self.clients[route.client_index as usize].connection),
+                adoption: build_adoption(hosted),
+            });
+            hosted.carrier_state = None;
+        }
+    }
+
+    /// Requests the adoption of each closed call whose gateway has failed. The adopter is refused
+    /// with `CallClosed`, and hangs up.
+    pub(super) fn advance_hang_ups(&mut self) {
+        let now = self.context.now;
+        let mut hang_ups = std::mem::take(&mut self.pending_hang_ups);
+        hang_ups.retain(|hang_up| {
+            let gateway = self.clients.iter().find(|(_, client)| {
+                Some(client.connection) == hang_up.connection && client.is_live(now)
+            });
+            match gateway {
+                Some((_, gateway)) => {
+                    gateway.last_heard_at - hang_up.closed_at < CONFIRMATION_DELAY
+                }
+                None => {
+                    now - hang_up.closed_at < HANG_UP_TIMEOUT
+                        && !self.send_adoption(hang_up.adoption.clone())
+                }
+            }
+        });
+        self.pending_hang_ups = hang_ups;
+    }
+}
