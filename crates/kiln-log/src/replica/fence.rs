@@ -28,7 +28,7 @@ impl Replica {
             has_active_writer: self
                 .calls
                 .get(&fence.call_id)
-                .is_some_and(|call| self.is_active(&call.activity, now)),
+                .is_some_and(|call| self.has_active_writer(&call.activity, now)),
             ..Default::default()
         };
         let outcome = self.decide_fence(connection, fence, &mut reply, now);

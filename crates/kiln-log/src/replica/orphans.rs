@@ -76,8 +76,15 @@ impl Replica {
         }
     }
 
-    /// Whether a call's writer is alive and still uses the call.
-    pub(super) fn is_active(&self, activity: &Activity, now: Timestamp) -> bool {
+    /// Whether this replica refuses an adoption. After a restart it has no evidence of a writer,
+    /// so it does not contradict a peer's orphan report.
+    pub(super) fn has_active_writer(&self, activity: &Activity, now: Timestamp) -> bool {
+        activity.connection.is_some() && self.is_active(activity, now)
+    }
+
+    /// Whether a call's writer is alive and still uses the call, or may yet reconnect to this
+    /// restarted replica.
+    fn is_active(&self, activity: &Activity, now: Timestamp) -> bool {
         let timeout = if activity.is_grant {
             GRANT_TIMEOUT
         } else {

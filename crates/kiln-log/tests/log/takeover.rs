@@ -172,6 +172,22 @@ fn orphan_is_adopted_and_can_still_be_resumed() {
 }
 
 #[test]
+fn restarted_replica_does_not_block_an_adoption() {
+    let mut cluster = Cluster::start(7);
+    let (_, call_id) = cluster.start_call(100);
+    cluster.kill_node(WRITERS[0], false);
+    cluster.kill_node(0, false);
+    cluster.start_node(0);
+    cluster.wait_until_ready();
+    cluster.run_for(400);
+    // The only remaining quorum includes the restarted replica.
+    cluster.kill_node(1, false);
+    cluster
+        .take_over(WRITERS[1], call_id, Claim::Orphan)
+        .unwrap();
+}
+
+#[test]
 fn frame_read_waits_for_an_unavailable_archive() {
     let mut cluster = Cluster::start(8);
     let (_, call_id) = cluster.start_call(6000);
