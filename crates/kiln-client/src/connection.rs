@@ -135,9 +135,13 @@ impl<Id> Connection<Id> {
         self.split_full_batch();
     }
 
+    fn is_sending_suspended(&self) -> bool {
+        self.last_sent_at - self.last_received_at >= SEND_SUSPENSION_THRESHOLD
+    }
+
     /// Returns when the next batch or heartbeat is due.
     pub fn get_send_deadline(&self, batch_interval: Duration) -> Timestamp {
-        if self.last_sent_at - self.last_received_at >= SEND_SUSPENSION_THRESHOLD {
+        if self.is_sending_suspended() {
             return Timestamp::MAX;
         }
         let interval = if !self.controls.is_empty()
@@ -156,7 +160,9 @@ impl<Id> Connection<Id> {
     }
 
     pub fn poll_uplink(&mut self, now: Timestamp, batch_interval: Duration) -> Option<Uplink> {
-        if let Some(uplink) = self.full_batches.pop_front() {
+        if !self.is_sending_suspended()
+            && let Some(uplink) = self.full_batches.pop_front()
+        {
             return Some(uplink);
         }
         if now < self.get_send_deadline(batch_interval) {
