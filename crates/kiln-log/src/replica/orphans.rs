@@ -85,18 +85,21 @@ impl Replica {
     /// Whether a call's writer is alive and still uses the call, or may yet reconnect to this
     /// restarted replica.
     fn is_active(&self, activity: &Activity, now: Timestamp) -> bool {
+        let writer_timeout = Duration::from_millis(self.settings.writer_timeout_ms);
+        let silence_timeout = writer_timeout * OPEN_CONNECTION_TIMEOUT_FACTOR;
         let timeout = if activity.is_grant {
             GRANT_TIMEOUT
+        } else if activity.connection.is_none() {
+            silence_timeout
         } else {
             Duration::from_millis(self.settings.orphan_timeout_ms)
         };
-        let writer_timeout = Duration::from_millis(self.settings.writer_timeout_ms);
         let is_alive = |connection| {
             self.writers.iter().any(|writer| {
                 let timeout = if writer.is_closed {
                     CLOSED_CONNECTION_TIMEOUT
                 } else {
-                    writer_timeout * OPEN_CONNECTION_TIMEOUT_FACTOR
+                    silence_timeout
                 };
                 writer.connection == connection && now <= writer.heard_at + timeout
             })
