@@ -13,6 +13,8 @@ use super::handover::build_adoption;
 const CONFIRMATION_DELAY: Duration = Duration::from_secs(2);
 /// How long a hang-up waits for any live gateway.
 const HANG_UP_TIMEOUT: Duration = Duration::from_secs(60);
+/// The request is not repeated, and one gateway may be draining or about to count as failed.
+const ADOPTER_COUNT: usize = 2;
 
 pub(super) struct PendingHangUp {
     closed_at: Timestamp,
@@ -50,7 +52,7 @@ impl Controller {
                 }
                 None => {
                     now - hang_up.closed_at < HANG_UP_TIMEOUT
-                        && !self.send_adoption(hang_up.adoption.clone())
+                        && !(0..ADOPTER_COUNT).all(|_| self.send_adoption(hang_up.adoption.clone()))
                 }
             }
         });

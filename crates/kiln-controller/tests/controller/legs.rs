@@ -625,7 +625,7 @@ fn gateway_that_reconnects_late_after_an_outage_keeps_its_leg() {
 
 #[test]
 fn closed_call_is_offered_for_adoption_only_if_its_gateway_fails_at_once() {
-    for (delay_ms, expected_count) in [(4, 1), (500, 1), (2500, 0)] {
+    for (delay_ms, expected_count) in [(4, 2), (500, 2), (2500, 0)] {
         let mut harness = Harness::start();
         let (now, gateway) = (harness.cluster.now, &mut harness.gateways[0]);
         let call = gateway.call.unwrap();
@@ -645,4 +645,21 @@ fn closed_call_is_offered_for_adoption_only_if_its_gateway_fails_at_once() {
             expected_count
         );
     }
+}
+
+#[test]
+fn gateway_that_cannot_receive_stays_failed_while_its_frames_accumulate() {
+    let mut harness = Harness::start();
+    harness.gateways[0].is_receiving_blocked = true;
+    harness.run_for(2000);
+    let (now, gateway) = (harness.cluster.now, &mut harness.gateways[0]);
+    // These fill more than one batch.
+    for _ in 0..2000 {
+        gateway
+            .client
+            .send_frame(now, gateway.call.unwrap(), &SILENCE);
+    }
+    harness.run_for(40);
+    harness.claim_leg(1, None);
+    assert!(harness.wait_for_leg(1) < Duration::from_millis(100));
 }

@@ -420,19 +420,21 @@ fn redirect_after_an_apology_continues_the_call_once_the_retained_frames_are_log
 
 #[test]
 fn apology_waits_for_silent_audio_after_a_key_press() {
-    let mut cluster = Cluster::start();
-    let gateway = cluster.start_gateway();
-    let (mut stream, _) = Twilio::default().start_call(&cluster, &gateway);
-    cluster
-        .lock_controller()
-        .send_control(Kind::Released(Released { is_closed: true }));
-    wait_until(|| gateway.node.get_status().counters["carrier_calls_failed"] == 1);
-    stream.send_silence(APOLOGY_PAUSE_FRAME_COUNT - 1);
-    stream.send_json(json!({"event": "dtmf", "dtmf": {"digit": "5"}}));
-    // The first of these frames has the key.
-    stream.send_silence(APOLOGY_PAUSE_FRAME_COUNT);
-    // No audio follows, so the stream times out first.
-    assert_eq!(stream.receive_audio(), None);
+    for is_pause_complete in [false, true] {
+        let mut cluster = Cluster::start();
+        let gateway = cluster.start_gateway();
+        let (mut stream, _) = Twilio::default().start_call(&cluster, &gateway);
+        cluster
+            .lock_controller()
+            .send_control(Kind::Released(Released { is_closed: true }));
+        wait_until(|| gateway.node.get_status().counters["carrier_calls_failed"] == 1);
+        stream.send_silence(APOLOGY_PAUSE_FRAME_COUNT - 1);
+        stream.send_json(json!({"event": "dtmf", "dtmf": {"digit": "5"}}));
+        // The first of these frames has the key.
+        stream.send_silence(APOLOGY_PAUSE_FRAME_COUNT + usize::from(is_pause_complete));
+        // After an incomplete pause, the stream times out.
+        assert_eq!(stream.receive_audio().is_some(), is_pause_complete);
+    }
 }
 
 #[test]
