@@ -183,10 +183,12 @@ impl Controller {
 
     fn update_live_gateways(&mut self) {
         let now = self.context.now;
-        // A slow log counts as an outage, so that alone must not keep extending the deadline.
-        let had_outage = self.iter_live_gateways().next().is_none()
-            || (now - self.context.last_outage_at < RECOVERY_TIMEOUT
-                && now >= self.leg_claims.recovery_deadline);
+        let outage_end = if self.iter_live_gateways().next().is_none() {
+            Some(now)
+        } else {
+            // A slow log counts as an outage, so that alone must not keep extending the deadline.
+            (now >= self.leg_claims.recovery_deadline).then_some(self.context.last_outage_at)
+        };
         let (mut has_changed, mut unanswered_ranges) = (false, Vec::new());
         for (client_index, client) in &mut self.clients {
             let is_live = client.is_live(now);
@@ -200,8 +202,8 @@ impl Controller {
             (gateway.is_listed, has_changed) = (is_live, true);
             if is_live {
                 self.leg_claims.record_connectivity_change(now);
-                if had_outage {
-                    self.leg_claims.recovery_deadline = now + RECOVERY_TIMEOUT;
+                if let Some(outage_end) = outage_end {
+                    self.leg_claims.recovery_deadline = outage_end + RECOVERY_TIMEOUT;
                 }
                 for claim in self.leg_claims.pending.values() {
                     client.push_leg_query(claim.build_query(client_index, 0));
