@@ -61,6 +61,7 @@ pub(crate) struct Call {
     /// No frame and no close is sent until it is confirmed.
     pub is_provisional: bool,
     pub is_closing: bool,
+    pub is_playout_stopped: bool,
     /// No frame has been acknowledged since the call left a controller.
     pub is_failing_over: bool,
     /// Controls to resend after a resume, each with the sequence number of the following frame.
@@ -99,6 +100,7 @@ impl Call {
             unacknowledged_controls: Vec::new(),
             is_provisional: false,
             is_closing: false,
+            is_playout_stopped: false,
             is_on_trial: false,
             fence: PlayoutFence::default(),
             waiting_since: now,

@@ -229,6 +229,15 @@ impl<Id: Copy + Eq> Client<Id> {
         };
         self.send_control(now, handle, client_control::Kind::Close(close));
         self.calls[handle.index()].is_closing = true;
+        self.stop_playout(handle);
+    }
+
+    /// Drops the rest of the leg's agent audio. Call it when the caller can no longer hear that
+    /// audio, because each `AgentFrame` event counts as heard.
+    pub fn stop_playout(&mut self, handle: CallHandle) {
+        if let Some(call) = self.calls.get_mut(handle.index()) {
+            call.is_playout_stopped = true;
+        }
     }
 
     /// Leaves the call open for another client to adopt, and discards unacknowledged frames.

@@ -164,6 +164,11 @@ impl Call {
         matches!(self.phase, Phase::Active | Phase::Transferring(_))
     }
 
+    /// Returns whether the agent's audio still reaches the caller.
+    fn can_play(&self) -> bool {
+        self.is_open() && !matches!(&self.media, Media::Twilio(stream) if stream.is_closing())
+    }
+
     pub fn handle_client_event(
         &mut self,
         now: Timestamp,
@@ -171,8 +176,11 @@ impl Call {
         event: ClientEvent,
     ) {
         match event {
-            ClientEvent::AgentFrame { .. } | ClientEvent::AudioCancelled { .. }
-                if self.is_apologizing() => {}
+            // The next leg repeats the last 500 ms, which include this frame.
+            ClientEvent::AgentFrame { .. } if !self.can_play() => {
+                context.driver.client.stop_playout(self.handle)
+            }
+            ClientEvent::AudioCancelled { .. } if self.is_apologizing() => {}
             ClientEvent::AgentFrame { audio, .. } => {
                 self.last_agent_frame_at = now;
                 self.media.play_frame(now, &audio);

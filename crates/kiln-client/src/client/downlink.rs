@@ -123,7 +123,7 @@ impl<Id: Copy + Eq> Client<Id> {
         frame: &AgentFrame,
     ) -> bool {
         let call = &mut self.calls[handle.index()];
-        let verdict = if call.state == State::Attached(route) && !call.is_closing {
+        let verdict = if call.state == State::Attached(route) && !call.is_playout_stopped {
             let age = now - Timestamp::from_micros(frame.stamp_us) + self.settings.playout_lead;
             let is_current = age <= MAX_STAMP_AGE && !call.may_have_moved(now);
             call.fence.check_frame(frame.epoch, frame.index, is_current)

@@ -154,6 +154,10 @@ impl TwilioStream {
         self.send_message(now, &[br#""event":"clear"}"#, b"", b""])
     }
 
+    pub fn is_closing(&self) -> bool {
+        self.state.is_closing
+    }
+
     /// Starts the closing handshake. Audio is still read until Twilio completes it.
     pub fn start_close(&mut self, now: Timestamp) {
         self.state.is_closing = true;

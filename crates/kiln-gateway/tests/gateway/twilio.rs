@@ -503,3 +503,34 @@ fn claim_closes_a_stream_only_after_its_audio_has_stopped() {
         assert!(sent_at.elapsed().as_millis() >= 150);
     });
 }
+
+#[test]
+fn agent_audio_during_the_apology_does_not_count_as_heard() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    cluster.lock_controller().is_log_stalled = true;
+    let (mut stream, _) = Twilio::default().start_call(&cluster, &gateway);
+    // A backlog of 15 s counts as a stall, and her speech defers the prompt.
+    (0..750).for_each(|_| stream.send_audio(0, &[1; 160]));
+    wait_until(|| gateway.node.get_status().counters["carrier_calls_failed"] == 1);
+    cluster.lock_controller().is_log_stalled = false;
+    let count_handled_frames = || {
+        let counters = &gateway.node.get_status().counters;
+        counters["agent_frames_played"] + counters["agent_frames_dropped"]
+    };
+    for frame_count in 1..=50 {
+        stream.send_audio(0, &[1; 160]);
+        cluster.wait_for_controller(|state| state.frames.len() as u64 >= 751 + frame_count);
+        cluster.lock_controller().play_frame([9; 160]);
+        wait_until(|| count_handled_frames() == frame_count);
+    }
+    stream.send_audio(0, &[2; 160]);
+    cluster.wait_for_controller(|state| state.frames.last().unwrap().audio[0] == 2);
+    let played_count = cluster
+        .lock_controller()
+        .frames
+        .last()
+        .unwrap()
+        .played_frame_count;
+    assert!(played_count <= 1, "{played_count}");
+}
