@@ -15,6 +15,8 @@ pub(crate) struct Reply {
     /// Words that are heard, or requested from `tts` in the live epoch.
     pub requested_word_count: u32,
     segments: Vec<Segment>,
+    /// The line had a gap after the reply started, in which its audio may have been lost too.
+    has_gap: bool,
 }
 
 /// Consecutive words of a reply that began to play in one epoch.
@@ -37,6 +39,7 @@ impl Reply {
             word_count,
             requested_word_count: 0,
             segments: Vec::new(),
+            has_gap: false,
         }
     }
 
@@ -90,6 +93,10 @@ impl Reply {
             .min(self.word_count)
     }
 
+    pub fn handle_gap(&mut self) {
+        self.has_gap |= !self.segments.is_empty();
+    }
+
     /// Describes the reply for a step whose turn began with the client at `played_before_turn`.
     pub fn build_heard_reply(
         &self,
@@ -99,7 +106,11 @@ impl Reply {
         HeardReply {
             text: self.text.clone(),
             heard_word_count: self.count_heard_words(played),
-            word_count_before_turn: self.count_heard_words(played_before_turn),
+            word_count_before_turn: if self.has_gap {
+                0
+            } else {
+                self.count_heard_words(played_before_turn)
+            },
             ..Default::default()
         }
     }

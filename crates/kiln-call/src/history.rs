@@ -122,6 +122,7 @@ impl History {
             self.gaps[0].start = self.gaps[0].start.min(oldest.start);
         }
         self.gaps.push(gap);
+        self.replies.iter_mut().for_each(Reply::handle_gap);
     }
 
     fn add_utterance(&mut self, utterance: &UtteranceFinalized) {

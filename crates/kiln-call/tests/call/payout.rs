@@ -174,6 +174,21 @@ fn hang_up_in_the_hold_pays_unless_speech_precedes_it() {
 }
 
 #[test]
+fn amount_that_played_during_a_gap_is_repeated_before_it_is_paid() {
+    let mut session = Session::start_after_offer();
+    session.say_sentence("can you repeat that");
+    session.wait_for_words("offer is");
+    session.send_frames(Silence, CallerFrame::LOST, 600);
+    session.wait_for_words("approve?");
+    // The gap is now too old to mark her turn as a fragment.
+    session.send_silence(2_500);
+    assert_contains(&session.take_turn("yes"), "please hear the full amount");
+    session.approve_payout();
+    session.wait_for_words("reference");
+    assert_eq!(session.finish_call(), 1);
+}
+
+#[test]
 fn hang_up_directly_after_a_gap_pays_nothing() {
     for (delay_ms, suppressed_ms) in [(0, 0), (300, 0), (1_000, 0), (0, 6_000), (1_000, 6_000)] {
         let mut session = Session::start_at_approval();

@@ -172,6 +172,18 @@ fn orphan_is_adopted_and_can_still_be_resumed() {
 }
 
 #[test]
+fn restarted_replicas_report_an_orphan_after_the_writer_silence_timeout() {
+    let mut cluster = Cluster::start(7);
+    cluster.start_call(100);
+    cluster.kill_node(WRITERS[0], false);
+    (0..3).for_each(|index| cluster.kill_node(index, false));
+    (0..3).for_each(|index| cluster.start_node(index));
+    cluster.run_for(2050);
+    assert_eq!(cluster.orphans, []);
+    cluster.wait_until(350, |cluster| !cluster.orphans.is_empty());
+}
+
+#[test]
 fn restarted_replica_does_not_block_an_adoption() {
     let mut cluster = Cluster::start(7);
     let (_, call_id) = cluster.start_call(100);
