@@ -264,6 +264,8 @@ fn new_leg_during_her_silence_asks_again() {
         session.listen_to_reply(),
         get_prompt_text(PromptKind::SayAgain)
     );
+    // The failed gateway may not have delivered the offer.
+    assert!(session.take_turn("yes").contains("offer is"));
     session.approve_payout();
     session.wait_for_words("reference");
     assert_eq!(session.finish_call(), 1);
