@@ -53,6 +53,7 @@ pub struct Client<Id> {
     leg_release_times: BTreeMap<CallId, Timestamp>,
     /// The time of the last message from a controller that has a log quorum.
     quorum_reported_at: Option<Timestamp>,
+    outage_ended_at: Timestamp,
     delay_estimator: DelayEstimator,
     /// How many more calls may leave live controllers before the next scan.
     move_allowance: usize,
@@ -82,6 +83,7 @@ impl<Id: Copy + Eq> Client<Id> {
             last_scan_at: Timestamp::ZERO,
             delay_estimator: DelayEstimator::default(),
             quorum_reported_at: None,
+            outage_ended_at: Timestamp::ZERO,
             leg_release_times: BTreeMap::new(),
             move_allowance: 0,
             trial_allowance: 0,

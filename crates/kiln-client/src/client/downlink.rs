@@ -57,7 +57,7 @@ impl<Id: Copy + Eq> Client<Id> {
         connection.is_overloaded = downlink.is_overloaded();
         connection.lacks_quorum = downlink.lacks_quorum();
         if !connection.lacks_quorum {
-            self.quorum_reported_at = Some(now);
+            self.record_quorum(now);
         }
 
         // Controls that end playout, a call or a stream follow the batch's acknowledgements and audio.

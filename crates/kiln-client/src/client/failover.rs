@@ -32,8 +32,10 @@ const MIN_DELAY_OCCURRENCE_COUNT: usize = 3;
 /// A takeover cannot help if the log is slow, so only one stalled call in this interval leaves a
 /// live controller, as a trial. Each trial that succeeds quickly lets more calls follow.
 const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
-/// The backoff after [`RESUME_TIMEOUT`], when no caller is waiting any more.
+/// The backoff after [`RESUME_TIMEOUT`], when no caller is waiting, unless an outage has just ended.
 const LATE_BACKOFF: Duration = Duration::from_secs(5);
+/// After this long without a controller that has a quorum, the first one ends the long backoffs.
+const OUTAGE_THRESHOLD: Duration = Duration::from_secs(1);
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(300);
 
@@ -286,11 +288,28 @@ impl<Id: Copy + Eq> Client<Id> {
         call.waiting_since = now;
     }
 
+    /// Records a controller's report of a quorum. Retained frames are lost if this client fails, so
+    /// they are delivered as soon as an outage ends.
+    pub(super) fn record_quorum(&mut self, now: Timestamp) {
+        if !self.has_working_controller(now, OUTAGE_THRESHOLD) {
+            self.outage_ended_at = now;
+            for (_, call) in &mut self.calls {
+                if let State::Backoff { retry_at } = &mut call.state
+                    && *retry_at != Timestamp::MAX
+                {
+                    *retry_at =
+                        (*retry_at).min(now + self.rng.random_range(Duration::ZERO..=MAX_BACKOFF));
+                }
+            }
+        }
+        self.quorum_reported_at = Some(now);
+    }
+
     /// Waits for a random share of the time already spent, which is an exponential backoff.
     pub(super) fn start_backoff(&mut self, now: Timestamp, handle: CallHandle) {
         let call = &mut self.calls[handle.index()];
         let elapsed = now - call.stalled_since;
-        let limit = if elapsed < RESUME_TIMEOUT {
+        let limit = if elapsed.min(now - self.outage_ended_at) < RESUME_TIMEOUT {
             (elapsed / 4).clamp(MIN_BACKOFF, MAX_BACKOFF)
         } else {
             LATE_BACKOFF

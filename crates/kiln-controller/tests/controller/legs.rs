@@ -663,3 +663,22 @@ fn gateway_that_cannot_receive_stays_failed_while_its_frames_accumulate() {
     harness.claim_leg(1, None);
     assert!(harness.wait_for_leg(1) < Duration::from_millis(100));
 }
+
+#[test]
+fn retained_frames_are_logged_soon_after_a_long_outage() {
+    for outage_ms in [12_000, 14_000, 16_000] {
+        let mut harness = Harness::start();
+        harness.cluster.stalled_disk_count = 3;
+        harness.disconnect_gateway(0);
+        harness.run_for(outage_ms);
+        let retained_count = harness.gateways[0].sent_count;
+        harness.cluster.stalled_disk_count = 0;
+        harness.connect_gateway(0);
+        harness.run_for(800);
+        let acknowledged_count = harness.gateways[0].acknowledged_count;
+        assert!(
+            acknowledged_count >= retained_count,
+            "outage_ms {outage_ms}"
+        );
+    }
+}
