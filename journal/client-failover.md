@@ -93,3 +93,10 @@ The last row only narrowed the race. A [handshake](leg-claims.md) closed it and 
 Dead air after a gateway kill has a p99 of 4.2 s although the leg is back in 0.3 s. In the slow
 calls that I read, the gap took digits out of a policy number, and the agent may not speak until 4 s
 into a pause inside a number.
+
+## Open: calls stay on a slow controller
+
+`controller-faults` with seed 4406 dropped 4, 11 and 14 of 2,000 calls on `47ed8c7`, and 0, 0, 7 and 0 on
+`f2cf3a4`. The histories that were read had stayed on the slowed controller for its whole 6 s. The suspect is
+`has_headroom`: one late frame disqualifies another controller for 2 s, and a wave of takeovers can cause
+one. That is unproven, and the rule protects a starved cluster, so a change needs runs at 40,000 calls.

@@ -117,13 +117,52 @@ No run lost a frame that had reached a healthy gateway, or broke another safety 
 The four seeds then ran on nearly idle cores. O recurred, and the other three passed, which does not
 cancel their failures. A first attempt at those three was void, because a SIGHUP killed some nodes.
 
-### Result on the final code
+### Result on `000e36d`
 
 On `000e36d`, the known case and a new seed of each mix **all passed**, at a load average of 23. They had
 1,245 faults, 1,493 calls, 4.7 million caller frames, 6,197 takeovers, 368 re-INVITEs,
 6,052 key presses and 692 payouts. Outages dropped 169 calls. That commit differs from
 `684d4f8` only in two format versions, so N and O remain. Seed 780651 passed this time, and has
 failed in two of its three runs.
+
+## Third round: many more seeds
+
+Nine runs for each commit had been too few. Ten `gateways` runs at a time found a new fault in nearly
+every batch. N reproduced reliably once a whole run was confined to one core.
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| N | 33 and 38 streams closed in two runs on one core | A failed probe counts less while messages are late or a handshake is pending. Then none closed in six such runs |
+| O | 780651. The timeout was one of three causes | One delay raises the timeout to 1.5 s, not 5 s. An idle gateway that no controller lists starts to probe. A gateway that cannot receive no longer sends full batches, which made it count as live |
+| P. The apology played in a protected pause | 6 calls whose audio arrived at half speed | It counts silent audio, not elapsed time |
+| Q. A key press that spanned a re-INVITE was logged twice | 69362 | The new leg ignores a press that started before its first packet |
+| R. Retained frames were logged after later ones | 123776, just after provisional legs were added | The log has each leg's carrier sequence ([leg claims](leg-claims.md)) |
+| S. A slow handover kept 1.4 s unlogged when its target failed | 699564+ | The old leg ends by a timer, not at a further claim |
+| T. A gateway died between the close and its BYE | 589398: a silent line for 18 s | The controller asks two other gateways to send it |
+| U. The recovery window began when any gateway returned | 105983+: 5 calls lost 4.4 s | It ends 4 s after the outage. There is no unit test for this |
+| V. **An unheard amount was paid.** The offer was discarded during the apology, but counted as played | 321473 | Playout stops with the leg |
+| W. **The same, after RTP was lost both ways** | 6 of 6 calls of a probe written for it | After any gap or new leg, the offer is repeated before an approval counts. That costs her a second yes |
+| X. A gateway waited out a 5 s backoff after the controllers had returned, and was killed | 238133+: 13 calls lost 15 s | The end of an outage ends the backoff |
+| Y. A BYE after RTP had stopped released a held payout | Read in the histories of a starved benchmark | The gateway logs a gap first |
+
+The fix for N was wrong twice. Deferring the verdict for any unanswered new connection let one restarted
+peer keep a cut-off gateway's streams open for 9 s (687820, 74940, 690961). Requiring most handshakes to be
+pending then closed 7 streams, probably because the verdict came as soon as one finished.
+
+The shorter timeout was compared with the old one with all nodes and 40 busy loops on one core, three
+seeds each. Both lose frames there, old 36,000 to 107,000 and new 45,000 to 70,000. In a further run the
+kernel's receive buffers overflowed. With six busy loops neither lost any.
+
+| Commit | Runs | Failed |
+|---|---|---|
+| `fc8587b` | 42 | outages 321473 (V), gateways+ 105983 (U), and `unanswered` in gateways 74940, long+ 51050 and overlapping+ 714637 |
+| `eb6cc94` | 36 | gateways 74940; outages+ 238133 (`coverage`) |
+| `47ed8c7` | 37 | gateways 74940; outages+ 238133 (X and `coverage`) |
+
+In 74940 a turn is in its 4.2 s wait inside a number when its gateway freezes. The carrier takes 8 s to
+bring the call back, so the 10 s have passed before Kiln has a stream. In 238133 the outages leave no time
+for a SIP or ingest payout. The check was not changed for either. In 51050 two ingest calls stuttered
+for 10 s while a replica caught up, on an overloaded machine; the cause is unknown, and it did not recur.
 
 ## Planted bugs
 
