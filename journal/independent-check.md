@@ -142,7 +142,7 @@ every batch. N reproduced reliably once a whole run was confined to one core.
 | U. The recovery window began when any gateway returned | 105983+: 5 calls lost 4.4 s | It ends 4 s after the outage. There is no unit test for this |
 | V. **An unheard amount was paid.** The offer was discarded during the apology, but counted as played | 321473 | Playout stops with the leg |
 | W. **The same, after RTP was lost both ways** | 6 of 6 calls of a probe written for it | After any gap or new leg, the offer is repeated before an approval counts. That costs her a second yes |
-| X. A gateway waited out a 5 s backoff after the controllers had returned, and was killed | 238133+: 13 calls lost 15 s | The end of an outage ends the backoff |
+| X. A gateway waited out a 5 s backoff after the controllers had returned, and was killed | 238133+: 13 calls lost 15 s | The end of an outage ends the backoff. An outage of only one of several log groups does not yet |
 | Y. A BYE after RTP had stopped released a held payout | Read in the histories of a starved benchmark | The gateway logs a gap first |
 
 The fix for N was wrong twice. Deferring the verdict for any unanswered new connection let one restarted
@@ -158,6 +158,7 @@ kernel's receive buffers overflowed. With six busy loops neither lost any.
 | `fc8587b` | 42 | outages 321473 (V), gateways+ 105983 (U), and `unanswered` in gateways 74940, long+ 51050 and overlapping+ 714637 |
 | `eb6cc94` | 36 | gateways 74940; outages+ 238133 (`coverage`) |
 | `47ed8c7` | 37 | gateways 74940; outages+ 238133 (X and `coverage`) |
+| `b1f4f42` | 16 | outages+ 238133 (`coverage`). 74940 passed by its timing, without a fix |
 
 In 74940 a turn is in its 4.2 s wait inside a number when its gateway freezes. The carrier takes 8 s to
 bring the call back, so the 10 s have passed before Kiln has a stream. In 238133 the outages leave no time
