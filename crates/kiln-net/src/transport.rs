@@ -22,6 +22,8 @@ use crate::{Tls, read_clock};
 
 /// The largest token of a socket registered through [`Node::registry`](crate::Node::registry).
 pub const MAX_SOCKET_TOKEN: usize = usize::MAX / 2;
+/// The most sockets that one [`Node::poll`](crate::Node::poll) reports.
+pub const SOCKETS_PER_POLL: usize = 4096;
 const FIRST_CONNECTION_TOKEN: usize = MAX_SOCKET_TOKEN + 1;
 const LISTENER_TOKEN: Token = Token(usize::MAX - 1);
 pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX - 2);
@@ -291,7 +293,7 @@ impl Transport {
         let mut readiness = self
             .readiness
             .take()
-            .unwrap_or_else(|| mio::Events::with_capacity(4096));
+            .unwrap_or_else(|| mio::Events::with_capacity(SOCKETS_PER_POLL));
         match self.poll.poll(
             &mut readiness,
             (deadline != Timestamp::MAX).then(|| deadline - now),

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use kiln_net::Node;
+use kiln_net::{Node, SOCKETS_PER_POLL};
 use kiln_protocol::{Timestamp, prefetch_bytes};
 use mio::Token;
 
@@ -13,8 +13,6 @@ use crate::rtp::FIRST_PORT_TOKEN;
 
 /// Reads of one socket in one iteration. This is enough to empty a full receive buffer.
 const MAX_READ_COUNT: usize = 32;
-/// The most sockets that one [`Node::poll`] reports.
-const SOCKETS_PER_POLL: usize = 4096;
 /// An RTP socket and an RTCP socket, if the call shares neither.
 const MAX_SOCKETS_PER_CALL: usize = 2;
 /// The allowance for the sockets that belong to no call.
