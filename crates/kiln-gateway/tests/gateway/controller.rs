@@ -47,6 +47,11 @@ impl ControllerState {
         self.push_control(self.owner.unwrap(), kind);
     }
 
+    /// Tells the gateway that its call is closed, although it sent no close.
+    pub fn report_call_closed(&mut self) {
+        self.send_control(Reply::Released(Released { is_closed: true }));
+    }
+
     pub fn request_end(&mut self, reason: CloseReason) {
         self.send_control(Reply::EndCall(EndCall {
             reason: reason.into(),

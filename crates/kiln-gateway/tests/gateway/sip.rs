@@ -4,8 +4,6 @@ use std::net::TcpListener;
 use base64_simd::STANDARD;
 use kiln_gateway::{Listeners, Settings};
 use kiln_protocol::frame::CallerFrame;
-use kiln_protocol::ingest::Released;
-use kiln_protocol::ingest::controller_control::Kind;
 use kiln_protocol::record::CloseReason;
 use rustls::pki_types::PrivatePkcs8KeyDer;
 use rustls::{ServerConfig, ServerConnection, StreamOwned};
@@ -373,9 +371,7 @@ fn lost_call_gets_the_apology_a_transfer_attempt_and_a_bye_with_a_reason() {
     cluster.settings.sip.transfer_to = Some("sip:desk@localhost".to_owned());
     let gateway = cluster.start_gateway();
     let (mut carrier, answer) = start_call(&cluster, &gateway);
-    cluster
-        .lock_controller()
-        .send_control(Kind::Released(Released { is_closed: true }));
+    cluster.lock_controller().report_call_closed();
     receive_apology(&gateway, &carrier, &answer);
     carrier.answer_request("REFER", "403 Forbidden", "");
     assert_eq!(

@@ -2,7 +2,6 @@ use base64_simd::STANDARD;
 use kiln_gateway::sign_request;
 use kiln_protocol::Epoch;
 use kiln_protocol::frame::CallerFrame;
-use kiln_protocol::ingest::Released;
 use kiln_protocol::ingest::controller_control::Kind;
 use kiln_protocol::record::CloseReason;
 use serde_json::{Value, json};
@@ -318,9 +317,7 @@ fn lost_call_gets_the_whole_apology_before_the_stream_closes() {
     let mut cluster = Cluster::start();
     let gateway = cluster.start_gateway();
     let (mut stream, _) = Twilio::default().start_call(&cluster, &gateway);
-    cluster
-        .lock_controller()
-        .send_control(Kind::Released(Released { is_closed: true }));
+    cluster.lock_controller().report_call_closed();
     stream.send_silence(APOLOGY_PAUSE_FRAME_COUNT);
     assert_eq!(
         std::iter::from_fn(|| stream.receive_audio()).collect::<Vec<_>>(),
@@ -424,9 +421,7 @@ fn apology_waits_for_silent_audio_after_a_key_press() {
         let mut cluster = Cluster::start();
         let gateway = cluster.start_gateway();
         let (mut stream, _) = Twilio::default().start_call(&cluster, &gateway);
-        cluster
-            .lock_controller()
-            .send_control(Kind::Released(Released { is_closed: true }));
+        cluster.lock_controller().report_call_closed();
         wait_until(|| gateway.node.get_status().counters["carrier_calls_failed"] == 1);
         stream.send_silence(APOLOGY_PAUSE_FRAME_COUNT - 1);
         stream.send_json(json!({"event": "dtmf", "dtmf": {"digit": "5"}}));
