@@ -16,7 +16,7 @@ from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 from history import Json
-from proxy import Rule, run_proxy
+from proxy import Delay, Rule, run_proxy
 from tls import list_accepted_credentials
 from volatile_disk import VolatileDisk
 
@@ -78,6 +78,7 @@ class Cluster:
         self.processes: dict[Node, subprocess.Popen[bytes]] = {}
         self.proxies: list[tuple[BaseProcess, Connection]] = []
         self.rules: list[Rule] = []
+        self.delays: list[Delay] = []
         self.proxy_lock = threading.Lock()
         self.errors: list[str] = []
         (directory / "output").mkdir(parents=True)
@@ -206,7 +207,7 @@ class Cluster:
     def update_proxies(self, reset_nodes: frozenset[str] = frozenset()) -> None:
         with self.proxy_lock:
             for _, pipe in self.proxies:
-                pipe.send((list(self.rules), reset_nodes))
+                pipe.send((list(self.rules), list(self.delays), reset_nodes))
 
     def run_command(self, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
         command = [self.binary, *arguments, "--config", self.config_path]

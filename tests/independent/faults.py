@@ -20,6 +20,8 @@ MEMBERS = list(MEMBER_PORT_OFFSETS)
 DISK_ACTIONS = ("wipe_disk", "rollback_disk", "corrupt_disk")
 # Nodes run for up to this long after their disks stop completing syncs.
 MAX_SYNC_STALL_S = 0.3
+# In each delayed direction. They span the fence's 80 ms, and stay below the gateway timeout.
+LINK_DELAYS_US = (20_000, 35_000, 60_000, 100_000, 150_000, 150_000, 300_000)
 
 
 @dataclass(frozen=True)
@@ -58,6 +60,8 @@ STALLS = [
 POWER = [("power_loss", target) for target in ("zone", "all", "every log", "claims-server")]
 # A killed replica leaves unsynced writes, which its next process reads.
 POWER += [("kill", "log")]
+DELAY_ACTIONS = ("delay", "delay_outbound", "delay_inbound")
+DELAYS = [(action, target) for action in DELAY_ACTIONS for target in [*MEMBERS, *FLEET, "zone"]]
 MIXES = {
     "none": FaultMix([], (0, 0), 0),
     "basic": FaultMix(BASIC, (0.5, 2.5), 1),
@@ -69,6 +73,7 @@ MIXES = {
     "stalls": FaultMix(STALLS, (0.03, 0.7), 3),
     "storage": FaultMix(STORAGE, (0.05, 1.5), 3),
     "power": FaultMix(POWER, (0.1, 4), 1),
+    "delays": FaultMix(DELAYS, (6, 20), 2),
 }
 
 
@@ -126,6 +131,7 @@ class FaultInjector:
     def run_fault(self, action: str, target: str, rng: random.Random) -> None:
         nodes = self.select_nodes(target, rng)
         names = tuple(node.name for node in nodes)
+        delay_us = rng.choice(LINK_DELAYS_US) if action in DELAY_ACTIONS else 0
         with contextlib.ExitStack() as stack:
             for node in nodes:
                 stack.enter_context(self.node_locks[node])
@@ -139,13 +145,15 @@ class FaultInjector:
                 stack.enter_context(self.cut_power(nodes, disk_names, rng))
             elif action in ("kill", "drain", *DISK_ACTIONS):
                 stack.enter_context(self.stop_nodes(action, nodes, rng))
+            elif action in DELAY_ACTIONS:
+                stack.enter_context(self.delay_links(action, frozenset(names), delay_us))
             else:
                 stack.enter_context(self.block_links(action, frozenset(names), rng))
             time.sleep(rng.uniform(*self.mix.duration_range_s))
         if not wait_until(lambda: all(map(self.cluster.is_node_ready, nodes)), 90):
             self.cluster.errors.append(f"{names} not ready 90 s after {action}")
             self.end_us = 0
-        self.faults.append(Fault(action, names, start_us, read_clock_us()))
+        self.faults.append(Fault(action, names, start_us, read_clock_us(), delay_us))
 
     @contextlib.contextmanager
     def unmount_archive(self) -> Iterator[None]:
@@ -208,6 +216,21 @@ class FaultInjector:
         yield
         for node in nodes:
             self.cluster.start_node(node)
+
+    @contextlib.contextmanager
+    def delay_links(self, action: str, names: frozenset[str], delay_us: int) -> Iterator[None]:
+        rules_by_action: dict[str, list[Rule]] = {
+            "delay": [(names, None), (None, names)],
+            "delay_outbound": [(names, None)],
+            "delay_inbound": [(None, names)],
+        }
+        delays = [(rule, delay_us / 1e6) for rule in rules_by_action[action]]
+        self.cluster.delays.extend(delays)
+        self.cluster.update_proxies()
+        yield
+        for delay in delays:
+            self.cluster.delays.remove(delay)
+        self.cluster.update_proxies()
 
     @contextlib.contextmanager
     def block_links(self, action: str, names: frozenset[str], rng: random.Random) -> Iterator[None]:

@@ -141,6 +141,8 @@ class Fault(NamedTuple):
     start_us: int
     # When the fault was undone and its nodes were ready again.
     end_us: int
+    # The delay added to the nodes' links, or 0 for any other fault.
+    delay_us: int = 0
 
 
 @dataclass
@@ -166,17 +168,21 @@ class History:
     def get_admitted_calls(self) -> list[Call]:
         return [call for call in self.calls if call.call_id]
 
+    def list_failures(self) -> list[Fault]:
+        """Return the faults that can exempt a violation. A node with slow links has not failed."""
+        return [fault for fault in self.faults if not fault.delay_us]
+
     def has_fault(self, name_prefix: str, start_us: int, end_us: int) -> bool:
         return any(
             name.startswith(name_prefix)
-            for fault in self.faults
+            for fault in self.list_failures()
             if fault.start_us <= end_us and start_us <= fault.end_us
             for name in fault.nodes
         )
 
     def has_outage(self, start_us: int, end_us: int) -> bool:
         """Return whether two replicas, or one role in all zones, ever fail during the interval."""
-        faults = [f for f in self.faults if f.start_us < end_us and start_us < f.end_us]
+        faults = [f for f in self.list_failures() if f.start_us < end_us and start_us < f.end_us]
         for time_us in (fault.start_us for fault in faults):
             # A node's name is ROLE-ZONE-INDEX.
             failed = {

@@ -24,6 +24,8 @@ SILENT_CONTROLLER_TIMEOUT_US = 300_000
 ACKNOWLEDGEMENT_TIMEOUT_US = 1_200_000
 CALL_LOST_TIMEOUT_US = 10_000_000
 ANSWER_TIMEOUT_US = 2_000_000
+LATE_AUDIO_TIMEOUT_US = 400_000
+MAX_LATE_AUDIO_TIMEOUT_US = 3_200_000
 
 
 def add_length_prefix(body: bytes) -> bytes:
@@ -77,6 +79,7 @@ class Connection:
         self.controls: list[ClientControl] = []
         self.frames: list[bytes] = []
         self.received_us = 0
+        self.late_frame_us = 0
 
     def is_live(self) -> bool:
         silence_us = read_clock_us() - self.received_us
@@ -147,9 +150,16 @@ class Connection:
 
 
 class IngestLine:
-    """One call over the ingest protocol."""
+    """One call over the ingest protocol. Late audio moves it only after `slow_links_start_us`."""
 
-    def __init__(self, caller: Caller, connections: list[Connection], rng: random.Random) -> None:
+    def __init__(
+        self,
+        caller: Caller,
+        connections: list[Connection],
+        rng: random.Random,
+        slow_links_start_us: float,
+    ) -> None:
+        self.slow_links_start_us = slow_links_start_us
         self.caller = caller
         self.call = caller.call
         self.connections = connections
@@ -163,6 +173,8 @@ class IngestLine:
         self.position = (0, 0, 0)
         self.sent_positions: list[tuple[int, int, int]] = []
         self.is_rewinding = False
+        # The arrival of the first and last late frame since a frame played or the call moved.
+        self.first_late_us = self.last_late_us = 0
         self.acknowledged_us = self.attached_us = read_clock_us()
         self.close_reason = record_pb2.CLOSE_REASON_CALLER_HUNG_UP
         self.is_closing = False
@@ -219,8 +231,12 @@ class IngestLine:
         if self.stream:
             self.stream.detach_line()
 
+    def is_audio_late(self) -> bool:
+        timeout_us = min(LATE_AUDIO_TIMEOUT_US << self.call.resume_count, MAX_LATE_AUDIO_TIMEOUT_US)
+        return self.last_late_us - max(self.first_late_us, self.slow_links_start_us) > timeout_us
+
     def needs_failover(self) -> bool:
-        if self.stream is None or not self.stream.is_open():
+        if self.stream is None or not self.stream.is_open() or self.is_audio_late():
             return True
         stall_us = read_clock_us() - max(self.acknowledged_us, self.attached_us)
         if not self.stream.connection.is_live():
@@ -243,7 +259,11 @@ class IngestLine:
         if self.stream:
             self.stream.detach_line()
             self.stream = None
-        for connection in self.list_live_connections()[:1]:
+        connections = self.list_live_connections()
+        if self.is_audio_late():
+            connections.sort(key=lambda connection: connection.late_frame_us)
+        self.first_late_us = self.last_late_us = 0
+        for connection in connections[:1]:
             self.resume_counter += 1
             request = self.build_resume(self.opened.resume_token, self.resume_counter)
             await Stream(connection, self).send_request(request)
@@ -328,10 +348,13 @@ class IngestLine:
                 )
         elif now_us - stamp_us > MAX_STAMP_AGE_US:
             self.is_rewinding = True
+            self.first_late_us = self.first_late_us or now_us
+            self.last_late_us = stream.connection.late_frame_us = now_us
             self.call.rewind_count += 1
             rewind = ingest_pb2.Rewind(epoch=encode_epoch(epoch), next_index=index)
             stream.send_control(ClientControl(rewind=rewind))
         else:
             self.is_rewinding = False
+            self.first_late_us = self.last_late_us = 0
             self.position = (*epoch, index + 1)
             self.caller.play_frame(audio, epoch, now_us)

@@ -29,6 +29,8 @@ class CallerPlan:
     index: int
     transport: Transport
     uses_keypad: bool
+    # Infinite if the run delays no link.
+    slow_links_start_us: float
     start_us: int
     end_us: int
 
@@ -113,11 +115,11 @@ class CallerGroup:
                 task.cancel()
 
     def create_line(
-        self, caller: Caller, session: aiohttp.ClientSession, rng: random.Random
+        self, plan: CallerPlan, caller: Caller, session: aiohttp.ClientSession, rng: random.Random
     ) -> Line:
         match caller.call.transport:
             case "ingest":
-                return IngestLine(caller, self.connections, rng)
+                return IngestLine(caller, self.connections, rng, plan.slow_links_start_us)
             case "twilio":
                 return TwilioLine(caller, self.twilio_gateways, session, self.clock, rng)
             case "sip":
@@ -137,7 +139,7 @@ class CallerGroup:
             call = Call(plan.transport, number, str(policy), read_clock_us())
             self.calls.append(call)
             caller = Caller(call, random.Random(rng.random()), plan.uses_keypad)
-            line = self.create_line(caller, session, random.Random(rng.random()))
+            line = self.create_line(plan, caller, session, random.Random(rng.random()))
             await run_call(line, plan.end_us)
             # Otherwise she redials about the same claim, even if it has been paid.
             has_new_claim = call.outcome == "ended" and rng.random() < 0.7

@@ -1,4 +1,4 @@
-"""A TCP proxy in front of cluster ports. It names each peer from its Hello, and blocks links."""
+"""A TCP proxy in front of cluster ports. It names peers by their Hello, and impairs links."""
 
 import asyncio
 import contextlib
@@ -15,8 +15,10 @@ from tls import create_context
 TLS_SHUTDOWN_TIMEOUT_S = 0.01
 
 Routes = dict[str, tuple[Address, Address]]
-# Traffic from the first set of nodes to the second is blocked. None is every other node.
+# Traffic from the first set of nodes to the second. None is every other node.
 Rule = tuple[frozenset[str] | None, frozenset[str] | None]
+# The seconds that are added to the matching traffic.
+Delay = tuple[Rule, float]
 
 
 def matches_rule(rule: Rule, source: str, destination: str) -> bool:
@@ -28,10 +30,21 @@ def matches_rule(rule: Rule, source: str, destination: str) -> bool:
     return has_source and has_destination
 
 
+async def write_delayed(
+    previous: asyncio.Task[None] | None, due_s: float, writer: asyncio.StreamWriter, data: bytes
+) -> None:
+    """Write `data` at the event loop's time `due_s`, but not before the write `previous`."""
+    await asyncio.sleep(due_s - asyncio.get_running_loop().time())
+    if previous:
+        await previous
+    if not writer.is_closing():
+        writer.write(data)
+
+
 class Proxy:
     """`routes` maps a node to its proxy and real addresses.
 
-    Each message on `pipe` has the current rules, and the nodes whose connections to reset.
+    Each message on `pipe` has the blocking rules, the delays and the nodes to disconnect.
     With `tls_directory`, the proxy terminates TLS on both sides to read the Hello.
     """
 
@@ -41,6 +54,7 @@ class Proxy:
         self.server_tls = create_context(tls_directory, is_server=True)
         self.client_tls = create_context(tls_directory)
         self.rules: list[Rule] = []
+        self.delays: list[Delay] = []
         self.rules_changed = asyncio.Event()
         self.writers: dict[asyncio.StreamWriter, set[str]] = {}
 
@@ -56,12 +70,16 @@ class Proxy:
         await servers[0].serve_forever()
 
     def update_rules(self) -> None:
-        self.rules, reset_nodes = self.pipe.recv()
+        self.rules, self.delays, reset_nodes = self.pipe.recv()
         for writer, nodes in self.writers.items():
             if nodes & reset_nodes:
                 writer.transport.abort()
         self.rules_changed.set()
         self.rules_changed.clear()
+
+    def get_delay_s(self, source: str, destination: str) -> float:
+        matches = (delay for rule, delay in self.delays if matches_rule(rule, source, destination))
+        return max(matches, default=0)
 
     async def relay_connection(
         self, name: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
@@ -90,6 +108,7 @@ class Proxy:
         data: bytes,
     ) -> None:
         """Copy `data` and then `reader`. A blocked link delays both the bytes and their end."""
+        last_write: asyncio.Task[None] | None = None
         while True:
             with contextlib.suppress(OSError):
                 data = data or await reader.read(1 << 18)
@@ -97,10 +116,17 @@ class Proxy:
                 await self.rules_changed.wait()
             if not data or writer.is_closing():
                 break
-            writer.write(data)
+            delay_s = self.get_delay_s(source, destination)
+            if delay_s or (last_write and not last_write.done()):
+                due_s = asyncio.get_running_loop().time() + delay_s
+                last_write = asyncio.create_task(write_delayed(last_write, due_s, writer, data))
+            else:
+                writer.write(data)
             data = b""
             with contextlib.suppress(OSError):
                 await writer.drain()
+        if last_write:
+            await last_write
         self.close_writer(writer)
 
     def close_writer(self, writer: asyncio.StreamWriter) -> None:

@@ -56,6 +56,7 @@ def plan_callers(scenario: Scenario, start_us: int, end_us: int) -> list[CallerP
                 index,
                 TRANSPORTS[index % 3],
                 index // 3 % 3 == 0,
+                start_us + OVERLOAD_END_US if scenario.fault_mix == "delays" else math.inf,
                 start_us + RAMP_US * index // scenario.caller_count,
                 start_us + OVERLOAD_END_US if is_extra else end_us,
             )

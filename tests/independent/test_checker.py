@@ -99,6 +99,15 @@ def drop_frame_in_outage(history: History, call: Call) -> None:
     del call.logged[5]
 
 
+@expect_violation("frames_lost", "are not logged", CARRIERS)
+@expect_violation("dropped", "dropped")
+def lose_call_on_slow_links(history: History, call: Call) -> None:
+    gateways = ("gateway-z0-0", "gateway-z1-0", "gateway-z2-0")
+    history.faults = [Fault("delay", gateways, 0, call.ended_us, delay_us=150_000)]
+    del call.logged[5]
+    call.outcome = "lost"
+
+
 @expect_violation("frames_lost", "logged 0 times")
 def drop_key(history: History, call: Call) -> None:
     index = find_key_index(call)
