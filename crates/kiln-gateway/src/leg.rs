@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use kiln_client::CallCredentials;
-use kiln_net::NodeHandle;
+use kiln_net::{NodeHandle, read_clock};
+use kiln_protocol::Timestamp;
 use kiln_protocol::record::CloseReason;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -116,6 +118,7 @@ pub(crate) struct MediaLink {
     next_leg_id: Arc<AtomicU64>,
     has_capacity: Arc<AtomicBool>,
     is_cut_off: watch::Sender<bool>,
+    last_outage_at_us: Arc<AtomicU64>,
 }
 
 impl MediaLink {
@@ -128,6 +131,7 @@ impl MediaLink {
                 next_leg_id: Arc::default(),
                 has_capacity: Arc::default(),
                 is_cut_off: watch::Sender::new(false),
+                last_outage_at_us: Arc::default(),
             },
             receiver,
         )
@@ -166,6 +170,17 @@ impl MediaLink {
     pub async fn wait_until_cut_off(&self) {
         // Waiting fails only without a sender, and `self` is one.
         _ = self.is_cut_off.subscribe().wait_for(|value| *value).await;
+    }
+
+    pub fn record_outage(&self, now: Timestamp) {
+        self.last_outage_at_us
+            .store(now.as_micros(), Ordering::Relaxed);
+    }
+
+    /// Returns whether this gateway lacked a controller with a quorum in the last `duration`.
+    pub fn had_outage_within(&self, duration: Duration) -> bool {
+        let last_outage_at = Timestamp::from_micros(self.last_outage_at_us.load(Ordering::Relaxed));
+        read_clock() - last_outage_at < duration
     }
 
     pub fn set_capacity(&self, has_capacity: bool) {

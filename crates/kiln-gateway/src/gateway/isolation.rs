@@ -40,11 +40,14 @@ impl Gateway {
         if (state.last_checked_at.replace(now)).is_some_and(|time| now - time > PAUSE_THRESHOLD) {
             self.context.last_cut_off_at = Some(now);
         }
+        let has_controller = client.has_working_controller(now, CONTROLLER_TIMEOUT);
+        if !has_controller {
+            self.signalling.link.record_outage(now);
+        }
         let is_heard = client.is_heard_by_controller(now, &self.node.member().name);
         // A gateway that can receive but not send still hears heartbeats, and may have no calls.
-        let is_suspect = !is_heard
-            || !client.has_working_controller(now, CONTROLLER_TIMEOUT)
-            || client.are_most_calls_waiting(now, PROBE_INTERVAL / 2);
+        let is_suspect =
+            !is_heard || !has_controller || client.are_most_calls_waiting(now, PROBE_INTERVAL / 2);
         if is_heard && client.has_working_controller(now, QUORUM_TIMEOUT) {
             // This counts as an answer, because the peers may all be down.
             state.probes.record_answer(false);

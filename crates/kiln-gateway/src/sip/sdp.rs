@@ -132,6 +132,11 @@ impl Negotiation {
         format!("v=0\r\no={origin}\r\n{}\r\n", self.last_description).into_bytes()
     }
 
+    /// Skips versions that other gateways may have used, because a carrier ignores a repeated one.
+    pub fn skip_versions(&mut self, count: u64) {
+        self.version += count;
+    }
+
     fn build_audio_lines(&self, port: u16, is_offer: bool) -> Vec<String> {
         let remote = self.remote.as_ref();
         let mut formats = vec![(PCMU, "PCMU"), (PCMA, "PCMA")];

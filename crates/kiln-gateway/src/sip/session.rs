@@ -65,6 +65,8 @@ struct Session {
     is_offer_pending: bool,
     /// When to send a re-INVITE, for a session refresh or after a collision.
     reinvite_at: Option<Instant>,
+    /// When to take the audio back from a superseded gateway that may have diverted it.
+    reclaim_at: Option<Instant>,
     expires_at: Option<Instant>,
     transfer: Option<transfer::Transfer>,
     /// A BYE was sent or received.
@@ -150,6 +152,7 @@ impl Session {
             is_established: false,
             is_offer_pending: false,
             reinvite_at: None,
+            reclaim_at: None,
             expires_at: None,
             transfer: None,
             is_terminated: false,
@@ -163,6 +166,7 @@ impl Session {
                 Some(input) = self.queue.receiver.recv() => self.handle_input(input).await,
                 event = self.leg.next_event(), if !self.has_leg_ended => self.handle_leg_event(event).await,
                 () = wait_until(self.reinvite_at) => self.send_reinvite().await,
+                () = wait_until(self.reclaim_at), if !self.has_leg_ended => self.reclaim_media().await,
                 () = wait_until(self.transfer.map(|transfer| transfer.expires_at)) => self.finish_transfer(false).await,
                 () = wait_until(self.expires_at) => {
                     self.expires_at = None;
@@ -233,7 +237,8 @@ impl Session {
                     self.send_bye(outcome != LegOutcome::Completed);
                 }
             }
-            LegEvent::Started(_) | LegEvent::StateSaved => {}
+            LegEvent::Started(call) => self.fence_earlier_legs(call.leg_number).await,
+            LegEvent::StateSaved => {}
         }
     }
 

@@ -76,9 +76,13 @@ impl ControllerState {
         }
     }
 
-    /// Acts as if the call's gateway had failed.
-    pub fn request_adoption(&mut self, gateway_name: &str) {
+    /// Acts as if the call's gateway had failed, so that the next claim is granted without a query.
+    pub fn fail_leg_holder(&mut self) {
         self.leg_holder = None;
+    }
+
+    pub fn request_adoption(&mut self, gateway_name: &str) {
+        self.fail_leg_holder();
         let (_, _, downlink) = self
             .gateways
             .iter_mut()

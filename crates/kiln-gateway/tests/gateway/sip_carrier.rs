@@ -39,6 +39,11 @@ pub fn parse_media_address(message: &str) -> SocketAddr {
         .unwrap()
 }
 
+pub fn parse_sequence(message: &str) -> u32 {
+    let (sequence, _) = find_line(message, "CSeq: ").split_once(' ').unwrap();
+    sequence.parse().unwrap()
+}
+
 pub fn build_rtp_packet(sequence: u16, sample: u8) -> Vec<u8> {
     [
         &[0x80, 0][..],
@@ -122,10 +127,14 @@ impl Carrier {
             .find(|message| !message.starts_with("ACK"))
             .unwrap();
         assert!(request.starts_with(method), "{request}");
-        let headers = ["Via: ", "From: ", "To: ", "Call-ID: ", "CSeq: "]
-            .map(|name| format!("{name}{}\r\n", find_line(&request, name)));
-        self.write_message(&format!("SIP/2.0 {status}\r\n{}", headers.concat()), body);
+        self.send_response(&request, status, body);
         request
+    }
+
+    pub fn send_response(&mut self, request: &str, status: &str, body: &str) {
+        let headers = ["Via: ", "From: ", "To: ", "Call-ID: ", "CSeq: "]
+            .map(|name| format!("{name}{}\r\n", find_line(request, name)));
+        self.write_message(&format!("SIP/2.0 {status}\r\n{}", headers.concat()), body);
     }
 
     pub fn send_audio(&self, address: SocketAddr, sequence: u16, sample: u8) {

@@ -1,14 +1,20 @@
 //! Continues another gateway's dialog, as a new leg of the call.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kiln_client::CallCredentials;
 use kiln_protocol::CallId;
+use rsipstack::sip::Method;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use super::{Input, Session, SessionState, is_success};
 use crate::leg::{CallSource, CarrierState, Command, Leg, LegOutcome};
 use crate::sip::server::{DialogQueue, SipServer};
+
+/// With a working cluster, a running gateway that has the audio claims its leg within this time.
+const RECLAIM_DELAY: Duration = Duration::from_secs(2);
 
 /// Takes over a failed gateway's call. The log decides between competing gateways, so the fence
 /// comes before the re-INVITE. If that gateway is still running, it refuses the claim.
@@ -83,13 +89,8 @@ pub(in crate::sip) async fn receive_handover(
     run_adopted_session(session).await;
 }
 
-/// Claims the leg with the CSeq of the re-INVITE, which orders the gateways as the carrier does.
 async fn run_adopted_session(session: Session) {
-    let carrier_sequence = session.state.dialog.local_sequence();
-    session
-        .leg
-        .send_command(Command::ClaimLeg { carrier_sequence })
-        .await;
+    session.claim_leg().await;
     session.run().await;
 }
 
@@ -108,4 +109,38 @@ async fn offer_session(
         session.send_reinvite().await;
     }
     session
+}
+
+impl Session {
+    /// Claims the leg with the CSeq of the re-INVITE, which orders the gateways as the carrier does.
+    async fn claim_leg(&self) {
+        let carrier_sequence = self.state.dialog.local_sequence();
+        self.leg
+            .send_command(Command::ClaimLeg { carrier_sequence })
+            .await;
+    }
+
+    /// Handles a leg that was granted after its re-INVITE. An adoption in between has higher CSeq
+    /// numbers, so the carrier accepts its requests until it has seen one of this leg's.
+    pub(super) async fn fence_earlier_legs(&mut self, leg_number: u16) {
+        let has_skipped_leg = self.state.dialog.has_skipped_leg(leg_number);
+        self.state.dialog.start_leg(leg_number);
+        if has_skipped_leg && !self.is_terminated {
+            // OPTIONS moves no audio, so an adopter that already has some can still log it in order.
+            self.send_request(Method::Options, Vec::new(), Vec::new());
+            self.state.negotiation.skip_versions(leg_number.into());
+            self.reclaim_at = Some(Instant::now() + RECLAIM_DELAY);
+        }
+        self.save_state().await;
+    }
+
+    /// Sends a re-INVITE, in case a superseded gateway's reached the carrier before the fence.
+    pub(super) async fn reclaim_media(&mut self) {
+        let must_wait = self.is_offer_pending || self.server.link.had_outage_within(RECLAIM_DELAY);
+        self.reclaim_at = must_wait.then(|| Instant::now() + RECLAIM_DELAY / 4);
+        if !must_wait {
+            self.send_reinvite().await;
+            self.claim_leg().await;
+        }
+    }
 }

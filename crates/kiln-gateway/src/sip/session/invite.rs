@@ -233,7 +233,7 @@ impl Session {
         headers
     }
 
-    async fn save_state(&self) {
+    pub(super) async fn save_state(&self) {
         self.leg
             .save_state(&CarrierState::Sip(Box::new(self.state.clone())))
             .await;
