@@ -111,7 +111,7 @@ impl Gateway {
             // process would let the agent start over speech that is still in a socket.
             commands.extend(std::iter::from_fn(|| self.commands.try_recv().ok()));
             let polled_at = read_clock();
-            input::poll_all_sockets(&mut self.node, polled_at, self.calls.len())?;
+            self.node.poll(polled_at)?;
             let now = read_clock();
             // Agent audio is written before the carriers' sockets are read, because its stamps expire.
             while let Some(event) = self.node.next_event() {

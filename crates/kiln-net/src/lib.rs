@@ -41,7 +41,7 @@ pub use mio;
 pub use node::Node;
 pub use options::{ClusterAccess, NodeOptions};
 pub use tls::{Tls, generate_certificates};
-pub use transport::{Event, MAX_SOCKET_TOKEN, SOCKETS_PER_POLL};
+pub use transport::{Event, MAX_SOCKET_TOKEN};
 
 use kiln_protocol::Timestamp;
 use rustix::time::ClockId;

@@ -185,7 +185,7 @@ impl Node {
 
     /// Flushes, waits for input, a wake-up or `deadline` (rounded up to 1 ms), and reads.
     ///
-    /// It may return early with no event.
+    /// It reports every socket that is ready, and may return early with no event.
     pub fn poll(&mut self, deadline: Timestamp) -> io::Result<()> {
         let now = read_clock();
         let (members, membership_deadline) = match &mut self.membership {

@@ -22,8 +22,8 @@ use crate::{Tls, read_clock};
 
 /// The largest token of a socket registered through [`Node::registry`](crate::Node::registry).
 pub const MAX_SOCKET_TOKEN: usize = usize::MAX / 2;
-/// The most sockets that one [`Node::poll`](crate::Node::poll) reports.
-pub const SOCKETS_PER_POLL: usize = 4096;
+/// The most sockets that one system call reports.
+const SOCKETS_PER_POLL: usize = 4096;
 const FIRST_CONNECTION_TOKEN: usize = MAX_SOCKET_TOKEN + 1;
 const LISTENER_TOKEN: Token = Token(usize::MAX - 1);
 pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX - 2);
@@ -290,28 +290,33 @@ impl Transport {
             deadline = now;
         }
 
-        let mut readiness = self
-            .readiness
-            .take()
-            .unwrap_or_else(|| mio::Events::with_capacity(SOCKETS_PER_POLL));
-        match self.poll.poll(
-            &mut readiness,
-            (deadline != Timestamp::MAX).then(|| deadline - now),
-        ) {
-            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
-            _ => {}
-        }
         for index in std::mem::take(&mut self.read_queue) {
             let result = self.read_connection(index);
             self.close_on_error(index, result);
         }
-        for event in &readiness {
-            self.handle_readiness(event);
+        let mut timeout = (deadline != Timestamp::MAX).then(|| deadline - now);
+        while self.poll_sockets(timeout)? == SOCKETS_PER_POLL {
+            timeout = Some(Duration::ZERO);
         }
-        self.readiness = Some(readiness);
         // `now` is from before the sockets were read, so a pause of this process times nothing out.
         self.expire_handshakes(now);
         Ok(())
+    }
+
+    /// Waits for up to `timeout`, handles the ready sockets and returns their number.
+    fn poll_sockets(&mut self, timeout: Option<Duration>) -> io::Result<usize> {
+        let mut readiness = self
+            .readiness
+            .take()
+            .unwrap_or_else(|| mio::Events::with_capacity(SOCKETS_PER_POLL));
+        match self.poll.poll(&mut readiness, timeout) {
+            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
+            _ => {}
+        }
+        for event in &readiness {
+            self.handle_readiness(event);
+        }
+        Ok(self.readiness.insert(readiness).iter().count())
     }
 
     fn handle_readiness(&mut self, event: &mio::event::Event) {

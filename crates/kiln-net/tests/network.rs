@@ -8,6 +8,7 @@ use bytes::Bytes;
 use kiln_net::*;
 use kiln_protocol::Timestamp;
 use kiln_protocol::node::{Member, NodeStatus, Role, Service};
+use rustix::process::{Resource, getrlimit, setrlimit};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -200,4 +201,26 @@ fn status_is_served() {
     let statuses = fetch_statuses([server.member.address.as_str()], None, TIMEOUT).unwrap();
     let status = statuses[0].as_ref().unwrap();
     assert_eq!((status.member.name.as_str(), status.is_ready), ("a", true));
+}
+
+#[test]
+fn one_poll_reports_every_ready_socket() {
+    const SOCKET_COUNT: usize = 5000;
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    setrlimit(Resource::Nofile, limit).unwrap();
+    let mut node = Node::start(Default::default()).unwrap();
+    let mut sockets = Vec::new();
+    for index in 0..SOCKET_COUNT {
+        let mut socket = mio::net::UnixDatagram::unbound().unwrap();
+        node.registry()
+            .register(&mut socket, mio::Token(index), mio::Interest::WRITABLE)
+            .unwrap();
+        sockets.push(socket);
+    }
+    node.poll(read_clock()).unwrap();
+    let ready_count = std::iter::from_fn(|| node.next_event())
+        .filter(|event| matches!(event, Event::Socket { .. }))
+        .count();
+    assert_eq!(ready_count, sockets.len());
 }

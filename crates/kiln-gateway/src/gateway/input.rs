@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use kiln_net::{Node, SOCKETS_PER_POLL};
 use kiln_protocol::{Timestamp, prefetch_bytes};
 use mio::Token;
 
@@ -13,21 +12,6 @@ use crate::rtp::FIRST_PORT_TOKEN;
 
 /// Reads of one socket in one iteration. This is enough to empty a full receive buffer.
 const MAX_READ_COUNT: usize = 32;
-/// An RTP socket and an RTCP socket, if the call shares neither.
-const MAX_SOCKETS_PER_CALL: usize = 2;
-/// The allowance for the sockets that belong to no call.
-const CLUSTER_SOCKET_COUNT: usize = SOCKETS_PER_POLL / 2;
-
-/// Queues an event in `node` for every socket that was ready at `polled_at`. After a stall, all
-/// are ready. The kernel reports them in the order in which they became so.
-pub(super) fn poll_all_sockets(
-    node: &mut Node,
-    polled_at: Timestamp,
-    call_count: usize,
-) -> std::io::Result<()> {
-    let socket_count = MAX_SOCKETS_PER_CALL * call_count + CLUSTER_SOCKET_COUNT;
-    (0..socket_count.div_ceil(SOCKETS_PER_POLL)).try_for_each(|_| node.poll(polled_at))
-}
 
 #[derive(Default)]
 pub(super) struct CarrierInput {
@@ -144,36 +128,5 @@ impl Gateway {
             }
         });
         has_more
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use kiln_net::{Event, read_clock};
-    use mio::Interest;
-    use mio::net::UnixDatagram;
-    use nix::sys::resource::{Resource, getrlimit, setrlimit};
-
-    use super::*;
-
-    #[test]
-    fn every_ready_socket_is_reported_in_one_iteration() {
-        const CALL_COUNT: usize = 5000;
-        let (_, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
-        setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit).unwrap();
-        let mut node = Node::start(Default::default()).unwrap();
-        let mut sockets = Vec::new();
-        for index in 0..CALL_COUNT {
-            let mut socket = UnixDatagram::unbound().unwrap();
-            node.registry()
-                .register(&mut socket, Token(index), Interest::WRITABLE)
-                .unwrap();
-            sockets.push(socket);
-        }
-        poll_all_sockets(&mut node, read_clock(), CALL_COUNT).unwrap();
-        let ready_count = std::iter::from_fn(|| node.next_event())
-            .filter(|event| matches!(event, Event::Socket { .. }))
-            .count();
-        assert_eq!(ready_count, sockets.len());
     }
 }
