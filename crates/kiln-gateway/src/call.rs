@@ -1,6 +1,9 @@
 //! One call on the event loop. This logic is the same for both carrier protocols.
 
 mod apology;
+mod commands;
+mod failure;
+mod handover;
 
 use std::time::Duration;
 
@@ -8,30 +11,15 @@ use bytes::Bytes;
 use kiln_client::{CallCredentials, CallHandle, CallOutcome, ClientDriver, ClientEvent};
 use kiln_net::read_clock;
 use kiln_protocol::frame::CallerFrame;
-use kiln_protocol::ingest::Adopt;
 use kiln_protocol::record::CloseReason;
 use kiln_protocol::{Audio, FRAME_DURATION, Timestamp};
 use tokio::sync::{mpsc, oneshot};
 
-use self::apology::{Apology, Step};
-use crate::leg::{Command, LegEvent, LegId, LegOutcome, StartedCall};
+use self::apology::Apology;
+use crate::leg::{LegEvent, LegId, LegOutcome, StartedCall};
 use crate::media::{Media, MediaEnd};
 use crate::metrics::Metrics;
 use crate::timeline::Timeline;
-
-/// How many frames' time the call stays open after the gateway has hung up.
-const FRAMES_IN_FLIGHT_AT_HANG_UP: usize = 5;
-/// The same after an apology over Twilio, whose redirect may still continue or transfer the call.
-const REDIRECT_FRAME_COUNT: usize = 500;
-/// Twilio sends audio continuously, so a claim that follows this much silence is not a stale one.
-const STREAM_IDLE_TIMEOUT: Duration = Duration::from_millis(200);
-/// After the carrier has moved, its last RTP packets have arrived once none does for this long.
-const RTP_IDLE_TIMEOUT: Duration = Duration::from_millis(60);
-
-/// For this long after it was cut off, a gateway may not know that its SIP calls were adopted.
-const UNCERTAIN_OWNERSHIP_PERIOD: Duration = Duration::from_secs(60);
-/// With no packet for this long, the call is released without a request to the carrier.
-const MOVED_CALL_TIMEOUT: Duration = Duration::from_secs(40);
 
 /// What all calls share.
 pub(crate) struct Context {
@@ -129,37 +117,6 @@ impl Call {
         self.is_open() || (self.is_apologizing() && !self.is_handle_released)
     }
 
-    pub fn is_stalled(&self, now: Timestamp, context: &Context) -> bool {
-        !self.is_handle_released && context.driver.client.is_stalled(now, self.handle)
-    }
-
-    /// Lets the caller of a stalled call go. The call stays until its frames are logged.
-    pub fn handle_stall(&mut self, now: Timestamp, context: &mut Context) {
-        match self.phase {
-            // A handover that has retained audio continues to claim its leg.
-            _ if !self.has_started && self.sent_frame_count == 0 => {
-                self.end_leg(LegOutcome::Failed);
-                context.driver.client.abandon_call(self.handle);
-            }
-            Phase::Active | Phase::Transferring(_) => self.start_apology(now, context),
-            Phase::Closing(CloseReason::PlatformFailure) => {
-                self.release_carrier(LegOutcome::Aborted)
-            }
-            Phase::Closing(_) => self.release_carrier(LegOutcome::Completed),
-            Phase::Disconnected | Phase::Apologizing(_) | Phase::Finished => {}
-        }
-    }
-
-    fn start_apology(&mut self, now: Timestamp, context: &mut Context) {
-        context.metrics.failed_count += 1;
-        self.phase = Phase::Apologizing(Apology::new(now));
-    }
-
-    fn release_carrier(&mut self, outcome: LegOutcome) {
-        self.media = Media::None;
-        self.end_leg(outcome);
-    }
-
     pub fn is_open(&self) -> bool {
         matches!(self.phase, Phase::Active | Phase::Transferring(_))
     }
@@ -230,29 +187,6 @@ impl Call {
         }
     }
 
-    /// Ends the media path if the carrier has left it. The leg ends once its frames are logged.
-    fn handle_leg_request(&mut self, now: Timestamp, context: &mut Context) {
-        let is_idle = now - self.idle_since >= STREAM_IDLE_TIMEOUT && self.is_logging();
-        match &mut self.media {
-            Media::Rtp(_) => self.yield_at = self.yield_at.min(now + RTP_IDLE_TIMEOUT),
-            // The closing handshake delivers any audio that is still in flight.
-            Media::Twilio(stream) if is_idle => stream.start_close(now),
-            Media::None if is_idle => self.yield_leg(now, context),
-            Media::Twilio(_) | Media::None => {}
-        }
-    }
-
-    fn yield_leg(&mut self, now: Timestamp, context: &mut Context) {
-        self.yield_at = Timestamp::MAX;
-        if !self.is_logging() {
-            return;
-        }
-        self.flush_frames(now, context);
-        self.media = Media::None;
-        self.phase = Phase::Disconnected;
-        self.abandon_if_disconnected(context);
-    }
-
     fn flush_frames(&mut self, now: Timestamp, context: &mut Context) {
         if let Media::Rtp(session) = &mut self.media {
             session.flush_packets(now, &mut self.timeline);
@@ -283,58 +217,6 @@ impl Call {
         }
     }
 
-    pub fn handle_command(&mut self, now: Timestamp, context: &mut Context, command: Command) {
-        match command {
-            Command::SaveState(state) => self.save_state(now, context, state),
-            Command::NotifyOnFrame(sender) => self.frame_notifier = Some(sender),
-            Command::StartTransfer => self.start_transfer(now),
-            Command::FailTransfer => self.fail_transfer(now, context),
-            Command::Close(reason) => self.close(now, context, reason),
-            Command::Redirect => drop(self.start_handover(now)),
-            Command::ClaimLeg { carrier_sequence } if !self.is_handle_released => context
-                .driver
-                .client
-                .claim_leg(now, self.handle, carrier_sequence),
-            Command::Cancel
-                if self.is_open() && (!self.has_started || matches!(self.media, Media::None)) =>
-            {
-                context.driver.client.abandon_call(self.handle)
-            }
-            // The event loop handles the commands that need its sockets.
-            _ => {}
-        }
-    }
-
-    fn save_state(&mut self, now: Timestamp, context: &mut Context, state: Bytes) {
-        if self.is_open() {
-            context
-                .driver
-                .client
-                .save_carrier_state(now, self.handle, state.clone());
-            self.carrier_state = state;
-            self.unsaved_state_position = Some(self.sent_frame_count);
-        }
-    }
-
-    fn start_transfer(&mut self, now: Timestamp) {
-        self.is_ringing_transfer_target = true;
-        self.update_hold(now);
-    }
-
-    fn fail_transfer(&mut self, now: Timestamp, context: &mut Context) {
-        self.is_ringing_transfer_target = false;
-        self.update_hold(now);
-        if self.phase == Phase::Transferring(CloseReason::PlatformFailure) {
-            self.close(now, context, CloseReason::PlatformFailure);
-        } else if self.is_open() {
-            self.phase = Phase::Active;
-            context
-                .driver
-                .client
-                .report_transfer_failure(now, self.handle);
-        }
-    }
-
     pub fn update_hold(&mut self, now: Timestamp) {
         // A leg's first frame must show that the carrier has moved, and a hold generates frames.
         let is_held_by_caller = matches!(&self.media, Media::Rtp(session)
@@ -360,34 +242,6 @@ impl Call {
         context.driver.client.close_call(now, self.handle, reason);
     }
 
-    /// Returns whether the agent is speaking and the caller has not for `min_silence`.
-    pub fn is_caller_listening(&self, now: Timestamp, min_silence: Duration) -> bool {
-        self.caller_silence >= min_silence && now - self.last_agent_frame_at <= 2 * FRAME_DURATION
-    }
-
-    /// Starts to move the call. For SIP, returns the request to send to another gateway.
-    pub fn start_handover(&mut self, now: Timestamp) -> Option<Adopt> {
-        match &mut self.media {
-            Media::Twilio(stream) => {
-                stream.start_close(now);
-                None
-            }
-            Media::Rtp(_) if !self.carrier_state.is_empty() => {
-                let CallCredentials {
-                    call_id,
-                    resume_token,
-                } = self.credentials.clone()?;
-                Some(Adopt {
-                    call_id,
-                    resume_token,
-                    carrier_state: self.carrier_state.clone(),
-                    ..Default::default()
-                })
-            }
-            Media::Rtp(_) | Media::None => None,
-        }
-    }
-
     pub fn is_active(&self) -> bool {
         self.phase == Phase::Active
     }
@@ -399,50 +253,6 @@ impl Call {
         self.handle_media_result(now, context, result);
         if now >= self.yield_at {
             self.yield_leg(now, context);
-        }
-    }
-
-    fn advance_apology(&mut self, now: Timestamp, context: &mut Context) {
-        let Phase::Apologizing(apology) = &mut self.phase else {
-            return;
-        };
-        let was_cut_off = context
-            .last_cut_off_at
-            .is_some_and(|time| now - time < UNCERTAIN_OWNERSHIP_PERIOD);
-        if let Media::Rtp(session) = &self.media
-            && apology.may_have_moved(
-                now,
-                session.last_received_at,
-                session.expects_continuous_packets(),
-                was_cut_off,
-            )
-        {
-            // The prompt and the BYE would disturb a call that another gateway now serves.
-            apology.due_at = now + FRAME_DURATION;
-            if now - session.last_received_at >= MOVED_CALL_TIMEOUT {
-                self.release_carrier(LegOutcome::Moved);
-            }
-            return;
-        }
-        match apology.poll_step(now, self.caller_silence, context.apology.len()) {
-            None => {}
-            Some(Step::Play { frame_index }) => {
-                self.media.play_frame(now, &context.apology[frame_index])
-            }
-            Some(Step::Finished {
-                elapsed_frame_count,
-            }) => match elapsed_frame_count {
-                _ if self.is_handle_released => self.finish(LegOutcome::Failed),
-                0 => {
-                    self.end_leg(LegOutcome::Failed);
-                    if let Media::Twilio(stream) = &mut self.media {
-                        stream.start_close(now);
-                    }
-                }
-                1..FRAMES_IN_FLIGHT_AT_HANG_UP => {}
-                ..REDIRECT_FRAME_COUNT if !matches!(self.media, Media::Rtp(_)) => {}
-                _ => self.close(now, context, CloseReason::PlatformFailure),
-            },
         }
     }
 
@@ -492,14 +302,6 @@ impl Call {
                 frame.flags,
                 frame.keypad,
             );
-        }
-    }
-
-    fn abandon_if_disconnected(&self, context: &mut Context) {
-        if self.phase == Phase::Disconnected
-            && self.acknowledged_frame_count == self.sent_frame_count
-        {
-            context.driver.client.abandon_call(self.handle);
         }
     }
 

@@ -1,0 +1,63 @@
+//! Applies the signalling task's commands to a call.
+
+use bytes::Bytes;
+use kiln_protocol::Timestamp;
+use kiln_protocol::record::CloseReason;
+
+use super::{Call, Context, Phase};
+use crate::leg::Command;
+use crate::media::Media;
+
+impl Call {
+    pub fn handle_command(&mut self, now: Timestamp, context: &mut Context, command: Command) {
+        match command {
+            Command::SaveState(state) => self.save_state(now, context, state),
+            Command::NotifyOnFrame(sender) => self.frame_notifier = Some(sender),
+            Command::StartTransfer => self.start_transfer(now),
+            Command::FailTransfer => self.fail_transfer(now, context),
+            Command::Close(reason) => self.close(now, context, reason),
+            Command::Redirect => drop(self.start_handover(now)),
+            Command::ClaimLeg { carrier_sequence } if !self.is_handle_released => context
+                .driver
+                .client
+                .claim_leg(now, self.handle, carrier_sequence),
+            Command::Cancel
+                if self.is_open() && (!self.has_started || matches!(self.media, Media::None)) =>
+            {
+                context.driver.client.abandon_call(self.handle)
+            }
+            // The event loop handles the commands that need its sockets.
+            _ => {}
+        }
+    }
+
+    fn save_state(&mut self, now: Timestamp, context: &mut Context, state: Bytes) {
+        if self.is_open() {
+            context
+                .driver
+                .client
+                .save_carrier_state(now, self.handle, state.clone());
+            self.carrier_state = state;
+            self.unsaved_state_position = Some(self.sent_frame_count);
+        }
+    }
+
+    fn start_transfer(&mut self, now: Timestamp) {
+        self.is_ringing_transfer_target = true;
+        self.update_hold(now);
+    }
+
+    fn fail_transfer(&mut self, now: Timestamp, context: &mut Context) {
+        self.is_ringing_transfer_target = false;
+        self.update_hold(now);
+        if self.phase == Phase::Transferring(CloseReason::PlatformFailure) {
+            self.close(now, context, CloseReason::PlatformFailure);
+        } else if self.is_open() {
+            self.phase = Phase::Active;
+            context
+                .driver
+                .client
+                .report_transfer_failure(now, self.handle);
+        }
+    }
+}
