@@ -4,6 +4,7 @@
 mod downlink;
 mod failover;
 mod legs;
+mod slow_links;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -18,6 +19,7 @@ use slab::Slab;
 
 use crate::call::{Call, Identity, Route, State};
 use crate::connection::Connection;
+use crate::group_outages::GroupOutages;
 use crate::playout_buffer::{PlayoutBuffer, QueuedFrame};
 use crate::retention::Retention;
 use crate::{
@@ -53,7 +55,7 @@ pub struct Client<Id> {
     leg_release_times: BTreeMap<CallId, Timestamp>,
     /// The time of the last message from a controller that has a log quorum.
     quorum_reported_at: Option<Timestamp>,
-    outage_ended_at: Timestamp,
+    group_outages: GroupOutages,
     delay_estimator: DelayEstimator,
     /// How many more calls may leave live controllers before the next scan.
     move_allowance: usize,
@@ -83,7 +85,7 @@ impl<Id: Copy + Eq> Client<Id> {
             last_scan_at: Timestamp::ZERO,
             delay_estimator: DelayEstimator::default(),
             quorum_reported_at: None,
-            outage_ended_at: Timestamp::ZERO,
+            group_outages: GroupOutages::default(),
             leg_release_times: BTreeMap::new(),
             move_allowance: 0,
             trial_allowance: 0,

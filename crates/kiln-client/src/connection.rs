@@ -47,6 +47,10 @@ pub(crate) struct Connection<Id> {
     pub late_period: Option<(Timestamp, Timestamp)>,
     /// Other controllers are preferred until this time, because a call timed out here.
     pub suspect_until: Timestamp,
+    /// How long every round trip has been too long for the fence.
+    pub slow_duration: Duration,
+    /// Other controllers are preferred until this time, because of `slow_duration`.
+    pub slow_until: Timestamp,
     /// Streams that become free once the pending batch, which may still name them, is sent.
     released_streams: Vec<u32>,
     controls: Vec<ClientControl>,
@@ -72,6 +76,8 @@ impl<Id> Connection<Id> {
             last_late_at: None,
             late_period: None,
             suspect_until: Timestamp::ZERO,
+            slow_duration: Duration::ZERO,
+            slow_until: Timestamp::ZERO,
             released_streams: Vec::new(),
             controls: Vec::new(),
             leg_answers: Vec::new(),
@@ -85,12 +91,15 @@ impl<Id> Connection<Id> {
         now - self.last_received_at >= SILENCE_THRESHOLD
     }
 
+    pub fn can_take_calls(&self, now: Timestamp) -> bool {
+        !self.is_silent(now) && !self.is_draining && !self.lacks_quorum
+    }
+
     /// Returns whether calls should move here from a controller that is slow but live.
     pub fn has_headroom(&self, now: Timestamp) -> bool {
-        !self.is_silent(now)
-            && !self.is_draining
+        self.can_take_calls(now)
             && !self.is_overloaded
-            && !self.lacks_quorum
+            && self.slow_until <= now
             && self
                 .last_late_at
                 .is_none_or(|time| now - time >= MIN_ON_TIME_DURATION)

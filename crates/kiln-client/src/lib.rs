@@ -11,6 +11,7 @@ mod connection;
 mod driver;
 mod event;
 mod fence;
+mod group_outages;
 mod playout_buffer;
 mod retention;
 mod routing;

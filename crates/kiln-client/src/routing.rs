@@ -7,11 +7,12 @@ use slab::Slab;
 use crate::connection::Connection;
 
 /// Ranks a controller. Health only orders the candidates: the worst is still tried last.
-fn rank_health<Id>(connection: &Connection<Id>, now: Timestamp) -> (bool, bool, bool) {
+fn rank_health<Id>(connection: &Connection<Id>, now: Timestamp) -> (bool, bool, bool, bool) {
     (
         !connection.is_silent(now),
         !connection.is_draining,
         !connection.lacks_quorum,
+        connection.slow_until <= now,
     )
 }
 

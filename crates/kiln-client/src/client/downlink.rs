@@ -43,8 +43,8 @@ impl<Id: Copy + Eq> Client<Id> {
             return Ok(());
         };
         let connection = &mut self.connections[connection_index];
+        let interval = now - connection.last_received_at;
         if connection.last_received_at != Timestamp::ZERO {
-            let interval = now - connection.last_received_at;
             self.delay_estimator.record_interval(now, interval);
             if interval >= ADOPTION_LIFETIME {
                 connection.backlog_until = now + BACKLOG_DURATION;
@@ -57,7 +57,11 @@ impl<Id: Copy + Eq> Client<Id> {
         connection.is_overloaded = downlink.is_overloaded();
         connection.lacks_quorum = downlink.lacks_quorum();
         if !connection.lacks_quorum {
-            self.record_quorum(now);
+            self.record_quorum(now, downlink.quorum_group_mask.unwrap_or(u64::MAX));
+        }
+        if let Some(clock_us) = downlink.echoed_clock_us {
+            let round_trip = now - Timestamp::from_micros(clock_us);
+            self.record_round_trip(now, connection_index, round_trip, interval);
         }
 
         // Controls that end playout, a call or a stream follow the batch's acknowledgements and audio.

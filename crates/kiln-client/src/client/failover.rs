@@ -24,7 +24,7 @@ const MIN_OPEN_ATTEMPT_COUNT: usize = 2;
 /// targets, that shows before many more have followed.
 const MAX_MOVE_RATE: f64 = 0.5;
 /// The longest interval between a controller's messages on an idle machine: two heartbeats.
-const NOMINAL_MESSAGE_INTERVAL: Duration = Duration::from_millis(40);
+pub(super) const NOMINAL_MESSAGE_INTERVAL: Duration = Duration::from_millis(40);
 /// The timeout of a silent controller grows by this multiple of any recurring excess over that.
 const DELAY_MARGIN_FACTOR: u32 = 8;
 /// A delay must recur this often, so that one fault does not slow the next failover.
@@ -34,8 +34,6 @@ const MIN_DELAY_OCCURRENCE_COUNT: usize = 3;
 const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
 /// The backoff after [`RESUME_TIMEOUT`], when no caller is waiting, unless an outage has just ended.
 const LATE_BACKOFF: Duration = Duration::from_secs(5);
-/// After this long without a controller that has a quorum, the first one ends the long backoffs.
-const OUTAGE_THRESHOLD: Duration = Duration::from_secs(1);
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(300);
 
@@ -92,6 +90,7 @@ impl<Id: Copy + Eq> Client<Id> {
         for handle in candidates {
             self.check_timeouts(now, handle, silence_timeout);
         }
+        self.leave_slow_links(now);
     }
 
     /// Returns the recurring excess of the intervals between the controllers' latest messages.
@@ -288,13 +287,13 @@ impl<Id: Copy + Eq> Client<Id> {
         call.waiting_since = now;
     }
 
-    /// Records a controller's report of a quorum. Retained frames are lost if this client fails, so
-    /// they are delivered as soon as an outage ends.
-    pub(super) fn record_quorum(&mut self, now: Timestamp) {
-        if !self.has_working_controller(now, OUTAGE_THRESHOLD) {
-            self.outage_ended_at = now;
+    /// Records a controller's report of a quorum in the log groups of `group_mask`. Retained frames
+    /// are lost if this client fails, so they are delivered as soon as their group's outage ends.
+    pub(super) fn record_quorum(&mut self, now: Timestamp, group_mask: u64) {
+        if self.group_outages.record_quorum(now, group_mask) {
             for (_, call) in &mut self.calls {
-                if let State::Backoff { retry_at } = &mut call.state
+                if self.group_outages.get_outage_end(call) == now
+                    && let State::Backoff { retry_at } = &mut call.state
                     && *retry_at != Timestamp::MAX
                 {
                     *retry_at =
@@ -309,7 +308,8 @@ impl<Id: Copy + Eq> Client<Id> {
     pub(super) fn start_backoff(&mut self, now: Timestamp, handle: CallHandle) {
         let call = &mut self.calls[handle.index()];
         let elapsed = now - call.stalled_since;
-        let limit = if elapsed.min(now - self.outage_ended_at) < RESUME_TIMEOUT {
+        let outage_end = self.group_outages.get_outage_end(call);
+        let limit = if elapsed.min(now - outage_end) < RESUME_TIMEOUT {
             (elapsed / 4).clamp(MIN_BACKOFF, MAX_BACKOFF)
         } else {
             LATE_BACKOFF

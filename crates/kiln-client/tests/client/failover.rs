@@ -297,3 +297,20 @@ fn handshake_is_pending_until_the_first_message() {
     harness.advance_ms(40);
     assert!(!harness.client.has_pending_handshake());
 }
+
+#[test]
+fn stalled_calls_resume_soon_after_an_outage_of_their_log_group_alone() {
+    let settings = kiln_client::ClientSettings {
+        resume_timeout: RESUME_TIMEOUT * 6,
+        ..Default::default()
+    };
+    let mut harness = Harness::with_settings(1, 10, settings);
+    let calls = harness.open_calls(10);
+    harness.controllers[0].is_log_unavailable = true;
+    harness.controllers[0].quorum_group_mask = Some(0b10);
+    harness.send_audio(&calls, 1000);
+    harness.controllers[0].is_log_unavailable = false;
+    harness.controllers[0].quorum_group_mask = Some(0b11);
+    harness.advance_ms(400);
+    assert!(harness.logs.iter().all(|log| log.frames.len() == 1000));
+}

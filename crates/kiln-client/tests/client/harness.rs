@@ -22,6 +22,9 @@ pub struct Controller {
     pub is_overloaded: bool,
     pub lacks_quorum: bool,
     pub is_log_unavailable: bool,
+    pub quorum_group_mask: Option<u64>,
+    /// The round trip that the echoed clock shows.
+    pub round_trip_ms: u64,
     pub rewinds: Vec<Rewind>,
     pub controls: Vec<ControllerControl>,
     pub frames: Vec<AgentFrame>,
@@ -57,8 +60,16 @@ pub struct Harness {
 
 impl Harness {
     pub fn new(controller_count: usize, capacity: usize) -> Self {
+        Self::with_settings(controller_count, capacity, ClientSettings::default())
+    }
+
+    pub fn with_settings(
+        controller_count: usize,
+        capacity: usize,
+        settings: ClientSettings,
+    ) -> Self {
         let mut harness = Self {
-            client: Client::new(ClientSettings::default(), 1),
+            client: Client::new(settings, 1),
             now: Timestamp::from_millis(10_000),
             controllers: (0..controller_count)
                 .map(|_| Controller {
@@ -117,7 +128,7 @@ impl Harness {
             for (index, controller) in self.controllers.iter_mut().enumerate() {
                 if !controller.is_silent && !controller.is_delayed {
                     self.client
-                        .handle_downlink(self.now, index, &controller.take_downlink())
+                        .handle_downlink(self.now, index, &controller.take_downlink(self.now))
                         .unwrap();
                 }
             }
@@ -225,8 +236,10 @@ impl Controller {
         None
     }
 
-    fn take_downlink(&mut self) -> Downlink {
+    fn take_downlink(&mut self, now: Timestamp) -> Downlink {
         Downlink {
+            echoed_clock_us: Some(now.as_micros() - self.round_trip_ms * 1000),
+            quorum_group_mask: self.quorum_group_mask,
             controls: std::mem::take(&mut self.controls),
             acks: std::mem::take(&mut self.acks).as_bytes().to_vec().into(),
             frames: std::mem::take(&mut self.frames).as_bytes().to_vec().into(),

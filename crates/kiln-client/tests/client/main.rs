@@ -4,3 +4,4 @@ mod admission;
 mod failover;
 mod fence;
 mod harness;
+mod slow_links;

@@ -352,12 +352,16 @@ impl Controller {
 
     /// Agent audio goes first, because it has the tightest deadline.
     fn flush_batches(&mut self, now: Timestamp) {
+        let quorum_group_mask = (self.writer.list_quorum_groups(now)).fold(0, |mask, log_group| {
+            mask | 1u64.rotate_left(log_group.into())
+        });
         let status = Downlink {
             free_call_count: Some(self.count_free_slots(now).unwrap_or(0)),
             is_draining: self.drain.is_some().then_some(true),
             is_overloaded: (self.writer.is_slow(now) || self.admission.is_starved())
                 .then_some(true),
-            lacks_quorum: (!self.writer.has_quorum(now)).then_some(true),
+            lacks_quorum: (quorum_group_mask == 0).then_some(true),
+            quorum_group_mask: Some(quorum_group_mask),
             ..Default::default()
         };
         for (_, client) in self

@@ -312,7 +312,17 @@ impl Writer {
 
     /// Returns whether any group has two responsive replicas.
     pub fn has_quorum(&self, now: Timestamp) -> bool {
-        self.choose_group(false, now) != Err(OpenError::NoQuorum)
+        self.list_quorum_groups(now).next().is_some()
+    }
+
+    /// Lists the log groups that have two responsive replicas.
+    pub fn list_quorum_groups(&self, now: Timestamp) -> impl Iterator<Item = u16> {
+        (self.group_indexes.iter())
+            .filter(move |&(_, &index)| {
+                self.groups[usize::from(index)].compute_open_cost(false, now)
+                    != Err(OpenError::NoQuorum)
+            })
+            .map(|(&log_group, _)| log_group)
     }
 
     /// Opens a call in the least loaded healthy group. `unix_ms` only orders call ids.

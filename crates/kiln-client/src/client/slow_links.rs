@@ -1,0 +1,78 @@
+//! Moves calls away from a controller whose round trip is too long for audio to pass the fence.
+
+use std::time::Duration;
+
+use kiln_protocol::Timestamp;
+
+use super::Client;
+use super::failover::NOMINAL_MESSAGE_INTERVAL;
+use crate::call::{Route, State};
+use crate::{CallHandle, MAX_STAMP_AGE};
+
+/// What the client's heartbeat interval and the controller's batch interval add to a stamp's age.
+const BATCHING_DELAY: Duration = Duration::from_millis(20);
+/// A link that has been slow for this long is avoided for [`AVOIDANCE_DURATION`].
+const AVOIDANCE_THRESHOLD: Duration = Duration::from_millis(400);
+/// Under CPU starvation the links are slow in turn, so a short recovery shows nothing.
+const AVOIDANCE_DURATION: Duration = Duration::from_secs(2);
+/// After this long, even an overloaded controller serves the link's calls better.
+const SLOW_LINK_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl<Id: Copy + Eq> Client<Id> {
+    /// Returns whether there are live controllers, and the link to each has been slow for 1 s.
+    pub fn are_all_links_slow(&self, now: Timestamp) -> bool {
+        (self.connections.iter())
+            .filter(|(_, connection)| !connection.is_silent(now))
+            .map(|(_, connection)| connection.slow_duration)
+            .min()
+            .is_some_and(|duration| duration >= SLOW_LINK_TIMEOUT)
+    }
+
+    /// Returns whether a controller that can take calls has had a short round trip for a while.
+    pub fn has_quick_link(&self, now: Timestamp) -> bool {
+        self.connections.iter().any(|(_, connection)| {
+            connection.can_take_calls(now)
+                && connection.slow_duration.is_zero()
+                && connection.slow_until <= now
+        })
+    }
+
+    /// Records the round trip of a message that arrived `interval` after the previous one.
+    pub(super) fn record_round_trip(
+        &mut self,
+        now: Timestamp,
+        connection_index: usize,
+        round_trip: Duration,
+        interval: Duration,
+    ) {
+        let connection = &mut self.connections[connection_index];
+        if round_trip + self.settings.playout_lead + BATCHING_DELAY <= MAX_STAMP_AGE {
+            connection.slow_duration = Duration::ZERO;
+            return;
+        }
+        // A longer interval is a pause of either process, which says nothing about the link.
+        connection.slow_duration += interval.min(NOMINAL_MESSAGE_INTERVAL);
+        if connection.slow_duration >= AVOIDANCE_THRESHOLD {
+            connection.slow_until = now + AVOIDANCE_DURATION;
+        }
+    }
+
+    pub(super) fn leave_slow_links(&mut self, now: Timestamp) {
+        if !self.has_quick_link(now) {
+            return;
+        }
+        let departures: Vec<(CallHandle, Route)> = (self.connections.iter())
+            .filter(|(_, connection)| connection.slow_duration >= SLOW_LINK_TIMEOUT)
+            .flat_map(|(_, connection)| connection.streams.iter())
+            .filter_map(|(_, &handle)| match self.calls[handle?.index()].state {
+                State::Attached(route) => Some((handle?, route)),
+                _ => None,
+            })
+            .take(self.move_allowance)
+            .collect();
+        self.move_allowance -= departures.len();
+        for (handle, route) in departures {
+            self.leave_controller(now, handle, route);
+        }
+    }
+}
