@@ -1,7 +1,7 @@
 """A caller's behaviour in one call. She reacts only to the audio that reaches her."""
 
 import random
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from history import Call, PlayedFrame, SentFrame, SpokenWord, read_clock_us
 from scripted_audio import REPLY, Epoch, decode_word, encode_noise, encode_silence, encode_word
@@ -29,6 +29,7 @@ PHRASES = {
 INVERSE_MISHEARINGS = {"no": "yes", "wait": "yes", "yes": "no"}
 DEAD_AIR_FRAME_COUNT = 600
 KEY_FRAME_COUNT = 10
+IN_FLIGHT_FRAME_COUNT = 2
 
 
 class Caller:
@@ -41,15 +42,24 @@ class Caller:
         self.heard_frame_count = 0
         self.silent_frame_count = 0
         self.intent = "policy"
+        # Replaces her behaviour while the call is on hold.
+        self.encode_hold_frame: Callable[[], bytes] | None = None
         self.frames = self.generate_call()
 
     def produce_frame(self) -> bytes | None:
         """Record and return the next frame, or None once she leaves the call."""
-        audio = next(self.frames, None)
+        audio = self.encode_hold_frame() if self.encode_hold_frame else next(self.frames, None)
         if audio is not None:
             self.call.sent.append(SentFrame(read_clock_us(), audio, self.pending_keypad))
             self.pending_keypad = 0
         return audio
+
+    def is_in_turn(self) -> bool:
+        """Her last word counts until its frames have had time to reach the gateway."""
+        return any(
+            not word.ends_turn or word.end_frame + IN_FLIGHT_FRAME_COUNT > len(self.call.sent)
+            for word in self.call.words[-1:]
+        )
 
     def play_frame(
         self, audio: bytes, epoch: Epoch | None, earliest_us: int, superseded_gateway: str = ""

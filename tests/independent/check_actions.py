@@ -7,11 +7,11 @@ from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
 import dialogue_pb2
-from history import Call, History, Json, SpokenWord
+from check_line import GAP_FRAME_COUNT
+from history import CONFIRMS_SILENCE, SUPPRESSED, Call, History, Json, LoggedFrame, SpokenWord
 from scripted_audio import FRAME_US
 
 HOLD_FRAME_COUNT = 150
-SUPPRESSED = 2
 APPROVAL_WORDS = {"yes", "i", "approve", "go", "ahead", "mm-hmm"}
 
 
@@ -92,6 +92,15 @@ def find_approval(action: Action, indexes: list[int | None]) -> list[SpokenWord]
     ]
 
 
+def count_confirmed_frames(call: Call, frames: list[LoggedFrame]) -> int:
+    """A suppressed frame may hide an objection until the carrier confirms that it was silence."""
+    confirmed_count = 0
+    if call.get_optional_frames():
+        confirmations = (i + 1 for i, frame in enumerate(frames) if frame.flags & CONFIRMS_SILENCE)
+        confirmed_count = max(confirmations, default=0)
+    return confirmed_count + sum(not frame.flags & SUPPRESSED for frame in frames[confirmed_count:])
+
+
 def check_approval(action: Action, released_frame_count: int) -> Iterator[str]:
     call = action.call
     indexes = call.map_sent_to_logged()
@@ -119,9 +128,14 @@ def check_approval(action: Action, released_frame_count: int) -> Iterator[str]:
         is_recognizable = word.first_frame + word.end_frame <= 2 * len(call.sent)
         if is_in_hold and is_recognizable and word.text not in APPROVAL_WORDS:
             yield f"she began {word.text!r} {word.first_frame - end_frame} frames into the hold"
+    lost_frames = call.get_lost_caller_frames()
+    for first in range(end_frame, end_frame + HOLD_FRAME_COUNT - GAP_FRAME_COUNT + 1):
+        # A loss is visible only once a later packet arrives.
+        if lost_frames.issuperset(range(first, first + GAP_FRAME_COUNT)) and any(indexes[first:]):
+            yield f"the line lost 200 ms, {first - end_frame} frames into the hold"
+            break
     hold_frames = call.logged[action.step["words"][-1]["end_frame"] : released_frame_count]
-    # These callers never suppress silence, so a suppressed frame may hide an objection.
-    held_frame_count = sum(not frame.flags & SUPPRESSED for frame in hold_frames)
+    held_frame_count = count_confirmed_frames(call, hold_frames)
     # A SIP carrier also ends an abandoned call with a BYE.
     has_sent_hang_up = call.outcome == "hung_up" or (
         call.transport == "sip" and call.outcome in ("abandoned", "lost")

@@ -4,14 +4,14 @@ import itertools
 from collections.abc import Iterator
 
 from check_keypad import match_logged_keys
-from history import CARRIERS, Call, History, MediaStream, SpokenWord
+from history import CARRIERS, LOST, ON_HOLD, SUPPRESSED, Call, History, MediaStream, SpokenWord
 
 # A gateway that fails loses the frames that it has not yet had acknowledged.
 GATEWAY_IN_FLIGHT_US = 500_000
 CALL_LOST_TIMEOUT_US = 10_000_000
 FAILOVER_US = 2_000_000
 HANG_UP_IN_FLIGHT_US = 100_000
-LOST_OR_SUPPRESSED = 3
+NO_AUDIO_FLAGS = LOST | SUPPRESSED | ON_HOLD
 APOLOGY_ENDING = "I cannot continue this call."
 
 
@@ -33,22 +33,34 @@ def check_frames(call: Call, history: History) -> Iterator[str]:
 def check_carrier_frames(call: Call, history: History) -> Iterator[str]:
     """Every frame written to an open stream is logged, unless that stream's gateway failed."""
     indexes = call.map_sent_to_logged()
-    received = [i for i, frame in enumerate(call.logged) if not frame.flags & LOST_OR_SUPPRESSED]
+    received = [i for i, frame in enumerate(call.logged) if not frame.flags & NO_AUDIO_FLAGS]
     if [index for index in indexes if index is not None] != received:
         yield "the log has changed, repeated or reordered frames"
     leg_starts = {record["frame_count"] for record in call.get_records("leg_started")}
+    optional_frames = call.get_optional_frames()
+    omitted = call.lost_frames | optional_frames
     for stream in call.streams:
         frames = range(stream.first_frame, stream.end_frame)
         for is_missing, group in itertools.groupby(frames, lambda index: indexes[index] is None):
             run = list(group)
-            if is_missing and not is_loss_exempt(call, history, stream.gateway, run[0]):
-                yield f"frames {run[0]} to {run[-1]}, sent to {stream.gateway}, are not logged"
+            written = [index for index in run if index not in omitted]
+            if not is_missing or not written:
+                continue
+            # A stream that never recovers may have failed while the carrier was omitting frames.
+            first = run[0] if run[-1] == frames[-1] else written[0]
+            starts = range(first, written[0] + 1)
+            if not any(is_loss_exempt(call, history, stream.gateway, start) for start in starts):
+                yield (
+                    f"frames {written[0]} to {written[-1]}, sent to {stream.gateway}, "
+                    "are not logged"
+                )
     for stream in call.streams[:-1]:
         if call.transport == "twilio" and not is_redirect_exempt(call, history, stream):
             yield f"{stream.gateway} closed its stream at frame {stream.end_frame} without a fault"
     pairs = [(sent, logged) for sent, logged in enumerate(indexes) if logged is not None]
     for (previous_sent, previous_logged), (sent, logged) in itertools.pairwise(pairs):
-        if sent > previous_sent + 1 and logged == previous_logged + 1 and logged not in leg_starts:
+        has_loss = not optional_frames.issuperset(range(previous_sent + 1, sent))
+        if has_loss and logged == previous_logged + 1 and logged not in leg_starts:
             yield f"the loss of frames {previous_sent + 1} to {sent - 1} is not logged as a gap"
 
 

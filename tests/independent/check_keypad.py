@@ -22,7 +22,14 @@ def match_logged_keys(call: Call) -> Iterator[tuple[int, SpokenWord | None]]:
     for index, frame in enumerate(call.logged):
         sent_index = sent_indexes.get(index, sent_index)
         if frame.keypad:
-            yield index, presses.get((sent_index, frame.keypad))
+            press = presses.get((sent_index, frame.keypad))
+            # A frame that the carrier omitted has no samples to identify it, so use the next one.
+            if index not in sent_indexes and (call.lost_frames or call.suppressed_frames):
+                later = (
+                    sent_indexes[i] for i in range(index, len(call.logged)) if i in sent_indexes
+                )
+                press = presses.get((next(later, sent_index), frame.keypad), press)
+            yield index, press
 
 
 def check_key_presses(call: Call, history: History) -> Iterator[str]:

@@ -11,6 +11,7 @@ CANCELLATION_LIMIT_US = 100_000
 # The agent must yield once ingest has 120 ms of her speech. The fence then allows 100 ms.
 BARGE_IN_FRAME_COUNT = 6
 GATEWAY_HELD_FRAME_COUNT = 5
+PROTECTED_PAUSE_US = 4_000_000
 
 
 def list_cancellations(call: Call) -> list[tuple[Epoch, int]]:
@@ -68,6 +69,20 @@ def list_held_frames(call: Call, history: History) -> Iterator[PlayedFrame]:
             yield from frames
 
 
+def is_hole_at_hold(call: Call, previous: PlayedFrame, frame: PlayedFrame) -> bool:
+    """The few frames that are in flight when a SIP hold starts are not played."""
+    skipped_counts = (
+        frame.word.frame_index,
+        frame.word.frame_index - previous.word.frame_index - 1,
+    )
+    return any(0 <= count <= GATEWAY_HELD_FRAME_COUNT for count in skipped_counts) and any(
+        previous.earliest_us < call.sent[hold.frames[-1]].sent_us
+        and call.sent[hold.frames[0]].sent_us < frame.latest_us
+        for hold in call.holds
+        if hold.frames
+    )
+
+
 def check_audio_order(call: Call, history: History) -> Iterator[str]:
     """Uses the indexes inside the samples, which no fence reads."""
     held_frames = set(list_held_frames(call, history))
@@ -92,7 +107,7 @@ def check_audio_order(call: Call, history: History) -> Iterator[str]:
             is_ordered = actual == (previous.word_index + 1, 0)
         else:
             is_ordered = actual == (previous.word_index, previous.position + 1)
-        if not is_ordered:
+        if not is_ordered and not is_hole_at_hold(call, previous_frame, frame):
             yield f"{word} played after {previous}"
 
 
@@ -134,6 +149,8 @@ def check_transcript_hashes(history: History) -> Iterator[str]:
 def check_talk_overs(call: Call, history: History) -> Iterator[str]:
     """The agent is silent during her words and her protected pauses, which are all under 4 s."""
     indexes = call.map_sent_to_logged()
+    missing = {sent for sent, logged in enumerate(indexes) if logged is None}
+    missing -= call.suppressed_frames
     earliest_us = [frame.earliest_us for frame in call.played]
     latest_us = [frame.latest_us for frame in call.played]
     turn_first_frame = 0
@@ -144,11 +161,14 @@ def check_talk_overs(call: Call, history: History) -> Iterator[str]:
             # This key ends the turn in its first frame.
             continue
         end_frame = next_word.first_frame if word.protects_pause and next_word else word.end_frame
-        if end_frame > len(call.sent) or None in indexes[turn_first_frame:end_frame]:
+        if end_frame > len(call.sent) or missing.intersection(range(turn_first_frame, end_frame)):
             continue
         start_us = call.sent[turn_first_frame + BARGE_IN_FRAME_COUNT - 1].sent_us
         start_us = max(start_us + CANCELLATION_LIMIT_US, call.sent[word.first_frame].sent_us)
         end_us = call.sent[end_frame - 1].sent_us + FRAME_US
+        if end_frame - 1 in call.suppressed_frames:
+            # Suppressed silence is measured in real time, so a late caller lengthens her pause.
+            end_us = min(end_us, call.sent[word.end_frame - 1].sent_us + PROTECTED_PAUSE_US)
         first_index = bisect.bisect(earliest_us, start_us)
         frames = call.played[first_index : bisect.bisect(latest_us, end_us)]
         if frames and not is_held_by_gateway(call, history, frames):

@@ -25,6 +25,15 @@ class Turn(NamedTuple):
     latency_us: int | None
 
 
+def compute_reply_deadline_us(call: Call, turn_end_us: int) -> int:
+    """Time on hold does not count, because the agent must be silent then."""
+    deadline_us = turn_end_us + REPLY_TIMEOUT_US
+    for frames, _ in call.holds:
+        if frames and turn_end_us < (start_us := call.sent[frames[0]].sent_us) < deadline_us:
+            deadline_us += call.sent[frames[-1]].sent_us - start_us
+    return deadline_us
+
+
 def list_turns(call: Call) -> Iterator[Turn]:
     """Yield each turn after which she waited for a reply, and whose last word reached the log."""
     indexes = call.map_sent_to_logged()
@@ -41,9 +50,10 @@ def list_turns(call: Call) -> Iterator[Turn]:
         end_us = call.sent[word.end_frame - 1].sent_us
         next_us = call.sent[next_word.first_frame].sent_us if next_word else call.ended_us
         reply_us = next(iter(replies_us[bisect.bisect(replies_us, end_us) :]), None)
-        if reply_us and reply_us < min(next_us, end_us + REPLY_TIMEOUT_US):
+        deadline_us = compute_reply_deadline_us(call, end_us)
+        if reply_us and reply_us < min(next_us, deadline_us):
             yield Turn(call, end_us, reply_us - end_us)
-        elif next_us > end_us + REPLY_TIMEOUT_US:
+        elif next_us > deadline_us:
             yield Turn(call, end_us, None)
 
 
@@ -72,10 +82,11 @@ def check_call_survives(call: Call, history: History) -> Iterator[str]:
 
 def list_media_gaps(call: Call) -> Iterator[tuple[int, int]]:
     """Yield the first and last send time of each run of frames that the log lacks."""
-    frames = zip(call.sent, call.map_sent_to_logged(), strict=True)
-    for is_missing, group in itertools.groupby(frames, lambda pair: pair[1] is None):
+    missing = {sent for sent, logged in enumerate(call.map_sent_to_logged()) if logged is None}
+    missing -= call.get_optional_frames()
+    for is_missing, group in itertools.groupby(range(len(call.sent)), lambda i: i in missing):
         if is_missing:
-            times_us = [frame.sent_us for frame, _ in group]
+            times_us = [call.sent[index].sent_us for index in group]
             yield times_us[0], times_us[-1]
 
 

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 import check_actions
 import check_input
 import check_keypad
+import check_line
 import check_playout
 import check_service
 import dialogue_pb2
@@ -28,9 +29,14 @@ CHECKS: dict[str, list[Check]] = {
     "frames_lost": [
         apply_to_calls(check_input.check_frames),
         apply_to_calls(check_keypad.check_key_presses),
+        apply_to_calls(check_line.check_loss_flags),
+        apply_to_calls(check_line.check_hold_music),
     ],
     "words_lost": [apply_to_calls(check_input.check_words)],
-    "stale_audio": [apply_to_calls(check_playout.check_stale_audio)],
+    "stale_audio": [
+        apply_to_calls(check_playout.check_stale_audio),
+        apply_to_calls(check_line.check_hold_playout),
+    ],
     "audio_disorder": [apply_to_calls(check_playout.check_audio_order)],
     "wrong_replies": [
         apply_to_calls(check_playout.check_replies),

@@ -15,6 +15,10 @@ Transport = Literal["ingest", "twilio", "sip"]
 CARRIERS: tuple[Transport, ...] = ("twilio", "sip")
 TRANSPORTS: tuple[Transport, ...] = (*CARRIERS, "ingest")
 Outcome = Literal["refused", "open_failed", "hung_up", "abandoned", "ended", "lost"]
+LineFault = Literal["loss", "reordering", "suppression", "hold"]
+LINE_FAULTS: tuple[LineFault, ...] = ("loss", "reordering", "suppression", "hold")
+# The flags of a logged frame.
+LOST, SUPPRESSED, CONFIRMS_SILENCE, REVEALS_LOSS, ON_HOLD = 1, 2, 4, 8, 16
 
 
 def read_clock_us() -> int:
@@ -89,6 +93,15 @@ class MediaStream:
     end_frame: int
 
 
+class CarrierHold(NamedTuple):
+    """Indexes into `Call.sent`."""
+
+    # From the request for the hold to the answer that ends it.
+    frames: range
+    # Those that were sent while the hold was confirmed.
+    music_frames: range
+
+
 @dataclass
 class Call:
     transport: Transport
@@ -111,6 +124,10 @@ class Call:
     invalid_resumes: list[tuple[str, bool]] = field(default_factory=list)
     # Twilio and SIP only.
     streams: list[MediaStream] = field(default_factory=list)
+    # The indexes into `sent` that the carrier lost, and those that it suppressed as silence.
+    lost_frames: set[int] = field(default_factory=set)
+    suppressed_frames: set[int] = field(default_factory=set)
+    holds: list[CarrierHold] = field(default_factory=list)
     # The time and summary of each SIP message, for diagnosis.
     sip_trace: list[tuple[int, str]] = field(default_factory=list)
     # Read back after the run.
@@ -133,6 +150,14 @@ class Call:
         """Return the log index of each sent frame, or None if the log lacks it."""
         indexes = {frame.audio: index for index, frame in enumerate(self.logged)}
         return [indexes.get(frame.audio) for frame in self.sent]
+
+    def get_lost_caller_frames(self) -> set[int]:
+        """Return `lost_frames` without those that were on hold, which no log would have."""
+        return self.lost_frames.difference(*(hold.frames for hold in self.holds))
+
+    def get_optional_frames(self) -> set[int]:
+        """Return the indexes into `sent` that were suppressed or on hold, and hide no speech."""
+        return self.suppressed_frames.union(*(hold.frames for hold in self.holds))
 
 
 class Fault(NamedTuple):

@@ -1,6 +1,7 @@
 """Runs a group of callers, who dial and redial until a deadline, in one process."""
 
 import asyncio
+import copy
 import gc
 import random
 from dataclasses import dataclass
@@ -9,7 +10,7 @@ from pathlib import Path
 import aiohttp
 import uvloop
 from caller import Caller
-from history import Address, Call, Json, PollClock, Transport, read_clock_us
+from history import Address, Call, Json, LineFault, PollClock, Transport, read_clock_us
 from ingest_client import Connection, IngestLine
 from scripted_audio import FRAME_US
 from sip_client import SipLine
@@ -20,6 +21,8 @@ from twilio_client import TwilioLine
 CALLER_NUMBER_PREFIX = "+4470"
 TWILIO_PORT_OFFSET = 2
 SIP_PORT_OFFSET = 3
+# The share of SIP calls that has each selected line fault.
+LINE_FAULT_SHARE = 0.7
 
 Line = IngestLine | TwilioLine | SipLine
 
@@ -66,6 +69,7 @@ class CallerGroup:
         gateways: dict[Address, str],
         carrier_host: str,
         tls_directory: Path | None,
+        line_faults: tuple[LineFault, ...],
     ) -> None:
         self.seed = seed
         self.plans = plans
@@ -78,6 +82,7 @@ class CallerGroup:
         }
         self.sip_endpoint = SipEndpoint(carrier_host)
         self.tls_directory = tls_directory
+        self.line_faults = line_faults
         self.callback_errors: list[BaseException] = []
         self.clock = PollClock()
         self.calls: list[Call] = []
@@ -123,7 +128,14 @@ class CallerGroup:
             case "twilio":
                 return TwilioLine(caller, self.twilio_gateways, session, self.clock, rng)
             case "sip":
-                return SipLine(caller, self.sip_gateways, self.sip_endpoint, self.clock, rng)
+                # Drawn from a copy, so that `rng` gives the same values with any `line_faults`.
+                fault_rng = random.Random(copy.copy(rng).random())
+                faults = frozenset(
+                    fault for fault in self.line_faults if fault_rng.random() < LINE_FAULT_SHARE
+                )
+                return SipLine(
+                    caller, self.sip_gateways, self.sip_endpoint, self.clock, rng, faults, fault_rng
+                )
 
     async def run_caller(self, plan: CallerPlan, session: aiohttp.ClientSession) -> None:
         rng = random.Random(f"{self.seed}-caller-{plan.index}")

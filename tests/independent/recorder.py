@@ -20,7 +20,7 @@ from cluster import (
     wait_until,
 )
 from faults import MIXES, FaultInjector
-from history import TRANSPORTS, Call, Fault, History, Json, LoggedFrame, read_clock_us
+from history import TRANSPORTS, Call, Fault, History, Json, LineFault, LoggedFrame, read_clock_us
 from load import CALLER_NUMBER_PREFIX, CallerGroup, CallerPlan
 
 CALLERS_PER_PROCESS = 80
@@ -42,6 +42,7 @@ class Scenario:
     has_sustained_overload: bool = False
     log_group_count: int = 1
     has_tls: bool = False
+    line_faults: tuple[LineFault, ...] = ()
 
     def get_capacity(self) -> int:
         return math.ceil((self.caller_count + self.background_call_count) / 3 + 1) * 3
@@ -100,6 +101,7 @@ def run_load(cluster: Cluster, scenario: Scenario) -> tuple[list[Call], list[Fau
             gateways,
             get_loopback_host(len(ZONES) + index),
             cluster.tls_directory,
+            scenario.line_faults,
         )
         for index in range(process_count)
     ]

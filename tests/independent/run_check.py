@@ -13,6 +13,7 @@ from pathlib import Path
 
 from checker import check_history, summarize_history
 from faults import MIXES
+from history import LINE_FAULTS
 from recorder import Scenario, record_history
 from volatile_disk import list_missing_requirements
 
@@ -22,6 +23,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--binary", type=Path, default=os.getenv("KILN_BIN", "target/release/kiln"))
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--faults", choices=MIXES, default=Scenario.fault_mix)
+    parser.add_argument("--line-faults", choices=LINE_FAULTS, nargs="+", default=[], help="for SIP")
     parser.add_argument("--duration-s", type=int, default=Scenario.duration_s)
     parser.add_argument("--callers", type=int, default=Scenario.caller_count)
     parser.add_argument("--log-groups", type=int, default=Scenario.log_group_count)
@@ -48,6 +50,7 @@ def main() -> int:
         arguments.overload,
         arguments.log_groups,
         arguments.tls,
+        tuple(arguments.line_faults),
     )
     directory = Path(tempfile.mkdtemp(prefix=f"kiln-{scenario.fault_mix}-{scenario.seed}-"))
     print(f"{scenario} in {directory}", flush=True)

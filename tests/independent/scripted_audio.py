@@ -47,6 +47,10 @@ def encode_silence() -> bytes:
     return os.urandom(160).translate(SILENCE_TABLE)
 
 
+def is_silence(frame: bytes) -> bool:
+    return frame.translate(SILENCE_TABLE) == frame
+
+
 def encode_noise() -> bytes:
     return modulate_payload(b"\0" + os.urandom(79))
 

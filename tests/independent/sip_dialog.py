@@ -88,19 +88,25 @@ class SipEndpoint(asyncio.DatagramProtocol):
 
 
 class Dialog:
-    """`on_message` gets the 200 response to the INVITE, and each request that is accepted."""
+    """`on_message` gets the 200 response to the INVITE, and each request that is accepted.
+
+    `build_sdp` takes the media direction.
+    """
 
     def __init__(
         self,
         endpoint: SipEndpoint,
         gateway: Address,
         caller_number: str,
-        sdp: str,
+        build_sdp: Callable[[str], str],
         trace: list[tuple[int, str]],
         on_message: Callable[[Message], None],
     ) -> None:
         self.endpoint = endpoint
-        self.sdp = sdp
+        self.build_sdp = build_sdp
+        self.direction = "sendrecv"
+        self.has_pending_offer = False
+        self.local_sequence = 1
         self.trace = trace
         self.on_message = on_message
         self.local_address = "{}:{}".format(*endpoint.address)
@@ -152,14 +158,25 @@ class Dialog:
         return status.result() if status.done() else None
 
     async def send_invite(self, timeout_s: float) -> int | None:
-        status = await self.run_transaction(self.build_request("INVITE", 1, self.sdp), timeout_s)
+        request = self.build_request("INVITE", 1, self.build_sdp(self.direction))
+        status = await self.run_transaction(request, timeout_s)
         self.is_ended |= status != 200
         return status
 
+    async def send_reinvite(self, direction: str, timeout_s: float) -> int | None:
+        self.direction = direction
+        self.local_sequence += 1
+        request = self.build_request("INVITE", self.local_sequence, self.build_sdp(direction))
+        self.has_pending_offer = True
+        try:
+            return await self.run_transaction(request, timeout_s)
+        finally:
+            self.has_pending_offer = False
+
     def send_bye(self) -> None:
         self.is_ended = True
-        transaction = self.run_transaction(self.build_request("BYE", 2), TRANSACTION_TIMEOUT_S)
-        self.bye_task = asyncio.create_task(transaction)
+        request = self.build_request("BYE", self.local_sequence + 1)
+        self.bye_task = asyncio.create_task(self.run_transaction(request, TRANSACTION_TIMEOUT_S))
 
     def update_target(self, message: Message) -> None:
         self.remote_target = extract_match(r"(sip:[^>\s]+)", message.headers["contact"])
@@ -173,14 +190,14 @@ class Dialog:
         if response.get_method() != "INVITE":
             return
         if response.get_status() != 200:
-            ack = self.build_request("ACK", 1)
+            ack = self.build_request("ACK", response.get_sequence())
             ack.headers.update(via=response.headers["via"], to=response.headers["to"])
             self.send_request(ack)
             return
         if not self.is_confirmed:
             self.headers["to"] = response.headers["to"]
             self.update_target(response)
-        self.send_request(self.build_request("ACK", 1))
+        self.send_request(self.build_request("ACK", response.get_sequence()))
         if not self.is_confirmed:
             self.is_confirmed = True
             if self.is_ended:
@@ -208,9 +225,13 @@ class Dialog:
         if request.get_sequence() <= self.remote_sequence:
             return Message("SIP/2.0 500 Server Internal Error", headers)
         self.remote_sequence = request.get_sequence()
+        if request.get_method() == "INVITE" and self.has_pending_offer:
+            return Message("SIP/2.0 491 Request Pending", headers)
         self.is_ended = request.get_method() == "BYE"
         if request.get_method() in ("INVITE", "UPDATE"):
             self.update_target(request)
             headers["contact"] = self.contact
         self.on_message(request)
-        return Message("SIP/2.0 200 OK", headers, self.sdp if request.body else "")
+        # RFC 3264, section 6.1: an answer cannot receive what the offer does not send.
+        direction = "sendonly" if "a=recvonly" in request.body else self.direction
+        return Message("SIP/2.0 200 OK", headers, self.build_sdp(direction) if request.body else "")

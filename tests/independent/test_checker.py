@@ -7,11 +7,22 @@ from collections.abc import Callable
 
 import dialogue_pb2
 import pytest
-from check_actions import SUPPRESSED, Action, find_approval, list_actions, list_applied
+from check_actions import Action, find_approval, list_actions, list_applied
 from check_playout import GATEWAY_HELD_FRAME_COUNT, list_cancellations
 from check_service import has_typed_lookup
 from checker import CHECKS, list_violations
-from history import CARRIERS, TRANSPORTS, Call, Fault, History, MediaStream, SpokenWord, Transport
+from history import (
+    CARRIERS,
+    SUPPRESSED,
+    TRANSPORTS,
+    Call,
+    CarrierHold,
+    Fault,
+    History,
+    MediaStream,
+    SpokenWord,
+    Transport,
+)
 from scripted_audio import PROMPT, REPLY
 
 Mutation = Callable[[History, Call], None]
@@ -239,6 +250,44 @@ def release_early(history: History, call: Call) -> None:
 def release_on_suppressed_frames(history: History, call: Call) -> None:
     call.logged = [frame._replace(flags=SUPPRESSED) for frame in call.logged]
     call.outcome = "ended"
+
+
+@expect_violation("actions_uncommitted", "released after 0 frames", ("sip",))
+def release_on_unconfirmed_silence(history: History, call: Call) -> None:
+    call.suppressed_frames.add(5)
+    release_on_suppressed_frames(history, call)
+
+
+@expect_violation("actions_uncommitted", "the line lost 200 ms", ("sip",))
+def release_after_line_loss(history: History, call: Call) -> None:
+    first_frame = get_approval(history, call)[-1].end_frame
+    call.lost_frames.update(range(first_frame, first_frame + 10))
+
+
+@expect_violation("frames_lost", "logged as silence", ("sip",))
+def log_line_loss_as_silence(history: History, call: Call) -> None:
+    call.lost_frames.update(range(5, 15))
+    call.logged[5:15] = [call.logged[5]._replace(flags=SUPPRESSED, audio=b"")] * 10
+
+
+@expect_violation("frames_lost", "frames 6 to 6", ("sip",))
+def drop_frame_between_omitted_frames(history: History, call: Call) -> None:
+    call.lost_frames.add(5)
+    call.suppressed_frames.add(7)
+    del call.logged[5:8]
+
+
+@expect_violation("frames_lost", "hold music", ("sip",))
+@expect_violation("stale_audio", "during the hold", ("sip",))
+def ignore_carrier_hold(history: History, call: Call) -> None:
+    call.holds.append(CarrierHold(range(len(call.sent)), range(len(call.sent))))
+
+
+@expect_violation("audio_disorder", "played after", ("sip",))
+def skip_frames_at_carrier_hold(history: History, call: Call) -> None:
+    ignore_carrier_hold(history, call)
+    index = find_played_index(call, PROMPT)
+    del call.played[index : index + GATEWAY_HELD_FRAME_COUNT + 1]
 
 
 @expect_violation("actions_duplicated", "payout to")
