@@ -48,10 +48,14 @@ def list_actions(history: History) -> Iterator[Action]:
 
 
 def list_applied(history: History, *operations: str) -> list[Json]:
+    return select_applied(history.ledger, *operations)
+
+
+def select_applied(ledger: list[Json], *operations: str) -> list[Json]:
     """Return the requests that took effect, each with `caller_number` and its `response`."""
     return [
         {**entry, **entry["request"], "response": json.loads(entry["event"]["applied"]["body"])}
-        for entry in history.ledger
+        for entry in ledger
         if isinstance(entry["event"], dict)
         and entry["event"].get("applied", {}).get("status") == 200
         and (not operations or entry["request"]["operation"] in operations)

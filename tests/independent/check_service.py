@@ -65,7 +65,9 @@ def check_turns_answered(history: History) -> Iterator[str]:
         if turn.latency_us is None
         and not history.has_outage(turn.end_us - REPLY_TIMEOUT_US, turn.end_us + REPLY_TIMEOUT_US)
     ]
-    if len(unanswered) > MAX_UNANSWERED_SHARE * len(turns):
+    # Turns in a run's extension do not raise the allowance.
+    planned_turn_count = sum(turn.end_us <= history.planned_end_us for turn in turns)
+    if len(unanswered) > MAX_UNANSWERED_SHARE * planned_turn_count:
         for turn in unanswered:
             offset_ms = (turn.end_us - turn.call.answered_us) // 1000
             yield f"{turn.call.call_id}: no reply within 10 s to the turn ending at {offset_ms} ms"
@@ -150,7 +152,12 @@ def check_coverage(history: History) -> Iterator[str]:
     for transport in TRANSPORTS:
         calls = [call for call in history.calls if call.transport == transport]
         causes = {record["cause"] for call in calls for record in call.get_records("epoch_raised")}
-        turns = [turn for call in calls for turn in list_turns(call) if turn.latency_us]
+        turns = [
+            turn
+            for call in calls
+            for turn in list_turns(call)
+            if turn.latency_us and turn.end_us + turn.latency_us <= history.planned_end_us
+        ]
         requirements |= {
             f"an answered {transport} turn for every two callers": (
                 2 * len(turns) >= history.caller_count

@@ -1,6 +1,7 @@
 """Applies a seeded sequence of faults to a cluster."""
 
 import contextlib
+import ctypes
 import random
 import shutil
 import signal
@@ -87,11 +88,12 @@ def corrupt_segments(directory: Path, rng: random.Random) -> None:
 
 
 class FaultInjector:
-    def __init__(self, cluster: Cluster, mix: FaultMix, seed: int, end_us: int) -> None:
+    def __init__(self, cluster: Cluster, mix: FaultMix, seed: int, end_us: ctypes.c_int64) -> None:
         self.cluster = cluster
         self.mix = mix
         self.seed = seed
         self.end_us = end_us
+        self.is_stopped = False
         self.faults: list[Fault] = []
         self.node_locks = {node: threading.Lock() for node in cluster.nodes}
         # Kiln assumes that at most one replica of a group has lost synced data at a time.
@@ -104,14 +106,14 @@ class FaultInjector:
                 list(executor.map(self.run_sequence, range(self.mix.concurrency)))
             finally:
                 # After an interrupt, each sequence ends with its current fault.
-                self.end_us = 0
+                self.is_stopped = True
         return sorted(self.faults, key=lambda fault: fault.start_us)
 
     def run_sequence(self, sequence_index: int) -> None:
         rng = random.Random(f"{self.seed}-faults-{sequence_index}")
         while True:
             for action, target in rng.sample(self.mix.faults, len(self.mix.faults)):
-                if read_clock_us() >= self.end_us:
+                if self.is_stopped or read_clock_us() >= self.end_us.value:
                     return
                 with self.disk_lock if action in DISK_ACTIONS else contextlib.nullcontext():
                     self.run_fault(action, target, rng)
@@ -152,7 +154,7 @@ class FaultInjector:
             time.sleep(rng.uniform(*self.mix.duration_range_s))
         if not wait_until(lambda: all(map(self.cluster.is_node_ready, nodes)), 90):
             self.cluster.errors.append(f"{names} not ready 90 s after {action}")
-            self.end_us = 0
+            self.is_stopped = True
         self.faults.append(Fault(action, names, start_us, read_clock_us(), delay_us))
 
     @contextlib.contextmanager

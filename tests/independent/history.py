@@ -170,11 +170,21 @@ class Fault(NamedTuple):
     delay_us: int = 0
 
 
+def is_outage(faults: list[Fault]) -> bool:
+    """Return whether `faults` together affect two replicas, or one role in all zones."""
+    # A node's name is ROLE-ZONE-INDEX.
+    failed = {tuple(name.rsplit("-", 2)[:2]) for fault in faults for name in fault.nodes}
+    zone_counts = collections.Counter(role for role, _ in failed)
+    return zone_counts["log"] >= 2 or 3 in zone_counts.values()
+
+
 @dataclass
 class History:
     # The documented admission limit of the whole cluster.
     admission_limit: int
     caller_count: int
+    # The run continues after this time only to reach a payout over each transport.
+    planned_end_us: int
     expects_faults: bool
     expects_refusals: bool
     calls: list[Call]
@@ -208,15 +218,7 @@ class History:
     def has_outage(self, start_us: int, end_us: int) -> bool:
         """Return whether two replicas, or one role in all zones, ever fail during the interval."""
         faults = [f for f in self.list_failures() if f.start_us < end_us and start_us < f.end_us]
-        for time_us in (fault.start_us for fault in faults):
-            # A node's name is ROLE-ZONE-INDEX.
-            failed = {
-                tuple(name.rsplit("-", 2)[:2])
-                for fault in faults
-                if fault.start_us <= time_us < fault.end_us
-                for name in fault.nodes
-            }
-            zone_counts = collections.Counter(role for role, _ in failed)
-            if zone_counts["log"] >= 2 or 3 in zone_counts.values():
-                return True
-        return False
+        return any(
+            is_outage([fault for fault in faults if fault.start_us <= time_us < fault.end_us])
+            for time_us in (fault.start_us for fault in faults)
+        )

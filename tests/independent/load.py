@@ -2,6 +2,7 @@
 
 import asyncio
 import copy
+import ctypes
 import gc
 import random
 from dataclasses import dataclass
@@ -10,7 +11,7 @@ from pathlib import Path
 import aiohttp
 import uvloop
 from caller import Caller
-from history import Address, Call, Json, LineFault, PollClock, Transport, read_clock_us
+from history import TRANSPORTS, Address, Call, Json, LineFault, PollClock, Transport, read_clock_us
 from ingest_client import Connection, IngestLine
 from scripted_audio import FRAME_US
 from sip_client import SipLine
@@ -26,6 +27,8 @@ LINE_FAULT_SHARE = 0.7
 
 Line = IngestLine | TwilioLine | SipLine
 
+run_end_us = ctypes.c_int64()
+
 
 @dataclass(frozen=True)
 class CallerPlan:
@@ -35,14 +38,32 @@ class CallerPlan:
     # Infinite if the run delays no link.
     slow_links_start_us: float
     start_us: int
-    end_us: int
+    # None for a caller who stays until the run ends.
+    end_us: int | None
+
+    def has_ended(self) -> bool:
+        return read_clock_us() >= (self.end_us or run_end_us.value)
+
+
+def attach_run_deadline(end_us: ctypes.c_int64) -> None:
+    """Initialize a caller process with the run's deadline, which is in shared memory."""
+    global run_end_us
+    run_end_us = end_us
+
+
+def get_caller_transport(caller_number: str) -> Transport | None:
+    """Return None for a background caller."""
+    if not caller_number.startswith(CALLER_NUMBER_PREFIX):
+        return None
+    caller_index = int(caller_number.removeprefix(CALLER_NUMBER_PREFIX)[:5])
+    return TRANSPORTS[caller_index % len(TRANSPORTS)]
 
 
 async def sleep_until(time_us: int) -> None:
     await asyncio.sleep(max(0, time_us - read_clock_us()) / 1e6)
 
 
-async def run_call(line: Line, end_us: int) -> None:
+async def run_call(line: Line, plan: CallerPlan) -> None:
     call = line.call
     await line.open_call()
     call.answered_us = read_clock_us()
@@ -50,7 +71,7 @@ async def run_call(line: Line, end_us: int) -> None:
         return
     maintenance = asyncio.create_task(line.maintain_call())
     while call.outcome is None:
-        if read_clock_us() >= end_us:
+        if plan.has_ended():
             call.outcome = "hung_up"
         elif line.caller.produce_frame():
             line.send_frame(call.sent[-1])
@@ -142,7 +163,7 @@ class CallerGroup:
         await sleep_until(plan.start_us)
         claim_count = 0
         has_new_claim = True
-        while read_clock_us() < plan.end_us:
+        while not plan.has_ended():
             if has_new_claim:
                 claim_count += 1
                 number = f"{CALLER_NUMBER_PREFIX}{plan.index:05}{claim_count:03}"
@@ -152,7 +173,7 @@ class CallerGroup:
             self.calls.append(call)
             caller = Caller(call, random.Random(rng.random()), plan.uses_keypad)
             line = self.create_line(plan, caller, session, random.Random(rng.random()))
-            await run_call(line, plan.end_us)
+            await run_call(line, plan)
             # Otherwise she redials about the same claim, even if it has been paid.
             has_new_claim = call.outcome == "ended" and rng.random() < 0.7
             await asyncio.sleep(rng.uniform(0.1, 1))

@@ -2,9 +2,11 @@
 
 import base64
 import contextlib
+import ctypes
 import json
 import math
 import subprocess
+import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -21,7 +23,8 @@ from cluster import (
 )
 from faults import MIXES, FaultInjector
 from history import TRANSPORTS, Call, Fault, History, Json, LineFault, LoggedFrame, read_clock_us
-from load import CALLER_NUMBER_PREFIX, CallerGroup, CallerPlan
+from load import CALLER_NUMBER_PREFIX, CallerGroup, CallerPlan, attach_run_deadline
+from run_deadline import maintain_deadline
 
 CALLERS_PER_PROCESS = 80
 # Callers arrive during the ramp. Extra callers then exceed the capacity, and faults follow.
@@ -48,7 +51,7 @@ class Scenario:
         return math.ceil((self.caller_count + self.background_call_count) / 3 + 1) * 3
 
 
-def plan_callers(scenario: Scenario, start_us: int, end_us: int) -> list[CallerPlan]:
+def plan_callers(scenario: Scenario, start_us: int) -> list[CallerPlan]:
     plans = []
     for index in range(scenario.caller_count * 3 // 2):
         is_extra = index >= scenario.caller_count and not scenario.has_sustained_overload
@@ -59,7 +62,7 @@ def plan_callers(scenario: Scenario, start_us: int, end_us: int) -> list[CallerP
                 index // 3 % 3 == 0,
                 start_us + OVERLOAD_END_US if scenario.fault_mix == "delays" else math.inf,
                 start_us + RAMP_US * index // scenario.caller_count,
-                start_us + OVERLOAD_END_US if is_extra else end_us,
+                start_us + OVERLOAD_END_US if is_extra else None,
             )
         )
     return plans
@@ -83,11 +86,13 @@ def run_background_load(cluster: Cluster, scenario: Scenario) -> Iterator[None]:
             process.kill()
 
 
-def run_load(cluster: Cluster, scenario: Scenario) -> tuple[list[Call], list[Fault]]:
+def run_load(cluster: Cluster, scenario: Scenario) -> tuple[list[Call], list[Fault], int]:
+    """Return the calls, the faults and the planned end of the run."""
     # The caller processes need time to start and connect.
     start_us = read_clock_us() + 2_000_000
-    end_us = start_us + scenario.duration_s * 1_000_000
-    plans = plan_callers(scenario, start_us, end_us)
+    planned_end_us = start_us + scenario.duration_s * 1_000_000
+    end_us = PROCESS_CONTEXT.RawValue(ctypes.c_int64, planned_end_us)
+    plans = plan_callers(scenario, start_us)
     controllers = [
         (node.host, node.port + PROXY_PORT_OFFSET) for node in cluster.get_nodes("controller")
     ]
@@ -105,12 +110,18 @@ def run_load(cluster: Cluster, scenario: Scenario) -> tuple[list[Call], list[Fau
         )
         for index in range(process_count)
     ]
-    with PROCESS_CONTEXT.Pool(process_count) as pool, run_background_load(cluster, scenario):
+    with (
+        PROCESS_CONTEXT.Pool(process_count, attach_run_deadline, (end_us,)) as pool,
+        run_background_load(cluster, scenario),
+    ):
         result = pool.map_async(CallerGroup.record_calls, groups, chunksize=1)
         time.sleep(max(0, start_us + OVERLOAD_END_US - read_clock_us()) / 1e6)
         injector = FaultInjector(cluster, MIXES[scenario.fault_mix], scenario.seed, end_us)
+        arguments = (end_us, start_us, cluster, injector.faults)
+        threading.Thread(target=maintain_deadline, args=arguments, daemon=True).start()
         faults = injector.inject_faults()
-        return [call for calls in result.get(scenario.duration_s + 60) for call in calls], faults
+        calls = [call for calls in result.get(scenario.duration_s + 60) for call in calls]
+        return calls, faults, planned_end_us
 
 
 def export_call(cluster: Cluster, call: Call) -> None:
@@ -155,7 +166,7 @@ def record_history(binary: Path, directory: Path, scenario: Scenario) -> History
     rating = scenario.get_capacity() // len(ZONES)
     try:
         cluster.start_processes()
-        calls, faults = run_load(cluster, scenario)
+        calls, faults, planned_end_us = run_load(cluster, scenario)
         if not wait_until(cluster.is_ready, 30):
             cluster.errors.append("the cluster is not ready 30 s after the last fault")
         wait_until(
@@ -176,6 +187,7 @@ def record_history(binary: Path, directory: Path, scenario: Scenario) -> History
         return History(
             admission_limit=len(ZONES) * (rating + math.ceil(rating * 0.005)),
             caller_count=scenario.caller_count,
+            planned_end_us=planned_end_us,
             expects_faults=scenario.fault_mix != "none",
             expects_refusals=scenario.background_call_count == 0,
             calls=calls,
