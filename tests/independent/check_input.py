@@ -11,6 +11,8 @@ GATEWAY_IN_FLIGHT_US = 500_000
 CALL_LOST_TIMEOUT_US = 10_000_000
 FAILOVER_US = 2_000_000
 HANG_UP_IN_FLIGHT_US = 100_000
+SLOW_ROUND_TRIP_US = 60_000
+SLOW_LINKS_EFFECT_US = 1_000_000
 NO_AUDIO_FLAGS = LOST | SUPPRESSED | ON_HOLD
 APOLOGY_ENDING = "I cannot continue this call."
 
@@ -71,7 +73,17 @@ def is_redirect_exempt(call: Call, history: History, stream: MediaStream) -> boo
         stream.gateway, closed_us - GATEWAY_IN_FLIGHT_US, closed_us + GATEWAY_IN_FLIGHT_US
     ):
         return True
-    return has_apology_ended(call, closed_us)
+    return has_apology_ended(call, closed_us) or has_slow_links(history, stream.gateway, closed_us)
+
+
+def has_slow_links(history: History, gateway: str, time_us: int) -> bool:
+    """Return whether the round trip of `gateway` was too long for its audio to pass the fence."""
+    return any(
+        gateway in fault.nodes
+        and fault.delay_us * (2 if fault.action == "delay" else 1) >= SLOW_ROUND_TRIP_US
+        and fault.start_us <= time_us <= fault.end_us + SLOW_LINKS_EFFECT_US
+        for fault in history.faults
+    )
 
 
 def has_apology_ended(call: Call, time_us: int) -> bool:

@@ -98,6 +98,15 @@ def close_healthy_stream(history: History, call: Call) -> None:
     call.streams.insert(0, MediaStream("gateway-z0-0", 0, 5))
 
 
+@expect_violation("frames_lost", "without a fault", ("twilio",))
+def close_stream_with_short_round_trip(history: History, call: Call) -> None:
+    history.faults = [
+        Fault("delay_inbound", ("gateway-z0-0",), 0, call.ended_us, delay_us=35_000),
+        Fault("delay", ("controller-z0-0",), 0, call.ended_us, delay_us=150_000),
+    ]
+    close_healthy_stream(history, call)
+
+
 @expect_violation("frames_lost", "are not logged", ("sip",))
 def drop_frame_in_drain(history: History, call: Call) -> None:
     history.faults = [Fault("drain", (call.streams[0].gateway,), 0, call.ended_us)]
