@@ -29,7 +29,6 @@ PHRASES = {
 INVERSE_MISHEARINGS = {"no": "yes", "wait": "yes", "yes": "no"}
 DEAD_AIR_FRAME_COUNT = 600
 KEY_FRAME_COUNT = 10
-IN_FLIGHT_FRAME_COUNT = 2
 
 
 class Caller:
@@ -55,11 +54,8 @@ class Caller:
         return audio
 
     def is_in_turn(self) -> bool:
-        """Her last word counts until its frames have had time to reach the gateway."""
-        return any(
-            not word.ends_turn or word.end_frame + IN_FLIGHT_FRAME_COUNT > len(self.call.sent)
-            for word in self.call.words[-1:]
-        )
+        words = self.call.words[-1:]
+        return any(not word.ends_turn or word.end_frame > len(self.call.sent) for word in words)
 
     def play_frame(
         self, audio: bytes, epoch: Epoch | None, earliest_us: int, superseded_gateway: str = ""

@@ -11,6 +11,7 @@ from sip_dialog import Dialog
 HOLD_INTERVAL_RANGE_S = (1, 25)
 HOLD_DURATIONS_S = (0.1, 1, 3, 8)
 REINVITE_TIMEOUT_S = 2
+IN_FLIGHT_FRAME_COUNT = 2
 # RFC 3261, section 14.1, for the owner of the Call-ID.
 RETRY_DELAY_RANGE_S = (2.1, 4)
 
@@ -31,6 +32,9 @@ async def run_holds(caller: Caller, dialog: Dialog, rng: random.Random) -> None:
         music_first_frame = music_end_frame = None
         try:
             caller.encode_hold_frame = encode_silence
+            # The request must not overtake a frame that precedes the hold.
+            while len(call.sent) < first_frame + IN_FLIGHT_FRAME_COUNT:
+                await asyncio.sleep(0.02)
             await negotiate_direction(dialog, "sendonly", rng)
             caller.encode_hold_frame, music_first_frame = encode_noise, len(call.sent)
             await asyncio.sleep(rng.choice(HOLD_DURATIONS_S))
