@@ -15,8 +15,8 @@ Transport = Literal["ingest", "twilio", "sip"]
 CARRIERS: tuple[Transport, ...] = ("twilio", "sip")
 TRANSPORTS: tuple[Transport, ...] = (*CARRIERS, "ingest")
 Outcome = Literal["refused", "open_failed", "hung_up", "abandoned", "ended", "lost"]
-LineFault = Literal["loss", "reordering", "suppression", "hold"]
-LINE_FAULTS: tuple[LineFault, ...] = ("loss", "reordering", "suppression", "hold")
+LineFault = Literal["loss", "reordering", "suppression", "hold", "disconnect"]
+LINE_FAULTS: tuple[LineFault, ...] = ("loss", "reordering", "suppression", "hold", "disconnect")
 # The flags of a logged frame.
 LOST, SUPPRESSED, CONFIRMS_SILENCE, REVEALS_LOSS, ON_HOLD = 1, 2, 4, 8, 16
 

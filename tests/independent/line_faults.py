@@ -12,6 +12,8 @@ LOSS_PROBABILITY = 0.004
 LOSS_FRAME_COUNTS = (1, 1, 1, 1, 1, 1, 2, 2, 3, 5, 9, 10, 20, 60)
 # The probability that an objection is lost completely, with the silence that follows it.
 OBJECTION_LOSS_PROBABILITY = 0.3
+# The probability that the line ends just after the "yes" of a conditional answer.
+DISCONNECT_PROBABILITY = 0.5
 REORDER_PROBABILITY = DUPLICATE_PROBABILITY = 0.02
 MAX_DUPLICATE_DELAY_FRAME_COUNT = 8
 
@@ -48,6 +50,14 @@ class FrameFilter:
             self.loss_end_frame = index + self.rng.choice(LOSS_FRAME_COUNTS)
         if self.is_losing_packets() and index not in self.call.suppressed_frames:
             self.call.lost_frames.add(index)
+
+    def draw_disconnect(self) -> bool:
+        return "disconnect" in self.faults and any(
+            (word.intent, word.starts_turn, word.end_frame)
+            == ("conditional", True, len(self.call.sent))
+            and self.rng.random() < DISCONNECT_PROBABILITY
+            for word in self.call.words[-1:]
+        )
 
     def is_losing_packets(self) -> bool:
         return len(self.call.sent) <= self.loss_end_frame

@@ -180,6 +180,8 @@ class SipLine:
             self.next_report_frame = index + self.fault_rng.randint(*REPORT_INTERVAL_FRAME_COUNTS)
         self.timestamp += FRAME_SAMPLE_COUNT
         self.call.streams[-1].end_frame += 1
+        if self.frame_filter.draw_disconnect():
+            self.call.outcome = "hung_up"
 
     def receive_packets(self, media_socket: socket.socket) -> None:
         with contextlib.suppress(BlockingIOError):
