@@ -72,6 +72,8 @@ pub(crate) struct Call {
     idle_since: Timestamp,
     /// When an RTP leg ends for another gateway's claim, unless audio arrives first.
     yield_at: Timestamp,
+    handover_attempt_count: u32,
+    next_handover_at: Timestamp,
 }
 
 impl Call {
@@ -101,6 +103,8 @@ impl Call {
             last_agent_frame_at: Timestamp::ZERO,
             idle_since: Timestamp::ZERO,
             yield_at: Timestamp::MAX,
+            handover_attempt_count: 0,
+            next_handover_at: Timestamp::ZERO,
         }
     }
 
@@ -240,10 +244,6 @@ impl Call {
         self.flush_frames(now, context);
         self.phase = Phase::Closing(reason);
         context.driver.client.close_call(now, self.handle, reason);
-    }
-
-    pub fn is_active(&self) -> bool {
-        self.phase == Phase::Active
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp, context: &mut Context) {

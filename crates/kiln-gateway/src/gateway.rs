@@ -99,7 +99,7 @@ impl Gateway {
 
     pub fn run(mut self) -> anyhow::Result<()> {
         let (mut next_timer_at, mut next_status_at) = (Timestamp::ZERO, Timestamp::ZERO);
-        let mut drain = None;
+        let mut drain_started_at = None;
         let mut commands = Vec::new();
         loop {
             if self.calls.is_empty() && self.commands.is_empty() {
@@ -139,7 +139,7 @@ impl Gateway {
                 self.check_isolation(now);
                 self.check_stalls(now);
                 if self.node.is_draining()
-                    && self.advance_drain(now, drain.get_or_insert_with(|| drain::Drain::new(now)))
+                    && self.advance_drain(now, now - *drain_started_at.get_or_insert(now))
                 {
                     break;
                 }

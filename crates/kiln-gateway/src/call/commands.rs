@@ -16,7 +16,7 @@ impl Call {
             Command::StartTransfer => self.start_transfer(now),
             Command::FailTransfer => self.fail_transfer(now, context),
             Command::Close(reason) => self.close(now, context, reason),
-            Command::Redirect => drop(self.start_handover(now)),
+            Command::Redirect => self.redirect_stream(now),
             Command::ClaimLeg { carrier_sequence } if !self.is_handle_released => context
                 .driver
                 .client

@@ -13,6 +13,7 @@ use crate::media::Media;
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_millis(200);
 /// After the carrier has moved, its last RTP packets have arrived once none does for this long.
 const RTP_IDLE_TIMEOUT: Duration = Duration::from_millis(60);
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Call {
     /// Returns whether the agent is speaking and the caller has not for `min_silence`.
@@ -20,26 +21,35 @@ impl Call {
         self.caller_silence >= min_silence && now - self.last_agent_frame_at <= 2 * FRAME_DURATION
     }
 
+    pub fn can_attempt_handover(&self, now: Timestamp) -> bool {
+        self.phase == Phase::Active && now >= self.next_handover_at
+    }
+
     /// Starts to move the call. For SIP, returns the request to send to another gateway.
-    pub fn start_handover(&mut self, now: Timestamp) -> Option<Adopt> {
-        match &mut self.media {
-            Media::Twilio(stream) => {
-                stream.start_close(now);
-                None
-            }
-            Media::Rtp(_) if !self.carrier_state.is_empty() => {
-                let CallCredentials {
-                    call_id,
-                    resume_token,
-                } = self.credentials.clone()?;
-                Some(Adopt {
-                    call_id,
-                    resume_token,
-                    carrier_state: self.carrier_state.clone(),
-                    ..Default::default()
-                })
-            }
-            Media::Rtp(_) | Media::None => None,
+    pub fn attempt_handover(&mut self, now: Timestamp) -> Option<Adopt> {
+        self.handover_attempt_count += 1;
+        self.next_handover_at = now + RETRY_INTERVAL;
+        self.redirect_stream(now);
+        if !matches!(self.media, Media::Rtp(_)) || self.carrier_state.is_empty() {
+            return None;
+        }
+        let CallCredentials {
+            call_id,
+            resume_token,
+        } = self.credentials.clone()?;
+        Some(Adopt {
+            call_id,
+            resume_token,
+            carrier_state: self.carrier_state.clone(),
+            handover_attempt: Some(self.handover_attempt_count),
+            ..Default::default()
+        })
+    }
+
+    /// Closes a Twilio stream, so that Twilio follows the redirect.
+    pub fn redirect_stream(&mut self, now: Timestamp) {
+        if let Media::Twilio(stream) = &mut self.media {
+            stream.start_close(now);
         }
     }
 

@@ -9,9 +9,9 @@ mod probes;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kiln_net::{ConnectionId, Lane};
-use kiln_protocol::ingest::GatewayMessage;
+use kiln_net::ConnectionId;
 use kiln_protocol::ingest::gateway_message::Kind;
+use kiln_protocol::ingest::{GatewayMessage, Probe};
 use kiln_protocol::{Message, Timestamp};
 
 use self::probes::{PROBE_INTERVAL, Probes, Verdict};
@@ -72,20 +72,20 @@ impl Gateway {
         }
         state.next_probe_at = is_suspect.then_some(now + PROBE_INTERVAL);
         state.is_probing = is_suspect && !self.peers.is_empty();
-        if state.is_probing {
-            self.peers.send_probes(&mut self.node);
-        }
         if state.probes.has_repeated_failures() {
             self.context.last_cut_off_at = Some(now);
         }
-        let verdict = state.probes.verdict;
+        if state.is_probing {
+            self.broadcast_peer_message(Kind::Probe(Probe {}));
+        }
+        let verdict = self.isolation.probes.verdict;
         (self.signalling.link).set_cut_off(verdict != Verdict::Connected);
         if verdict == Verdict::CutOff {
             if !was_cut_off {
                 tracing::warn!("cut off from the cluster; closing the Twilio streams");
             }
             for index in 0..self.deadlines.len() {
-                self.update_call(now, index, |call, _| drop(call.start_handover(now)));
+                self.update_call(now, index, |call, _| call.redirect_stream(now));
             }
         }
     }
@@ -114,13 +114,7 @@ impl Gateway {
                     .driver
                     .client
                     .has_working_controller(now, CONTROLLER_TIMEOUT);
-                self.node.send(
-                    connection,
-                    Lane::Bulk,
-                    &GatewayMessage {
-                        kind: Some(Kind::HasController(has_controller)),
-                    },
-                );
+                self.send_peer_message(connection, Kind::HasController(has_controller));
             }
             Ok(Some(Kind::HasController(has_controller))) => {
                 self.isolation.probes.record_answer(has_controller)
