@@ -1,6 +1,7 @@
 //! The event loop: it routes sockets, commands and ingest events to the calls.
 
 mod drain;
+mod evacuation;
 mod input;
 mod isolation;
 mod peers;
@@ -52,6 +53,7 @@ pub(crate) struct Gateway {
     client_events: Vec<ClientEvent>,
     admission: Admission,
     isolation: isolation::Isolation,
+    evacuation: evacuation::Evacuation,
     peers: peers::Peers,
 }
 
@@ -93,6 +95,7 @@ impl Gateway {
             client_events: Vec::new(),
             admission: Admission::new(settings),
             isolation: Default::default(),
+            evacuation: Default::default(),
             peers: Default::default(),
         }
     }
@@ -136,6 +139,7 @@ impl Gateway {
             if now >= next_status_at {
                 next_status_at = now + STATUS_INTERVAL;
                 self.publish_status(now);
+                self.advance_evacuation(now);
                 self.check_isolation(now);
                 self.check_stalls(now);
                 if self.node.is_draining()
@@ -213,7 +217,8 @@ impl Gateway {
                 return drop(events.try_send(LegEvent::Ended(LegOutcome::Refused)));
             }
             CallSource::New { .. }
-                if self.node.is_draining() || !self.admission.admit_call(now, self.calls.len()) =>
+                if self.is_shedding_calls()
+                    || !self.admission.admit_call(now, self.calls.len()) =>
             {
                 self.context.metrics.refused_count += 1;
                 return drop(events.try_send(LegEvent::Ended(LegOutcome::GatewayFull)));
@@ -256,6 +261,10 @@ impl Gateway {
         {
             self.calls[index].handle_command(now, &mut self.context, Command::SaveState(state));
         }
+    }
+
+    fn is_shedding_calls(&self) -> bool {
+        self.node.is_draining() || self.evacuation.is_active()
     }
 
     /// Returns whether every live controller reports no room, so that asking one only adds delay.
@@ -337,7 +346,7 @@ impl Gateway {
         handover_attempt: Option<u32>,
     ) {
         if let Some(CarrierState::Sip(state)) = CarrierState::decode(carrier_state)
-            && !self.node.is_draining()
+            && !self.is_shedding_calls()
         {
             self.signalling
                 .adopt_sip_call(credentials, *state, handover_attempt);
@@ -379,7 +388,9 @@ impl Gateway {
         let client = &self.context.driver.client;
         let controller_count = client.count_live_controllers(now);
         self.signalling.link.set_capacity(
-            client.has_capacity(now) && self.admission.has_capacity(self.calls.len()),
+            client.has_capacity(now)
+                && self.admission.has_capacity(self.calls.len())
+                && !self.is_shedding_calls(),
         );
         let mut status = NodeStatus {
             is_ready: controller_count > 0,

@@ -16,9 +16,13 @@ const RTP_IDLE_TIMEOUT: Duration = Duration::from_millis(60);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Call {
+    pub fn is_caller_silent(&self, min_silence: Duration) -> bool {
+        self.caller_silence >= min_silence
+    }
+
     /// Returns whether the agent is speaking and the caller has not for `min_silence`.
     pub fn is_caller_listening(&self, now: Timestamp, min_silence: Duration) -> bool {
-        self.caller_silence >= min_silence && now - self.last_agent_frame_at <= 2 * FRAME_DURATION
+        self.is_caller_silent(min_silence) && now - self.last_agent_frame_at <= 2 * FRAME_DURATION
     }
 
     pub fn can_attempt_handover(&self, now: Timestamp) -> bool {

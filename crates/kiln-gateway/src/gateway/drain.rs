@@ -14,7 +14,7 @@ use crate::call::Call;
 /// new leg in the hold makes the agent ask for the approval again.
 const LONG_SILENCE_PERIOD: Duration = Duration::from_secs(10);
 const LONG_SILENCE: Duration = Duration::from_millis(3500);
-const SHORT_SILENCE: Duration = Duration::from_millis(300);
+pub(super) const SHORT_SILENCE: Duration = Duration::from_millis(300);
 /// Until this time, a call moves only while its caller is listening.
 const PREFERRED_HANDOVER_PERIOD: Duration = Duration::from_secs(15);
 /// At this time the gateway exits, and the remaining calls fail over as after a crash.

@@ -79,7 +79,8 @@ impl Gateway {
             self.broadcast_peer_message(Kind::Probe(Probe {}));
         }
         let verdict = self.isolation.probes.verdict;
-        (self.signalling.link).set_cut_off(verdict != Verdict::Connected);
+        (self.signalling.link)
+            .set_cut_off(verdict != Verdict::Connected || self.evacuation.is_active());
         if verdict == Verdict::CutOff {
             if !was_cut_off {
                 tracing::warn!("cut off from the cluster; closing the Twilio streams");
@@ -118,6 +119,13 @@ impl Gateway {
             }
             Ok(Some(Kind::HasController(has_controller))) => {
                 self.isolation.probes.record_answer(has_controller)
+            }
+            Ok(Some(Kind::CapacityProbe(_))) => {
+                self.send_peer_message(connection, Kind::AcceptsCalls(self.can_accept_calls(now)))
+            }
+            Ok(Some(Kind::AcceptsCalls(accepts_calls))) => {
+                self.evacuation
+                    .record_report(now, connection, accepts_calls)
             }
             Ok(None) => {}
             Err(_) => {

@@ -31,6 +31,8 @@ pub struct ControllerState {
     pub gateway_without_quorum: String,
     /// The gateway that the controller omits from `LiveGateways`.
     pub unheard_gateway: String,
+    /// The gateway to which the controller reports a round trip of 150 ms.
+    pub slow_gateway: String,
     leg_query_count: u64,
     /// The gateway that must agree to a new leg.
     leg_holder: Option<ConnectionId>,
@@ -297,6 +299,11 @@ pub fn run_controller(mut node: Node, state: Arc<Mutex<ControllerState>>) {
             });
             downlink.free_call_count = state.free_call_count;
             downlink.lacks_quorum = Some(*name == state.gateway_without_quorum);
+            downlink.echoed_clock_us = Some(if *name == state.slow_gateway {
+                read_clock().as_micros() - 150_000
+            } else {
+                u64::MAX
+            });
             node.send(*connection, Lane::Bulk, &std::mem::take(downlink));
         }
     }

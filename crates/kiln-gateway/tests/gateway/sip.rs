@@ -433,6 +433,33 @@ fn draining_gateway_hands_its_call_to_another_gateway() {
 }
 
 #[test]
+fn gateway_with_slow_links_hands_over_its_call_and_refuses_new_ones_until_they_recover() {
+    let mut cluster = Cluster::start();
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut carrier, _) = start_call(&cluster, &gateways[1]);
+    cluster.lock_controller().slow_gateway = gateways[1].name.clone();
+    let reinvite = carrier.answer_request("INVITE", "200 OK", &carrier.build_sdp("sendrecv"));
+    assert_eq!(carrier.gateway_address, gateways[0].sip_address);
+    carrier.send_audio(parse_media_address(&reinvite), 1, 2);
+    cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (1, 2)]);
+
+    let mut prober = Carrier::new(gateways[1].sip_address);
+    prober.sequence = 10;
+    assert!(prober.send_invite("sendrecv").starts_with("SIP/2.0 503"));
+    wait_until(|| {
+        prober
+            .send_request("OPTIONS", "", "")
+            .starts_with("SIP/2.0 503")
+    });
+    cluster.lock_controller().slow_gateway.clear();
+    wait_until(|| {
+        prober
+            .send_request("OPTIONS", "", "")
+            .starts_with("SIP/2.0 200")
+    });
+}
+
+#[test]
 fn handover_logs_the_audio_of_a_late_acceptance_whose_response_is_lost() {
     let mut cluster = Cluster::start();
     let gateways = [(); 2].map(|()| cluster.start_gateway());

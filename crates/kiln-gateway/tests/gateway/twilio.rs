@@ -344,6 +344,17 @@ fn drain_closes_the_stream_and_leaves_the_call_open() {
 }
 
 #[test]
+fn gateway_with_slow_links_gives_up_its_streams() {
+    let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut stream, redirect) = twilio.start_call(&cluster, &gateways[1]);
+    stream.send_silence(50);
+    cluster.lock_controller().slow_gateway = gateways[1].name.clone();
+    assert_eq!(stream.receive_audio(), None);
+    assert_redirect_refused(&twilio, &gateways[1], &redirect);
+}
+
+#[test]
 fn gateway_that_reaches_no_other_node_gives_up_its_streams() {
     let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
     let gateways = [(); 2].map(|()| cluster.start_gateway());
