@@ -24,6 +24,8 @@ pub(crate) struct Route {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum State {
+    /// The call has made no attempt yet. A handover stays here until `claim_leg`.
+    Unclaimed,
     /// The call has no stream, and makes its next attempt at `retry_at`.
     Backoff {
         retry_at: Timestamp,
@@ -88,9 +90,7 @@ pub(crate) struct Call {
 impl Call {
     pub fn new(now: Timestamp, identity: Identity) -> Self {
         Self {
-            state: State::Backoff {
-                retry_at: Timestamp::MAX,
-            },
+            state: State::Unclaimed,
             leg: matches!(identity, Identity::New { .. }).then_some(0),
             identity,
             carrier_sequence: None,
@@ -111,6 +111,13 @@ impl Call {
             tried_connections: SmallVec::new(),
             resume_counter: 0,
             is_failing_over: false,
+        }
+    }
+
+    /// Makes the next attempt due at `now`, if the call is in a backoff.
+    pub fn end_backoff(&mut self, now: Timestamp) {
+        if let State::Backoff { retry_at } = &mut self.state {
+            *retry_at = now;
         }
     }
 
@@ -138,7 +145,7 @@ impl Call {
     pub fn is_waiting(&self) -> bool {
         match self.state {
             State::Attached(_) => self.has_pending_input(),
-            State::Backoff { .. } | State::Requested(_) => true,
+            State::Unclaimed | State::Backoff { .. } | State::Requested(_) => true,
             State::Ended => false,
         }
     }

@@ -80,7 +80,7 @@ impl<Id: Copy + Eq> Client<Id> {
             .calls
             .iter()
             .filter(|(_, call)| {
-                matches!(call.state, State::Backoff { .. })
+                matches!(call.state, State::Unclaimed | State::Backoff { .. })
                     || (call.stalled_since + shortest_timeout <= now && call.is_waiting())
             })
             .map(|(index, _)| CallHandle(index as u32))
@@ -137,7 +137,7 @@ impl<Id: Copy + Eq> Client<Id> {
                     self.leave_controller(now, handle, route);
                 }
             }
-            State::Backoff { .. } | State::Ended => {}
+            State::Unclaimed | State::Backoff { .. } | State::Ended => {}
         }
     }
 
@@ -230,7 +230,7 @@ impl<Id: Copy + Eq> Client<Id> {
     pub(super) fn end_call(&mut self, handle: CallHandle, outcome: CallOutcome) {
         match std::mem::replace(&mut self.calls[handle.index()].state, State::Ended) {
             State::Requested(route) | State::Attached(route) => self.detach_stream(route),
-            State::Backoff { .. } => {}
+            State::Unclaimed | State::Backoff { .. } => {}
             State::Ended => return,
         }
         self.push_event(ClientEvent::Ended {
@@ -294,7 +294,6 @@ impl<Id: Copy + Eq> Client<Id> {
             for (_, call) in &mut self.calls {
                 if self.group_outages.get_outage_end(call) == now
                     && let State::Backoff { retry_at } = &mut call.state
-                    && *retry_at != Timestamp::MAX
                 {
                     *retry_at =
                         (*retry_at).min(now + self.rng.random_range(Duration::ZERO..=MAX_BACKOFF));

@@ -7,7 +7,7 @@ use kiln_protocol::ingest::{LegAnswer, LegQuery, RefusalReason};
 use smallvec::SmallVec;
 
 use super::Client;
-use crate::call::State;
+use crate::call::{Call, State};
 use crate::{CallHandle, ClientEvent};
 
 /// How long a silent controller's last `LiveGateways` counts.
@@ -88,65 +88,90 @@ impl<Id: Copy + Eq> Client<Id> {
         carrier_sequence: Option<u32>,
     ) -> Option<RefusalReason> {
         let call = &mut self.calls[handle.index()];
-        let is_older_claim =
-            carrier_sequence.is_some_and(|sequence| sequence <= call.carrier_sequence.unwrap_or(0));
-        // A provisional leg that has no `carrier_sequence` yet is about to move the carrier.
-        let has_earlier_frames = carrier_sequence > Some(0)
-            && (is_older_claim || (call.is_provisional && call.carrier_sequence == Some(0)));
-        match (&mut call.state, call.leg) {
+        match (call.state, call.leg) {
             // The release is recorded only when its event is polled.
             (State::Ended, _) => Some(RefusalReason::Unavailable),
-            // The claimant had the audio first. It gets a leg once it has refused the confirmation.
-            (_, Some(_)) if call.is_provisional && has_earlier_frames => {
-                Some(RefusalReason::Unavailable)
-            }
-            (_, Some(_)) if is_older_claim => Some(RefusalReason::Superseded),
-            (state, Some(_)) => {
-                if let State::Backoff { retry_at } = state {
-                    // The query shows that the log has a quorum.
-                    *retry_at = now;
-                }
-                self.push_event(ClientEvent::LegRequested { call: handle });
-                Some(RefusalReason::Unavailable)
-            }
-            // This request cannot be granted before the claimant's, and its controller may be stalled.
-            (&mut State::Requested(route), None)
-                if has_earlier_frames && carrier_sequence != call.carrier_sequence =>
-            {
+            (_, Some(_)) => Some(self.answer_as_holder(now, handle, carrier_sequence)),
+            (State::Unclaimed, None) => call.answer_before_claim(now, carrier_sequence),
+            (_, None) => self.answer_as_claimant(now, handle, carrier_sequence),
+        }
+    }
+
+    fn answer_as_holder(
+        &mut self,
+        now: Timestamp,
+        handle: CallHandle,
+        carrier_sequence: Option<u32>,
+    ) -> RefusalReason {
+        let call = &mut self.calls[handle.index()];
+        if call.is_provisional && call.follows_claimant(carrier_sequence) {
+            // The claimant gets a leg once it has refused this leg's confirmation.
+            return RefusalReason::Unavailable;
+        }
+        if call.is_claim_older(carrier_sequence) {
+            return RefusalReason::Superseded;
+        }
+        // The query shows that the log has a quorum.
+        call.end_backoff(now);
+        self.push_event(ClientEvent::LegRequested { call: handle });
+        RefusalReason::Unavailable
+    }
+
+    fn answer_as_claimant(
+        &mut self,
+        now: Timestamp,
+        handle: CallHandle,
+        carrier_sequence: Option<u32>,
+    ) -> Option<RefusalReason> {
+        let call = &mut self.calls[handle.index()];
+        if call.follows_claimant(carrier_sequence) {
+            let State::Requested(route) = call.state else {
+                return None;
+            };
+            if carrier_sequence != call.carrier_sequence {
+                // This request cannot be granted before the claimant's, and its controller may be stalled.
                 self.detach_stream(route);
                 self.start_backoff(now, handle);
-                None
-            }
-            // The log may have granted this request. Random backoffs order the two claimants.
-            (State::Requested(_), None) => Some(RefusalReason::Unavailable),
-            // A handover before `claim_leg`: the carrier may have accepted it before the claimant's.
-            (
-                State::Backoff {
-                    retry_at: Timestamp::MAX,
-                },
-                None,
-            ) if call.unacknowledged_frames.is_empty() => {
-                let sequence = carrier_sequence.filter(|sequence| *sequence > 0)?;
-                if sequence > call.competing_claim.0 {
-                    call.competing_claim = (sequence, now);
-                }
-                (now - call.competing_claim.1 < AUDIO_IN_FLIGHT_TIMEOUT)
-                    .then_some(RefusalReason::Unavailable)
-            }
-            (state, None) => {
-                let has_media =
-                    call.carrier_sequence > Some(0) || !call.unacknowledged_frames.is_empty();
-                if !has_media || has_earlier_frames {
-                    return None;
-                }
-                if let State::Backoff { retry_at } = state
-                    && *retry_at != Timestamp::MAX
-                {
-                    // The claimant waits for this call's claim, whose backoff may be seconds long.
-                    *retry_at = now;
-                }
-                Some(RefusalReason::Unavailable)
+                return None;
             }
         }
+        let has_media = call.carrier_sequence > Some(0) || !call.unacknowledged_frames.is_empty();
+        if has_media {
+            // The claimant waits for this call's claim, whose backoff may be seconds long.
+            call.end_backoff(now);
+        }
+        // The log may have granted an unanswered request. Random backoffs order the two claimants.
+        (has_media || matches!(call.state, State::Requested(_)))
+            .then_some(RefusalReason::Unavailable)
+    }
+}
+
+impl Call {
+    fn is_claim_older(&self, carrier_sequence: Option<u32>) -> bool {
+        carrier_sequence.is_some_and(|sequence| sequence <= self.carrier_sequence.unwrap_or(0))
+    }
+
+    /// Returns whether the claimant with `carrier_sequence` had the carrier's audio first.
+    fn follows_claimant(&self, carrier_sequence: Option<u32>) -> bool {
+        // A provisional leg that has no `carrier_sequence` yet is about to move the carrier.
+        let is_move_pending = self.is_provisional && self.carrier_sequence == Some(0);
+        carrier_sequence > Some(0) && (self.is_claim_older(carrier_sequence) || is_move_pending)
+    }
+
+    /// Answers for a handover before `claim_leg`. The carrier may have accepted it before the claimant's.
+    fn answer_before_claim(
+        &mut self,
+        now: Timestamp,
+        carrier_sequence: Option<u32>,
+    ) -> Option<RefusalReason> {
+        if !self.unacknowledged_frames.is_empty() {
+            return Some(RefusalReason::Unavailable);
+        }
+        let sequence = carrier_sequence.filter(|sequence| *sequence > 0)?;
+        if sequence > self.competing_claim.0 {
+            self.competing_claim = (sequence, now);
+        }
+        (now - self.competing_claim.1 < AUDIO_IN_FLIGHT_TIMEOUT)
+            .then_some(RefusalReason::Unavailable)
     }
 }
