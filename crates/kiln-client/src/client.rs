@@ -135,7 +135,7 @@ impl<Id: Copy + Eq> Client<Id> {
     pub fn claim_leg(&mut self, now: Timestamp, handle: CallHandle, carrier_sequence: u32) {
         if let Some(call) = self.calls.get_mut(handle.index())
             && call.carrier_sequence.replace(carrier_sequence).is_none()
-            && let State::Backoff { .. } = call.state
+            && call.state == State::Unclaimed
         {
             self.start_attempt(now, handle);
         }
