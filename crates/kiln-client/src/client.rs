@@ -233,14 +233,14 @@ impl<Id: Copy + Eq> Client<Id> {
         };
         self.send_control(now, handle, client_control::Kind::Close(close));
         self.calls[handle.index()].is_closing = true;
-        self.stop_playout(handle);
+        self.set_playout_stopped(handle, true);
     }
 
-    /// Drops the rest of the leg's agent audio. Call it when the caller can no longer hear that
+    /// Drops the call's agent audio while `is_stopped`. Set it when the caller cannot hear that
     /// audio, because each `AgentFrame` event counts as heard.
-    pub fn stop_playout(&mut self, handle: CallHandle) {
+    pub fn set_playout_stopped(&mut self, handle: CallHandle, is_stopped: bool) {
         if let Some(call) = self.calls.get_mut(handle.index()) {
-            call.is_playout_stopped = true;
+            call.is_playout_stopped = is_stopped;
         }
     }
 

@@ -139,7 +139,7 @@ impl Call {
         match event {
             // The next leg repeats the last 500 ms, which include this frame.
             ClientEvent::AgentFrame { .. } if !self.can_play() => {
-                context.driver.client.stop_playout(self.handle)
+                context.driver.client.set_playout_stopped(self.handle, true)
             }
             ClientEvent::AudioCancelled { .. } if self.is_apologizing() => {}
             ClientEvent::AgentFrame { audio, .. } => {
@@ -221,12 +221,20 @@ impl Call {
         }
     }
 
-    pub fn update_hold(&mut self, now: Timestamp) {
-        // A leg's first frame must show that the carrier has moved, and a hold generates frames.
-        let is_held_by_caller = matches!(&self.media, Media::Rtp(session)
-            if session.is_on_hold() && !session.is_move_pending());
-        self.timeline
-            .set_hold(now, is_held_by_caller || self.is_ringing_transfer_target);
+    pub fn update_hold(&mut self, now: Timestamp, context: &mut Context) {
+        let mut is_on_hold = self.is_ringing_transfer_target;
+        let can_play = self.can_play();
+        if let Media::Rtp(session) = &mut self.media {
+            // A leg's first frame must show that the carrier has moved, and a hold generates frames.
+            is_on_hold |= session.is_on_hold() && !session.is_move_pending();
+            if is_on_hold != self.timeline.is_on_hold() {
+                session.flush_packets(now, &mut self.timeline);
+            }
+            if can_play {
+                (context.driver.client).set_playout_stopped(self.handle, session.is_on_hold());
+            }
+        }
+        self.timeline.set_hold(now, is_on_hold);
     }
 
     fn close(&mut self, now: Timestamp, context: &mut Context, reason: CloseReason) {

@@ -288,7 +288,7 @@ impl Gateway {
                 Media::Rtp(session) => session.reconfigure(now, port, parameters),
                 media => *media = Media::Rtp(Box::new(RtpSession::new(now, port, parameters))),
             }
-            call.update_hold(now);
+            call.update_hold(now, context);
             call.handle_media_result(now, context, Ok(()));
         });
         Ok(port_number)

@@ -34,12 +34,15 @@ pub(crate) struct Timeline {
     is_in_speech: bool,
     /// On hold, when the next frame is due.
     next_hold_frame_at: Option<Timestamp>,
+    /// A packet has arrived in this hold, so a later loss hides none of the caller's speech.
+    has_packet_on_hold: bool,
 }
 
 impl Timeline {
     /// Appends received μ-law samples.
     pub fn push_audio(&mut self, mut samples: &[u8]) {
         if self.is_on_hold() {
+            self.has_packet_on_hold = true;
             return;
         }
         while !samples.is_empty() {
@@ -56,15 +59,23 @@ impl Timeline {
         }
     }
 
-    /// Appends samples that the carrier sent and the line lost.
+    /// Appends samples that the carrier sent and the line lost. On hold, only the loss before the
+    /// first packet counts, because it may have started before the hold.
     pub fn push_loss(&mut self, sample_count: usize) {
-        self.push_filler(sample_count, CallerFrame::LOST);
+        if !self.is_on_hold() {
+            self.push_filler(sample_count, CallerFrame::LOST);
+        } else if !std::mem::replace(&mut self.has_packet_on_hold, true) {
+            let sample_count = sample_count.next_multiple_of(FRAME_BYTES);
+            self.push_filler(sample_count, CallerFrame::LOST | CallerFrame::ON_HOLD);
+        }
     }
 
     /// Appends samples for which the carrier sent nothing.
     pub fn push_suppressed(&mut self, sample_count: usize) {
         self.has_unconfirmed_silence |= sample_count > 0;
-        self.push_filler(sample_count, CallerFrame::SUPPRESSED);
+        if !self.is_on_hold() {
+            self.push_filler(sample_count, CallerFrame::SUPPRESSED);
+        }
     }
 
     /// Records on the next frame whether packets were lost in the suppressed samples so far.
@@ -99,6 +110,8 @@ impl Timeline {
         }
         self.flush_partial_frame();
         self.next_hold_frame_at = is_on_hold.then_some(now);
+        self.has_packet_on_hold = false;
+        self.has_unconfirmed_silence |= is_on_hold;
     }
 
     /// Completes a partial frame with silence, and adds a frame for each queued key.
@@ -140,11 +153,7 @@ impl Timeline {
     }
 
     fn push_filler(&mut self, sample_count: usize, flag: u8) {
-        let mut remaining_count = if self.is_on_hold() {
-            0
-        } else {
-            sample_count.min(MAX_GAP_SAMPLE_COUNT)
-        };
+        let mut remaining_count = sample_count.min(MAX_GAP_SAMPLE_COUNT);
         while remaining_count > 0 {
             let count = remaining_count.min(FRAME_BYTES - self.partial_samples.len());
             remaining_count -= count;

@@ -13,7 +13,7 @@ impl Call {
         match command {
             Command::SaveState(state) => self.save_state(now, context, state),
             Command::NotifyOnFrame(sender) => self.frame_notifier = Some(sender),
-            Command::StartTransfer => self.start_transfer(now),
+            Command::StartTransfer => self.start_transfer(now, context),
             Command::FailTransfer => self.fail_transfer(now, context),
             Command::Close(reason) => self.close(now, context, reason),
             Command::Redirect => self.redirect_stream(now),
@@ -42,14 +42,14 @@ impl Call {
         }
     }
 
-    fn start_transfer(&mut self, now: Timestamp) {
+    fn start_transfer(&mut self, now: Timestamp, context: &mut Context) {
         self.is_ringing_transfer_target = true;
-        self.update_hold(now);
+        self.update_hold(now, context);
     }
 
     fn fail_transfer(&mut self, now: Timestamp, context: &mut Context) {
         self.is_ringing_transfer_target = false;
-        self.update_hold(now);
+        self.update_hold(now, context);
         if self.phase == Phase::Transferring(CloseReason::PlatformFailure) {
             self.close(now, context, CloseReason::PlatformFailure);
         } else if self.is_open() {

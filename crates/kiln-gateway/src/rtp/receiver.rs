@@ -212,6 +212,12 @@ impl Depacketizer {
             &[_, _, high, low, ..] if is_event => u16::from_be_bytes([high, low]),
             _ => 0,
         };
+        if is_event {
+            // Otherwise the silence before the press would count as a pause after it.
+            let silent_count = (self.count_skipped_samples(packet.timestamp()))
+                .saturating_sub(lost_count * FRAME_BYTES as u32);
+            self.fill_silence(now, silent_count, timeline);
+        }
         if lost_count > 0 || is_event || packet.payload_type() == COMFORT_NOISE {
             if lost_count == 0 {
                 timeline.announce_silence();
@@ -246,16 +252,7 @@ impl Depacketizer {
             timeline.resolve_silence(true);
             timeline.push_loss(skipped_count.saturating_sub(self.filled_sample_count) as usize);
         } else {
-            if skipped_count > 0 {
-                (self.quiet_sample_count, self.is_source_continuous) = (0, false);
-                // Silence counts toward a payout's hold, so it cannot exceed the time that passed.
-                let elapsed = now - self.next_audio_at.unwrap_or(now) + JITTER_ALLOWANCE;
-                let silent_count = skipped_count.min(
-                    elapsed.div_duration_f64(SAMPLE_DURATION) as u32 / FRAME_BYTES as u32
-                        * FRAME_BYTES as u32,
-                );
-                timeline.push_suppressed(silent_count.saturating_sub(self.filled_sample_count) as usize);
-            }
+            self.fill_silence(now, skipped_count, timeline);
             timeline.resolve_silence(self.is_delayed(packet.timestamp()));
         }
         let payload = packet.payload();
@@ -280,6 +277,23 @@ impl Depacketizer {
             self.quiet_sample_count.saturating_add(payload.len() as u32)
         };
         self.is_source_continuous |= self.quiet_sample_count >= MAX_HANGOVER_SAMPLE_COUNT;
+    }
+
+    /// Logs the rest of the `sample_count` samples that the source skipped after its last audio.
+    fn fill_silence(&mut self, now: Timestamp, sample_count: u32, timeline: &mut Timeline) {
+        if sample_count == 0 {
+            return;
+        }
+        (self.quiet_sample_count, self.is_source_continuous) = (0, false);
+        // Silence counts toward a payout's hold, so it cannot exceed the time that passed.
+        let elapsed = now - self.next_audio_at.unwrap_or(now) + JITTER_ALLOWANCE;
+        let elapsed_frame_count =
+            elapsed.div_duration_f64(SAMPLE_DURATION) as u32 / FRAME_BYTES as u32;
+        let missing_count = sample_count
+            .min(elapsed_frame_count * FRAME_BYTES as u32)
+            .saturating_sub(self.filled_sample_count);
+        self.filled_sample_count += missing_count;
+        timeline.push_suppressed(missing_count as usize);
     }
 
     /// All packets of one press have the same timestamp, whatever their marker and end bits.

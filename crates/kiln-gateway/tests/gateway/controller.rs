@@ -41,7 +41,7 @@ pub struct ControllerState {
     owner: Option<(ConnectionId, u32)>,
     /// Each gateway's connection, name and pending batch.
     gateways: Vec<(ConnectionId, String, Downlink)>,
-    next_frame_index: u32,
+    pub next_frame_index: u32,
 }
 
 impl ControllerState {

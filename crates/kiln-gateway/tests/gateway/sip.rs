@@ -171,6 +171,45 @@ fn hold_replaces_the_audio_with_flagged_frames() {
 }
 
 #[test]
+fn hold_keeps_the_packets_that_wait_for_a_missing_one() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (mut carrier, answer) = start_call(&cluster, &gateway);
+    carrier.send_audio(parse_media_address(&answer), 2, 2);
+    carrier.send_invite("sendonly");
+    cluster.wait_for_controller(|state| {
+        state
+            .frames
+            .iter()
+            .any(|frame| frame.has_flag(CallerFrame::ON_HOLD))
+    });
+    assert_eq!(cluster.lock_controller().list_audio(), [(0, 1), (0, 2)]);
+}
+
+#[test]
+fn agent_frame_does_not_count_as_played_on_hold() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (mut carrier, _) = start_call(&cluster, &gateway);
+    carrier.send_invite("sendonly");
+    cluster.lock_controller().play_frame([8; 160]);
+    let frame_count = cluster.lock_controller().frames.len();
+    cluster.wait_for_controller(|state| state.frames.len() > frame_count + 10);
+    assert!(
+        cluster
+            .lock_controller()
+            .frames
+            .iter()
+            .all(|frame| frame.played_frame_count == 0)
+    );
+
+    carrier.send_invite("sendrecv");
+    cluster.lock_controller().next_frame_index = 0;
+    cluster.lock_controller().play_frame([9; 160]);
+    assert_eq!(carrier.receive_rtp().0[12..], [9; 160]);
+}
+
+#[test]
 fn unacceptable_requests_get_their_status() {
     let mut cluster = Cluster::start();
     cluster.lock_controller().is_full = true;

@@ -55,6 +55,7 @@ impl Line {
 
     fn advance_ms(&mut self, duration_ms: u64) {
         self.now += Duration::from_millis(duration_ms);
+        self.timeline.handle_timeout(self.now);
         self.receiver.handle_timeout(self.now, &mut self.timeline);
     }
 
@@ -416,5 +417,49 @@ fn press_that_started_on_the_previous_leg_is_not_logged_again() {
             Vec::from_iter(keys.filter(|key| *key != 0)),
             expected.as_bytes()
         );
+    }
+}
+
+#[test]
+fn press_follows_the_suppressed_silence_before_it() {
+    for (event_sequence, expected_lost_count) in [(60, 0), (62, 2)] {
+        let mut line = Line::new();
+        for sequence in 0..60 {
+            line.send_audio(sequence, sequence.into(), 'a');
+        }
+        line.advance_ms(3600);
+        line.send_packet(EVENT, event_sequence, 240 * 160, &[3, 0, 0, 160]);
+        line.advance_ms(200);
+        let frames = line.take_frames();
+        assert_eq!(
+            frames.iter().position(|frame| frame.keypad == b'3'),
+            Some(240)
+        );
+        let lost_frames = frames
+            .iter()
+            .filter(|frame| frame.flags & CallerFrame::LOST != 0);
+        assert_eq!(lost_frames.count(), expected_lost_count);
+    }
+}
+
+#[test]
+fn first_packet_on_hold_reveals_an_earlier_loss_and_later_loss_is_ignored() {
+    for (payload_type, ssrc, expected) in [
+        (PCMU, 7, "!_____"),
+        (COMFORT_NOISE, 7, "!_____"),
+        (PCMU, 8, "!"),
+    ] {
+        let mut line = Line::new();
+        line.send_audio(0, 0, 'a');
+        line.advance_ms(80);
+        line.timeline.set_hold(line.now, true);
+        line.advance_ms(20);
+        assert_eq!(line.take_summary(), "a");
+        line.ssrc = ssrc;
+        line.send_packet(payload_type, 6, 6 * 160, &[b'm'; 160]);
+        line.advance_ms(40);
+        line.send_audio(8, 8, 'm');
+        line.advance_ms(40);
+        assert_eq!(line.take_summary(), expected);
     }
 }
