@@ -105,16 +105,21 @@ impl RtpReceiver {
         });
     }
 
-    /// Logs a gap if the audio broke off before a hang-up at `now`. No later packet will reveal
-    /// that loss, and the hang-up would release a payout to which she may have objected.
+    /// Logs a gap if the audio broke off, or a report showed missing packets, before a hang-up at `now`.
+    /// No later packet will reveal that loss,
+    /// and the hang-up would release a payout to which she may have objected.
     pub fn handle_hang_up(&mut self, now: Timestamp, timeline: &mut Timeline) {
         self.flush_packets(now, timeline);
         let source = &self.depacketizer;
         let delay = now - source.next_audio_at.unwrap_or(now);
-        if delay > MAX_HANG_UP_DELAY
+        let has_broken_off = delay > MAX_HANG_UP_DELAY
             && !source.is_silence_announced
-            && (source.is_source_continuous || source.is_in_speech)
-        {
+            && (source.is_source_continuous || source.is_in_speech);
+        let counts = &source.counts;
+        let has_missing_packets = counts
+            .unverified_offset
+            .is_some_and(|offset| offset != counts.offset);
+        if has_broken_off || has_missing_packets {
             timeline.resolve_silence(true);
             timeline.push_loss(MAX_HANG_UP_DELAY.div_duration_f64(SAMPLE_DURATION) as usize);
         }

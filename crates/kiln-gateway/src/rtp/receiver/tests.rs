@@ -463,3 +463,17 @@ fn first_packet_on_hold_reveals_an_earlier_loss_and_later_loss_is_ignored() {
         assert_eq!(line.take_summary(), expected);
     }
 }
+
+#[test]
+fn hang_up_after_a_report_of_missing_packets_is_a_gap() {
+    for (reported_count, expects_gap) in [(2, false), (13, true)] {
+        let mut line = Line::new();
+        line.send_audio(0, 0, 'a');
+        line.send_packet(COMFORT_NOISE, 1, 160, &[60]);
+        line.advance_ms(2000);
+        line.receiver
+            .handle_sender_report(line.ssrc, 16_160, reported_count, &mut line.timeline);
+        line.receiver.handle_hang_up(line.now, &mut line.timeline);
+        assert_eq!(line.take_summary().contains("!_"), expects_gap);
+    }
+}
