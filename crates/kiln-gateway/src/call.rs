@@ -222,19 +222,15 @@ impl Call {
     }
 
     pub fn update_hold(&mut self, now: Timestamp, context: &mut Context) {
-        let mut is_on_hold = self.is_ringing_transfer_target;
         let can_play = self.can_play();
-        if let Media::Rtp(session) = &mut self.media {
-            // A leg's first frame must show that the carrier has moved, and a hold generates frames.
-            is_on_hold |= session.is_on_hold() && !session.is_move_pending();
-            if is_on_hold != self.timeline.is_on_hold() {
-                session.flush_packets(now, &mut self.timeline);
-            }
-            if can_play {
-                (context.driver.client).set_playout_stopped(self.handle, session.is_on_hold());
-            }
-        }
-        self.timeline.set_hold(now, is_on_hold);
+        let Media::Rtp(session) = &mut self.media else {
+            return self.timeline.set_hold(now, self.is_ringing_transfer_target);
+        };
+        // A leg's first frame must show that the carrier has moved, and a hold generates frames.
+        let is_held_by_caller = session.is_on_hold() && !session.is_move_pending();
+        let is_on_hold = is_held_by_caller || self.is_ringing_transfer_target;
+        session.set_hold(now, is_on_hold, &mut self.timeline);
+        (context.driver.client).set_playout_stopped(self.handle, session.is_on_hold() || !can_play);
     }
 
     fn close(&mut self, now: Timestamp, context: &mut Context, reason: CloseReason) {

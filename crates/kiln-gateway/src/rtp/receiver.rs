@@ -105,6 +105,20 @@ impl RtpReceiver {
         });
     }
 
+    pub fn set_hold(&mut self, now: Timestamp, is_on_hold: bool, timeline: &mut Timeline) {
+        if is_on_hold == timeline.is_on_hold() {
+            return;
+        }
+        self.flush_packets(now, timeline);
+        if !is_on_hold {
+            // Only a frame tells the controller that the hold has ended, so silence starts at once.
+            // The timeline discards the silence so far, for which it has made hold frames.
+            self.depacketizer.is_silence_announced = true;
+            self.handle_timeout(now, timeline);
+        }
+        timeline.set_hold(now, is_on_hold);
+    }
+
     /// Logs a gap if the audio broke off, or a report showed missing packets, before a hang-up at `now`.
     /// No later packet will reveal that loss,
     /// and the hang-up would release a payout to which she may have objected.

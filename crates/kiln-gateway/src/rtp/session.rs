@@ -28,6 +28,10 @@ const TALKSPURT_GAP: Duration = Duration::from_millis(60);
 const RTCP_PACKET_TYPES: std::ops::RangeInclusive<u8> = 192..=223;
 /// From 1900 to 1970.
 const NTP_EPOCH_OFFSET_MS: u64 = 2_208_988_800_000;
+/// How long a packet waits for the answer to an adoption. A handover must have its first frame within
+/// the 200 ms for which it blocks other gateways' claims.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_EARLY_PACKET_COUNT: usize = 1024;
 
 pub(crate) struct RtpSession {
     port: Rc<Port>,
@@ -43,6 +47,9 @@ pub(crate) struct RtpSession {
     sent_packet_count: u32,
     next_report_at: Timestamp,
     pub last_received_at: Timestamp,
+    /// The packets that precede the answer to an adoption, with their arrival times. Only that answer
+    /// shows whether they are hold music, because the logged direction may be stale.
+    early_packets: Option<Vec<(Timestamp, Vec<u8>)>>,
 }
 
 impl RtpSession {
@@ -65,6 +72,7 @@ impl RtpSession {
             sent_packet_count: 0,
             next_report_at: now + draw_report_interval(),
             last_received_at: now,
+            early_packets: parameters.is_adopted.then(Vec::new),
         };
         session.reconfigure(now, port, parameters);
         session
@@ -141,16 +149,42 @@ impl RtpSession {
                     timeline,
                 );
             }
-        } else if !(self.is_move_pending() && self.is_on_hold()) {
-            // The timeline discards hold music only after the move.
+        } else if let Some(packets) = &mut self.early_packets {
+            if packets.len() < MAX_EARLY_PACKET_COUNT {
+                packets.push((now, packet.to_vec()));
+            }
+        } else {
             self.receiver.handle_packet(now, packet, timeline)?;
         }
         self.last_received_at = now;
         Some(())
     }
 
-    /// Delivers the packets that are waiting for a missing one.
+    /// Starts or ends the hold in `timeline`, after the packets that precede the change.
+    pub fn set_hold(&mut self, now: Timestamp, is_on_hold: bool, timeline: &mut Timeline) {
+        self.receiver.set_hold(now, is_on_hold, timeline);
+        if !self.is_move_pending() {
+            self.release_early_packets(timeline);
+        }
+    }
+
+    fn release_early_packets(&mut self, timeline: &mut Timeline) {
+        for (received_at, packet) in self.early_packets.take().into_iter().flatten() {
+            self.receiver.handle_packet(received_at, &packet, timeline);
+        }
+    }
+
+    /// Returns when the early packets count as speech without an answer. On hold they never do.
+    fn get_answer_deadline(&self) -> Option<Timestamp> {
+        let (received_at, _) = self.early_packets.as_ref()?.first()?;
+        (!self.is_on_hold()).then(|| *received_at + ANSWER_TIMEOUT)
+    }
+
+    /// Delivers the packets that are waiting for a missing one or for the answer.
     pub fn flush_packets(&mut self, now: Timestamp, timeline: &mut Timeline) {
+        if self.get_answer_deadline().is_some() {
+            self.release_early_packets(timeline);
+        }
         self.receiver.flush_packets(now, timeline);
     }
 
@@ -210,6 +244,12 @@ impl RtpSession {
         now: Timestamp,
         timeline: &mut Timeline,
     ) -> Result<(), MediaEnd> {
+        if self
+            .get_answer_deadline()
+            .is_some_and(|deadline| deadline <= now)
+        {
+            self.release_early_packets(timeline);
+        }
         self.receiver.handle_timeout(now, timeline);
         if now < self.next_report_at {
             return Ok(());
@@ -230,7 +270,10 @@ impl RtpSession {
 
     #[inline]
     pub fn poll_timeout(&self) -> Timestamp {
-        self.receiver.poll_timeout().min(self.next_report_at)
+        self.receiver
+            .poll_timeout()
+            .min(self.next_report_at)
+            .min(self.get_answer_deadline().unwrap_or(Timestamp::MAX))
     }
 
     /// Sends an RTCP report, which also keeps the media path open while the agent is silent.

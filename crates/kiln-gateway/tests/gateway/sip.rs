@@ -569,6 +569,39 @@ fn adopted_call_on_hold_logs_no_frame_until_the_carrier_has_moved() {
 }
 
 #[test]
+fn packet_that_overtakes_the_answer_to_an_adoption_has_its_direction() {
+    for (logged_direction, direction, expected_audio) in [
+        ("sendonly", "sendrecv", &[(0, 1), (1, 2), (1, 3)][..]),
+        ("sendrecv", "sendonly", &[(0, 1), (1, 3)]),
+    ] {
+        let mut cluster = Cluster::start();
+        let gateways = [(); 2].map(|()| cluster.start_gateway());
+        let (mut carrier, _) = start_call(&cluster, &gateways[0]);
+        let previous_state = cluster.lock_controller().carrier_state.clone();
+        carrier.send_invite(logged_direction);
+        cluster.wait_for_controller(|state| state.carrier_state != previous_state);
+        cluster
+            .lock_controller()
+            .request_adoption(&gateways[1].name);
+        let reinvite = carrier.receive_message();
+        // More than the reorder buffer holds, so that it delivers them at once.
+        for sequence in 1..20 {
+            carrier.send_audio(
+                parse_media_address(&reinvite),
+                sequence,
+                if sequence == 1 { 2 } else { 0xFF },
+            );
+        }
+        carrier.send_response(&reinvite, "200 OK", &carrier.build_sdp(direction));
+        assert!(carrier.receive_message().starts_with("ACK"));
+        wait_until(|| carrier.send_invite("sendrecv").starts_with("SIP/2.0 200"));
+        carrier.send_audio(parse_media_address(&reinvite), 20, 3);
+        cluster.wait_for_controller(|state| state.list_audio().ends_with(&[(1, 3)]));
+        assert_eq!(cluster.lock_controller().list_audio(), expected_audio);
+    }
+}
+
+#[test]
 fn frames_of_a_stalled_call_are_logged_after_the_gateway_has_hung_up() {
     let mut cluster = Cluster::start();
     let gateway = cluster.start_gateway();

@@ -477,3 +477,17 @@ fn hang_up_after_a_report_of_missing_packets_is_a_gap() {
         assert_eq!(line.take_summary().contains("!_"), expects_gap);
     }
 }
+
+#[test]
+fn silence_starts_when_a_hold_ends() {
+    let mut line = Line::new();
+    for sequence in 0..60 {
+        line.send_packet(PCMU, sequence, u32::from(sequence) * 160, &[0xFF; 160]);
+        line.advance_ms(20);
+    }
+    line.receiver.set_hold(line.now, true, &mut line.timeline);
+    line.advance_ms(1000);
+    line.receiver.set_hold(line.now, false, &mut line.timeline);
+    line.advance_ms(40);
+    assert_eq!(line.take_summary(), "..");
+}
