@@ -229,8 +229,11 @@ components:
               type: array
               items:
                 type: object
-                required: [played_text, unplayed_text]
-                properties: { played_text: { type: string }, unplayed_text: { type: string } }
+                required: [played_text, unplayed_text, has_gap]
+                properties:
+                  played_text: { type: string }
+                  unplayed_text: { type: string }
+                  has_gap: { type: boolean, description: The line had a gap in which played words may have been lost }
             approval: { type: string }
             speech_in_hold: { type: array, items: { type: string } }
         audit:

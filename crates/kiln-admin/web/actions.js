@@ -80,7 +80,7 @@ function listEvidenceRows({ evidence, committed_ms: committedMs, released_ms: re
   const release = releasedMs === null ? "not released" : `released at ${formatOffset(releasedMs)}`;
   return [
     ...evidence.offers.map((offer) => [
-      "Caller heard",
+      offer.has_gap ? "Played, line had a gap" : "Caller heard",
       createHeardText(offer.played_text, offer.unplayed_text),
     ]),
     ["Approval", evidence.approval],

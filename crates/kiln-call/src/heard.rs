@@ -111,6 +111,7 @@ impl Reply {
             } else {
                 self.count_heard_words(played_before_turn)
             },
+            has_gap: self.has_gap.then_some(true),
             ..Default::default()
         }
     }

@@ -92,6 +92,9 @@ pub struct Offer {
     pub played_text: String,
     /// The remaining words.
     pub unplayed_text: String,
+    /// The line had a gap, so she may have missed any of `played_text`. That text then ends where
+    /// playout stopped.
+    pub has_gap: bool,
 }
 
 fn format_action_id(call_id: CallId, id: ActionId) -> String {
@@ -155,11 +158,16 @@ impl ActionDetail {
         committed_ms: u64,
     ) -> Self {
         let offers = step.input.heard.iter().map(|reply| {
-            let (played_text, unplayed_text) =
-                split_words(&reply.text, reply.word_count_before_turn as usize);
+            let played_word_count = if reply.has_gap() {
+                reply.heard_word_count
+            } else {
+                reply.word_count_before_turn
+            };
+            let (played_text, unplayed_text) = split_words(&reply.text, played_word_count as usize);
             Offer {
                 played_text,
                 unplayed_text,
+                has_gap: reply.has_gap(),
             }
         });
         Self {

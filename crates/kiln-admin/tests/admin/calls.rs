@@ -177,6 +177,19 @@ fn detail_shows_what_was_heard_and_the_payout_evidence() {
 }
 
 #[test]
+fn offer_with_a_gap_is_shown_as_played_with_a_gap() {
+    let mut call = make_call(1, 0, ActionStatus::Parked);
+    call.has_gap_in_offer = true;
+    let (_fixture, admin) = create_admin(std::slice::from_ref(&call));
+    let detail = admin.read_call(call.id).unwrap();
+    let offer = &detail.actions[1].evidence.as_ref().unwrap().offers[0];
+    assert_eq!(
+        (&*offer.played_text, offer.has_gap),
+        ("offering 900 pounds", true)
+    );
+}
+
+#[test]
 fn recording_has_the_logged_audio_and_only_the_played_agent_frames() {
     let calls = [make_call(1, 0, ActionStatus::Succeeded)];
     let (_fixture, admin) = create_admin(&calls);

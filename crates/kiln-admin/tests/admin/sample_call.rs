@@ -27,6 +27,7 @@ pub struct SampleCall {
     pub policy: String,
     pub claim: String,
     pub payout_status: ActionStatus,
+    pub has_gap_in_offer: bool,
 }
 
 impl SampleCall {
@@ -43,6 +44,7 @@ impl SampleCall {
             },
             claim: format!("claim-{random:016x}"),
             payout_status,
+            has_gap_in_offer: false,
         }
     }
 
@@ -170,7 +172,8 @@ impl SampleCall {
         let heard = HeardReply {
             text: OFFER.into(),
             heard_word_count: 3,
-            word_count_before_turn: 3,
+            word_count_before_turn: if self.has_gap_in_offer { 0 } else { 3 },
+            has_gap: self.has_gap_in_offer.then_some(true),
             ..Default::default()
         };
         let labels = [

@@ -189,6 +189,22 @@ fn amount_that_played_during_a_gap_is_repeated_before_it_is_paid() {
 }
 
 #[test]
+fn gap_in_every_offer_is_logged_and_ends_in_a_transfer() {
+    let mut session = Session::start_after_offer();
+    session.say_sentence("can you repeat that");
+    for _ in 0..4 {
+        session.wait_for_words("offer is");
+        session.send_frames(Silence, CallerFrame::LOST, 600);
+        session.wait_for_words("approve?");
+        session.send_silence(2_500);
+        session.say_sentence("yes");
+    }
+    assert_contains(&session.listen_to_reply(), "transferring you");
+    assert!(session.get_last_turn().input.heard[0].has_gap());
+    assert_eq!(session.finish_call(), 0);
+}
+
+#[test]
 fn hang_up_directly_after_a_gap_pays_nothing() {
     for (delay_ms, suppressed_ms) in [(0, 0), (300, 0), (1_000, 0), (0, 6_000), (1_000, 6_000)] {
         let mut session = Session::start_at_approval();

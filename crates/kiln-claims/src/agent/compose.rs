@@ -10,9 +10,16 @@ use super::state::{Payout, Phase, push_unique};
 use crate::api::{NewClaim, Operation};
 use crate::language::number::NUMBER_DIGITS;
 
+/// Questions about one request, after which the call is transferred. This bounds every cycle of
+/// the dialogue, including those in which no single turn fails.
+const MAX_QUESTION_COUNT: u32 = 8;
+/// Ends a reply when no request is in progress.
+const IDLE_QUESTION: &str = "Is there anything else?";
+
 impl Step<'_> {
     pub(super) fn compose_reply(mut self) -> Reply {
         self.open_claim_if_described();
+        self.count_question();
         let mut sentences = vec![std::mem::take(&mut self.remark)];
         for &notice in &self.notices {
             if let Some(sentence) = notice.build_sentence(self.state) {
@@ -63,6 +70,19 @@ impl Step<'_> {
         }
     }
 
+    fn count_question(&mut self) {
+        let (sentence, _) = self.build_last_sentence();
+        let has_number_grown = self.state.partial_digits.len() > self.previous_digit_count;
+        if sentence == IDLE_QUESTION {
+            self.state.question_count = 0;
+        } else if sentence.ends_with('?') && !has_number_grown {
+            self.state.question_count += 1;
+            if self.state.question_count > MAX_QUESTION_COUNT {
+                self.transfer_stalled_call();
+            }
+        }
+    }
+
     /// Returns a farewell, a question, or the acknowledgement of a request that is still running.
     /// A result plays only after its acknowledgement, so acknowledgements are short.
     fn build_last_sentence(&self) -> (String, AnswerKind) {
@@ -109,7 +129,7 @@ impl Step<'_> {
             // This plays in the hold, where a barge-in costs her a new approval.
             Phase::ClaimOpen(_) if state.payout == Payout::Committed => ("One moment.", Open),
             Phase::ClaimOpen(_) if !state.topics.is_empty() => ("One moment while I check.", Open),
-            Phase::ClaimOpen(_) => ("Is there anything else?", Open),
+            Phase::ClaimOpen(_) => (IDLE_QUESTION, Open),
         };
         (sentence.into(), answer_kind)
     }

@@ -25,6 +25,7 @@ impl Agent for KinrossAgent {
 
     fn build_reply(&self, state: &mut State, input: &StepInput) -> Reply {
         let mut step = Step {
+            previous_digit_count: state.partial_digits.len(),
             state,
             input,
             remark: String::new(),
@@ -60,4 +61,6 @@ struct Step<'a> {
     withdrawn_key: Option<String>,
     ending: Ending,
     asks_to_repeat: bool,
+    /// The length of the incomplete number before this step.
+    previous_digit_count: usize,
 }

@@ -29,9 +29,13 @@ pub struct State {
     /// The results stated since the caller's last turn, which she may not have heard.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) stated_notices: Vec<Notice>,
-    /// Consecutive turns that were not understood, or that named an unusable policy.
+    /// Consecutive turns that were not understood, answered no question that she had heard, or
+    /// named an unusable policy.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) failure_count: u32,
+    /// Questions asked since the agent last had no request to serve.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) question_count: u32,
 }
 
 impl State {

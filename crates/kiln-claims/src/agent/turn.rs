@@ -120,7 +120,8 @@ impl Step<'_> {
             if words.contains_any("pay|payout|payment|offer|settlement|money") {
                 return self.request_topic(Topic::Payout, words);
             }
-            return self.remark = "All right, I am listening, so please go ahead.".into();
+            self.remark = "All right, I am listening, so please go ahead.".into();
+            return self.count_failure();
         };
         // A "yes" that itself interrupted the hold repeats an approval that was already valid.
         let repeats_approval = self
@@ -133,7 +134,8 @@ impl Step<'_> {
                 .input
                 .has_heard_before_turn(&format!("offer is {} pounds", claim.offer.amount))
         {
-            return self.remark = "Before you decide, please hear the full amount.".into();
+            self.remark = "Before you decide, please hear the full amount.".into();
+            return self.count_failure();
         }
         let action = Action::new(Operation::PayOffer.tool_name(), json!(claim.offer));
         self.actions
@@ -148,15 +150,14 @@ impl Step<'_> {
             .state
             .get_claim()
             .is_some_and(|claim| claim.payment.is_some());
+        let is_plain_refusal = words.contains_only("no|nope|thanks|thank|you");
         match self.state.payout {
             Payout::Offered | Payout::Interrupted => {
                 self.close_offer();
                 self.remark = "Understood.".into();
                 self.add_notice(Notice::PayoutOutcome);
             }
-            _ if words.contains_only("no|nope|thanks|thank|you")
-                && self.input.has_heard_before_turn("anything else") =>
-            {
+            _ if is_plain_refusal && self.input.has_heard_before_turn("anything else") => {
                 self.end_call()
             }
             payout
@@ -170,6 +171,10 @@ impl Step<'_> {
                 && words.contains_any("pay|payout|payment|account|cancel|stop") =>
             {
                 self.add_notice(Notice::PayoutOutcome);
+            }
+            _ if is_plain_refusal && self.state.get_claim().is_some() => {
+                self.remark = "Understood.".into();
+                self.count_failure();
             }
             _ => self.apply_detail(words),
         }
@@ -263,8 +268,14 @@ impl Step<'_> {
     pub(super) fn count_failure(&mut self) {
         self.state.failure_count += 1;
         if self.state.failure_count >= MAX_FAILURE_COUNT {
-            self.state.failure_count = 0;
-            self.ending = Ending::Transfer;
+            self.transfer_stalled_call();
         }
+    }
+
+    /// Resets both limits, so that she can try again if the transfer fails.
+    pub(super) fn transfer_stalled_call(&mut self) {
+        (self.state.failure_count, self.state.question_count) = (0, 0);
+        self.remark = "I am sorry, I am having trouble with this request.".into();
+        self.ending = Ending::Transfer;
     }
 }

@@ -4,4 +4,5 @@ mod conversation;
 mod dialogue;
 mod intents;
 mod payout;
+mod repetition;
 mod server;

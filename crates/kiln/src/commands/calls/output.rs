@@ -160,7 +160,11 @@ pub(crate) fn format_action(action: &ActionDetail) -> String {
     if let Some(evidence) = &action.evidence {
         rows.extend(evidence.offers.iter().map(|offer| {
             (
-                "caller heard",
+                if offer.has_gap {
+                    "played, line had a gap"
+                } else {
+                    "caller heard"
+                },
                 format_heard_text(&offer.played_text, &offer.unplayed_text),
             )
         }));

@@ -1,0 +1,119 @@
+//! Every cycle of the dialogue that serves no request ends in a transfer.
+
+use kiln_agent::{ActionStatus, Ending, Trigger};
+use kiln_claims::{PayoutStatement, Question};
+
+use crate::conversation::{Conversation, POLICY_WORDS};
+
+/// Returns how many calls of `run_cycle` cause a transfer, or `None` if 20 do not.
+fn count_cycles_until_transfer(
+    call: &mut Conversation,
+    run_cycle: impl Fn(&mut Conversation),
+) -> Option<u32> {
+    (1..=20).find(|_| {
+        run_cycle(call);
+        call.plan.ending() == Ending::Transfer
+    })
+}
+
+/// Answers a reply during which the line had a gap.
+fn answer_after_gap(call: &mut Conversation, transcript: &str) {
+    for reply in &mut call.input.heard {
+        reply.word_count_before_turn = 0;
+    }
+    call.say_turn(transcript);
+}
+
+#[test]
+fn gap_in_every_offer_ends_in_a_transfer() {
+    let mut call = Conversation::new().open_claim().hear_offer();
+    let cycle_count = count_cycles_until_transfer(&mut call, |call| answer_after_gap(call, "yes"));
+    assert_eq!(cycle_count, Some(4));
+    assert!(call.pending_actions.is_empty() && !call.get_last_reply().contains("amount"));
+
+    // If the transfer fails, she can still approve.
+    assert_eq!(call.say_turn("yes").question, Some(Question::Approval));
+    call.say_turn("yes");
+    assert_eq!(call.finish_action().payout, Some(PayoutStatement::Paid));
+}
+
+#[test]
+fn gap_in_every_hold_ends_in_a_transfer_that_leaves_the_payout_to_an_operator() {
+    let mut call = Conversation::new().open_claim().hear_offer();
+    let cycle_count = count_cycles_until_transfer(&mut call, |call| {
+        call.say_turn("yes");
+        call.report_status(ActionStatus::Withdrawn);
+    });
+    assert_eq!(cycle_count, Some(8));
+    assert!(call.plan.withdrawn_keys.is_empty());
+}
+
+#[test]
+fn gap_in_every_turn_ends_in_a_transfer() {
+    for mut call in [Conversation::new(), Conversation::new().open_claim()] {
+        let cycle_count = count_cycles_until_transfer(&mut call, |call| {
+            call.input.has_gap = true;
+            call.say_turn("the payout please");
+        });
+        assert_eq!(cycle_count, Some(9));
+    }
+}
+
+#[test]
+fn answers_to_an_unheard_question_end_in_a_transfer() {
+    for answer in ["yes", "no thanks"] {
+        let mut call = Conversation::new().open_claim();
+        let cycle_count =
+            count_cycles_until_transfer(&mut call, |call| answer_after_gap(call, answer));
+        assert_eq!(cycle_count, Some(4), "{answer}");
+    }
+}
+
+#[test]
+fn no_pair_of_turns_repeats_a_question_without_bound() {
+    let turns = [
+        POLICY_WORDS,
+        "* four one",
+        "no that's wrong",
+        "yes",
+        "okay",
+        "the payout please",
+        "am i covered",
+        "say that again",
+        "<unk>",
+    ];
+    let pairs = turns.map(|first| turns.map(|second| [first, second]));
+    for pair in pairs.as_flattened() {
+        let at_offer = Conversation::new().open_claim().hear_offer();
+        for mut call in [Conversation::new(), at_offer] {
+            let has_ended = pair.iter().cycle().take(20).any(|turn| {
+                let mut heard = call.say_turn(turn);
+                while !heard.is_call_ending && !call.pending_actions.is_empty() {
+                    heard = call.finish_action();
+                }
+                heard.is_call_ending || heard.question == Some(Question::AnythingElse)
+            });
+            assert!(has_ended, "{pair:?}: {:#?}", call.replies);
+        }
+    }
+}
+
+#[test]
+fn slow_dictation_and_served_requests_cause_no_transfer() {
+    let mut call = Conversation::new();
+    for digit in "4155501234".chars() {
+        assert!(
+            !call
+                .run_step(Trigger::Keypad, &digit.to_string())
+                .is_call_ending
+        );
+    }
+    assert_eq!(call.finish_action().question, Some(Question::Loss));
+
+    let cycle_count = count_cycles_until_transfer(&mut Conversation::new().open_claim(), |call| {
+        call.say_turn("the payout please");
+        assert_eq!(call.finish_action().question, Some(Question::Approval));
+        call.say_turn("no");
+    });
+    assert_eq!(cycle_count, None);
+}
