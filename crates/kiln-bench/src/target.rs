@@ -52,18 +52,24 @@ pub fn find_endpoints(
     transport: TransportKind,
     shard: Shard,
 ) -> Result<Endpoints> {
-    let find_gateways = |port| anyhow::Ok(select_gateways(&list_gateways(cluster, port)?, shard));
+    let gateways = select_gateways(&list_gateways(cluster, transport)?, shard);
     Ok(match transport {
         TransportKind::Ingest => Endpoints::Ingest(cluster.access.clone()),
-        TransportKind::Sip => Endpoints::Sip(find_gateways(Port::Sip)?),
-        TransportKind::Twilio => Endpoints::Twilio(
-            find_gateways(Port::Twilio)?,
-            load_twilio_credentials(cluster)?,
-        ),
+        TransportKind::Sip => Endpoints::Sip(gateways),
+        TransportKind::Twilio => Endpoints::Twilio(gateways, load_twilio_credentials(cluster)?),
     })
 }
 
-fn list_gateways(cluster: &Cluster, port: Port) -> Result<Vec<GatewayAddress>> {
+/// Lists the listener of every gateway for `transport`.
+pub(crate) fn list_gateways(
+    cluster: &Cluster,
+    transport: TransportKind,
+) -> Result<Vec<GatewayAddress>> {
+    let port = match transport {
+        TransportKind::Ingest => return Ok(Vec::new()),
+        TransportKind::Sip => Port::Sip,
+        TransportKind::Twilio => Port::Twilio,
+    };
     let gateways = cluster
         .nodes
         .iter()

@@ -1,5 +1,6 @@
 //! What one caller sent and heard, recorded at the platform's edge.
 
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -48,8 +49,8 @@ pub enum WordKind {
 /// The injected faults that the definitions of violations refer to, on the callers' clock.
 #[derive(Debug, Clone, Default)]
 pub struct FaultHistory {
-    /// From the start to the end of each fault that affected a gateway.
-    pub gateway_faults: Vec<Range<Timestamp>>,
+    /// Each affected gateway's carrier-facing listener, and the period of the fault.
+    pub gateway_faults: Vec<(SocketAddr, Range<Timestamp>)>,
 }
 
 /// The record of one admitted call. It takes 8 bytes for each caller frame.
@@ -67,7 +68,11 @@ pub struct CallObservation {
     acknowledged_count: u32,
     /// Frames that were in the send queue of a carrier connection when it closed.
     pub(crate) unconfirmed_frames: Vec<Range<u32>>,
+    /// The gateway of each carrier leg, after the index of the leg's first frame.
+    gateways: Vec<(u32, SocketAddr)>,
     pub(crate) spoken_words: Vec<SpokenWord>,
+    /// Each key, after the index of the frame in which its press began.
+    pub(crate) key_presses: Vec<(u32, u8)>,
     pub(crate) decisions: Vec<Decision>,
     pub(crate) heard_runs: Vec<HeardRun>,
     pub(crate) lost_packet_count: u64,
@@ -130,7 +135,9 @@ impl CallObservation {
                 0
             },
             unconfirmed_frames: Vec::new(),
+            gateways: Vec::new(),
             spoken_words: Vec::new(),
+            key_presses: Vec::new(),
             decisions: Vec::new(),
             heard_runs: Vec::new(),
             lost_packet_count: 0,
@@ -196,6 +203,16 @@ impl CallObservation {
             .min();
         self.unconfirmed_frames
             .extend(first_frame.map(|first_frame| first_frame..end_frame));
+    }
+
+    /// Records that the next frames go to the gateway whose listener is `address`.
+    pub fn record_gateway(&mut self, address: SocketAddr) {
+        self.gateways.push((self.digests.len() as u32, address));
+    }
+
+    /// Records that the caller began to press the key with the ASCII code `key` in `frame`.
+    pub fn record_key_press(&mut self, key: u8, frame: u32) {
+        self.key_presses.push((frame, key));
     }
 
     /// Records that the caller starts a word. Noise is not recorded.
@@ -282,6 +299,12 @@ impl CallObservation {
 
     pub(crate) fn count_acknowledged_frames(&self) -> u32 {
         self.acknowledged_count.min(self.digests.len() as u32)
+    }
+
+    /// Returns the gateway to which `frame` was sent.
+    pub(crate) fn find_gateway(&self, frame: u32) -> Option<SocketAddr> {
+        let leg = self.gateways.iter().rfind(|(first, _)| *first <= frame);
+        leg.map(|(_, address)| *address)
     }
 
     pub(crate) fn get_delivery_time(&self, frame: u32) -> Timestamp {

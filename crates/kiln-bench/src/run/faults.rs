@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use kiln_check::ClusterChecker;
-use kiln_cluster::{Fault, LocalCluster, NodeKind, NodeSpec};
+use kiln_cluster::{Fault, LocalCluster, NodeSpec};
 use kiln_net::read_clock;
 use kiln_protocol::Timestamp;
 
@@ -16,6 +16,7 @@ const CARRIER_NAME: &str = "carrier";
 
 pub(super) struct FaultInjector<'a> {
     pub cluster: &'a LocalCluster,
+    pub gateways: &'a [GatewayAddress],
     pub checker: &'a ClusterChecker,
     pub progress_bar: &'a ProgressBar,
     pub run_start: Timestamp,
@@ -32,10 +33,13 @@ impl FaultInjector<'_> {
         let now = read_clock();
         let run_start = Instant::now() + (self.run_start - now) - (now - self.run_start);
         let handle_start = |targets: &[NodeSpec]| {
-            if targets.iter().any(|node| node.kind == NodeKind::Gateway) {
-                let start = read_clock();
-                self.checker
-                    .record_gateway_fault(start..start + Duration::from_secs_f64(fault.duration_s));
+            let start = read_clock();
+            let end = start + Duration::from_secs_f64(fault.duration_s);
+            for gateway in self.gateways {
+                if targets.iter().any(|node| node.name == gateway.name) {
+                    self.checker
+                        .record_gateway_fault(gateway.address, start..end);
+                }
             }
             self.print_step(
                 &format!("{:?}", fault.action),
@@ -60,8 +64,8 @@ impl FaultInjector<'_> {
     }
 
     /// Copies the cluster's partitions to the carrier's links.
-    pub fn update_carrier_links(&self, gateways: &[GatewayAddress]) {
-        for gateway in gateways {
+    pub fn update_carrier_links(&self) {
+        for gateway in self.gateways {
             let is_blocked =
                 |source, destination| self.cluster.get_link_state(source, destination).is_blocked;
             gateway.link.set_blocked(

@@ -33,8 +33,8 @@ use crate::generator::GeneratorSettings;
 use crate::metrics::Merge;
 use crate::report::{Measurements, RunDescription};
 use crate::schedule::Schedule;
-use crate::target::{TransportKind, check_running, find_endpoints, open_log_reader};
-use crate::transport::Endpoints;
+use crate::target::{TransportKind, check_running, find_endpoints, list_gateways, open_log_reader};
+use crate::transport::{Endpoints, GatewayAddress};
 use crate::workload::Workload;
 
 /// Time for the generator threads to build their callers before the first one dials.
@@ -101,6 +101,8 @@ struct Run<'a> {
     local_cluster: Option<&'a LocalCluster>,
     schedule: Schedule,
     endpoints: Endpoints,
+    /// Includes the gateways that this shard does not dial, because any of them can adopt a call.
+    all_gateways: Vec<GatewayAddress>,
     profile: kiln_models::Profile,
 }
 
@@ -111,6 +113,7 @@ impl<'a> Run<'a> {
         cluster: &'a Cluster,
         local_cluster: Option<&'a LocalCluster>,
     ) -> Result<Self> {
+        options.check_gateway_names(cluster)?;
         Ok(Self {
             options,
             workload,
@@ -118,6 +121,7 @@ impl<'a> Run<'a> {
             local_cluster,
             schedule: options.build_schedule(workload),
             endpoints: find_endpoints(cluster, options.transport, options.get_shard())?,
+            all_gateways: list_gateways(cluster, options.transport)?,
             profile: cluster.config.load_profile()?,
         })
     }
@@ -285,20 +289,20 @@ impl<'a> Run<'a> {
         monitor: &Monitor,
         measurements: &mut Measurements,
     ) -> Result<()> {
-        for window in self
-            .options
-            .fault_windows
-            .iter()
-            .filter(|window| window.hits_gateway)
-        {
-            checker
-                .record_gateway_fault(start + window.interval.start..start + window.interval.end);
+        for window in &self.options.fault_windows {
+            let period = start + window.interval.start..start + window.interval.end;
+            for gateway in &self.all_gateways {
+                if window.gateway_names.contains(&gateway.name) {
+                    checker.record_gateway_fault(gateway.address, period.clone());
+                }
+            }
         }
         let is_first_shard = measurements.shard.index == 0;
         let initial_drop_counts = DropCounts::read()?;
         let mut sampler = Sampler::new(is_first_shard.then_some(self.cluster), self.local_cluster);
         let injector = self.local_cluster.map(|cluster| FaultInjector {
             cluster,
+            gateways: self.endpoints.get_gateways(),
             checker,
             progress_bar: &monitor.progress_bar,
             run_start: start,
@@ -359,9 +363,9 @@ impl<'a> Run<'a> {
             }
             while !threads.iter().all(ScopedJoinHandle::is_finished) {
                 std::thread::sleep(Duration::from_millis(5));
-                injector.update_carrier_links(self.endpoints.get_gateways());
+                injector.update_carrier_links();
             }
-            injector.update_carrier_links(self.endpoints.get_gateways());
+            injector.update_carrier_links();
             threads
                 .into_iter()
                 .filter_map(|thread| join_thread(thread).err())

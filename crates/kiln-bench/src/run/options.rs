@@ -7,7 +7,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use kiln_cluster::{FaultRole, Override};
+use kiln_cluster::{Cluster, FaultRole, NodeKind, Override};
 
 use crate::generator::Shard;
 use crate::schedule::Schedule;
@@ -72,7 +72,7 @@ pub struct RunOptions {
     /// Starts at this Unix time in seconds, which all shards must share
     #[arg(long, value_name = "SECONDS", help_heading = "Running cluster")]
     pub start_at: Option<u32>,
-    /// Declares a fault applied from outside, in seconds from the start; add :gateway if it hits one, :no-quorum if it leaves none; repeatable
+    /// Declares a fault applied from outside, in seconds from the start; add :gateway=NAME for each gateway that it hits, and :no-quorum if it leaves none; repeatable
     #[arg(
         long = "fault-window",
         value_name = "START-END[:FLAG]",
@@ -102,6 +102,22 @@ impl RunOptions {
             );
         }
         Ok(workload)
+    }
+
+    /// Fails if a fault window names a node that is not a gateway of `cluster`.
+    pub(super) fn check_gateway_names(&self, cluster: &Cluster) -> Result<()> {
+        for name in self
+            .fault_windows
+            .iter()
+            .flat_map(|window| &window.gateway_names)
+        {
+            let mut nodes = cluster.nodes.iter();
+            ensure!(
+                nodes.any(|node| node.kind == NodeKind::Gateway && node.name == *name),
+                "--fault-window: the cluster has no gateway {name:?}; see `kiln cluster status`"
+            );
+        }
+        Ok(())
     }
 
     pub(super) fn build_schedule(&self, workload: &Workload) -> Schedule {
@@ -143,8 +159,8 @@ impl RunOptions {
 pub struct FaultWindow {
     /// From the fault's start to its end.
     pub interval: Range<Duration>,
-    /// Whether a gateway is among its targets.
-    pub hits_gateway: bool,
+    /// The node names of the gateways among its targets.
+    pub gateway_names: Vec<String>,
     /// Whether every log group keeps a quorum.
     pub has_quorum: bool,
 }
@@ -168,14 +184,14 @@ impl FromStr for FaultWindow {
             .ok_or("expected START-END in seconds, with START below END")?;
         let mut window = Self {
             interval,
-            hits_gateway: false,
+            gateway_names: Vec::new(),
             has_quorum: true,
         };
         for flag in fields {
-            match flag {
-                "gateway" => window.hits_gateway = true,
-                "no-quorum" => window.has_quorum = false,
-                _ => return Err("expected the flag gateway or no-quorum"),
+            match flag.split_once('=') {
+                Some(("gateway", name)) => window.gateway_names.push(name.to_owned()),
+                None if flag == "no-quorum" => window.has_quorum = false,
+                _ => return Err("expected the flag gateway=NAME or no-quorum"),
             }
         }
         Ok(window)

@@ -309,6 +309,7 @@ impl<B: Behavior> Session<B> {
                 }
                 self.note_failover(time, metrics);
             }
+            TransportEventKind::GatewayAssigned(address) => observation.record_gateway(*address),
             TransportEventKind::AgentDisconnected(cause) => {
                 caller
                     .timeline

@@ -7,6 +7,7 @@ mod sip;
 mod timestamping;
 mod twilio;
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use kiln_net::ClusterAccess;
@@ -105,6 +106,8 @@ pub enum TransportEventKind {
     Resumed,
     /// The carrier leg moved to another gateway.
     LegReplaced,
+    /// The next frames go to the gateway with this listener. It follows `Answered` and `LegReplaced`.
+    GatewayAssigned(SocketAddr),
     /// The agent hung up or transferred the call.
     AgentDisconnected(String),
     /// The last event of every call, with its cause. Before `Answered`, it is a refusal.

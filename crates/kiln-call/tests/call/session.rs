@@ -138,6 +138,10 @@ impl Session {
         let audio = has_audio.then(|| self.encoder.encode_frame(&content));
         let time = START_TIME + FRAME_DURATION * (self.host.frames.len() as u32 + 1);
         self.observation.record_caller_frame(time, audio.as_ref());
+        if keypad != 0 {
+            self.observation
+                .record_key_press(keypad, self.host.frames.len() as u32);
+        }
         self.host
             .submit_frame(time, audio.unwrap_or(SILENCE), flags, keypad);
         self.host.run_until(time);

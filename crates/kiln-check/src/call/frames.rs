@@ -8,7 +8,6 @@ use kiln_protocol::record::record::Kind;
 use kiln_protocol::{FRAME_DURATION, Timestamp};
 
 use super::CallCheck;
-use super::held::GATEWAY_RECOVERY_TIME;
 use crate::findings::ViolationKey::FramesLost;
 use crate::observation::{NO_AUDIO, Transport};
 
@@ -156,14 +155,18 @@ impl CallCheck<'_> {
                     .any(|range| range.contains(frame))
             });
         self.findings.checked.frames_unconfirmed += unconfirmed.len() as u64;
-        let (Some(&first), count) = (delivered.first(), delivered.len()) else {
-            return;
-        };
+        for frames in delivered.chunk_by(|left, right| {
+            observation.find_gateway(*left) == observation.find_gateway(*right)
+        }) {
+            self.check_gateway_gap(frames[0], frames.len(), has_logged_gap);
+        }
+    }
+
+    /// Judges `count` missing frames, from `first` on, that were all delivered to one gateway.
+    fn check_gateway_gap(&mut self, first: u32, count: usize, has_logged_gap: bool) {
         let delivered_at = self.observation.get_delivery_time(first);
-        let starts_in_gateway_fault = self.faults.gateway_faults.iter().any(|fault| {
-            (fault.start - MAX_IN_FLIGHT_TIME..fault.end + GATEWAY_RECOVERY_TIME)
-                .contains(&delivered_at)
-        });
+        let starts_in_gateway_fault =
+            self.is_gateway_faulty(first, delivered_at, MAX_IN_FLIGHT_TIME);
         if starts_in_gateway_fault && has_logged_gap {
             self.findings.checked.frames_in_gateway_gaps += count as u64;
             return;
@@ -175,7 +178,7 @@ impl CallCheck<'_> {
             if starts_in_gateway_fault {
                 "the call kept its gateway"
             } else {
-                "no gateway had failed"
+                "that gateway had not failed"
             }
         );
         self.report_violations(FramesLost, count, explanation);

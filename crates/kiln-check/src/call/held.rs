@@ -16,11 +16,26 @@ use crate::logged::FrameArrival;
 use crate::observation::{HeardRun, MAX_FRAME_INTERVAL, Transport};
 
 /// After a gateway's fault ends, TCP retransmission and the carrier's reconnection take this long.
-pub(super) const GATEWAY_RECOVERY_TIME: Duration = Duration::from_secs(5);
+const GATEWAY_RECOVERY_TIME: Duration = Duration::from_secs(5);
 /// A gateway's fence admits at most 80 ms of audio after its last contact with the controller.
 const MAX_HELD_FRAMES: u32 = 5;
 
 impl CallCheck<'_> {
+    /// Returns whether the gateway that was sent `frame` had a fault at `time`, was recovering from
+    /// one, or had one at most `lead_time` later.
+    pub(super) fn is_gateway_faulty(
+        &self,
+        frame: u32,
+        time: Timestamp,
+        lead_time: Duration,
+    ) -> bool {
+        let gateway = self.observation.find_gateway(frame);
+        self.faults.gateway_faults.iter().any(|(address, period)| {
+            gateway == Some(*address)
+                && (period.start - lead_time..period.end + GATEWAY_RECOVERY_TIME).contains(&time)
+        })
+    }
+
     /// Exempts `runs`, and counts them apart, if a faulty gateway can have held them past its fence
     /// and lost the call before it logged its playout position.
     pub(super) fn exempt_audio_held_by_gateway<'r>(
@@ -29,9 +44,12 @@ impl CallCheck<'_> {
     ) -> bool {
         let frame_count = count_frames(runs.clone());
         let is_in_fault = |run: &HeardRun| {
-            self.faults.gateway_faults.iter().any(|fault| {
-                (fault.start..fault.end + GATEWAY_RECOVERY_TIME).contains(&run.last_arrival)
-            })
+            let sent_count = self.observation.count_frames_by(run.last_arrival);
+            self.is_gateway_faulty(
+                sent_count.saturating_sub(1),
+                run.last_arrival,
+                Duration::ZERO,
+            )
         };
         let is_held = self.observation.transport == Transport::Carrier
             && frame_count <= MAX_HELD_FRAMES

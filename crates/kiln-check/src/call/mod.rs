@@ -4,6 +4,7 @@ mod actions;
 mod audio;
 mod frames;
 mod held;
+mod key_presses;
 mod replies;
 mod talk_over;
 mod words;
@@ -40,6 +41,7 @@ impl Findings {
         };
         let log_indexes = check.check_frames();
         let word_steps = check.check_words(&log_indexes);
+        check.check_key_presses(&log_indexes);
         check.check_audio_order();
         check.check_stale_audio(&log_indexes);
         check.check_talk_overs(&log_indexes, &word_steps);

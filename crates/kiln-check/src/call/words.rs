@@ -7,6 +7,7 @@ use kiln_protocol::record::{StepCommitted, Word};
 
 use super::CallCheck;
 use super::frames::LogIndexes;
+use super::key_presses::parse_key;
 use crate::findings::ViolationKey::WordsLost;
 use crate::observation::{SpokenWord, Transport, WordKind};
 
@@ -35,15 +36,13 @@ impl<'a> CallCheck<'a> {
         };
         let is_match = |index: usize, word: &Word| count_shared_frames(index, word) > 0;
         let mut word_steps = vec![None; spoken_words.len()];
-        let (mut next_index, mut committed_end_frame) = (0, 0);
+        let mut next_index = 0;
         for step in self.iter_steps() {
             let mut transcript_words = step.input.transcript.split(' ');
-            committed_end_frame =
-                committed_end_frame.max(step.words.last().map_or(0, |word| word.end_frame));
             for word in step
                 .words
                 .iter()
-                .filter(|word| word.text != UNKNOWN_WORD && !is_key_press(&word.text))
+                .filter(|word| word.text != UNKNOWN_WORD && parse_key(&word.text).is_none())
             {
                 let Some(index) = (next_index..spoken_words.len())
                     .filter(|&index| is_match(index, word))
@@ -74,8 +73,8 @@ impl<'a> CallCheck<'a> {
                 }
             }
         }
+        let committed_end_frame = self.find_committed_end_frame();
         for ((word, step), range) in spoken_words.iter().zip(&word_steps).zip(&log_ranges) {
-            // Words after the last committed one belong to the turn that was open when the call ended.
             if let (None, Some(range)) = (step, range)
                 && range.start < committed_end_frame
                 && self.is_word_required(word, log_indexes)
@@ -92,6 +91,12 @@ impl<'a> CallCheck<'a> {
         word_steps
     }
 
+    /// Input from this log index on belongs to the turn that was open when the call ended.
+    pub(super) fn find_committed_end_frame(&self) -> u32 {
+        let last_words = self.iter_steps().filter_map(|step| step.words.last());
+        last_words.map(|word| word.end_frame).max().unwrap_or(0)
+    }
+
     fn is_word_required(&self, word: &SpokenWord, log_indexes: &LogIndexes) -> bool {
         let is_acknowledged = |frame: &u32| match self.observation.transport {
             Transport::Ingest => *frame < self.observation.count_acknowledged_frames(),
@@ -105,8 +110,4 @@ impl<'a> CallCheck<'a> {
             .count();
         word.kind != WordKind::Backchannel && 2 * acknowledged_count >= word.frames.len()
     }
-}
-
-fn is_key_press(text: &str) -> bool {
-    matches!(text.as_bytes(), [b'0'..=b'9' | b'#' | b'*'])
 }

@@ -9,6 +9,7 @@ mod scanner;
 mod tests;
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -98,9 +99,11 @@ impl ClusterChecker {
         self.shared.enqueue_call(observation);
     }
 
-    /// Announces a fault that affects a gateway. Call it before the fault starts.
-    pub fn record_gateway_fault(&self, period: Range<Timestamp>) {
-        lock_mutex(&self.shared.faults).gateway_faults.push(period);
+    /// Announces a fault of the gateway whose listener is `address`. Call it before the fault starts.
+    pub fn record_gateway_fault(&self, address: SocketAddr, period: Range<Timestamp>) {
+        lock_mutex(&self.shared.faults)
+            .gateway_faults
+            .push((address, period));
     }
 
     /// Returns the current state of the check.

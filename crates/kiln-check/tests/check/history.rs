@@ -1,5 +1,6 @@
 //! A small, correct history of one call that ends in a payout, as editable data.
 
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use kiln_check::{
@@ -45,6 +46,10 @@ pub struct History {
     pub unconfirmed_count: u32,
     /// Text, first frame and kind.
     pub spoken_words: Vec<(&'static str, u32, WordKind)>,
+    /// Key and frame.
+    pub key_presses: Vec<(u8, u32)>,
+    /// The first frame that is sent to gateway 1 instead of gateway 0.
+    pub gateway_change_frame: Option<u32>,
     pub approval_frame: Option<u32>,
     pub withdrawal_frame: Option<u32>,
     pub agent_frames: Vec<AgentFrame>,
@@ -64,6 +69,10 @@ pub fn get_frame_time(frame: u32) -> Timestamp {
     Timestamp::from_millis(1000 + 20 * u64::from(frame))
 }
 
+fn get_gateway_address(index: u16) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, 5060 + index).into()
+}
+
 impl History {
     pub fn new(transport: Transport) -> Self {
         let mut history = Self {
@@ -72,6 +81,8 @@ impl History {
             acknowledged_count: FRAME_COUNT,
             unconfirmed_count: 0,
             spoken_words: Vec::new(),
+            key_presses: Vec::new(),
+            gateway_change_frame: None,
             approval_frame: Some(APPROVAL_FRAME),
             withdrawal_frame: None,
             agent_frames: Vec::new(),
@@ -267,6 +278,12 @@ impl History {
         });
     }
 
+    pub fn add_gateway_fault(&mut self, gateway_index: u16, frames: std::ops::Range<u32>) {
+        let period = get_frame_time(frames.start)..get_frame_time(frames.end);
+        let fault = (get_gateway_address(gateway_index), period);
+        self.faults.gateway_faults.push(fault);
+    }
+
     pub fn get_client_clock(&self, frame: u32) -> u64 {
         get_frame_time(frame).as_micros()
             + if self.transport == Transport::Carrier {
@@ -318,7 +335,14 @@ impl History {
             is_ingest.then_some(CALL_ID),
             get_frame_time(0),
         );
+        for (key, frame) in self.key_presses {
+            observation.record_key_press(key, frame);
+        }
+        observation.record_gateway(get_gateway_address(0));
         for (index, audio) in (0..).zip(&self.sent_frames) {
+            if self.gateway_change_frame == Some(index) {
+                observation.record_gateway(get_gateway_address(1));
+            }
             observation.record_caller_frame(get_frame_time(index), audio.as_ref());
         }
         observation.record_acknowledged(self.acknowledged_count);

@@ -5,10 +5,10 @@ use std::time::Duration;
 use kiln_check::ViolationKey::{self, *};
 use kiln_check::{PayoutCounts, Report, Transport, WordKind};
 use kiln_claims::api::LedgerEvent;
-use kiln_protocol::CallId;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::record::Kind;
-use kiln_protocol::record::{CloseReason, LineClosed, Record, TermStarted};
+use kiln_protocol::record::{CloseReason, LineClosed, Record, TermStarted, Word};
+use kiln_protocol::{CallId, hash_transcript};
 
 use crate::history::*;
 
@@ -109,14 +109,52 @@ fn gateway_gap_is_exempt_only_if_logged_and_caused_by_a_fault() {
         (840, 1, Some(FramesLost)),
     ] {
         assert_key_on(Transport::Carrier, expected, |history| {
-            history
-                .faults
-                .gateway_faults
-                .push(get_frame_time(fault_frame)..get_frame_time(900));
-            history.logged_frames.drain(800..850);
-            for (index, frame) in (0..).zip(&mut history.logged_frames[800..]) {
-                (frame.leg, frame.sequence) = (leg, if leg == 0 { 800 + index } else { index });
-            }
+            history.add_gateway_fault(0, fault_frame..900);
+            add_gap_before_leg(history, leg);
+        });
+    }
+}
+
+/// Removes the frames 800..850 from the log, and assigns the later ones to `leg`.
+fn add_gap_before_leg(history: &mut History, leg: u16) {
+    history.logged_frames.drain(800..850);
+    for (index, frame) in (0..).zip(&mut history.logged_frames[800..]) {
+        (frame.leg, frame.sequence) = (leg, if leg == 0 { 800 + index } else { index });
+    }
+}
+
+#[test]
+fn gateway_fault_exempts_only_the_frames_sent_to_that_gateway() {
+    for (faulty_indexes, change_frame, expected_lost_count) in [
+        (&[0][..], 850, 0),
+        (&[1], 850, 50),
+        (&[0], 847, 3),
+        (&[0, 1], 847, 0),
+    ] {
+        let mut history = History::new(Transport::Carrier);
+        for index in faulty_indexes {
+            history.add_gateway_fault(*index, 800..900);
+        }
+        history.gateway_change_frame = Some(change_frame);
+        add_gap_before_leg(&mut history, 1);
+        let counts = history.build_report().violations.counts;
+        assert_eq!(
+            counts[&FramesLost], expected_lost_count,
+            "{faulty_indexes:?}"
+        );
+    }
+}
+
+#[test]
+fn stale_audio_is_exempt_only_if_the_faulty_gateway_played_it() {
+    for (faulty_index, expected) in [(0, None), (1, Some(StaleAudio))] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history.add_gateway_fault(faulty_index, 179..190);
+            // The offer's last frame arrives 200 ms after the cancellation.
+            history.agent_frames[79].arrived_at = get_frame_time(189);
+            history.records[3].frame_count = 179;
+            history.records[3].client_clock_us = history.get_client_clock(179);
+            close_line(history, FRAME_COUNT, CloseReason::Lost);
         });
     }
 }
@@ -132,12 +170,7 @@ fn close_line(history: &mut History, frame: u32, reason: CloseReason) {
 
 #[test]
 fn gateway_fault_exempts_nothing_in_a_call_that_kept_its_gateway() {
-    let add_fault = |history: &mut History| {
-        history
-            .faults
-            .gateway_faults
-            .push(get_frame_time(800)..get_frame_time(1000))
-    };
+    let add_fault = |history: &mut History| history.add_gateway_fault(0, 800..1000);
     assert_key_on(Transport::Carrier, Some(FramesLost), |history| {
         add_fault(history);
         history.logged_frames[900].flags = CallerFrame::LOST;
@@ -158,10 +191,7 @@ fn gateway_fault_exempts_nothing_in_a_call_that_kept_its_gateway() {
 fn gap_before_a_last_leg_without_audio_is_exempt_only_in_a_fault() {
     for (fault_frame, expected) in [(900, None), (990, Some(FramesLost))] {
         assert_key_on(Transport::Carrier, expected, |history| {
-            history
-                .faults
-                .gateway_faults
-                .push(get_frame_time(fault_frame)..get_frame_time(1000));
+            history.add_gateway_fault(0, fault_frame..1000);
             history.logged_frames.truncate(905);
             for (index, frame) in (0..).zip(&mut history.logged_frames[900..]) {
                 (frame.leg, frame.sequence, frame.flags) = (1, index, CallerFrame::SUPPRESSED);
@@ -318,6 +348,38 @@ fn detects_words_lost() {
                     history.sent_frames[index],
                     history.logged_frames[index].flags,
                 ) = (None, CallerFrame::LOST);
+            }
+        });
+    }
+}
+
+#[test]
+fn detects_lost_invented_repeated_and_reordered_key_presses() {
+    let (four, hash) = ((b'4', 5), (b'#', 10));
+    for (pressed, committed, transcript_prefix, expected) in [
+        (&[four, hash][..], &[four, hash][..], "4 # ", None),
+        // The turn that is open at the end of the call.
+        (&[(b'4', 900)], &[], "", None),
+        (&[four, hash], &[four], "4 ", Some(WordsLost)),
+        (&[], &[four], "4 ", Some(WordsLost)),
+        (&[four], &[(b'5', 5)], "5 ", Some(WordsLost)),
+        (&[four], &[four, four], "4 4 ", Some(WordsLost)),
+        (&[four, hash], &[hash, four], "# 4 ", Some(WordsLost)),
+        (&[four, hash], &[four, hash], "4 ", Some(WordsLost)),
+    ] {
+        assert_key(expected, |history| {
+            history.key_presses = pressed.to_vec();
+            let step = history.get_step(1);
+            let words = committed.iter().map(|&(key, first_frame)| Word {
+                text: char::from(key).into(),
+                first_frame,
+                end_frame: first_frame + 1,
+            });
+            step.words.splice(0..0, words);
+            step.input.transcript.insert_str(0, transcript_prefix);
+            let transcript_hash = hash_transcript(&step.input.transcript).into();
+            for frame in &mut history.agent_frames[..80] {
+                frame.content.transcript_hash = transcript_hash;
             }
         });
     }

@@ -215,6 +215,8 @@ impl SipTransport {
                 );
                 let call_id = response.get_header("X-Kiln-Call-Id")?.parse()?;
                 self.events.push(key, TransportEventKind::Answered(call_id));
+                self.events
+                    .push(key, TransportEventKind::GatewayAssigned(source));
                 Ok(())
             }
             State::Inviting { .. } => self.handle_request_failure(key, format!("SIP {status}")),
@@ -265,6 +267,8 @@ impl SipTransport {
                         self.balancer.find_link(source),
                     );
                     self.events.push(key, TransportEventKind::LegReplaced);
+                    self.events
+                        .push(key, TransportEventKind::GatewayAssigned(source));
                 }
             }
             ("BYE", Some((key, _))) => {

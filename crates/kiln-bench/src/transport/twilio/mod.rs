@@ -159,13 +159,16 @@ impl TwilioTransport {
         }
         let was_started = stream.is_started();
         stream.handle_readiness(self.poller.get_drain_time(), |event| match event {
-            StreamEvent::Started if call.is_answered => {
-                self.events.push(key, TransportEventKind::LegReplaced)
-            }
             StreamEvent::Started => {
-                call.is_answered = true;
+                let kind = if std::mem::replace(&mut call.is_answered, true) {
+                    TransportEventKind::LegReplaced
+                } else {
+                    TransportEventKind::Answered(target.call_id)
+                };
+                self.events.push(key, kind);
+                let address = self.balancer.get_address(call.gateway_index);
                 self.events
-                    .push(key, TransportEventKind::Answered(target.call_id))
+                    .push(key, TransportEventKind::GatewayAssigned(address))
             }
             StreamEvent::AgentFrame {
                 time,
