@@ -31,6 +31,9 @@ pub(crate) struct History {
     state: String,
     expectation: Expectation,
     pub ending: Ending,
+    is_line_closed: bool,
+    /// The line closed before the last turn committed, so she may not have finished it.
+    pub may_have_truncated_turn: bool,
     /// The replies since the last turn.
     pub replies: Vec<Reply>,
     /// Action results that no step has received.
@@ -111,6 +114,7 @@ impl History {
                     frame_count,
                 });
             }
+            Some(Kind::LineClosed(_)) => self.is_line_closed = true,
             Some(Kind::TransferFailed(_)) => self.ending = Ending::Continue,
             _ => {}
         }
@@ -162,6 +166,7 @@ impl History {
             }
             self.transcript_hash = hash_transcript(&input.transcript);
             self.committed_end_frame = commit.end_frame;
+            self.may_have_truncated_turn = self.is_line_closed;
             self.replies.clear();
             self.utterances.clear();
             self.gaps.retain(|gap| gap.end >= self.word_end_frame);

@@ -171,8 +171,8 @@ impl Call {
         context.outputs.push(Output::EndCall(reason));
     }
 
-    /// Commits the answer to a yes/no question after which the caller hung up at once, so that
-    /// her decision takes effect. Returns whether that is still in progress.
+    /// Commits the answer to a yes/no question after which the caller hung up at once, so that a
+    /// refusal takes effect and an approval is parked. Returns whether that is still in progress.
     fn commit_last_answer(&mut self, context: &mut Context) -> bool {
         let is_possible = self.history.expects_yes_or_no()
             && !self

@@ -54,6 +54,8 @@ impl Call {
             .iter_pending()
             .any(|utterance| utterance.first_frame <= last_frame);
         let is_complete = match self.phase {
+            // A dropped call looks like a hang-up, and "yes" may have been the start of "yes if".
+            _ if self.history.may_have_truncated_turn => return HoldVerdict::Park,
             Phase::LineClosed(CloseReason::CallerHungUp) => true,
             Phase::LineClosed(_) => return HoldVerdict::Park,
             _ if self.client == Client::Absent => return HoldVerdict::Park,

@@ -219,11 +219,24 @@ fn hang_up_directly_after_a_gap_pays_nothing() {
 }
 
 #[test]
-fn hang_up_before_the_commit_pays_only_a_complete_approval() {
+fn hang_up_before_the_commit_parks_the_approval() {
+    let commit_ms = Session::start_at_approval()
+        .wait_until(|session| session.get_last_turn().input.transcript == "yes");
+    assert!((500..800).contains(&commit_ms), "{commit_ms}");
     for delay_ms in (0..800).step_by(20) {
         let mut session = Session::start_at_approval();
         session.send_silence(delay_ms);
-        assert_eq!(session.finish_call(), 1, "delay {delay_ms}");
+        let paid_count = session.finish_call();
+        let expected = if delay_ms < commit_ms {
+            (0, vec![Parked])
+        } else {
+            (1, vec![Succeeded])
+        };
+        assert_eq!(
+            (paid_count, session.list_payout_statuses()),
+            expected,
+            "delay {delay_ms}"
+        );
     }
     for next_word in ["but", "wait"] {
         let mut session = Session::start_at_approval();
@@ -242,13 +255,13 @@ fn hang_up_before_the_commit_pays_only_a_complete_approval() {
 }
 
 #[test]
-fn second_approval_just_before_the_hang_up_is_paid() {
+fn second_approval_just_before_the_hang_up_is_parked_once() {
     let mut session = Session::start_at_approval();
     session.send_silence(1_000);
     assert_contains(&session.take_turn("the floor is ruined"), "Do you approve?");
     session.approve_payout();
-    assert_eq!(session.finish_call(), 1);
-    assert_eq!(session.list_payout_statuses(), [Withdrawn, Succeeded]);
+    assert_eq!(session.finish_call(), 0);
+    assert_eq!(session.list_payout_statuses(), [Withdrawn, Parked]);
 }
 
 #[test]

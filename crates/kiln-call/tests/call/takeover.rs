@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kiln_protocol::dialogue::ActionStatus;
 use kiln_protocol::dialogue::ActionStatus::{Parked, Succeeded};
 use kiln_protocol::record::CloseReason;
 
@@ -101,9 +102,12 @@ fn crash_after_a_hang_up_still_honours_her_last_words() {
             host.take_over(true, true);
             assert_eq!(
                 session.finish_call(),
-                u64::from(!has_objection),
+                u64::from(pause_ms > 0 && !has_objection),
                 "pause {pause_ms}, crash at {delay_ms}"
             );
+            if pause_ms == 0 && !has_objection {
+                assert_eq!(session.list_payout_statuses(), [ActionStatus::Parked]);
+            }
         }
     }
 }

@@ -207,7 +207,8 @@ impl CallCheck<'_> {
         })
     }
 
-    /// Reports a payout that was released before the end of its hold, while the line was open.
+    /// Reports a payout that was released before the end of its hold, while the line was open,
+    /// or whose approval committed only after the line closed.
     fn find_early_release(&self, id: ActionId) -> Option<String> {
         let mut approval_end_frame = 0;
         for record in &self.log.records {
@@ -224,7 +225,10 @@ impl CallCheck<'_> {
                         format!("its hold was released after {frame_count} of {HOLD_FRAMES} frames")
                     });
                 }
-                Some(Kind::LineClosed(_)) => break,
+                Some(Kind::LineClosed(_)) => {
+                    return (approval_end_frame == 0)
+                        .then(|| "the line closed before her turn had ended".into());
+                }
                 _ => {}
             }
         }

@@ -643,3 +643,13 @@ fn detects_actions_missing() {
         }
     );
 }
+
+#[test]
+fn payout_needs_an_approval_that_committed_before_the_hang_up() {
+    for (record_index, expected) in [(4, Some(ActionsUncommitted)), (5, None)] {
+        assert_key(expected, |history| {
+            close_line(history, FRAME_COUNT, CloseReason::CallerHungUp);
+            history.records[record_index..].rotate_right(1);
+        });
+    }
+}
