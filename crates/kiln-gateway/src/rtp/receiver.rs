@@ -81,6 +81,7 @@ impl RtpReceiver {
     /// Confirms the current silence if the source's `packet_count` shows that nothing is missing.
     pub fn handle_sender_report(
         &mut self,
+        now: Timestamp,
         ssrc: u32,
         timestamp: u32,
         packet_count: u32,
@@ -94,6 +95,7 @@ impl RtpReceiver {
         let offset = packet_count.wrapping_sub(counts.packet_count);
         counts.unverified_offset = Some(offset);
         if offset == counts.offset && !self.depacketizer.is_delayed(timestamp) {
+            self.depacketizer.verified_at = Some(now);
             timeline.resolve_silence(false);
         }
     }
@@ -119,21 +121,19 @@ impl RtpReceiver {
         timeline.set_hold(now, is_on_hold);
     }
 
-    /// Logs a gap if the audio broke off, or a report showed missing packets, before a hang-up at `now`.
-    /// No later packet will reveal that loss,
-    /// and the hang-up would release a payout to which she may have objected.
+    /// Logs a gap unless the line was complete until just before a hang-up at `now`. No later packet
+    /// will reveal a loss, and the hang-up would release a payout to which she may have objected.
     pub fn handle_hang_up(&mut self, now: Timestamp, timeline: &mut Timeline) {
         self.flush_packets(now, timeline);
-        let source = &self.depacketizer;
-        let delay = now - source.next_audio_at.unwrap_or(now);
-        let has_broken_off = delay > MAX_HANG_UP_DELAY
-            && !source.is_silence_announced
-            && (source.is_source_continuous || source.is_in_speech);
-        let counts = &source.counts;
+        let Depacketizer {
+            counts,
+            verified_at,
+            ..
+        } = &self.depacketizer;
         let has_missing_packets = counts
             .unverified_offset
             .is_some_and(|offset| offset != counts.offset);
-        if has_broken_off || has_missing_packets {
+        if has_missing_packets || now - verified_at.unwrap_or(now) > MAX_HANG_UP_DELAY {
             timeline.resolve_silence(true);
             timeline.push_loss(MAX_HANG_UP_DELAY.div_duration_f64(SAMPLE_DURATION) as usize);
         }
@@ -185,6 +185,8 @@ struct Depacketizer {
     next_timestamp: Option<u32>,
     /// When the next audio packet is due.
     next_audio_at: Option<Timestamp>,
+    /// When a packet or a sender report last showed that every loss is known.
+    verified_at: Option<Timestamp>,
     /// The samples logged as suppressed or lost since the last audio packet.
     filled_sample_count: u32,
     is_silence_announced: bool,
@@ -207,6 +209,7 @@ impl Depacketizer {
         continuity: Continuity,
         timeline: &mut Timeline,
     ) {
+        self.verified_at = Some(now);
         let lost_count = match continuity {
             Continuity::Follows { lost_count } => u32::from(lost_count),
             Continuity::Restarts => {

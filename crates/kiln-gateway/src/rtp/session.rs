@@ -143,6 +143,7 @@ impl RtpSession {
         if is_rtcp {
             if let Packet::Sr(report) = Compound::parse(packet).ok()?.next()?.ok()? {
                 self.receiver.handle_sender_report(
+                    now,
                     report.ssrc(),
                     report.rtp_timestamp(),
                     report.packet_count(),

@@ -237,6 +237,7 @@ fn sender_report_confirms_silence_only_if_no_packet_is_missing() {
         for _ in 0..2 {
             line.advance_ms(300);
             line.receiver.handle_sender_report(
+                line.now,
                 line.ssrc,
                 (line.now.as_micros() / 125) as u32,
                 reported_count,
@@ -253,11 +254,11 @@ fn adopted_stream_learns_the_sender_report_offset() {
     let mut line = Line::new();
     line.send_audio(500, 0, 'a');
     line.receiver
-        .handle_sender_report(line.ssrc, 160, 9001, &mut line.timeline);
+        .handle_sender_report(line.now, line.ssrc, 160, 9001, &mut line.timeline);
     line.send_audio(501, 1, 'b');
     line.advance_ms(200);
     line.receiver
-        .handle_sender_report(line.ssrc, 1920, 9002, &mut line.timeline);
+        .handle_sender_report(line.now, line.ssrc, 1920, 9002, &mut line.timeline);
     line.advance_ms(20);
     assert_eq!(line.take_summary(), "ab........+.");
 }
@@ -377,9 +378,9 @@ fn mutated_packets_add_a_bounded_number_of_frames() {
 }
 
 #[test]
-fn hang_up_long_after_a_continuous_source_stopped_is_a_gap() {
+fn hang_up_long_after_the_last_packet_is_a_gap() {
     for (frame_count, delay_ms, expected_lost_count) in
-        [(60, 400, 0), (60, 600, 25), (60, 8000, 25), (10, 600, 0)]
+        [(60, 400, 0), (60, 600, 25), (60, 8000, 25), (10, 600, 25)]
     {
         let mut line = Line::new();
         for index in 0..frame_count {
@@ -394,7 +395,11 @@ fn hang_up_long_after_a_continuous_source_stopped_is_a_gap() {
             expected_lost_count,
             "{summary}"
         );
-        assert_eq!(summary.contains(".!_"), delay_ms == 8000, "{summary}");
+        assert_eq!(
+            summary.contains(".!_"),
+            delay_ms == 8000 || frame_count == 10,
+            "{summary}"
+        );
     }
 }
 
@@ -471,8 +476,13 @@ fn hang_up_after_a_report_of_missing_packets_is_a_gap() {
         line.send_audio(0, 0, 'a');
         line.send_packet(COMFORT_NOISE, 1, 160, &[60]);
         line.advance_ms(2000);
-        line.receiver
-            .handle_sender_report(line.ssrc, 16_160, reported_count, &mut line.timeline);
+        line.receiver.handle_sender_report(
+            line.now,
+            line.ssrc,
+            16_160,
+            reported_count,
+            &mut line.timeline,
+        );
         line.receiver.handle_hang_up(line.now, &mut line.timeline);
         assert_eq!(line.take_summary().contains("!_"), expects_gap);
     }
