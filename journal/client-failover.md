@@ -94,9 +94,35 @@ Dead air after a gateway kill has a p99 of 4.2 s although the leg is back in 0.3
 calls that I read, the gap took digits out of a policy number, and the agent may not speak until 4 s
 into a pause inside a number.
 
-## Open: calls stay on a slow controller
+## Calls stayed on a slow controller
 
 `controller-faults` with seed 4406 dropped 4, 11 and 14 of 2,000 calls on `47ed8c7`, and 0, 0, 7 and 0 on
-`f2cf3a4`. The histories that were read had stayed on the slowed controller for its whole 6 s. The suspect is
-`has_headroom`: one late frame disqualifies another controller for 2 s, and a wave of takeovers can cause
-one. That is unproven, and the rule protects a starved cluster, so a change needs runs at 40,000 calls.
+`f2cf3a4`. Those calls had stayed on the slowed controller for its whole 6 s. My guess was that one late
+frame on each other controller disqualified it for 2 s. Four runs sharing eight cores made the fault
+reliable, at 71 to 84 drops each, and a trace showed a second cause. The other controllers had been on time
+for 4 s, but reported `is_overloaded`. From reading, a third: one 80 ms pause of the client disabled the
+controller-wide rule for the rest of the fault.
+
+Relaxing those rules would have brought back the moves under starvation. Instead each downlink echoes the
+client's clock (3de5c6c), which gives a round trip without any audio. After 1 s of slow round trips all calls
+leave, before their next reply is due. Old and new ran side by side on eight cores:
+
+| `controller-faults`, seed 4406 | Dropped | Dead air p99, ms | Failover p99, ms |
+|---|---|---|---|
+| `aff900d` | 0, 5, 0 | 3,658, 5,493, 4,846 | 576, 584, 603 |
+| `3de5c6c` | 0, 0, 0 | 3,105, 3,133, 3,180 | 472, 612, 715 |
+
+The failover figure did not improve. It starts at a moved call's oldest unacknowledged frame, which has
+already waited for the slow links.
+
+For starvation, every node was moved to one core after 20 s, and the last three rows add busy loops to that
+core. Five of those six runs were invalid, and none of the twelve had a violation. Single runs, old / new:
+
+| Calls | Busy loops | Resumes | Dropped | p90 ms |
+|---|---|---|---|---|
+| 2,000 | 0 | 0 / 0 | 0 / 0 | 651 / 654 |
+| 2,600 | 0 | 0 / 0 | 0 / 0 | 671 / 671 |
+| 3,200 | 0 | 0 / 0 | 0 / 0 | 712 / 805 |
+| 3,000 | 3 | 0 / 493 | 1,634 / 579 | 701 / 729 |
+| 3,000 | 12 | 0 / 0 | 1,953 / 2,170 | Infinite |
+| 3,000 | 27 | 0 / 0 | 0 / 0 | 730 / 779 |

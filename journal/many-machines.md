@@ -90,3 +90,30 @@ writer's calls again. One machine's CPU did not measurably rise.
 **Still missed.** The leg outage after a zone loss is over 1 s at p99; at 1,500 calls on the same network
 it was 548 ms, so the rest is presumably queueing among 26,000 adoptions. Stutter was 0.25-1.8% against
 0.5%. A refusal took 76 ms at p99 against 50, since the carrier tries three gateways.
+
+## The last full results
+
+These are from `e7a8d55`. Gateway failover has changed since, and a SIP adoption takes a second query. The
+machine time to repeat them ran out, so they are not among the published figures.
+
+Over SIP with mutual TLS, on 4-core machines in three zones: 77 gateways, 24 controllers, 18 log
+replicas, 3,000 workers on 18 machines, and 66 load generators, of which the first had 8 cores. The
+archive was six `kiln-memory-store` servers, with `log.replica.part_interval_ms = 5000`. The network
+was tunnelled in software.
+
+```sh
+kiln bench --cluster FILE --workload WORKLOAD --calls 40000 --transport sip --shard I/66 \
+  --start-at T --delete-audio --measurements PART
+```
+
+| Workload | p50 ms | p90 ms | Worst 10 s, ms | Cut-offs | Early starts | Stutter | Other |
+|---|---|---|---|---|---|---|---|
+| `peak` | 650 | 676 | 692 | 0.43% | 2.8% | 1.8% | 210 million frames and 15,084 payouts checked |
+| `cancellation-storm` | 650 | 708 | 726 | 0.44% | 2.9% | 0.36% | 11,900 aborts a second, dead work 1.8% |
+| `overload` | 650 | 668 | 674 | 0.41% | 2.9% | 0.25% | A million refusals, p99 76 ms for three gateways |
+| `zone-loss` | 653 | 677 | 689 | 0.33% | 2.2% | 0.53% | p90 1.9 s in the fault window |
+
+`zone-loss` ran on `ab06c17` with `--duration-scale 0.8`. It moved 25,888 calls to other gateways, with
+an outage of 0.57 s at p50 and 1.1 s at p99. A full-length run had 1.4 s, but was invalid: one
+generator's machine dropped 1,812 packets, and its check reported 1,799 `frames_lost`. Without gateways,
+over `ingest`, 13,608 calls changed controller in 752 ms at p99.
