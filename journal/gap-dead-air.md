@@ -79,3 +79,23 @@ word now keeps its protected wait (`c94890b`). `measure_policy` on `gateway-kill
 | 201 | 7.34% / 7.80% | 4,211 / 4,248 |
 | 202 | 6.76% / 6.92% | 4,211 / 4,211 |
 | 203 | 6.38% / 6.79% | 4,211 / 4,268 |
+
+## A frozen gateway under Twilio
+
+`--faults gateways --seed 74940` had the same unanswered turn in five of five runs. They passed only because
+they had 1,005 to 1,021 turns. An earlier partition had put a gap in her number, so the wait was 4.2 s.
+
+| Interval | Seconds | Decided by |
+|---|---|---|
+| Her last digit to the freeze | 2.0 to 2.1 | The protected pause |
+| The carrier leaves the stream | 5.8 to 6.0 | Its WebSocket heartbeat |
+| The redirect and the new stream | 2.1 to 2.2 | Fits one 2 s timeout of its load balancer, which has no health check, on the frozen gateway |
+| Total before Kiln has a stream | 9.85 to 10.2 | |
+
+The rest of the wait, about 2.1 s, follows. Counting the gap toward it would have saved at most one of the
+five runs, and would let the agent start just after digits that the gap hid.
+
+Twilio's connection overrides (`#rt=`, `#rc=`) apply to webhooks, so they cannot shorten the stream's timeout. They
+were not added: the load balancer already retries, and a retry would restart the 10 s after which a redirect
+falls back to the transfer. Redirecting the call through Twilio's REST API could remove both waits. It needs
+account credentials in the cluster and was not built.

@@ -59,6 +59,33 @@ The last was my wrong guess: I assumed that objections order the legs, but a fai
 Handovers already had that race, and provisional legs extended it to adoptions. The simulator failed only
 one gateway in a seed and did not check the order.
 
+## A superseded adopter's re-INVITE
+
+An adoption's CSeq range comes from its leg number, so a paused adopter loses to a later adoption. It did
+not lose to a handover, whose re-INVITE precedes its leg: with the handover at CSeq 101, the adopter of
+leg 1 could still send 32769 after the handover had leg 2. A provisional leg that is claimed again has the
+same order.
+
+| Option | Outcome |
+|---|---|
+| Send a re-INVITE when the leg is granted | Not built. A healthy adopter's retained frames would follow later audio |
+| Release a leg that gets no audio | Not built. A detached call is adopted only after 5 s, and suppressed silence looks the same |
+| Hand the call to another gateway | Not built. After a drain and a failure there may be none |
+| Send an `OPTIONS` in the leg's range, and a re-INVITE after 2 s with a working cluster | Chosen. A healthy adopter claims its leg before that |
+
+A handover's target that fails between its re-INVITE and its claim starts no leg, so this does not cover it.
+
+## A gateway with slow links
+
+With 150 ms added to a gateway's cluster links, the fence discarded all its audio, and no change of controller
+helped. That was 21 of 24 unanswered turns in the first two `delays` runs (3587 and 12786). The gateway
+now hands its calls over. Each target must report a quick link and spare capacity, because a
+common overload would otherwise move calls in circles. Both seeds then passed, with the client's
+moves off slow controllers, which were not measured apart.
+
+Giving an unclaimed call its own state broke `claim_leg` for two minutes on main. The client's tests all
+passed, because none covers legs. The simulator failed 480 of 1,000 seeds, and the gateway's tests failed too.
+
 ## Leg outage after a kill
 
 `gateway-kill` at 300 calls, one run each on cores shared with builds; p50 / p99 in ms.
