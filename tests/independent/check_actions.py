@@ -105,6 +105,12 @@ def count_confirmed_frames(call: Call, frames: list[LoggedFrame]) -> int:
     return confirmed_count + sum(not frame.flags & SUPPRESSED for frame in frames[confirmed_count:])
 
 
+def has_hold_elapsed(call: Call, first_frame: int, end_frame: int) -> bool:
+    """Suppressed silence is measured in real time, so a late caller lengthens her pause."""
+    elapsed_us = call.sent[end_frame].sent_us - call.sent[first_frame].sent_us
+    return end_frame - 1 in call.suppressed_frames and elapsed_us >= HOLD_FRAME_COUNT * FRAME_US
+
+
 def check_approval(action: Action, released_frame_count: int) -> Iterator[str]:
     call = action.call
     indexes = call.map_sent_to_logged()
@@ -130,7 +136,8 @@ def check_approval(action: Action, released_frame_count: int) -> Iterator[str]:
     for word in call.words:
         is_in_hold = end_frame <= word.first_frame < end_frame + HOLD_FRAME_COUNT
         is_recognizable = word.first_frame + word.end_frame <= 2 * len(call.sent)
-        if is_in_hold and is_recognizable and word.text not in APPROVAL_WORDS:
+        is_objection = is_recognizable and word.text not in APPROVAL_WORDS
+        if is_in_hold and is_objection and not has_hold_elapsed(call, end_frame, word.first_frame):
             yield f"she began {word.text!r} {word.first_frame - end_frame} frames into the hold"
     lost_frames = call.get_lost_caller_frames()
     for first in range(end_frame, end_frame + HOLD_FRAME_COUNT - GAP_FRAME_COUNT + 1):
