@@ -33,6 +33,9 @@ class FaultMix:
     duration_range_s: tuple[float, float]
     concurrency: int
 
+    def has_link_delays(self) -> bool:
+        return any(action in DELAY_ACTIONS for action, _ in self.faults)
+
     def has_power_loss(self) -> bool:
         return any(action == "power_loss" for action, _ in self.faults)
 
@@ -63,6 +66,7 @@ POWER = [("power_loss", target) for target in ("zone", "all", "every log", "clai
 POWER += [("kill", "log")]
 DELAY_ACTIONS = ("delay", "delay_outbound", "delay_inbound")
 DELAYS = [(action, target) for action in DELAY_ACTIONS for target in [*MEMBERS, *FLEET, "zone"]]
+DEGRADED = [fault for fault in DELAYS * 2 + EXTENDED if fault[1] in ("gateway", "controller")]
 MIXES = {
     "none": FaultMix([], (0, 0), 0),
     "basic": FaultMix(BASIC, (0.5, 2.5), 1),
@@ -75,6 +79,7 @@ MIXES = {
     "storage": FaultMix(STORAGE, (0.05, 1.5), 3),
     "power": FaultMix(POWER, (0.1, 4), 1),
     "delays": FaultMix(DELAYS, (6, 20), 2),
+    "degraded": FaultMix(DEGRADED, (1, 14), 2),
 }
 
 

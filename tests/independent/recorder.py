@@ -53,6 +53,7 @@ class Scenario:
 
 def plan_callers(scenario: Scenario, start_us: int) -> list[CallerPlan]:
     plans = []
+    has_link_delays = MIXES[scenario.fault_mix].has_link_delays()
     for index in range(scenario.caller_count * 3 // 2):
         is_extra = index >= scenario.caller_count and not scenario.has_sustained_overload
         plans.append(
@@ -60,7 +61,7 @@ def plan_callers(scenario: Scenario, start_us: int) -> list[CallerPlan]:
                 index,
                 TRANSPORTS[index % 3],
                 index // 3 % 3 == 0,
-                start_us + OVERLOAD_END_US if scenario.fault_mix == "delays" else math.inf,
+                start_us + OVERLOAD_END_US if has_link_delays else math.inf,
                 start_us + RAMP_US * index // scenario.caller_count,
                 start_us + OVERLOAD_END_US if is_extra else None,
             )
