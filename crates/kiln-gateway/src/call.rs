@@ -230,7 +230,10 @@ impl Call {
         let is_held_by_caller = session.is_on_hold() && !session.is_move_pending();
         let is_on_hold = is_held_by_caller || self.is_ringing_transfer_target;
         session.set_hold(now, is_on_hold, &mut self.timeline);
-        (context.driver.client).set_playout_stopped(self.handle, session.is_on_hold() || !can_play);
+        // Otherwise the handle may have been released, and name another call.
+        if can_play {
+            (context.driver.client).set_playout_stopped(self.handle, session.is_on_hold());
+        }
     }
 
     fn close(&mut self, now: Timestamp, context: &mut Context, reason: CloseReason) {

@@ -647,3 +647,21 @@ fn adopter_of_a_closed_call_sends_the_bye() {
     assert_eq!(find_line(&bye, "From: "), find_line(&answer, "To: "));
     assert!(find_line(&bye, "Via: ").contains(&gateways[1].sip_address.to_string()));
 }
+
+#[test]
+fn lost_call_does_not_stop_the_playout_of_the_call_that_reuses_its_handle() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (mut lost_carrier, _) = start_call(&cluster, &gateway);
+    cluster.lock_controller().report_call_closed();
+    wait_until(|| gateway.node.get_status().counters["carrier_calls_failed"] == 1);
+    let mut carrier = Carrier::new(gateway.sip_address);
+    carrier.sequence = 10;
+    assert!(carrier.send_invite("sendrecv").starts_with("SIP/2.0 200"));
+    cluster.lock_controller().play_frame([8; 160]);
+    assert_eq!(carrier.receive_rtp().0[12..], [8; 160]);
+    let response = lost_carrier.send_invite("sendrecv");
+    assert!(response.starts_with("SIP/2.0 200"), "{response}");
+    cluster.lock_controller().play_frame([9; 160]);
+    assert_eq!(carrier.receive_rtp().0[12..], [9; 160]);
+}
