@@ -115,7 +115,7 @@ def is_loss_exempt(call: Call, history: History, gateway: str, first_frame: int)
 
 def is_only_drained(history: History, start_us: int, end_us: int) -> bool:
     """A draining gateway moves a SIP call without loss, unless another fault interferes."""
-    faults = [f for f in history.faults if f.start_us <= end_us and start_us <= f.end_us]
+    faults = [f for f in history.list_failures() if f.start_us <= end_us and start_us <= f.end_us]
     return [fault.action for fault in faults] == ["drain"]
 
 
