@@ -1,6 +1,7 @@
 """Checks progress, admission and privacy. A system that does nothing fails these."""
 
 import bisect
+import dataclasses
 import itertools
 import re
 from collections.abc import Iterator
@@ -145,12 +146,27 @@ def has_typed_lookup(call: Call) -> bool:
     )
 
 
+def truncate_records(call: Call, end_us: int) -> Call:
+    """Return `call` without the records that follow a frame sent after `end_us`."""
+    frames = zip(call.sent, call.map_sent_to_logged(), strict=True)
+    late_indexes = (
+        index for frame, index in frames if index is not None and frame.sent_us > end_us
+    )
+    frame_count = next(late_indexes, len(call.logged))
+    records = [record for record in call.records if record["frame_count"] <= frame_count]
+    return dataclasses.replace(call, records=records)
+
+
 def check_coverage(history: History) -> Iterator[str]:
     """The run exercised what the other checks judge."""
     paid_call_ids = {row["call_id"] for row in list_applied(history, "pay_offer")}
     requirements: dict[str, bool] = {}
     for transport in TRANSPORTS:
-        calls = [call for call in history.calls if call.transport == transport]
+        calls = [
+            truncate_records(call, history.planned_end_us)
+            for call in history.calls
+            if call.transport == transport
+        ]
         causes = {record["cause"] for call in calls for record in call.get_records("epoch_raised")}
         turns = [
             turn

@@ -156,11 +156,14 @@ class FaultInjector:
                 stack.enter_context(self.delay_links(action, frozenset(names), delay_us))
             else:
                 stack.enter_context(self.block_links(action, frozenset(names), rng))
-            time.sleep(rng.uniform(*self.mix.duration_range_s))
+            duration_s = rng.uniform(*self.mix.duration_range_s)
+            time.sleep(duration_s)
         if not wait_until(lambda: all(map(self.cluster.is_node_ready, nodes)), 90):
             self.cluster.errors.append(f"{names} not ready 90 s after {action}")
             self.is_stopped = True
-        self.faults.append(Fault(action, names, start_us, read_clock_us(), delay_us))
+        self.faults.append(
+            Fault(action, names, start_us, read_clock_us(), delay_us, int(duration_s * 1e6))
+        )
 
     @contextlib.contextmanager
     def unmount_archive(self) -> Iterator[None]:

@@ -168,6 +168,8 @@ class Fault(NamedTuple):
     end_us: int
     # The delay added to the nodes' links, or 0 for any other fault.
     delay_us: int = 0
+    # The duration that the seed drew, which excludes the time that Kiln took to recover.
+    injected_us: int = 0
 
 
 def is_outage(faults: list[Fault]) -> bool:

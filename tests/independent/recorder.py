@@ -118,8 +118,10 @@ def run_load(cluster: Cluster, scenario: Scenario) -> tuple[list[Call], list[Fau
         result = pool.map_async(CallerGroup.record_calls, groups, chunksize=1)
         time.sleep(max(0, start_us + OVERLOAD_END_US - read_clock_us()) / 1e6)
         injector = FaultInjector(cluster, MIXES[scenario.fault_mix], scenario.seed, end_us)
-        arguments = (end_us, start_us, cluster, injector.faults)
-        threading.Thread(target=maintain_deadline, args=arguments, daemon=True).start()
+        # The background load has a fixed duration, so it cannot continue in an extension.
+        if scenario.background_call_count == 0:
+            arguments = (end_us, start_us, cluster, injector.faults)
+            threading.Thread(target=maintain_deadline, args=arguments, daemon=True).start()
         faults = injector.inject_faults()
         calls = [call for calls in result.get(scenario.duration_s + 60) for call in calls]
         return calls, faults, planned_end_us

@@ -15,12 +15,13 @@ POLL_INTERVAL_S = 1
 
 
 def compute_extended_end_us(start_us: int, duration_us: int, faults: list[Fault]) -> int:
-    """Add the time in which one fault was an outage, because no call can progress then."""
+    """Add the injected duration of each outage. A slow recovery adds nothing."""
     outage_us = counted_until_us = 0
     for fault in sorted(faults, key=lambda fault: fault.start_us):
         if not fault.delay_us and is_outage([fault]):
-            outage_us += max(0, fault.end_us - max(fault.start_us, counted_until_us))
-            counted_until_us = max(counted_until_us, fault.end_us)
+            end_us = fault.start_us + fault.injected_us
+            outage_us += max(0, end_us - max(fault.start_us, counted_until_us))
+            counted_until_us = max(counted_until_us, end_us)
     return start_us + min(duration_us + outage_us, MAX_DURATION_FACTOR * duration_us)
 
 
