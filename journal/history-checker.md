@@ -59,3 +59,16 @@ every check finished without violations, no pack remained, and the last shard ex
 - Unreadable audio only shortened the log, and the exemption for a gateway's gap could then hide it. It is now a
   violation by itself.
 - A call whose log cannot be read must be left out of the ledger check, or its requests look uncommitted.
+
+## The call's own gateway, and key presses
+
+Any gateway's fault excused a gap in any call that changed legs. The log does not name gateways, and the
+checker should not trust it to, so the carrier transports now record the listener that each frame was sent to.
+A gap is split by gateway, so frames that the healthy new gateway drops are not excused either.
+
+`gateway-faults`, `gateway-kill` and `zone-loss` ran once each over SIP and Twilio at 300 calls (`ad5ab1c`
+before its rebase), with no violation and 466 to 10,137 exempt frames a run. The SIP runs were valid. The Twilio
+runs were not, because other work on the machine made the generator 124-260 ms late at p99.
+
+Committed key presses were skipped. They are now compared by key and log index, although only the tests
+of `kiln-call` press any.
