@@ -15,6 +15,9 @@ turn, a gap in every hold, an unclear answer to the offer, a refused read-back a
 Dictating a number digit by digit must not count. The first version compared the number's length after `*`
 had cleared it, so `* four one` repeated forever. The test of all pairs of turns found that.
 
+A second model's review found two transfers that came too early: the questions before the claim opened counted
+against the offer, and each "yes" during a slow action counted as a failure. Neither counts now.
+
 Requests that the agent serves, such as status questions, have no limit.
 
 ## A hang-up in the approval
@@ -29,5 +32,6 @@ to raise the [share of approvals paid](measurement-audit.md).
 | Require 200 ms of silence | Not built. Most pauses inside a sentence are longer |
 | Park the held actions of a turn that commits after the line closed | Chosen. The order of two log records decides it, so a new owner decides alike |
 
+This is an exception to the original design, in which any hang-up with no speech before it releases the payout.
 A real "yes" with a hang-up within about 550 ms now waits for an operator. A line that drops in a longer
 pause after "yes" still pays, because that looks the same as an approval and a hang-up.

@@ -78,6 +78,7 @@ impl Step<'_> {
         match &mut self.state.phase {
             Phase::OpeningClaim => {
                 self.state.description.clear();
+                self.state.question_count = 0;
                 self.add_notice(Notice::ClaimOpened);
             }
             Phase::ClaimOpen(known) if known.offer == claim.offer => {

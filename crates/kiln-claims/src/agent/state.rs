@@ -33,12 +33,20 @@ pub struct State {
     /// named an unusable policy.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) failure_count: u32,
-    /// Questions asked since the agent last had no request to serve.
+    /// Questions asked since the claim was opened or the agent last had no request to serve.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) question_count: u32,
 }
 
 impl State {
+    pub(super) fn is_awaiting_result(&self) -> bool {
+        match self.phase {
+            Phase::AwaitingPolicy | Phase::AwaitingDescription => false,
+            Phase::VerifyingPolicy | Phase::OpeningClaim => true,
+            Phase::ClaimOpen(_) => self.payout == Payout::Committed || !self.topics.is_empty(),
+        }
+    }
+
     pub(super) fn get_claim(&self) -> Option<&Claim> {
         match &self.phase {
             Phase::ClaimOpen(claim) => Some(claim),

@@ -121,7 +121,7 @@ impl Step<'_> {
                 return self.request_topic(Topic::Payout, words);
             }
             self.remark = "All right, I am listening, so please go ahead.".into();
-            return self.count_failure();
+            return self.count_unprompted_answer();
         };
         // A "yes" that itself interrupted the hold repeats an approval that was already valid.
         let repeats_approval = self
@@ -174,7 +174,7 @@ impl Step<'_> {
             }
             _ if is_plain_refusal && self.state.get_claim().is_some() => {
                 self.remark = "Understood.".into();
-                self.count_failure();
+                self.count_unprompted_answer();
             }
             _ => self.apply_detail(words),
         }
@@ -263,6 +263,13 @@ impl Step<'_> {
     fn reject_turn(&mut self, remark: &str) {
         self.ask_to_repeat(remark);
         self.count_failure();
+    }
+
+    /// A "yes" or "no" while an action runs only acknowledges the wait, which the result ends.
+    fn count_unprompted_answer(&mut self) {
+        if !self.state.is_awaiting_result() {
+            self.count_failure();
+        }
     }
 
     pub(super) fn count_failure(&mut self) {

@@ -117,3 +117,29 @@ fn slow_dictation_and_served_requests_cause_no_transfer() {
     });
     assert_eq!(cycle_count, None);
 }
+
+#[test]
+fn questions_before_the_claim_opens_do_not_count_against_the_offer() {
+    let mut call = Conversation::new();
+    call.say_turn("the payout please");
+    for answer in [POLICY_WORDS, "a pipe burst"] {
+        for _ in 0..3 {
+            call.say_turn("say that again");
+        }
+        call.say_turn(answer);
+        assert!(!call.finish_action().is_call_ending, "{answer}");
+    }
+    assert!(call.get_last_reply().ends_with("Do you approve?"));
+}
+
+#[test]
+fn acknowledgements_of_a_slow_action_cause_no_transfer() {
+    let mut call = Conversation::new();
+    for request in [POLICY_WORDS, "a pipe burst", "the payout please", "yes"] {
+        call.say_turn(request);
+        for _ in 0..5 {
+            assert!(call.say_turn("yes").is_awaiting_result, "{request}");
+        }
+        call.finish_action();
+    }
+}
