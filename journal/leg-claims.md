@@ -86,6 +86,12 @@ moves off slow controllers, which were not measured apart.
 Giving an unclaimed call its own state broke `claim_leg` for two minutes on main. The client's tests all
 passed, because none covers legs. The simulator failed 480 of 1,000 seeds, and the gateway's tests failed too.
 
+Ten regression seeds ran after these changes. Two passed, seven failed, and one TLS cluster never became ready.
+Builds took up to 70% of their cores, and the callers themselves stalled for over 100 ms in 34 to 172 seconds
+of a failed run. All seven had `unanswered`, five had `frames_lost`, and one dropped two SIP calls. No gateway
+reported slow links in any of them. The eight then passed with the same binary and less competing load, which
+points to starvation but does not cancel the failures. The previous binary was not run under that load.
+
 ## Leg outage after a kill
 
 `gateway-kill` at 300 calls, one run each on cores shared with builds; p50 / p99 in ms.
