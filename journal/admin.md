@@ -14,6 +14,8 @@ Figures are from `benches/time_admin.py`: a million synthetic calls on tmpfs, on
 
 The time barely depends on the filter. Each search lists the last 15 minutes of change lists, and the benchmark writes all million calls within that window, five times what full load produces.
 
+On the admin code of `ad5ab1c`, with eight cores that other measurements shared, a search took at most 0.25 s and the index build 75 s.
+
 A change list is written before its manifests. In the other order, a crash between the two would leave a call that no replica archives again and no index hears of. The index retries an announced call until its manifest appears.
 
 ## Erasure in the index
@@ -25,4 +27,4 @@ Wrong guess: we expected page rebalancing to leave further copies, saw a new tes
 The timeline, the payout evidence and the OpenTelemetry spans are derived from log records. Controllers need no admin protocol, a timeline survives takeovers, and tracing costs a live call nothing. In exchange, times have 20 ms resolution, spans arrive after the call, and only the partials that started an attempt are shown. Tracing is off by default because it needs a collector.
 
 ## Under load
-With 10,000 live calls, the slowest command or page took 0.58 s in one run and 0.36 s in another. Whether browsing slows the calls is not established: both runs, and a third with the console running but unused, were invalid because the shared machine was overloaded (generator 32-150 ms late at p99). Frame acknowledgement p50 was 451 and 175 ms with browsing, and 235 ms without.
+With 10,000 live calls (recorded in `62d6918`, and not repeated since), the slowest command or page took 0.58 s in one run and 0.36 s in another. Whether browsing slows the calls is not established: both runs, and a third with the console running but unused, were invalid because the shared machine was overloaded (generator 32-150 ms late at p99). Frame acknowledgement p50 was 451 and 175 ms with browsing, and 235 ms without.

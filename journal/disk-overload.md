@@ -24,6 +24,7 @@ Rewriting all of a call's records every 10 s cost more the older the call was, a
 A checkpoint now holds only the records up to the end of the archived part, in a second journal. That is
 a past state of the log, so a replay applies the checkpoints and then the remaining entries. Journals at
 40,000 calls fell from 13.8 GB to 3.2 GB after the ramp and 6.5 GB after a minute, with parts every 2 s.
+That is about 50 kB of each replica's disk for a call. It was recorded in `37cd878`, and not repeated since.
 
 ## The virtual disk
 Six writers of 1 MiB with `fdatasync`, on an idle machine:

@@ -68,7 +68,8 @@ A gap is split by gateway, so frames that the healthy new gateway drops are not 
 
 `gateway-faults`, `gateway-kill` and `zone-loss` ran once each over SIP and Twilio at 300 calls (`ad5ab1c`
 before its rebase), with no violation and 466 to 10,137 exempt frames a run. The SIP runs were valid. The Twilio
-runs were not, because other work on the machine made the generator 124-260 ms late at p99.
+runs were not, because other work on the machine made the generator 124-260 ms late at p99, and `zone-loss` had one
+inconclusive talk-over. With more cores, the three Twilio runs were valid and had no violation (`2e8fa86`).
 
 Committed key presses were skipped. They are now compared by key and log index, although only the tests
 of `kiln-call` press any.
