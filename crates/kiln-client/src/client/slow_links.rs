@@ -19,10 +19,10 @@ const AVOIDANCE_DURATION: Duration = Duration::from_secs(2);
 const SLOW_LINK_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl<Id: Copy + Eq> Client<Id> {
-    /// Returns whether there are live controllers, and the link to each has been slow for 1 s.
+    /// Returns whether controllers can take calls, and the link to each of them has been slow for 1 s.
     pub fn are_all_links_slow(&self, now: Timestamp) -> bool {
         (self.connections.iter())
-            .filter(|(_, connection)| !connection.is_silent(now))
+            .filter(|(_, connection)| connection.can_take_calls(now))
             .map(|(_, connection)| connection.slow_duration)
             .min()
             .is_some_and(|duration| duration >= SLOW_LINK_TIMEOUT)

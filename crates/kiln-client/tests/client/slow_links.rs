@@ -51,3 +51,12 @@ fn pause_of_the_client_is_not_a_slow_link() {
     run_with_round_trips(harness, [0; 3], 100);
     assert_eq!(harness.client.metrics().failover_count, 0);
 }
+
+#[test]
+fn quick_link_to_a_controller_without_a_quorum_does_not_count() {
+    let harness = &mut start_calls();
+    harness.controllers[2].lacks_quorum = true;
+    run_with_round_trips(harness, [150, 150, 0], 1100);
+    assert!(harness.client.are_all_links_slow(harness.now));
+    assert!(!harness.client.has_quick_link(harness.now));
+}
