@@ -165,6 +165,61 @@ bring the call back, so the 10 s have passed before Kiln has a stream. In 238133
 for a SIP or ingest payout. The check was not changed for either. In 51050 two ingest calls stuttered
 for 10 s while a replica caught up, on an overloaded machine; the cause is unknown, and it did not recur.
 
+## Fourth round: slow links, line faults and two log groups
+
+The old mixes had nearly stopped finding faults, with one log group or two. The `delays` mix and
+`--line-faults` each found some in their first runs.
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| Calls stayed on a controller with slow links, a known defect | delays 3587: 3 turns unanswered | `3de5c6c` |
+| AA. A gateway with slow links kept its calls silent for the whole fault | 21 turns in delays 3587 and 12786 | `c22a671`. Both then passed |
+| AB. A key press after suppressed silence was logged up to 3.6 s early, so the agent started inside a number | none 30516 | `1392eac` |
+| AC. **A payout despite "wait".** A SIP hold hid the loss just before it, and discarded packets that awaited reordering | none 29880 showed the discard, and basic 6975 the hidden loss. A probe that loses each objection and then holds paid 3 times in 70 s | `1392eac`. The probe then passed |
+| AD. **A payout on a fragment.** The line ended after the first word of "yes if it is more" | overlapping 871274, by chance at the run's end. `disconnect` was added for it | `ad5ab1c` |
+| AE. An adopter applied a stale hold state to packets that overtook the carrier's answer | gateways 182487: a frame lost, and a frame of music logged | By `76b4e90` |
+| AF. After a hold, the agent stayed silent while the carrier suppressed her silence | gateways 182487: 2 turns unanswered | By `76b4e90` |
+| AG. Calls on the gateway of a slow zone neither change controller nor leave it | delays 771937, twice: 2 turns unanswered. Probably the quick link to its own zone's controller, which is not ready, prevents the handover | `502d552` |
+| AH. The apology advances during a SIP hold, so she hears it from the middle of a word | 14 holes in outages 87883 and long 400619 | Not fixed in `502d552` |
+
+Every run is counted, including five short ones. "Check" marks a run that failed only by a mistake listed below.
+
+| Commit | Runs | Failed |
+|---|---|---|
+| `aff900d` | 37 | none 30516 (AB), outages 238133 (`coverage`), none 22654 (check), delays 3587 (AA), delays 12786 (AA), none 25226 (check), none 18313 (check), basic 6975 (AB, AC, and a frame skipped after a hold), none 29880 (AB, AC) |
+| `3de5c6c` | 20 | overlapping 871274 (AD), gateways 54728 (AB, AC), none 11 (AC's probe), overlapping 966095 (AD), delays 3587 (AA), delays 522214 (AA) |
+| `1392eac` | 22 | overlapping 726354 (AD, AE), storage 657210 (AD), gateways 182487 (AE, AF), basic 823587 (AD), delays 456739 (AD), overlapping 251430 (see below), delays 285056 (check), basic 950503 (AD) |
+| `76b4e90` | 18 | degraded 969592 (check), delays 80609 (check), outages 360172 (AD), delays 771937 (AG) |
+| `b503fd9` | 13 | outages 87883 (AH), long 400619 (AH) |
+| `b2b85a6` | 8 | delays 771937 (AG), gateways 352257 (as 74940: 9.1 s without a stream) |
+| `2e8fa86` | 12 | delays 139580 (`unanswered` in a slow zone) |
+| `502d552` | 3 | None |
+
+In overlapping 251430, 12 calls lost the frames of the 2.6 s before the whole cluster was killed. Their
+controller had been cut off, and a second one stopped receiving 0.2 s later. That fits the documented 2.5 s
+timeout and the exception for a failed gateway, but the check allows 2 s. It was not changed.
+
+### Coverage in long outages
+
+The test was wrong in 238133. Its schedule ends every SIP and ingest call three times, and leaves at most
+15.5 s with every role running between two of those outages. Agent audio returned within 1.3 s of
+readiness over both transports. Readiness itself took up to 11 s after a restart, with TLS on saturated
+cores, but the next fault waits for it, so that takes no time from the calls.
+
+Dropping the requirement or shortening the outages would have weakened the test, so the run now continues
+until each transport has a payout. The first version extended it by each outage's time until readiness.
+A second model's review showed that a slow recovery then bought its own extension, so only the injected time
+counts. The seed passed with both versions, after 33 and 47 more seconds. Power 216323 passed without either.
+
+### Mistakes in the new checks
+
+- The ingest client first left a controller for late audio in every mix. On overloaded cores those takeovers
+  broke `admission` before any fault. It now does so only in mixes with delays, and at first not in `degraded`.
+- Suppressed silence passes in real time, but pauses and the payout's hold were counted in sent frames. Late
+  callers objected after 147 to 149 frames but 3.04 to 3.17 s. A network delay would look the same to Kiln.
+- Time on hold counted toward the 10 s for a reply, and loss of hold music counted as a hidden loss.
+- The carrier's own reordering let a request for a hold overtake the frame before it.
+
 ## Planted bugs
 
 Four of `crates/kiln-sim/planted-bugs` were built into the binary and run with 50 callers for 2 to 3 minutes.
