@@ -193,7 +193,7 @@ Every run is counted, including five short ones. "Check" marks a run that failed
 | `b503fd9` | 13 | outages 87883 (AH), long 400619 (AH) |
 | `b2b85a6` | 8 | delays 771937 (AG), gateways 352257 (as 74940: 9.1 s without a stream) |
 | `2e8fa86` | 12 | delays 139580 (`unanswered` in a slow zone) |
-| `502d552` | 3 | None |
+| `502d552` | 5 | None |
 
 In overlapping 251430, 12 calls lost the frames of the 2.6 s before the whole cluster was killed. Their
 controller had been cut off, and a second one stopped receiving 0.2 s later. That fits the documented 2.5 s
