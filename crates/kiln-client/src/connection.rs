@@ -47,7 +47,9 @@ pub(crate) struct Connection<Id> {
     pub late_period: Option<(Timestamp, Timestamp)>,
     /// Other controllers are preferred until this time, because a call timed out here.
     pub suspect_until: Timestamp,
-    /// How long every round trip has been too long for the fence.
+    /// The controller last reported that it has had no recent uplink.
+    pub is_uplink_overdue: bool,
+    /// How long every round trip has been too long for the fence, or every uplink overdue.
     pub slow_duration: Duration,
     /// Other controllers are preferred until this time, because of `slow_duration`.
     pub slow_until: Timestamp,
@@ -76,6 +78,7 @@ impl<Id> Connection<Id> {
             last_late_at: None,
             late_period: None,
             suspect_until: Timestamp::ZERO,
+            is_uplink_overdue: false,
             slow_duration: Duration::ZERO,
             slow_until: Timestamp::ZERO,
             released_streams: Vec::new(),

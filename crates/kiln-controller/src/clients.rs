@@ -201,9 +201,9 @@ impl ClientConnection {
 
     /// `status` has the fields that are the same for all clients.
     pub fn flush_batch(&mut self, status: &Downlink, now: Timestamp, outputs: &mut OutputQueue) {
-        let echoed_clock = Timestamp::from_micros(self.clock_us) + (now - self.last_heard_at);
         let downlink = Downlink {
-            echoed_clock_us: (self.clock_us != 0).then(|| echoed_clock.as_micros()),
+            echoed_clock_us: (self.clock_us != 0).then_some(self.clock_us),
+            uplink_age_us: Some((now - self.last_heard_at).as_micros() as u64),
             controls: std::mem::take(&mut self.controls),
             acks: self.acks.split().freeze(),
             frames: self.frames.split().freeze(),

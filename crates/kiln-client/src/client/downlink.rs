@@ -59,10 +59,7 @@ impl<Id: Copy + Eq> Client<Id> {
         if !connection.lacks_quorum {
             self.record_quorum(now, downlink.quorum_group_mask.unwrap_or(u64::MAX));
         }
-        if let Some(clock_us) = downlink.echoed_clock_us {
-            let round_trip = now - Timestamp::from_micros(clock_us);
-            self.record_round_trip(now, connection_index, round_trip, interval);
-        }
+        self.record_round_trip(now, connection_index, downlink, interval);
 
         // Controls that end playout, a call or a stream follow the batch's acknowledgements and audio.
         let is_ending = |control: &&ControllerControl| {

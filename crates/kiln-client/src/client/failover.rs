@@ -124,6 +124,8 @@ impl<Id: Copy + Eq> Client<Id> {
                     if wait.min(now - connection.last_received_at) >= silence_timeout {
                         self.leave_controller(now, handle, route);
                     }
+                } else if wait >= silence_timeout && self.is_uplink_blocked(now, route) {
+                    self.leave_controller(now, handle, route);
                 } else if self.move_allowance > 0 && self.must_leave_controller(now, route, wait) {
                     self.move_allowance -= 1;
                     self.leave_controller(now, handle, route);

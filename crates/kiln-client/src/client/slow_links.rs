@@ -1,8 +1,10 @@
-//! Moves calls away from a controller whose round trip is too long for audio to pass the fence.
+//! Moves calls away from a controller whose round trip is too long for audio to pass the fence,
+//! or that no longer receives this client's messages.
 
 use std::time::Duration;
 
 use kiln_protocol::Timestamp;
+use kiln_protocol::ingest::Downlink;
 
 use super::Client;
 use super::failover::NOMINAL_MESSAGE_INTERVAL;
@@ -11,6 +13,8 @@ use crate::{CallHandle, MAX_STAMP_AGE};
 
 /// What the client's heartbeat interval and the controller's batch interval add to a stamp's age.
 const BATCHING_DELAY: Duration = Duration::from_millis(20);
+/// A longer `uplink_age_us` means that uplinks do not arrive: two heartbeats of an idle client.
+const MAX_UPLINK_AGE: Duration = Duration::from_millis(200);
 /// A link that has been slow for this long is avoided for [`AVOIDANCE_DURATION`].
 const AVOIDANCE_THRESHOLD: Duration = Duration::from_millis(400);
 /// Under CPU starvation the links are slow in turn, so a short recovery shows nothing.
@@ -37,16 +41,20 @@ impl<Id: Copy + Eq> Client<Id> {
         })
     }
 
-    /// Records the round trip of a message that arrived `interval` after the previous one.
+    /// Records the round trip of `downlink`, which arrived `interval` after the previous one.
     pub(super) fn record_round_trip(
         &mut self,
         now: Timestamp,
         connection_index: usize,
-        round_trip: Duration,
+        downlink: &Downlink,
         interval: Duration,
     ) {
         let connection = &mut self.connections[connection_index];
-        if round_trip + self.settings.playout_lead + BATCHING_DELAY <= MAX_STAMP_AGE {
+        let uplink_age = Duration::from_micros(downlink.uplink_age_us());
+        let sent_at = downlink.echoed_clock_us.map_or(now, Timestamp::from_micros);
+        let stamp_age = now - (sent_at + uplink_age) + self.settings.playout_lead + BATCHING_DELAY;
+        connection.is_uplink_overdue = uplink_age > MAX_UPLINK_AGE;
+        if stamp_age <= MAX_STAMP_AGE && !connection.is_uplink_overdue {
             connection.slow_duration = Duration::ZERO;
             return;
         }
@@ -55,6 +63,15 @@ impl<Id: Copy + Eq> Client<Id> {
         if connection.slow_duration >= AVOIDANCE_THRESHOLD {
             connection.slow_until = now + AVOIDANCE_DURATION;
         }
+    }
+
+    /// Returns whether the controller of `route` sends heartbeats but receives nothing, while
+    /// another controller can be reached.
+    pub(super) fn is_uplink_blocked(&self, now: Timestamp, route: Route) -> bool {
+        let connection = &self.connections[route.connection_index];
+        connection.is_uplink_overdue
+            && connection.slow_duration >= AVOIDANCE_THRESHOLD
+            && self.has_quick_link(now)
     }
 
     pub(super) fn leave_slow_links(&mut self, now: Timestamp) {

@@ -25,6 +25,8 @@ pub struct Controller {
     pub quorum_group_mask: Option<u64>,
     /// The round trip that the echoed clock shows.
     pub round_trip_ms: u64,
+    /// From this time it receives nothing, but still sends.
+    pub uplink_blocked_at: Option<Timestamp>,
     pub rewinds: Vec<Rewind>,
     pub controls: Vec<ControllerControl>,
     pub frames: Vec<AgentFrame>,
@@ -120,7 +122,9 @@ impl Harness {
         for _ in 0..duration_ms {
             while let Some((index, uplink)) = self.client.poll_uplink(self.now) {
                 self.largest_batch_bytes = self.largest_batch_bytes.max(uplink.frames.len());
-                if !self.controllers[index].is_silent {
+                if !self.controllers[index].is_silent
+                    && self.controllers[index].uplink_blocked_at.is_none()
+                {
                     self.controllers[index].handle_uplink(uplink, &mut self.logs);
                 }
             }
@@ -237,8 +241,10 @@ impl Controller {
     }
 
     fn take_downlink(&mut self, now: Timestamp) -> Downlink {
+        let read_at = self.uplink_blocked_at.unwrap_or(now);
         Downlink {
-            echoed_clock_us: Some(now.as_micros() - self.round_trip_ms * 1000),
+            uplink_age_us: Some((now - read_at).as_micros() as u64),
+            echoed_clock_us: Some(read_at.as_micros() - self.round_trip_ms * 1000),
             quorum_group_mask: self.quorum_group_mask,
             controls: std::mem::take(&mut self.controls),
             acks: std::mem::take(&mut self.acks).as_bytes().to_vec().into(),

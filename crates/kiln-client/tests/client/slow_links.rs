@@ -60,3 +60,21 @@ fn quick_link_to_a_controller_without_a_quorum_does_not_count() {
     assert!(harness.client.are_all_links_slow(harness.now));
     assert!(!harness.client.has_quick_link(harness.now));
 }
+
+#[test]
+fn calls_leave_a_blocked_uplink_together_unless_all_uplinks_are_blocked() {
+    for (blocked_count, expected_failover_count) in [(1, 20), (3, 0)] {
+        let harness = &mut Harness::new(3, 100);
+        let calls = harness.open_calls(20);
+        for controller in &mut harness.controllers[..blocked_count] {
+            controller.uplink_blocked_at = Some(harness.now);
+        }
+        harness.send_audio(&calls, 25);
+        assert_eq!(harness.client.metrics().failover_count, 0);
+        harness.send_audio(&calls, 8);
+        assert_eq!(
+            harness.client.metrics().failover_count,
+            expected_failover_count
+        );
+    }
+}
