@@ -5,6 +5,7 @@ mod commands;
 mod failure;
 mod handover;
 
+use std::cell::LazyCell;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -280,7 +281,7 @@ impl Call {
     fn send_frames(&mut self, now: Timestamp, context: &mut Context) {
         let is_logging = self.is_logging();
         // `now` is from the start of the iteration, and the frames may have arrived since.
-        let received_at = read_clock();
+        let received_at = LazyCell::new(read_clock);
         for frame in self.timeline.drain_frames() {
             if frame.is_speech || frame.keypad != 0 {
                 self.caller_silence = Duration::ZERO;
@@ -303,7 +304,7 @@ impl Call {
             context.metrics.lost_frame_count += u64::from(frame.flags & CallerFrame::LOST != 0);
             context.driver.client.send_flagged_frame(
                 now,
-                received_at,
+                *received_at,
                 self.handle,
                 &frame.audio,
                 frame.flags,

@@ -49,16 +49,17 @@ impl Apology {
     }
 
     /// Returns the step that is due in a prompt of `frame_count` frames. Speech pauses the prompt,
-    /// and speech that continues until `MAX_DELAY` skips the rest.
+    /// and speech that continues until `MAX_DELAY` skips the rest. So does a hold, in which she hears nothing.
     pub fn poll_step(
         &mut self,
         now: Timestamp,
         caller_silence: Duration,
+        is_on_hold: bool,
         frame_count: usize,
     ) -> Option<Step> {
-        if self.next_index < frame_count && caller_silence < MIN_SILENCE {
-            let silent_at = now + (MIN_SILENCE - caller_silence);
-            if silent_at > self.started_at + MAX_DELAY {
+        if self.next_index < frame_count && (is_on_hold || caller_silence < MIN_SILENCE) {
+            let silent_at = now + MIN_SILENCE.saturating_sub(caller_silence);
+            if is_on_hold || silent_at > self.started_at + MAX_DELAY {
                 (self.next_index, self.due_at) = (frame_count, now);
             } else {
                 self.due_at = self.due_at.max(silent_at);
@@ -100,7 +101,7 @@ mod tests {
                 | Step::Finished {
                     elapsed_frame_count: 0,
                 },
-            ) = apology.poll_step(now, (now - last_speech_at) / slowdown, 3)
+            ) = apology.poll_step(now, (now - last_speech_at) / slowdown, false, 3)
             {
                 times_ms.push(time_ms);
             }
@@ -139,6 +140,27 @@ mod tests {
             let actual = apology.may_have_moved(now, last_packet_at, is_continuous, was_cut_off);
             assert_eq!(actual, expected, "now_ms {now_ms}");
         }
+    }
+
+    #[test]
+    fn hold_skips_the_rest_of_the_prompt() {
+        let mut apology = Apology::new(Timestamp::ZERO);
+        let steps = [(0, false), (20, true), (40, false)].map(|(time_ms, is_on_hold)| {
+            apology.poll_step(Timestamp::from_millis(time_ms), MIN_SILENCE, is_on_hold, 9)
+        });
+        let build_end = |elapsed_frame_count| {
+            Some(Step::Finished {
+                elapsed_frame_count,
+            })
+        };
+        assert_eq!(
+            steps,
+            [
+                Some(Step::Play { frame_index: 0 }),
+                build_end(0),
+                build_end(1)
+            ]
+        );
     }
 
     #[test]

@@ -73,12 +73,8 @@ impl Call {
             }
             return;
         }
-        // No audio reaches her on hold, so a hold pauses the prompt as speech does.
-        let caller_silence = match &self.media {
-            Media::Rtp(session) if session.is_on_hold() => Duration::ZERO,
-            _ => self.caller_silence,
-        };
-        match apology.poll_step(now, caller_silence, context.apology.len()) {
+        let is_on_hold = matches!(&self.media, Media::Rtp(session) if session.is_on_hold());
+        match apology.poll_step(now, self.caller_silence, is_on_hold, context.apology.len()) {
             None => {}
             Some(Step::Play { frame_index }) => {
                 self.media.play_frame(now, &context.apology[frame_index])

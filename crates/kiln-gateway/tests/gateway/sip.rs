@@ -451,26 +451,6 @@ fn lost_call_gets_the_apology_a_transfer_attempt_and_a_bye_with_a_reason() {
 }
 
 #[test]
-fn apology_waits_for_the_end_of_a_hold() {
-    let mut cluster = Cluster::start();
-    let gateway = cluster.start_gateway();
-    let (mut carrier, answer) = start_call(&cluster, &gateway);
-    carrier.send_invite("sendonly");
-    cluster.lock_controller().report_call_closed();
-    let get_counter = |name: &str| gateway.node.get_status().counters[name];
-    wait_until(|| get_counter("carrier_calls_failed") == 1);
-    carrier.send_audio(parse_media_address(&answer), 1, 66);
-    // A second call's hold frames count the time in which the prompt would have ended.
-    let mut other_carrier = Carrier::new(gateway.sip_address);
-    other_carrier.sequence = 10;
-    other_carrier.send_invite("sendonly");
-    let frame_count = get_counter("carrier_frames");
-    wait_until(|| get_counter("carrier_frames") > frame_count + 250);
-    assert!(carrier.send_invite("sendrecv").contains("a=sendrecv"));
-    receive_apology(&gateway, &carrier, &answer);
-}
-
-#[test]
 fn draining_gateway_hands_its_call_to_another_gateway() {
     let mut cluster = Cluster::start();
     let gateways = [(); 2].map(|()| cluster.start_gateway());
