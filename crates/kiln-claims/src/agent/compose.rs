@@ -32,9 +32,8 @@ impl Step<'_> {
 
         let mut reply = Reply::new(sentences.join(" ").trim_start()).with_ending(self.ending);
         reply = match answer_kind {
-            AnswerKind::Digits => {
-                reply.expect_digits((NUMBER_DIGITS - self.state.partial_digits.len()) as u32)
-            }
+            // She may start an incomplete number again, so the missing digits alone do not end her turn.
+            AnswerKind::Digits => reply.expect_digits(NUMBER_DIGITS as u32),
             kind => reply.expect_answer(kind),
         };
         if let Some(key) = self.withdrawn_key {

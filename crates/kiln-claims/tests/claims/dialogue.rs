@@ -62,7 +62,8 @@ fn number_split_across_turns_is_joined() {
             call.plan.expectation.kind(),
             call.plan.expectation.digit_count
         ),
-        (AnswerKind::Digits, 7)
+        (AnswerKind::Digits, 10),
+        "she may start the number again"
     );
     call.say_turn("five five zero one two three four");
     assert!(call.pending_actions[0].arguments.contains("4155501234"));
