@@ -39,11 +39,8 @@ GROUPS = {
     ]
     * 3,
     "faults": [
-        *[build_fault_run("node-faults"), build_fault_run("zone-loss")] * 3,
-        *(
-            build_fault_run(f"{role}-faults")
-            for role in ("controller", "log", "worker", "claims", "trunk")
-        ),
+        *[build_fault_run(name) for name in ("node-faults", "zone-loss", "controller-faults")] * 3,
+        *(build_fault_run(f"{role}-faults") for role in ("log", "worker", "claims", "trunk")),
         *[build_fault_run("gateway-kill", "sip"), build_fault_run("gateway-kill", "twilio")] * 3,
         *(build_fault_run("gateway-faults", transport) for transport in ("sip", "twilio")),
     ],

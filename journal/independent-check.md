@@ -180,9 +180,11 @@ The old mixes had nearly stopped finding faults, with one log group or two. The 
 | AE. An adopter applied a stale hold state to packets that overtook the carrier's answer | gateways 182487: a frame lost, and a frame of music logged | By `76b4e90` |
 | AF. After a hold, the agent stayed silent while the carrier suppressed her silence | gateways 182487: 2 turns unanswered | By `76b4e90` |
 | AG. Calls on the gateway of a slow zone neither change controller nor leave it | delays 771937, twice: 2 turns unanswered. Probably the quick link to its own zone's controller, which is not ready, prevents the handover | `502d552` |
-| AH. The apology advances during a SIP hold, so she hears it from the middle of a word | 14 holes in outages 87883 and long 400619 | Not fixed in `502d552` |
+| AH. The apology advances during a SIP hold, so she hears it from the middle of a word | 14 holes in outages 87883 and long 400619 | `990fc56` skips the rest. Pausing it instead held 7 callers of 400619 on a failed call for over 20 s after the outage |
+| AI. Calls waited 2.5 s on a controller that sent heartbeats but received nothing, and lost those frames when their gateway failed too | overlapping 251430 and 726354 | They leave after 600 ms. The check's 2 s limit was kept |
+| AJ. With eight digits from an earlier turn, the first two of a retyped number ended the turn. The agent spoke inside her number and looked up the joined digits | outages 410179 | `f701e94` |
 
-Every run is counted, including five short ones. "Check" marks a run that failed only by a mistake listed below.
+Every run is counted, including six short ones. "Check" marks a run that failed only by a mistake listed below.
 
 | Commit | Runs | Failed |
 |---|---|---|
@@ -194,10 +196,14 @@ Every run is counted, including five short ones. "Check" marks a run that failed
 | `b2b85a6` | 8 | delays 771937 (AG), gateways 352257 (as 74940: 9.1 s without a stream) |
 | `2e8fa86` | 12 | delays 139580 (`unanswered` in a slow zone) |
 | `502d552` | 5 | None |
+| With AI and the first fix of AH | 29 | long 400619 (that fix) |
+| `990fc56` | 18 | outages 410179 (AJ) |
 
-In overlapping 251430, 12 calls lost the frames of the 2.6 s before the whole cluster was killed. Their
-controller had been cut off, and a second one stopped receiving 0.2 s later. That fits the documented 2.5 s
-timeout and the exception for a failed gateway, but the check allows 2 s. It was not changed.
+The last two rows were run by the author of those fixes. Ten regression seeds also ran beside builds that
+took up to 70% of their cores. Seven failed, five with `frames_lost`, and one did not start. Those eight passed
+with less load, and again later. Starving the gateways under `kiln bench` loses frames too, on `aff900d` as on
+`502d552`: 28,000 to 783,000 in each of six runs. Two of those runs also had `stale_audio` (6 and 1), which was not
+diagnosed. No gateway handed its calls over in them.
 
 ### Coverage in long outages
 
