@@ -61,6 +61,11 @@ impl Call {
         self.advance_state(context);
     }
 
+    /// Keeps the log open until `deadline`, so that the call gets a new owner if this one fails.
+    pub fn defer_log_close(&mut self, deadline: Timestamp) {
+        self.log_open_until = deadline;
+    }
+
     /// Handles the client's report that a transfer failed and the caller is still on the line.
     pub fn handle_transfer_failure(&mut self, context: &mut Context) {
         // A new owner may get the report of a transfer that the previous owner asked for.
@@ -211,7 +216,7 @@ impl Call {
         while let Some(parked) = self.actions.poll_unanswered() {
             self.append_record(parked, context);
         }
-        if self.actions.is_empty() {
+        if self.actions.is_empty() && self.wakeup.has_passed(self.log_open_until, context.now) {
             self.append_record(
                 Kind::CallClosed(CallClosed {
                     reason: reason.into(),

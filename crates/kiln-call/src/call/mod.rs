@@ -42,6 +42,8 @@ use crate::{Context, Output, PromptKind, Receipt, RequestId};
 pub struct Call {
     wakeup: Wakeup,
     last_frame_at: Timestamp,
+    /// The log stays open until this time, even if the line has closed.
+    log_open_until: Timestamp,
     line: Line,
     playout: Playout,
     recognizer: Recognizer,
@@ -92,6 +94,7 @@ impl Call {
         Self {
             wakeup: Wakeup::NEVER,
             last_frame_at: context.now,
+            log_open_until: Timestamp::ZERO,
             line: Line::new(0, context.now),
             playout,
             recognizer: Recognizer::default(),

@@ -8,6 +8,7 @@ use kiln_protocol::{ConnectionId, Timestamp};
 
 use super::Controller;
 use super::handover::build_adoption;
+use super::table::HostedCall;
 
 /// A gateway that still sends this long after a close has received it and told the carrier.
 const CONFIRMATION_DELAY: Duration = Duration::from_secs(2);
@@ -22,11 +23,26 @@ pub(super) struct PendingHangUp {
     adoption: Adopt,
 }
 
+fn needs_hang_up(hosted: &HostedCall, reason: CloseReason) -> bool {
+    reason == CloseReason::AgentHungUp && hosted.carrier_state.is_some()
+}
+
 impl Controller {
+    /// Keeps a closing call's log open. If this controller fails together with the gateway, the
+    /// orphan's new owner then records the hang-up.
+    pub(super) fn prepare_hang_up(&mut self, index: usize, reason: CloseReason) {
+        let hosted = &mut self.calls[index];
+        if needs_hang_up(hosted, reason)
+            && let Some(call) = &mut hosted.call
+        {
+            call.defer_log_close(self.context.now + CONFIRMATION_DELAY);
+        }
+    }
+
     /// Records a durable close, before the call's stream is released.
     pub(super) fn record_hang_up(&mut self, index: usize, reason: CloseReason) {
         let hosted = &mut self.calls[index];
-        if reason == CloseReason::AgentHungUp && hosted.carrier_state.is_some() {
+        if needs_hang_up(hosted, reason) {
             self.pending_hang_ups.push(PendingHangUp {
                 closed_at: self.context.now,
                 connection: (hosted.route)

@@ -349,14 +349,14 @@ impl Controller {
 
     fn close_if_complete(&mut self, index: usize) -> Result<(), Removed> {
         let hosted = &mut self.calls[index];
-        match hosted
-            .pending_close
-            .take_if(|close| close.frame_count <= hosted.next_sequence)
-        {
-            Some(close) => self.drive_call(index, |call, context| {
-                call.handle_close(close.reason(), context)
-            }),
-            None => Ok(()),
-        }
+        let Some(close) =
+            (hosted.pending_close).take_if(|close| close.frame_count <= hosted.next_sequence)
+        else {
+            return Ok(());
+        };
+        self.prepare_hang_up(index, close.reason());
+        self.drive_call(index, |call, context| {
+            call.handle_close(close.reason(), context)
+        })
     }
 }

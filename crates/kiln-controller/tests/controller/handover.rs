@@ -160,3 +160,21 @@ fn gateway_that_has_been_slow_gets_a_longer_timeout() {
     assert_eq!(pause_gateway(1500, 3500), 0);
     assert_eq!(pause_gateway(800, 0), 1);
 }
+
+#[test]
+fn new_owner_completes_a_hang_up_that_its_predecessor_had_not_confirmed() {
+    let (mut cluster, gateway, call) = start_carrier_call();
+    let spare = cluster.connect_client(1, Role::Gateway);
+    let close = kiln_protocol::ingest::Close {
+        frame_count: 0,
+        reason: kiln_protocol::record::CloseReason::AgentHungUp.into(),
+    };
+    assert_eq!(
+        cluster.run_request(gateway, 0, Request::Close(close)),
+        build_release(true)
+    );
+    // The resume is refused, but controller 1 has then taken the call over.
+    cluster.run_request(spare, 0, build_resume(&call, Some(0), 1));
+    cluster.wait_until(|cluster| !cluster.clients[spare].adoptions.is_empty());
+    assert_eq!(cluster.clients[spare].adoptions[0].call_id, call.call_id);
+}
