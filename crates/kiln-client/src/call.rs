@@ -56,6 +56,8 @@ pub(crate) struct Call {
     pub waiting_since: Timestamp,
     /// The time of the last frame that was not suppressed.
     pub audio_received_at: Timestamp,
+    /// Until this time, another client may move the carrier without this one being told in time.
+    pub move_expected_until: Timestamp,
     pub next_sequence: u32,
     /// Absent until the log has granted an adopted call its leg.
     pub leg: Option<u16>,
@@ -106,6 +108,7 @@ impl Call {
             waiting_since: now,
             stalled_since: now,
             audio_received_at: Timestamp::ZERO,
+            move_expected_until: Timestamp::ZERO,
             late_since: None,
             rewind_count: 0,
             tried_connections: SmallVec::new(),
@@ -154,8 +157,8 @@ impl Call {
     /// this client would not know, and a carrier may still accept this leg's RTP.
     #[inline]
     pub fn may_have_moved(&self, now: Timestamp) -> bool {
-        now - self.stalled_since >= MIN_ADOPTION_DELAY
-            && self.is_waiting()
+        let is_adoptable = now - self.stalled_since >= MIN_ADOPTION_DELAY && self.is_waiting();
+        (is_adoptable || now < self.move_expected_until)
             && now - self.audio_received_at > MAX_AUDIO_INTERVAL
     }
 

@@ -244,6 +244,14 @@ impl<Id: Copy + Eq> Client<Id> {
         }
     }
 
+    /// Until `deadline`, plays the call's audio only while the caller's arrives. Use it if another
+    /// client may move the carrier, so that her speech would no longer stop this leg's audio.
+    pub fn expect_move(&mut self, handle: CallHandle, deadline: Timestamp) {
+        if let Some(call) = self.calls.get_mut(handle.index()) {
+            call.move_expected_until = deadline;
+        }
+    }
+
     /// Leaves the call open for another client to adopt, and discards unacknowledged frames.
     pub fn abandon_call(&mut self, handle: CallHandle) {
         if self.calls.contains(handle.index()) {

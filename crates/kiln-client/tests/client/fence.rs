@@ -224,3 +224,18 @@ fn only_the_next_frame_of_the_epoch_renews_a_late_stamp() {
         assert_eq!(count_played_after(harness, 60), expected_count);
     }
 }
+
+#[test]
+fn playout_needs_caller_audio_while_a_move_is_expected() {
+    let harness = &mut Harness::new(1, 10);
+    let calls = harness.open_calls(1);
+    harness
+        .client
+        .expect_move(calls[0], harness.now + Duration::from_millis(200));
+    harness.send_audio(&calls, 1);
+    assert!(deliver_frame(harness, EPOCH, 0, 1));
+    harness.advance_ms(20);
+    assert!(!deliver_frame(harness, EPOCH, 1, 1));
+    harness.advance_ms(200);
+    assert!(deliver_frame(harness, EPOCH, 1, 1));
+}

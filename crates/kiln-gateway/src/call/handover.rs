@@ -50,6 +50,12 @@ impl Call {
         })
     }
 
+    /// Stops playout as soon as the carrier leaves during the current attempt. Over slow links,
+    /// the new gateway's claim would arrive too late for a barge-in.
+    pub fn expect_move(&self, context: &mut Context) {
+        (context.driver.client).expect_move(self.handle, self.next_handover_at);
+    }
+
     /// Closes a Twilio stream, so that Twilio follows the redirect.
     pub fn redirect_stream(&mut self, now: Timestamp) {
         if let Media::Twilio(stream) = &mut self.media {

@@ -57,7 +57,13 @@ impl Gateway {
                 return;
             };
             let mut request = None;
-            self.update_call(now, index, |call, _| request = call.attempt_handover(now));
+            let has_slow_links = self.evacuation.is_active();
+            self.update_call(now, index, |call, context| {
+                request = call.attempt_handover(now);
+                if has_slow_links {
+                    call.expect_move(context);
+                }
+            });
             if let Some(request) = request {
                 self.send_peer_message(target, Kind::Handover(request));
             }
