@@ -28,7 +28,7 @@ def build_fault_run(workload: str, transport: str = "ingest") -> str:
 GROUPS = {
     "capacity": [f"{HALF_PEAK} {count}" for count in (4000, 20000, 40000, 40000, 40000)],
     "sip": [f"{HALF_PEAK} 10000 --transport sip"] * 3,
-    "restart": ["--calls 4000 --duration-scale 1.8 --rolling-restart"],
+    "restart": ["--calls 4000 --duration-scale 2 --rolling-restart"],
     "limits": [f"{HALF_PEAK} 40000 --workload zone-loss", f"{HALF_PEAK} 100000"],
     "latency": [
         "--calls 4000",

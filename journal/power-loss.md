@@ -91,3 +91,9 @@ Each of these aborted a run before it had a history, and the same seed then ran 
 - Unmounting the disks in sequence deadlocked: a replica blocked on its own disk kept the archive busy (938970).
 - An unfinished edit of the clients raised a `NameError` (497468, 601392, 748084).
 - libfuse reported `ECONNABORTED` at an unmount (35446). That is now ignored once the power is cut.
+
+## Real machines
+
+These runs predate the present storage format. On three machines with 1,500 calls,
+power loss on one and on all of them, a one-way partition, clocks 14 minutes apart and a replaced
+machine caused no violation. 42 callers were dropped, all during the total loss of power.
