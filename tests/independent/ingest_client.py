@@ -80,6 +80,7 @@ class Connection:
         self.frames: list[bytes] = []
         self.received_us = 0
         self.late_frame_us = 0
+        self.lacks_quorum = False
 
     def is_live(self) -> bool:
         silence_us = read_clock_us() - self.received_us
@@ -122,6 +123,7 @@ class Connection:
             await asyncio.sleep(0.05)
 
     def handle_batch(self, batch: ingest_pb2.Downlink) -> None:
+        self.lacks_quorum = batch.lacks_quorum
         self.received_us = read_clock_us()
         deferred_kinds = ("end_call", "released")
         for control in batch.controls:
@@ -262,6 +264,9 @@ class IngestLine:
         connections = self.list_live_connections()
         if self.is_audio_late():
             connections.sort(key=lambda connection: connection.late_frame_us)
+        if self.resume_counter > self.accepted_counter:
+            # Only a retry follows this hint, so controllers without a quorum still get resumes.
+            connections.sort(key=lambda connection: connection.lacks_quorum)
         self.first_late_us = self.last_late_us = 0
         for connection in connections[:1]:
             self.resume_counter += 1
