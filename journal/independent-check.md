@@ -183,6 +183,8 @@ The old mixes had nearly stopped finding faults, with one log group or two. The 
 | AH. The apology advances during a SIP hold, so she hears it from the middle of a word | 14 holes in outages 87883 and long 400619 | `990fc56` skips the rest. Pausing it instead held 7 callers of 400619 on a failed call for over 20 s after the outage |
 | AI. Calls waited 2.5 s on a controller that sent heartbeats but received nothing, and lost those frames when their gateway failed too | overlapping 251430 and 726354 | They leave after 600 ms. The check's 2 s limit was kept |
 | AJ. With eight digits from an earlier turn, the first two of a retyped number ended the turn. The agent spoke inside her number and looked up the joined digits | outages 410179 | `f701e94` |
+| AK. After a handover over slow links, the old gateway played 16 more frames, some over speech that only the new one received | delays 611070 | `ce0eb56` |
+| AL. No `BYE` was sent when the gateway and the controller were paused 30 ms after the goodbye | long 211792 | `7da17bb` |
 
 Every run is counted, including six short ones. "Check" marks a run that failed only by a mistake listed below.
 
@@ -198,8 +200,16 @@ Every run is counted, including six short ones. "Check" marks a run that failed 
 | `502d552` | 5 | None |
 | With AI and the first fix of AH | 29 | long 400619 (that fix) |
 | `990fc56` | 18 | outages 410179 (AJ) |
+| `f701e94` | 42 | delays 611070 (AK), long 211792 (AL), gateways 352257 (`unanswered`) |
+| With AK and AL | 15 | None |
+| `ce0eb56` | 27 | degraded 301247 (check), gateways 352257 (`unanswered`, 2 of 975 turns) |
 
-The last two rows were run by the author of those fixes. Ten regression seeds also ran beside builds that
+The `ce0eb56` runs checked 4,110 calls, 13.9 million caller frames and 1,740 payouts under 2,613 faults, and broke
+no safety promise. In 352257, with `--tls` and all line faults, two Twilio calls had no running gateway for 6.5 and
+8.2 s. Seed 74940 has one such turn, and passes only if the run has over 1,000 turns. A redirect through Twilio's
+REST API could shorten the wait. It was not built: the old stream's `stop` would look like a hang-up.
+
+The rows with 29, 18 and 15 runs were run by the author of those fixes. Ten regression seeds also ran beside builds that
 took up to 70% of their cores. Seven failed, five with `frames_lost`, and one did not start. Those eight passed
 with less load, and again later. Starving the gateways under `kiln bench` loses frames too, on `aff900d` as on
 `502d552`: 28,000 to 783,000 in each of six runs. Two of those runs also had `stale_audio` (6 and 1), which was not
@@ -223,6 +233,9 @@ counts. The seed passed with both versions, after 33 and 47 more seconds. Power 
   broke `admission` before any fault. It now does so only in mixes with delays, and at first not in `degraded`.
 - Suppressed silence passes in real time, but pauses and the payout's hold were counted in sent frames. Late
   callers objected after 147 to 149 frames but 3.04 to 3.17 s. A network delay would look the same to Kiln.
+- The ingest client ignored `lacks_quorum`, and in degraded 301247 drew cut-off controllers for 10 s. A review
+  doubted that cause, so eight runs were traced. Each dropped a call. All 187 resumes to a controller
+  without a quorum timed out, and all 224 others succeeded within 1 s. Retries now follow the hint, and the seed passed three times.
 - Time on hold counted toward the 10 s for a reply, and loss of hold music counted as a hidden loss.
 - The carrier's own reordering let a request for a hold overtake the frame before it.
 

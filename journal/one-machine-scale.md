@@ -86,3 +86,13 @@ saturated first.
 
 On `000e36d`, one more `peak` run at 40,000 calls was valid: p90 651 ms on 4.94, 3.02, 4.96 and 4.12 cores.
 `zone-loss` at that load, with 123 s of steal, was invalid: failover took 9 s at the median and 206 calls dropped.
+
+## Repeats at 40,000 calls
+
+| Commit | `peak`, p90 ms | `zone-loss` | 100,000 calls, all invalid |
+|---|---|---|---|
+| `eb6cc94`, with four times the usual CPU steal | 657, and two invalid runs at 1,100 and 3,200 | | 44,731 dropped |
+| `47ed8c7` | 647, 647, 741 | Invalid, 2,990 dropped | None dropped |
+| `ce0eb56` | 647, 647, and an invalid run at 1,833 | Valid, none dropped | 12,672 dropped |
+
+The runs were on different hosts and did not alternate, so they show the spread and not the effect of a change.
