@@ -126,3 +126,16 @@ core. Five of those six runs were invalid, and none of the twelve had a violatio
 | 3,000 | 3 | 0 / 493 | 1,634 / 579 | 701 / 729 |
 | 3,000 | 12 | 0 / 0 | 1,953 / 2,170 | Infinite |
 | 3,000 | 27 | 0 / 0 | 0 / 0 | 730 / 779 |
+
+## Smaller decisions
+
+The alternatives were considered and not built, so they have no figures.
+
+| Problem | Chosen | Evidence | Alternative |
+|---|---|---|---|
+| A 5 s backoff outlasted the outage of one log group | Controllers report each group's quorum | A virtual-time test: all frames logged within 400 ms | Frequent retries as probes, which load a failing cluster |
+| A controller sent heartbeats but received nothing | It reports the age of its last uplink, and all calls leave after 600 ms | Independent seeds 251430 and 726354 then passed | Treating it as a slow link, whose rate limit takes up to 3 s |
+| The old gateway played on after a handover over slow links | Playout needs her packets for 2 s after each attempt | Seed 611070 then passed | The same in every drain, where failed attempts would mute silence-suppressing calls |
+| No `BYE` after the gateway and controller failed together | The log stays open for 2 s, so the call becomes an orphan | A controller test; seed 211792 then passed | Sending the `BYE` before the close is durable, which lets a superseded gateway act |
+
+A seed does not fix the timing, so the last two passes may not have hit their windows.
