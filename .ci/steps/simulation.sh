@@ -3,6 +3,6 @@
 set -euo pipefail
 
 "$KILN_BIN" simulate --seeds 400
-for patch in crates/kiln-sim/planted-bugs/*.patch; do
+for patch in testing/kiln-sim/planted-bugs/*.patch; do
   git apply --check --unidiff-zero "$patch"
 done
