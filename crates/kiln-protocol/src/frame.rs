@@ -3,10 +3,13 @@
 //! Write one with `zerocopy::IntoBytes::as_bytes` and read an array with [`parse_packed`]. The
 //! structs have no padding, so copy a field (`{ frame.sequence }`) before borrowing it.
 
+mod late;
+
 use std::time::Duration;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
+pub use self::late::list_late_frames;
 use crate::Epoch;
 
 const _: () = assert!(

@@ -69,6 +69,10 @@ impl Replica {
         if !call.is_trusted {
             return FenceOutcome::Recovering;
         }
+        if fence.term == 0 {
+            // A probe with a claim comes from `Writer::raise_claim`.
+            log.claim = log.claim.max(fence.claim.unwrap_or_default());
+        }
         let is_claim_valid = match fence.claim {
             Some(claim) if fence.is_new_leg => claim.leg > log.claim.leg,
             Some(claim) => claim >= log.claim,

@@ -167,6 +167,25 @@ impl Writer {
         key.handle
     }
 
+    /// Tells the connected replicas to refuse the resumes of clients below `leg`. This only spares
+    /// the call a needless takeover, so it is not retried.
+    pub fn raise_claim(&mut self, handle: CallHandle, call_id: CallId, leg: u32) {
+        let call = &self.calls[handle.index()];
+        let fence = Fence {
+            request_id: call.key.to_request_id(),
+            call_id,
+            claim: Some(ClientClaim {
+                leg,
+                resume_counter: 0,
+            }),
+            ..Default::default()
+        };
+        let links = &self.groups[usize::from(call.group_index)].links;
+        for link in links.iter().flatten() {
+            self.outbox.send_control(link, Body::Fence(fence.clone()));
+        }
+    }
+
     /// Continues a takeover after its [`WriterEvent::LegProposed`].
     pub fn confirm_new_leg(&mut self, handle: CallHandle) {
         if let Some(Call {
