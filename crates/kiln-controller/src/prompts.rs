@@ -1,5 +1,7 @@
 //! Synthesizes the fixed prompts when the controller starts.
 
+use std::time::Duration;
+
 use kiln_call::{Prompt, PromptKind, Prompts};
 use kiln_protocol::frame::parse_packed;
 use kiln_protocol::worker::{Request, Response, TtsRequest, request, response};
@@ -10,6 +12,8 @@ use crate::scheduler::{Scheduler, Urgency};
 /// The call index under which the scheduler runs prompt requests. A request's id is its index in `PromptKind::ALL`.
 pub(crate) const PROMPT_CALL_INDEX: usize = usize::MAX;
 
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 struct PartialPrompt {
     word_frame_counts: Vec<u32>,
@@ -19,6 +23,7 @@ struct PartialPrompt {
 pub(crate) struct PromptSynthesis {
     texts: [String; PromptKind::ALL.len()],
     partial_prompts: [PartialPrompt; PromptKind::ALL.len()],
+    requested_at: [Timestamp; PromptKind::ALL.len()],
     completed_count: usize,
 }
 
@@ -36,13 +41,14 @@ impl PromptSynthesis {
         let mut synthesis = Self {
             texts: texts.map(String::clone),
             partial_prompts: Default::default(),
+            requested_at: [now; _],
             completed_count: 0,
         };
         for (index, text) in texts.iter().enumerate() {
             if text.trim().is_empty() {
                 synthesis.completed_count += 1;
             } else {
-                synthesis.request_prompt(index, scheduler, now);
+                synthesis.request_prompt(index, Urgency::Unknown, scheduler, now);
             }
         }
         synthesis
@@ -82,11 +88,19 @@ impl PromptSynthesis {
             }
         } else {
             scheduler.cancel_request(PROMPT_CALL_INDEX, index as u64, now);
-            self.request_prompt(index, scheduler, now);
+            let retry_at = now.max(self.requested_at[index] + RETRY_INTERVAL);
+            self.requested_at[index] = retry_at;
+            self.request_prompt(index, Urgency::NotBefore(retry_at), scheduler, now);
         }
     }
 
-    fn request_prompt(&mut self, index: usize, scheduler: &mut Scheduler, now: Timestamp) {
+    fn request_prompt(
+        &mut self,
+        index: usize,
+        urgency: Urgency,
+        scheduler: &mut Scheduler,
+        now: Timestamp,
+    ) {
         self.partial_prompts[index] = PartialPrompt::default();
         let tts = TtsRequest {
             text: self.texts[index].clone(),
@@ -99,6 +113,6 @@ impl PromptSynthesis {
             kind: Some(request::Kind::Tts(tts)),
             ..Default::default()
         };
-        scheduler.start_request(PROMPT_CALL_INDEX, request, Urgency::Unknown, now);
+        scheduler.start_request(PROMPT_CALL_INDEX, request, urgency, now);
     }
 }

@@ -12,6 +12,7 @@ mod ids;
 mod names;
 mod prefetch;
 mod time;
+mod validation;
 
 pub use connection::{ConnectionId, Lane};
 pub use delay::DelayEstimator;
@@ -20,6 +21,7 @@ pub use ids::{CallId, Epoch, ParseCallIdError};
 pub use prefetch::prefetch_bytes;
 pub use prost::Message;
 pub use time::Timestamp;
+pub use validation::{InvalidResponse, ResponseValidator};
 
 macro_rules! include_packages {
     ($($package:ident),*) => {$(

@@ -3,11 +3,11 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use kiln_protocol::Timestamp;
 use kiln_protocol::node::Stage;
 use kiln_protocol::worker::{
     Failure, FailureReason, Priority, Request, Response, request, response,
 };
+use kiln_protocol::{ResponseValidator, Timestamp};
 use smallvec::SmallVec;
 
 use super::latency::Quantiles;
@@ -56,6 +56,7 @@ pub(super) struct Job {
     /// When the call needs the first response.
     needed_at: Option<Timestamp>,
     deferred_until: Option<Timestamp>,
+    validator: ResponseValidator,
 }
 
 impl Job {
@@ -85,6 +86,7 @@ impl Job {
             is_waiting: false,
             needed_at,
             deferred_until: None,
+            validator: ResponseValidator::default(),
         }
     }
 
@@ -150,6 +152,12 @@ impl Scheduler {
         pool.deferred_jobs.insert((latest_start, job_index));
         pool.metrics.deferral_count += 1;
         self.set_job_deadline(job_index, latest_start);
+    }
+
+    /// Starts a new job at `start_at`.
+    pub(super) fn schedule_job(&mut self, job_index: usize, start_at: Timestamp) {
+        self.jobs[job_index].started_at = start_at;
+        self.set_job_deadline(job_index, start_at);
     }
 
     /// Dispatches a job that is on no worker, or makes it wait for one.
@@ -288,7 +296,7 @@ impl Scheduler {
         let job = &self.jobs[job_index];
         let (pool_index, resend_at) = (job.stage as usize, job.resend_at);
         if job.has_response || !job.is_pure() || now >= self.get_expiry(job) {
-            self.fail_job(job_index, now);
+            self.fail_job(job_index, FailureReason::Error, now);
         } else if job.dispatches.is_empty() {
             self.pools[pool_index].metrics.resend_count += u64::from(job.deferred_until.is_none());
             self.start_job(job_index, now);
@@ -337,20 +345,36 @@ impl Scheduler {
     ) {
         let job_index = (response.request_id & ((1 << JOB_INDEX_BITS) - 1)) as usize;
         // Responses to fenced and cancelled requests may still be in flight.
-        let Some(job) = self.jobs.get(job_index).filter(|job| job.stage == stage) else {
+        let is_match = |job: &&mut Job| job.stage == stage && job.request.epoch == response.epoch;
+        let Some(job) = self.jobs.get_mut(job_index).filter(is_match) else {
             return;
         };
         let is_source = |dispatch: &&Dispatch| {
             dispatch.wire_id == response.request_id && dispatch.worker_index == worker_index
         };
-        let (Some(&dispatch), Some(kind)) = (job.dispatches.iter().find(is_source), response.kind)
+        let (Some(&dispatch), Some(mut kind)) =
+            (job.dispatches.iter().find(is_source), response.kind)
         else {
             return;
         };
+        let request = job.request.kind.as_ref().expect("a job has a request kind");
+        if let Err(error) = job.validator.validate_response(request, &mut kind) {
+            let worker = &self.pools[stage as usize].workers[worker_index];
+            if worker.penalized_until.is_none() {
+                tracing::warn!(worker = worker.name, %error, "invalid response");
+            }
+            job.validator = ResponseValidator::default();
+            kind = response::Kind::Failure(Failure {
+                reason: FailureReason::InvalidOutput.into(),
+            });
+        }
         if let response::Kind::Failure(failure) = kind {
             if failure.reason() != FailureReason::Preempted {
                 self.pools[stage as usize]
                     .update_worker(worker_index, |worker| worker.apply_penalty(now));
+            }
+            if job.has_response && failure.reason() == FailureReason::InvalidOutput {
+                return self.fail_job(job_index, failure.reason(), now);
             }
             return self.remove_dispatch(job_index, worker_index, now + REFUSAL_BACKOFF);
         }
@@ -428,11 +452,14 @@ impl Scheduler {
         });
     }
 
-    fn fail_job(&mut self, job_index: usize, now: Timestamp) {
+    fn fail_job(&mut self, job_index: usize, reason: FailureReason, now: Timestamp) {
         self.pools[self.jobs[job_index].stage as usize]
             .metrics
             .failure_count += 1;
-        self.push_response(job_index, response::Kind::Failure(Failure::default()));
+        let failure = Failure {
+            reason: reason.into(),
+        };
+        self.push_response(job_index, response::Kind::Failure(failure));
         self.cancel_job(job_index, now);
     }
 

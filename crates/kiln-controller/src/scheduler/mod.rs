@@ -16,8 +16,8 @@ use bytes::Bytes;
 use kiln_protocol::node::Stage;
 use kiln_protocol::worker::{Fence, FromWorker, Priority, Request, Response, StreamAudio};
 use kiln_protocol::{ConnectionId, Epoch, Message, Timestamp};
-use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use smallvec::SmallVec;
@@ -52,6 +52,8 @@ pub(crate) enum Urgency {
     ResponseDue(Timestamp),
     /// Early enough for `tts` to deliver its first audio at this time.
     ReplyDue(Timestamp),
+    /// The request is a retry that must not start before this time.
+    NotBefore(Timestamp),
 }
 
 enum WorkerConnection {
@@ -78,6 +80,7 @@ pub(crate) struct Scheduler {
     jobs_by_call: FxHashMap<usize, CallJobs>,
     /// `(time, job index)`. An entry is obsolete unless the time equals the job's `timer_at`.
     timers: BinaryHeap<Reverse<(Timestamp, usize)>>,
+    /// Starts at random, so that no wire id repeats one of an earlier process.
     dispatch_count: u64,
     responses: VecDeque<StageResponse>,
     next_check_at: Timestamp,
@@ -96,15 +99,16 @@ impl Scheduler {
         ] {
             pools[stage as usize].shares_writes = true;
         }
+        let mut rng = SmallRng::seed_from_u64(seed);
         Self {
             settings,
-            rng: SmallRng::seed_from_u64(seed),
+            dispatch_count: rng.random::<u32>().into(),
+            rng,
             pools,
             connections: FxHashMap::default(),
             jobs: Slab::new(),
             jobs_by_call: FxHashMap::default(),
             timers: BinaryHeap::new(),
-            dispatch_count: 0,
             responses: VecDeque::new(),
             next_check_at: Timestamp::ZERO,
             next_flush_at: Timestamp::MAX,
@@ -136,7 +140,10 @@ impl Scheduler {
             .entry(call_index)
             .or_default()
             .push((request_id, job_index));
-        self.submit_job(job_index, now);
+        match urgency {
+            Urgency::NotBefore(time) => self.schedule_job(job_index, time),
+            _ => self.submit_job(job_index, now),
+        }
     }
 
     /// Forwards audio to an `asr` stream.

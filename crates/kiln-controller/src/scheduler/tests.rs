@@ -93,6 +93,7 @@ impl Fixture {
     fn send_response(&mut self, received: &Received, kind: response::Kind) {
         let response = Response {
             request_id: received.request.request_id,
+            epoch: received.request.epoch,
             kind: Some(kind),
             ..Default::default()
         };
@@ -547,4 +548,72 @@ fn asr_streams_fill_one_local_worker_first_but_a_replay_avoids_it() {
     );
     fixture.scheduler.cancel_request(CALL_INDEX, 0, fixture.now);
     assert_eq!(open_stream(&mut fixture, 4), 1);
+}
+
+#[test]
+fn response_to_an_earlier_process_or_another_epoch_is_ignored() {
+    let create_fixture = || Fixture::new(Stage::Tts, 1, SchedulerSettings::default());
+    let old_request = create_fixture().dispatch_request(1);
+    let mut fixture = create_fixture();
+    fixture.scheduler = Scheduler::new(SchedulerSettings::default(), 2);
+    fixture.connect_worker(0);
+    let received = fixture.dispatch_request(1);
+    let mut other_epoch = received.clone();
+    other_epoch.request.epoch = Epoch::new(1, 1);
+
+    fixture.send_response(&old_request, build_chunk(true));
+    fixture.send_response(&other_epoch, build_chunk(true));
+    assert_eq!(fixture.take_responses(), []);
+    fixture.send_response(&received, build_chunk(true));
+    assert_eq!(fixture.take_responses(), [(1, false)]);
+}
+
+#[test]
+fn invalid_response_never_reaches_the_call() {
+    let mut fixture = Fixture::new(Stage::Tts, 2, SchedulerSettings::default());
+    let first = fixture.dispatch_request(1);
+    fixture.send_response(&first, response::Kind::Score(0.5));
+    fixture.advance_time(30);
+    let second = fixture.take_request();
+    assert_ne!(second.worker, first.worker);
+    assert_eq!(fixture.take_responses(), []);
+
+    fixture.send_response(&second, build_chunk(false));
+    let unmarked_audio = AudioChunk {
+        audio: vec![0; 800].into(),
+        ..Default::default()
+    };
+    fixture.send_response(&second, response::Kind::Chunk(unmarked_audio));
+    assert_eq!(fixture.take_responses(), [(1, false), (1, true)]);
+    assert!(fixture.was_cancelled(&second));
+}
+
+#[test]
+fn prompt_with_invalid_audio_is_requested_once_a_second() {
+    let mut fixture = Fixture::new(Stage::Tts, 1, SchedulerSettings::default());
+    let texts = kiln_agent::Prompts::with_greeting("Hello.");
+    let mut synthesis =
+        crate::prompts::PromptSynthesis::start(&texts, &mut fixture.scheduler, fixture.now);
+    let (mut prompts, mut greeting_count) = (Default::default(), 0);
+    for _ in 0..9_500 {
+        fixture.advance_time(1);
+        while let Some(received) = fixture.requests.pop_front() {
+            let Some(request::Kind::Tts(tts)) = &received.request.kind else {
+                panic!("expected a tts request");
+            };
+            greeting_count += u32::from(tts.text == texts.greeting);
+            let word_frame_counts = tts.text.split(' ').map(|_| 10).collect();
+            let marks = AudioChunk {
+                word_frame_counts,
+                ..Default::default()
+            };
+            fixture.send_response(&received, response::Kind::Chunk(marks));
+            fixture.send_response(&received, build_chunk(true));
+        }
+        while let Some(StageResponse { response, .. }) = fixture.scheduler.poll_response() {
+            synthesis.handle_response(response, &mut prompts, &mut fixture.scheduler, fixture.now);
+        }
+    }
+    assert_eq!(greeting_count, 10);
+    assert!(!synthesis.is_complete());
 }

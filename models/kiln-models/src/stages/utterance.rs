@@ -118,6 +118,7 @@ impl Utterance {
             end_frame,
             words: words.collect(),
             is_final,
+            has_speech: is_final.then_some(!self.words.is_empty()),
         }
     }
 }
