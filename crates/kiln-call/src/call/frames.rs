@@ -172,6 +172,7 @@ impl Call {
                 is_keypad: utterance.is_keypad,
                 played: utterance.played,
                 score: self.recognizer.get_score(utterance.first_frame),
+                ..Default::default()
             };
             self.append_record(Kind::UtteranceFinalized(finalized), context);
         }

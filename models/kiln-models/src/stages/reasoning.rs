@@ -37,6 +37,7 @@ pub(super) fn start_job(
         Step::Respond(response::Kind::Words(ReplyWords {
             text: words.join(" "),
             plan,
+            can_continue: None,
         }))
     };
 
