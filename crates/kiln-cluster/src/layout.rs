@@ -10,7 +10,7 @@ use serde::Deserialize;
 
 use crate::config::{get_default_first_port, parse_table};
 use crate::topology::{MAX_CONTROLLERS_PER_HOST, MAX_GATEWAYS_PER_HOST, MAX_LOGS_PER_HOST};
-use crate::{ClusterFile, Fault, Host, Override, PortReservation};
+use crate::{ClusterFile, Host, Override, PortReservation};
 
 const MAX_LOCAL_CALLS: u32 = 200_000;
 // Each leaves room for the calls of a lost zone. `docs/performance.md` has the measurements.
@@ -38,8 +38,6 @@ pub struct LocalOptions {
     pub claims_server: toml::Table,
     /// Changes to the cluster file, and to the sizing through `layout.*`.
     pub overrides: Vec<Override>,
-    /// The faults that will be applied. Traffic passes through a proxy only if one of them needs it.
-    pub faults: Vec<Fault>,
     /// The `kiln` binary; the running program by default.
     pub program: Option<PathBuf>,
 }

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::placement::{pin_child, set_child_address_layout};
 use crate::usage::read_cpu_seconds;
@@ -20,12 +21,21 @@ use crate::{ClusterConfig, NodeKind, NodeSpec};
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const CRASH_RESTART_DELAY: Duration = Duration::from_secs(1);
 
+/// How a node's process differs from the default.
+#[derive(Clone, Debug, Default)]
+pub struct LaunchOptions {
+    /// Added to its command line.
+    pub extra_arguments: Vec<String>,
+    /// The cores that it may use; the supervisor's by default.
+    pub cores: Option<CpuSet>,
+}
+
 pub(crate) struct Process {
     pub(crate) node: NodeSpec,
     pub(crate) child: Option<Child>,
     /// CPU time of this node's earlier processes.
     pub(crate) past_cpu_seconds: f64,
-    extra_arguments: Vec<String>,
+    launch_options: LaunchOptions,
     /// When to start the process if it is not running. `None` keeps it stopped.
     start_at: Option<Instant>,
 }
@@ -126,13 +136,13 @@ impl Supervisor {
     }
 
     /// Starts `node` unless it is running.
-    pub(crate) fn add_node(&self, node: NodeSpec, extra_arguments: Vec<String>) {
+    pub(crate) fn add_node(&self, node: NodeSpec, launch_options: LaunchOptions) {
         let name = node.name.clone();
         let process = Process {
             node,
             child: None,
             past_cpu_seconds: 0.0,
-            extra_arguments,
+            launch_options,
             start_at: None,
         };
         self.lock_state()
@@ -157,13 +167,14 @@ impl Supervisor {
             .for_each(|name| state.processes.get_mut(name).map_or((), &mut update));
     }
 
-    pub(crate) fn start_nodes(&self, names: &[String]) {
+    /// Starts the nodes that [`Self::kill_nodes`] stopped.
+    pub fn start_nodes(&self, names: &[String]) {
         self.update_processes(names, |process| process.start_at = Some(Instant::now()));
         self.monitor.unpark();
     }
 
     /// Sends `signal` and returns the number of processes that received it.
-    pub(crate) fn signal_nodes(&self, names: &[String], signal: Signal) -> usize {
+    pub fn signal_nodes(&self, names: &[String], signal: Signal) -> usize {
         let mut signalled_count = 0;
         self.update_processes(names, |process| {
             let result = process
@@ -192,7 +203,7 @@ impl Supervisor {
     }
 
     /// Kills the nodes and returns the number that were running.
-    pub(crate) fn kill_nodes(&self, names: &[String]) -> usize {
+    pub fn kill_nodes(&self, names: &[String]) -> usize {
         self.stop_nodes(names, Signal::KILL, Duration::from_secs(60))
     }
 
@@ -207,7 +218,7 @@ impl Supervisor {
             self.lock_state().processes.keys().cloned().collect();
         for node in expected_nodes {
             removed_names.remove(&node.name);
-            self.add_node(node, Vec::new());
+            self.add_node(node, LaunchOptions::default());
         }
         self.stop_nodes(&Vec::from_iter(removed_names), Signal::USR1, Duration::ZERO);
     }
@@ -218,6 +229,15 @@ impl Supervisor {
         let consoles = nodes.filter(|node| node.kind == NodeKind::Console);
         let names: Vec<String> = consoles.map(|node| node.name).collect();
         self.signal_nodes(&names, Signal::TERM);
+    }
+
+    /// Lists the running nodes with their process ids.
+    pub fn list_running_nodes(&self) -> Vec<(NodeSpec, u32)> {
+        let state = self.lock_state();
+        let processes = state.processes.values();
+        processes
+            .filter_map(|process| Some((process.node.clone(), process.child.as_ref()?.id())))
+            .collect()
     }
 
     fn list_nodes(&self) -> Vec<NodeSpec> {
@@ -320,7 +340,7 @@ impl Process {
             command.args(["--stage", stage.name()]);
         }
         command
-            .args(&self.extra_arguments)
+            .args(&self.launch_options.extra_arguments)
             .env("KILN_SUPERVISOR_PID", std::process::id().to_string());
         // Its own process group keeps Ctrl-C from reaching the child before the supervisor.
         command
@@ -329,12 +349,19 @@ impl Process {
             .stdout(output.try_clone()?)
             .stderr(output);
         set_child_address_layout(&self.node);
-        let child = self.child.insert(
-            command
-                .spawn()
-                .with_context(|| format!("cannot run {}", program.display()))?,
-        );
-        pin_child(&self.node, Pid::from_child(child), config.file.calls);
+        // The child inherits this thread's cores.
+        let own_cores = sched_getaffinity(None)?;
+        if let Some(cores) = &self.launch_options.cores {
+            sched_setaffinity(None, cores)?;
+        }
+        let child = command
+            .spawn()
+            .inspect(|child| pin_child(&self.node, Pid::from_child(child), config.file.calls))
+            .map(|child| self.child.insert(child));
+        if self.launch_options.cores.is_some() {
+            sched_setaffinity(None, &own_cores)?;
+        }
+        let child = child.with_context(|| format!("cannot run {}", program.display()))?;
         Ok(std::fs::write(
             get_pid_path(config, &self.node.name),
             child.id().to_string(),

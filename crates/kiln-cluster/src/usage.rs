@@ -27,7 +27,8 @@ pub struct RoleUsage {
     pub disk_bytes: u64,
 }
 
-pub(crate) fn read_cpu_seconds(pid: u32) -> f64 {
+/// Returns the user plus system time of the process `pid`, or 0 if it has ended.
+pub fn read_cpu_seconds(pid: u32) -> f64 {
     let stat = Process::new(pid as i32).and_then(|process| process.stat());
     stat.map_or(0.0, |stat| {
         (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64

@@ -71,6 +71,11 @@ impl LatencyHistogram {
         self.finite_us.len() + self.infinite_count
     }
 
+    /// Returns the mean of the finite samples, if there are any.
+    pub fn get_mean_ms(&self) -> Option<f64> {
+        (!self.finite_us.is_empty()).then(|| (self.finite_us.mean() / 100.0).round() / 10.0)
+    }
+
     /// Returns the nearest-rank `quantile`, or `None` if it is infinite or there are no samples.
     pub fn get_quantile_ms(&self, quantile: f64) -> Option<f64> {
         let rank = ((quantile * self.get_count() as f64).ceil() as u64).max(1);
@@ -141,6 +146,7 @@ mod tests {
         let copy = serde_json::from_str(&serde_json::to_string(&histogram).unwrap()).unwrap();
         histogram.merge(&copy);
         assert_eq!(histogram.get_count(), 20);
+        assert_eq!(histogram.get_mean_ms(), Some(5.0));
         assert_eq!(
             [0.5, 0.9, 0.91].map(|quantile| histogram.get_quantile_ms(quantile)),
             [Some(5.0), Some(9.0), None]

@@ -5,7 +5,9 @@
 //! [`run::run_benchmark`] adds threads, a cluster, faults and the history check, and returns
 //! [`report::Measurements`]. [`script`] plays single hand-written calls.
 
+mod acoustics;
 mod caller;
+pub mod fault;
 mod generator;
 mod histogram;
 mod line;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use crate::caller::TurnMeasurement;
 use crate::histogram::LatencyHistogram;
 use crate::schedule::Period;
+use crate::speech::TurnKind;
 
 /// Length of one window of [`Metrics::windows`].
 pub const WINDOW: Duration = Duration::from_secs(10);
@@ -133,6 +134,10 @@ define_mergeable! {
         pub exchange_count: u64,
         /// Those of `exchange_count` whose reply had a gap.
         pub stutters: u64,
+        /// Those of `exchange_count` that the agent asked for again, wholly or in part.
+        pub repeats: u64,
+        /// Those of `exchange_count` that were an approval which the agent asked for again.
+        pub consent_repeats: u64,
         /// Turns in which a fixed prompt preceded the reply.
         pub fillers: u64,
         /// Turns without a reply in 10 s.
@@ -248,6 +253,9 @@ impl TurnMetrics {
     fn record_reply(&mut self, turn: &TurnMeasurement) {
         self.exchange_count += 1;
         self.stutters += u64::from(turn.has_stutter);
+        let is_approval = turn.kind == TurnKind::Approval;
+        self.repeats += u64::from(turn.is_requested_again && !is_approval);
+        self.consent_repeats += u64::from(turn.is_requested_again && is_approval);
         if turn.is_reply_complete {
             self.complete_replies += 1;
             self.reply_words += turn.reply_word_count;

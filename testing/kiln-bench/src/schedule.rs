@@ -5,6 +5,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use crate::fault::{Fault, FaultAction, FaultRole, FaultScope};
 use crate::workload::{Workload, scale_fraction};
 
 /// A fault's window extends this long past its end.
@@ -80,7 +81,9 @@ impl Schedule {
             {
                 schedule.trunk_outages.push((index, interval.clone()));
             }
-            if removes_zone_replicas(fault) {
+            if removes_zone_replicas(fault) && fault.zone.is_none() {
+                schedule.add_quorum_outage(interval.clone());
+            } else if removes_zone_replicas(fault) {
                 for (_, other) in log_outages.iter().filter(|(zone, _)| *zone != fault.zone) {
                     schedule.add_quorum_outage(intersect(&interval, other));
                 }
@@ -230,11 +233,18 @@ impl Schedule {
 }
 
 /// Returns whether `fault` makes every log replica of a zone unavailable.
-fn removes_zone_replicas(fault: &kiln_cluster::Fault) -> bool {
-    use kiln_cluster::{FaultAction, FaultRole, FaultScope};
+fn removes_zone_replicas(fault: &Fault) -> bool {
     matches!(fault.role, FaultRole::Log | FaultRole::All)
-        && fault.scope == Some(FaultScope::Zone)
-        && fault.action != FaultAction::Slow
+        && matches!(fault.scope, Some(FaultScope::Zone | FaultScope::Cluster))
+        && matches!(
+            fault.action,
+            FaultAction::Kill
+                | FaultAction::Pause
+                | FaultAction::Partition
+                | FaultAction::PartitionOutbound
+                | FaultAction::WipeDisk
+                | FaultAction::RollbackDisk
+        )
 }
 
 pub(crate) fn intersect(left: &Range<Duration>, right: &Range<Duration>) -> Range<Duration> {

@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 use crate::Shard;
 use crate::transport::{Endpoints, GatewayAddress, TwilioCredentials, select_gateways};
 
+/// Time that the platform has to finish its calls after the last hang-up.
+pub(crate) const SETTLE_TIMEOUT: Duration = Duration::from_secs(15);
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(60);
 const LEDGER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -168,7 +170,7 @@ pub fn check_call(
     let checker = ClusterChecker::start(open_log_reader(cluster)?, settings);
     checker.register_call(call.call_id);
     checker.submit_call(call.observation);
-    let findings = checker.finish(crate::run::SETTLE_TIMEOUT);
+    let findings = checker.finish(SETTLE_TIMEOUT);
     let problems = findings.list_problems();
     ensure!(
         problems.is_empty(),

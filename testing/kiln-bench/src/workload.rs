@@ -4,10 +4,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use indexmap::IndexMap;
-use kiln_cluster::Fault;
 use kiln_models::LogNormal;
 use kiln_models::toml_file::parse_toml;
 use serde::Deserialize;
+
+use crate::fault::Fault;
 
 /// Pairs each workload name with the text of its file.
 macro_rules! include_workloads {
@@ -99,6 +100,12 @@ pub struct Trunk {
     pub loss_burst_frames: f64,
     /// Rate of 200 ms noise bursts on the caller's side.
     pub noise_bursts_per_min: f64,
+    /// RMS level of the steady noise in the caller's frames that hold no word.
+    pub noise_floor_dbfs: Option<f64>,
+    /// Attenuation of the agent's audio in those frames.
+    pub echo_loss_db: Option<f64>,
+    /// Delay of that echo, drawn once for each call.
+    pub echo_delay_ms: Option<LogNormal>,
 }
 
 /// One `[caller.<name>]` table.
@@ -135,6 +142,12 @@ pub struct CallerType {
     pub silence_timeout_ms: f64,
     /// Probability that a caller requests and approves a payout.
     pub payout_probability: f64,
+    /// Probability that thanks or another "yes" follows an approval within its hold.
+    #[serde(default)]
+    pub courtesy_probability: f64,
+    /// Probability that the answer to an offer is no approval, although it may sound like one.
+    #[serde(default)]
+    pub evasion_probability: f64,
 }
 
 /// The `[claims]` table.
@@ -314,6 +327,17 @@ impl Trunk {
         check_probability("weight", self.weight)?;
         check_range("delay_ms", self.delay_ms, 0.0, 2000.0)?;
         check_range("loss_burst_frames", self.loss_burst_frames, 1.0, 1000.0)?;
+        if let Some(level) = self.noise_floor_dbfs {
+            check_range("noise_floor_dbfs", level, -90.0, -6.0)?;
+        }
+        match (self.echo_loss_db, self.echo_delay_ms) {
+            (Some(loss), Some(delay)) => {
+                check_range("echo_loss_db", loss, 0.0, 90.0)?;
+                check_range("echo_delay_ms", delay.p99(), 0.0, 5000.0)?;
+            }
+            (None, None) => {}
+            _ => bail!("echo_loss_db and echo_delay_ms must be given together"),
+        }
         // At least one delivered frame separates two runs of losses.
         let max_loss = self.loss_burst_frames / (self.loss_burst_frames + 1.0);
         check_range("loss_probability", self.loss_probability, 0.0, max_loss)?;
@@ -350,6 +374,8 @@ impl CallerType {
             ("backchannel_probability", self.backchannel_probability),
             ("hang_up_probability", self.hang_up_probability),
             ("payout_probability", self.payout_probability),
+            ("courtesy_probability", self.courtesy_probability),
+            ("evasion_probability", self.evasion_probability),
         ]
         .into_iter()
         .try_for_each(|(key, value)| check_probability(key, value))

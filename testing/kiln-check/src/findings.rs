@@ -158,7 +158,7 @@ impl Violations {
     }
 }
 
-/// How much was checked, and what the definitions exempt but require to be reported.
+/// How much was checked.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckedCounts {
     /// Calls.
@@ -175,19 +175,47 @@ pub struct CheckedCounts {
     pub cancellations: u64,
     /// Payments in the ledger.
     pub payouts: u64,
+}
+
+/// Why something that looks like a violation is none. `docs/history-checker.md` has the bounds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Exemption {
     /// Caller frames that a failed gateway never logged.
-    pub frames_in_gateway_gaps: u64,
-    /// Agent frames that passed a gateway's fence in time and were then held by its fault.
-    pub frames_held_by_gateways: u64,
-    /// Agent frames that the log shows to have passed a gateway's fence in time, but that arrived
-    /// after a cancellation or in a burst that began over her speech.
-    pub frames_held_after_fence: u64,
+    FramesInGatewayGaps,
     /// Unlogged carrier frames that crossed or followed the agent's hang-up or transfer.
-    pub frames_after_close: u64,
+    FramesAfterClose,
     /// Unlogged frames that TCP had not acknowledged when their carrier connection closed.
-    pub frames_unconfirmed: u64,
+    FramesUnconfirmed,
+    /// Agent frames that passed a gateway's fence in time and were then held by its fault.
+    FramesHeldByGateways,
+    /// Agent frames that the log shows to have passed a gateway's fence in time, but that arrived
+    /// after a cancellation or in a burst that began over the caller's speech.
+    FramesHeldAfterFence,
     /// Agent RTP packets that the network lost.
-    pub agent_packets_lost: u64,
+    AgentPacketsLost,
+}
+
+/// How often each exemption was used. Unused ones are absent.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExemptionCounts(BTreeMap<Exemption, u64>);
+
+impl ExemptionCounts {
+    /// Returns the uses of `exemption`.
+    pub fn get_count(&self, exemption: Exemption) -> u64 {
+        self.0.get(&exemption).copied().unwrap_or(0)
+    }
+
+    /// Counts the caller frames that reached a gateway during their call and are not in the log.
+    pub fn count_lost_frames(&self) -> u64 {
+        self.get_count(Exemption::FramesInGatewayGaps)
+    }
+
+    pub(crate) fn add(&mut self, exemption: Exemption, count: u64) {
+        if count > 0 {
+            *self.0.entry(exemption).or_default() += count;
+        }
+    }
 }
 
 /// Callers by the final state of their payout, across redials.
@@ -203,6 +231,8 @@ pub struct PayoutCounts {
     pub withdrawn_late: u64,
     /// Unpaid and left to an operator.
     pub parked: u64,
+    /// Unpaid, because the end of the run cut its hold short. In neither `approved` nor `parked`.
+    pub parked_at_run_end: u64,
     /// Unpaid and still being retried.
     pub retrying: u64,
     /// Unpaid, and her call ended while she was still speaking her only approval. Not in `approved`.
@@ -216,6 +246,8 @@ pub struct Findings {
     pub violations: Violations,
     /// What was checked so far.
     pub checked: CheckedCounts,
+    /// The exemptions used so far.
+    pub excused: ExemptionCounts,
     /// Calls whose log was checked although it lacked the end of the call.
     pub(crate) unsettled_call_count: u64,
     /// Calls whose log could not be read. Their ledger entries are not compared with it.
@@ -256,12 +288,9 @@ impl Findings {
         self.checked.turns += other.checked.turns;
         self.checked.reply_words += other.checked.reply_words;
         self.checked.cancellations += other.checked.cancellations;
-        self.checked.frames_in_gateway_gaps += other.checked.frames_in_gateway_gaps;
-        self.checked.frames_held_by_gateways += other.checked.frames_held_by_gateways;
-        self.checked.frames_held_after_fence += other.checked.frames_held_after_fence;
-        self.checked.frames_after_close += other.checked.frames_after_close;
-        self.checked.frames_unconfirmed += other.checked.frames_unconfirmed;
-        self.checked.agent_packets_lost += other.checked.agent_packets_lost;
+        for (exemption, count) in other.excused.0 {
+            self.excused.add(exemption, count);
+        }
         self.unchecked_calls.extend(other.unchecked_calls);
         self.calls.extend(other.calls);
     }
@@ -274,6 +303,8 @@ pub struct Report {
     pub violations: Violations,
     /// What was checked.
     pub checked: CheckedCounts,
+    /// The exemptions used.
+    pub excused: ExemptionCounts,
     /// The payouts.
     pub payouts: PayoutCounts,
     /// What followed the first few approvals that were not paid.

@@ -25,6 +25,7 @@ pub(crate) struct CallFacts {
     pub(crate) last_decision: Option<bool>,
     /// She spoke an approval to the end of its turn.
     pub(crate) has_finished_approval: bool,
+    pub(crate) is_hold_ended_by_run: bool,
     /// What followed her last approval, unless the log shows a payment.
     pub(crate) unpaid_approval: Option<String>,
 }
@@ -106,6 +107,7 @@ impl Findings {
         let Self {
             mut violations,
             mut checked,
+            excused,
             mut calls,
             unchecked_calls,
             ..
@@ -177,6 +179,7 @@ impl Findings {
         let report = Report {
             violations,
             checked,
+            excused,
             payouts: index.count_payouts(&calls),
             unpaid_examples: calls
                 .iter()
@@ -314,10 +317,19 @@ impl<'a> LedgerIndex<'a> {
                 .map(|action| action.state)
                 .or(*last_state);
         }
+        let interrupted_callers: FxHashSet<&str> = calls
+            .iter()
+            .filter(|call| call.is_hold_ended_by_run)
+            .map(|call| call.caller_number.as_str())
+            .collect();
         let mut counts = PayoutCounts::default();
         for (caller_number, (last_decision, has_finished_approval, last_state)) in callers {
             let is_paid = self.payments.contains_key(caller_number);
             let is_finished = has_finished_approval || is_paid;
+            if is_finished && !is_paid && interrupted_callers.contains(caller_number) {
+                counts.parked_at_run_end += 1;
+                continue;
+            }
             counts.unfinished += u64::from(last_decision == Some(true) && !is_finished);
             counts.approved += u64::from(last_decision == Some(true) && is_finished);
             counts.paid += u64::from(last_decision == Some(true) && is_paid);

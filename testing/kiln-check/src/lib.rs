@@ -20,7 +20,8 @@ mod observation;
 pub use anonymous::AnonymousRequests;
 pub use cluster::{CheckProgress, ClusterChecker, ScanSettings};
 pub use findings::{
-    CheckedCounts, Findings, PayoutCounts, Report, Violation, ViolationKey, Violations,
+    CheckedCounts, Exemption, ExemptionCounts, Findings, PayoutCounts, Report, Violation,
+    ViolationKey, Violations,
 };
 pub use logged::{LoggedCall, LoggedFrames};
 pub use observation::{CallObservation, FaultHistory, FrameDigest, Transport, WordKind};

@@ -76,6 +76,7 @@ pub struct CallObservation {
     pub(crate) decisions: Vec<Decision>,
     pub(crate) heard_runs: Vec<HeardRun>,
     pub(crate) lost_packet_count: u64,
+    pub(crate) is_ended_by_run: bool,
     has_pending_packet_loss: bool,
     /// The arrival time and `uncertainty_us` announced for the next agent frame.
     pending_uncertainty: Option<(Timestamp, u32)>,
@@ -141,6 +142,7 @@ impl CallObservation {
             decisions: Vec::new(),
             heard_runs: Vec::new(),
             lost_packet_count: 0,
+            is_ended_by_run: false,
             has_pending_packet_loss: false,
             pending_uncertainty: None,
             delivery_uncertainties: Vec::new(),
@@ -289,6 +291,11 @@ impl CallObservation {
             last_uncertainty_us: uncertainty_us,
             follows_packet_loss,
         });
+    }
+
+    /// Records that the caller hung up because the run ended.
+    pub fn record_run_end(&mut self) {
+        self.is_ended_by_run = true;
     }
 
     /// Records a gap in the RTP sequence numbers before the next agent frame.

@@ -5,6 +5,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use kiln_claims::Question;
 use kiln_models::script::AgentWordFrame;
 
 use super::{HeardFrame, MAX_FRAME_SPACING};
@@ -41,6 +42,7 @@ pub(crate) struct TurnMeasurement {
     pub has_stutter: bool,
     pub has_filler: bool,
     pub has_failover: bool,
+    pub is_requested_again: bool,
     pub is_reply_complete: bool,
     pub reply_word_count: u64,
     pub sentence_pause_count: u64,
@@ -74,6 +76,7 @@ impl TurnMeasurement {
             has_stutter: false,
             has_filler: false,
             has_failover: false,
+            is_requested_again: false,
             is_reply_complete: false,
             reply_word_count: 0,
             sentence_pause_count: count_pauses(Boundary::Sentence),
@@ -192,6 +195,19 @@ impl TurnMeter {
     pub fn note_failover(&mut self) {
         if let Some(turn) = self.current_turn.as_mut().or(self.open_turns.last_mut()) {
             turn.has_failover = true;
+        }
+    }
+
+    /// Notes the `question` that followed the last spoken turn.
+    pub fn note_question(&mut self, question: Question) {
+        if let Some(turn) = self.open_turns.last_mut() {
+            turn.is_requested_again |= matches!(
+                (question, turn.kind),
+                (Question::Repeat, _)
+                    | (Question::PolicyNumber, TurnKind::PolicyNumber)
+                    | (Question::Loss, TurnKind::Loss)
+                    | (Question::Approval, TurnKind::Approval)
+            );
         }
     }
 

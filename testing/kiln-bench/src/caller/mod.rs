@@ -299,6 +299,9 @@ impl<B: Behavior> Caller<B> {
 
     fn take_reply(&mut self) -> HeardReply {
         let reply = self.listener.take_reply(&mut self.timeline);
+        if let Some(question) = reply.question {
+            self.meter.note_question(question);
+        }
         self.behavior.handle_reply(&reply);
         reply
     }

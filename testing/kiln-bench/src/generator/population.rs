@@ -33,8 +33,18 @@ pub(super) struct Identity {
 }
 
 enum PendingDial {
-    Slot { slot: u64, generation: u64 },
-    Arrival { index: u64 },
+    Slot {
+        slot: u64,
+        generation: u64,
+    },
+    /// A closed-loop caller leaves.
+    Departure {
+        slot: u64,
+        generation: u64,
+    },
+    Arrival {
+        index: u64,
+    },
     Redial(Box<(Identity, Persona)>),
 }
 
@@ -48,6 +58,8 @@ pub(super) struct Population {
     /// Keyed by time, then insertion order.
     pending_dials: BTreeMap<(Duration, u64), PendingDial>,
     insertion_count: u64,
+    /// This shard's closed-loop callers, those waiting to redial included.
+    caller_count: u64,
     /// Every shard draws the same arrivals and keeps its share, so shard counts do not alter a run.
     arrival_rng: SmallRng,
 }
@@ -72,11 +84,12 @@ impl Population {
             reply_lengths: ReplyLengths::default(),
             pending_dials: BTreeMap::new(),
             insertion_count: 0,
+            caller_count: 0,
         };
         for slot in
             (0..population.schedule.get_slot_count()).filter(|&slot| settings.shard.contains(slot))
         {
-            population.schedule_slot(slot, 0, Duration::ZERO);
+            population.schedule_slot(slot, 0, slot, Duration::ZERO);
         }
         population.schedule_arrival(0, Duration::ZERO);
         population
@@ -96,7 +109,14 @@ impl Population {
                 .remove_entry();
             match dial {
                 PendingDial::Redial(caller) => return Some(*caller),
+                PendingDial::Departure { slot, generation } => {
+                    self.caller_count -= 1;
+                    let rank = self.caller_count * u64::from(self.shard.count)
+                        + u64::from(self.shard.index);
+                    self.schedule_slot(slot, generation + 1, rank, time);
+                }
                 PendingDial::Slot { slot, generation } => {
+                    self.caller_count += 1;
                     let caller_index = (generation * self.schedule.get_slot_count() + slot) * 2;
                     return Some(self.create_caller(caller_index, Some((slot, generation)), time));
                 }
@@ -129,20 +149,14 @@ impl Population {
                 PendingDial::Redial(Box::new((identity, persona))),
             );
         } else if let Some((slot, generation)) = identity.slot {
-            self.schedule_slot(
-                slot,
-                generation + 1,
-                if has_failed {
-                    time + REPLACEMENT_DELAY
-                } else {
-                    time
-                },
-            );
+            let delay = REPLACEMENT_DELAY * u32::from(has_failed);
+            self.schedule_dial(time + delay, PendingDial::Departure { slot, generation });
         }
     }
 
-    fn schedule_slot(&mut self, slot: u64, generation: u64, earliest: Duration) {
-        if let Some(time) = self.schedule.find_slot_activation(slot, earliest) {
+    /// Fills `slot` once the target exceeds `rank`, the number of callers in all shards before this one.
+    fn schedule_slot(&mut self, slot: u64, generation: u64, rank: u64, earliest: Duration) {
+        if let Some(time) = self.schedule.find_slot_activation(rank, earliest) {
             self.schedule_dial(time, PendingDial::Slot { slot, generation });
         }
     }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
 
-use super::{Report, RunTotals, Totals, divide_counts};
+use super::measurements::Totals;
+use super::merged::{Report, RunTotals, divide_counts};
 use crate::histogram::LatencyHistogram;
 use crate::metrics::{Merge, Metrics, TurnMetrics, WINDOW};
 
@@ -43,6 +44,7 @@ impl Report {
             "payouts": self.totals.payouts,
             "speculation": self.describe_speculation(),
             "checked": self.totals.checked,
+            "excused": self.totals.excused,
             "violations": self.totals.violations,
             "inconclusive": self.totals.inconclusive,
             "violation_examples": self.violation_examples,
@@ -173,6 +175,7 @@ fn describe_latency(histogram: &LatencyHistogram) -> Value {
         .into_iter()
         .map(|(name, quantile)| (name, histogram.get_quantile_ms(quantile)))
         .collect();
+    latency["mean"] = json!(histogram.get_mean_ms());
     latency["count"] = json!(histogram.get_count());
     latency
 }
@@ -193,6 +196,8 @@ fn describe_turns(turns: &TurnMetrics) -> Value {
         "cut_off_rate": divide_counts(turns.cut_offs, turns.count),
         "early_start_rate": divide_counts(turns.early_starts, turns.count),
         "overlap_rate": divide_counts(turns.overlaps, turns.count),
+        "repeat_rate": divide_counts(turns.repeats, turns.exchange_count),
+        "consent_repeat_rate": divide_counts(turns.consent_repeats, turns.exchange_count),
         "stutter_rate": divide_counts(turns.stutters, turns.exchange_count),
         "filler_rate": divide_counts(turns.fillers, turns.count),
         "unanswered_rate": divide_counts(turns.unanswered, turns.count),

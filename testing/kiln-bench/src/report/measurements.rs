@@ -13,6 +13,19 @@ use crate::metrics::{Merge, Metrics, define_mergeable};
 use crate::target::TransportKind;
 
 const MAX_EXAMPLES_PER_KEY: usize = 5;
+/// A run whose generator is later than this at p99 is invalid.
+const MAX_LATENESS_MS: f64 = 20.0;
+
+/// The overall result of a benchmark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// A valid run without violations.
+    Passed = 0,
+    /// A promise was broken.
+    Violated = 1,
+    /// The figures cannot be trusted.
+    Invalid = 2,
+}
 
 /// Everything that a report is computed from. Shards of a run and runs with other seeds merge.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,6 +83,7 @@ define_mergeable! {
         #[serde(default)]
         pub inconclusive: BTreeMap<String, u64>,
         pub checked: BTreeMap<String, u64>,
+        pub excused: BTreeMap<String, u64>,
         pub payouts: BTreeMap<String, u64>,
         pub faults_scheduled: u64,
         pub faults_applied: u64,
@@ -113,6 +127,30 @@ impl Measurements {
         }
     }
 
+    /// Returns whether these are one machine's share of a larger run.
+    pub fn is_partial(&self) -> bool {
+        self.shard.count > 1
+    }
+
+    /// Returns the result of this share alone.
+    pub fn get_verdict(&self) -> Verdict {
+        judge_totals(&self.totals, &self.list_problems())
+    }
+
+    /// Lists the reasons why this share is invalid.
+    pub fn list_problems(&self) -> Vec<String> {
+        let lateness = self.get_excessive_lateness_ms().map(|lateness_ms| {
+            format!("generator {} was {lateness_ms} ms late at p99 (limit {MAX_LATENESS_MS} ms); it needs more CPU or --threads", self.shard.index)
+        });
+        self.problems.iter().cloned().chain(lateness).collect()
+    }
+
+    /// Returns the generator's p99 lateness if that makes the run invalid.
+    fn get_excessive_lateness_ms(&self) -> Option<f64> {
+        let lateness_ms = self.totals.callers.generator_lateness.get_quantile_ms(0.99);
+        lateness_ms.filter(|lateness_ms| *lateness_ms > MAX_LATENESS_MS)
+    }
+
     /// Adds the verdict of the history check. Inconclusive violations are counted apart only if
     /// the generator's lateness makes the run invalid, so they never let a run pass.
     pub(crate) fn add_check(&mut self, mut check: kiln_check::Report) -> Result<()> {
@@ -121,6 +159,10 @@ impl Measurements {
         }
         self.totals.add_violations(&check.violations)?;
         self.totals.checked = convert_counts(&check.checked)?;
+        self.totals.excused = convert_counts(&check.excused)?;
+        self.totals
+            .excused
+            .insert("frames_lost".to_owned(), check.excused.count_lost_frames());
         self.totals.payouts = convert_counts(&check.payouts)?;
         self.violation_examples = check.violations.examples;
         self.unpaid_examples = check.unpaid_examples;
@@ -137,6 +179,16 @@ impl Totals {
             }
         }
         Ok(())
+    }
+}
+
+pub(super) fn judge_totals(totals: &Totals, problems: &[String]) -> Verdict {
+    if totals.violations.values().any(|count| *count > 0) {
+        Verdict::Violated
+    } else if problems.is_empty() {
+        Verdict::Passed
+    } else {
+        Verdict::Invalid
     }
 }
 

@@ -4,7 +4,8 @@ use std::fmt::{self, Display, Formatter};
 
 use serde_json::Value;
 
-use super::{Report, Verdict};
+use super::measurements::Verdict;
+use super::merged::Report;
 
 const LATENCY_ROWS: [(&str, &str); 13] = [
     ("Voice-to-voice", "voice_to_voice_ms"),
@@ -87,6 +88,7 @@ fn write_figures(formatter: &mut Formatter<'_>, json: &Value) -> fmt::Result {
         "cut_off_rate",
         "early_start_rate",
         "overlap_rate",
+        "repeat_rate",
         "stutter_rate",
         "filler_rate",
         "unanswered_rate",
@@ -103,7 +105,7 @@ fn write_figures(formatter: &mut Formatter<'_>, json: &Value) -> fmt::Result {
     write_row(
         "Latency",
         &json["voice_to_voice_ms"],
-        &["p90", "worst_window_p90"],
+        &["mean", "p90", "worst_window_p90"],
     )?;
     write_row("Turns", &json["turns"], &turn_keys)?;
     write_row(
@@ -139,6 +141,9 @@ fn write_figures(formatter: &mut Formatter<'_>, json: &Value) -> fmt::Result {
             &["scheduled", "applied", "declared"],
         )?;
     }
+    let mut excused = json["excused"].as_object().cloned().unwrap_or_default();
+    excused.retain(|_, count| *count != 0);
+    write_row("Excused", &excused.into(), &[])?;
     write_row(
         "Checked",
         &json["checked"],

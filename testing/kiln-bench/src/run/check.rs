@@ -6,13 +6,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use kiln_check::{ClusterChecker, ScanSettings};
+use kiln_cluster::Cluster;
 use kiln_net::read_unix_ms;
 use kiln_protocol::Timestamp;
 
 use super::dump::{CallHistory, Dumper};
-use super::{Run, SETTLE_TIMEOUT};
+use super::options::RunOptions;
 use crate::report::Measurements;
-use crate::target::{open_log_reader, read_ledger};
+use crate::target::{SETTLE_TIMEOUT, open_log_reader, read_ledger};
+use crate::workload::Workload;
 
 /// A takeover reads the open utterance from the archive if its replica has restarted, so a run with
 /// faults keeps each pack this long.
@@ -21,34 +23,34 @@ const FAULT_DELETION_AGE: Duration = Duration::from_secs(45);
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
-impl Run<'_> {
-    pub(super) fn build_scan_settings(&self) -> ScanSettings {
-        let options = self.options;
-        let has_faults = options.rolling_restart
-            || !options.fault_windows.is_empty()
-            || !self.workload.faults.is_empty();
-        let deletion_age = if has_faults {
-            FAULT_DELETION_AGE
-        } else {
-            Duration::ZERO
-        };
-        ScanSettings {
-            start_unix_ms: options
-                .start_at
-                .map_or_else(read_unix_ms, |seconds| u64::from(seconds) * 1000),
-            shard_index: options.get_shard().index,
-            shard_count: options.get_shard().count,
-            deletion_age: (self.local_cluster.is_some() || options.delete_audio)
-                .then_some(deletion_age),
-        }
+pub(super) fn build_scan_settings(options: &RunOptions, workload: &Workload) -> ScanSettings {
+    let has_faults =
+        options.rolling_restart || !options.fault_windows.is_empty() || !workload.faults.is_empty();
+    let deletion_age = if has_faults {
+        FAULT_DELETION_AGE
+    } else {
+        Duration::ZERO
+    };
+    ScanSettings {
+        start_unix_ms: options
+            .start_at
+            .map_or_else(read_unix_ms, |seconds| u64::from(seconds) * 1000),
+        shard_index: options.get_shard().index,
+        shard_count: options.get_shard().count,
+        deletion_age: (options.cluster.is_none() || options.delete_audio).then_some(deletion_age),
     }
+}
 
+pub(super) struct HistoryCheck<'a> {
+    pub options: &'a RunOptions,
+    pub cluster: &'a Cluster,
+    pub checker: &'a ClusterChecker,
+}
+
+impl HistoryCheck<'_> {
     /// Adds the verdict to `measurements`, with a problem for each part of the check that timed out.
-    pub(super) fn check_history(
-        &self,
-        checker: &ClusterChecker,
-        measurements: &mut Measurements,
-    ) -> Result<()> {
+    pub(super) fn check_history(&self, measurements: &mut Measurements) -> Result<()> {
+        let checker = self.checker;
         let findings = run_phase("Checking the call logs", checker, || {
             checker.finish(SETTLE_TIMEOUT)
         });
@@ -70,6 +72,7 @@ impl Run<'_> {
                 kiln_check::Report {
                     violations: findings.violations,
                     checked: findings.checked,
+                    excused: findings.excused,
                     ..Default::default()
                 }
             }
@@ -100,7 +103,8 @@ impl Run<'_> {
         dumper.write_examples(directory, &measurements.totals.examples, histories)
     }
 
-    pub(super) fn release_audio(&self, checker: &ClusterChecker) {
+    pub(super) fn release_audio(&self) {
+        let checker = self.checker;
         if !run_phase("Cleaning up the archive", checker, || {
             checker.release_audio(RELEASE_TIMEOUT)
         }) {

@@ -5,17 +5,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use kiln_check::ClusterChecker;
-use kiln_cluster::{Fault, LocalCluster, NodeSpec};
+use kiln_cluster::NodeSpec;
 use kiln_net::read_clock;
 use kiln_protocol::Timestamp;
 
+use crate::fault::{CARRIER_NAME, Fault, TestCluster, run_fault};
 use crate::transport::GatewayAddress;
 
-/// The carrier's name in partition rules, which no node has.
-const CARRIER_NAME: &str = "carrier";
-
 pub(super) struct FaultInjector<'a> {
-    pub cluster: &'a LocalCluster,
+    pub cluster: &'a TestCluster,
     pub gateways: &'a [GatewayAddress],
     pub checker: &'a ClusterChecker,
     pub progress_bar: &'a ProgressBar,
@@ -46,7 +44,7 @@ impl FaultInjector<'_> {
                 &targets.iter().collect::<Vec<_>>(),
             );
         };
-        let result = self.cluster.run_fault(&fault, run_start, handle_start);
+        let result = run_fault(self.cluster, &fault, run_start, handle_start);
         result.with_context(|| {
             format!(
                 "cannot apply the {:?} of {:?} at {} s",
@@ -58,16 +56,25 @@ impl FaultInjector<'_> {
     /// Drains and restarts every node in turn. It is not a fault, so the check excuses nothing.
     pub fn run_rolling_restart(&self) -> Result<()> {
         self.cluster
+            .local
             .cluster
-            .restart_nodes(None, |nodes| self.print_step("Restart", nodes))
+            .restart_nodes(None, |nodes| {
+                if !nodes.is_empty() {
+                    self.print_step("Restart", nodes);
+                }
+            })
             .context("the rolling restart failed")
     }
 
     /// Copies the cluster's partitions to the carrier's links.
     pub fn update_carrier_links(&self) {
         for gateway in self.gateways {
-            let is_blocked =
-                |source, destination| self.cluster.get_link_state(source, destination).is_blocked;
+            let is_blocked = |source, destination| {
+                self.cluster
+                    .proxy
+                    .get_link_state(source, destination)
+                    .is_blocked
+            };
             gateway.link.set_blocked(
                 is_blocked(CARRIER_NAME, &gateway.name),
                 is_blocked(&gateway.name, CARRIER_NAME),
@@ -77,7 +84,7 @@ impl FaultInjector<'_> {
 
     fn print_step(&self, action: &str, nodes: &[&NodeSpec]) {
         let targets = match nodes {
-            [] => return,
+            [] => "the archive".to_owned(),
             [node] => node.name.clone(),
             [node, others @ ..] => format!("{} and {} more", node.name, others.len()),
         };

@@ -18,10 +18,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use kiln_check::ClusterChecker;
-use kiln_cluster::{Cluster, FaultRole, LocalCluster, LocalOptions};
+use kiln_cluster::{Cluster, LocalOptions};
 use kiln_net::{read_clock, read_unix_ms};
 use kiln_protocol::Timestamp;
 
+use self::check::{HistoryCheck, build_scan_settings};
 use self::dump::CallHistory;
 use self::faults::FaultInjector;
 use self::interfaces::DropCounts;
@@ -29,6 +30,7 @@ use self::load::{LoadContext, LoadResult, generate_load};
 use self::monitor::Monitor;
 pub use self::options::{FaultWindow, RunOptions};
 use self::sampler::Sampler;
+use crate::fault::{FaultRole, TestCluster};
 use crate::generator::GeneratorSettings;
 use crate::metrics::Merge;
 use crate::report::{Measurements, RunDescription};
@@ -39,8 +41,6 @@ use crate::workload::Workload;
 
 /// Time for the generator threads to build their callers before the first one dials.
 const START_DELAY: Duration = Duration::from_millis(300);
-/// Time that the platform has to finish its calls after the last hang-up.
-pub const SETTLE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Plays a workload and checks its history. Progress goes to standard error.
 ///
@@ -62,7 +62,7 @@ pub fn run_benchmark(
             .collect_measurements(save_measurements);
     }
     eprintln!("Starting a local cluster for {} calls", options.calls);
-    let local_cluster = LocalCluster::start(&LocalOptions {
+    let local_options = LocalOptions {
         calls: options.calls,
         profile: options.profile.clone(),
         seed: Some(workload.seed),
@@ -70,14 +70,15 @@ pub fn run_benchmark(
         is_sip_only: options.transport == TransportKind::Sip,
         claims_server: toml::Table::try_from(workload.build_claims_behavior(options.calls))?,
         overrides: options.overrides.clone(),
-        faults: workload.faults.clone(),
         ..LocalOptions::default()
-    })?;
+    };
+    let test_cluster = TestCluster::start(&local_options, &workload.faults, &options.cores)?;
+    let local_cluster = &test_cluster.local;
     let result = Run::new(
         options,
         &workload,
         &local_cluster.cluster,
-        Some(&local_cluster),
+        Some(&test_cluster),
     )?
     .collect_measurements(save_measurements);
     if let Some(directory) = &options.dump {
@@ -98,7 +99,7 @@ struct Run<'a> {
     options: &'a RunOptions,
     workload: &'a Workload,
     cluster: &'a Cluster,
-    local_cluster: Option<&'a LocalCluster>,
+    local_cluster: Option<&'a TestCluster>,
     schedule: Schedule,
     endpoints: Endpoints,
     /// Includes the gateways that this shard does not dial, because any of them can adopt a call.
@@ -111,7 +112,7 @@ impl<'a> Run<'a> {
         options: &'a RunOptions,
         workload: &'a Workload,
         cluster: &'a Cluster,
-        local_cluster: Option<&'a LocalCluster>,
+        local_cluster: Option<&'a TestCluster>,
     ) -> Result<Self> {
         options.check_gateway_names(cluster)?;
         Ok(Self {
@@ -130,8 +131,15 @@ impl<'a> Run<'a> {
         &self,
         save_measurements: &dyn Fn(&Measurements) -> Result<()>,
     ) -> Result<Measurements> {
-        let checker =
-            ClusterChecker::start(open_log_reader(self.cluster)?, self.build_scan_settings());
+        let checker = ClusterChecker::start(
+            open_log_reader(self.cluster)?,
+            build_scan_settings(self.options, self.workload),
+        );
+        let check = HistoryCheck {
+            options: self.options,
+            cluster: self.cluster,
+            checker: &checker,
+        };
         let mut measurements = Measurements::new(self.describe_run());
         let result =
             self.play_workload(&checker, &mut measurements)
@@ -142,12 +150,12 @@ impl<'a> Run<'a> {
                         measurements.shard.index
                     ));
                     save_measurements(&unchecked)?;
-                    self.check_history(&checker, &mut measurements)?;
+                    check.check_history(&mut measurements)?;
                     save_measurements(&measurements)?;
-                    self.write_dump(start, &histories, &measurements)
+                    check.write_dump(start, &histories, &measurements)
                 });
         // Also after a failure, or the other shards' audio could not be deleted.
-        self.release_audio(&checker);
+        check.release_audio();
         result.map(|()| measurements)
     }
 
@@ -299,7 +307,10 @@ impl<'a> Run<'a> {
         }
         let is_first_shard = measurements.shard.index == 0;
         let initial_drop_counts = DropCounts::read()?;
-        let mut sampler = Sampler::new(is_first_shard.then_some(self.cluster), self.local_cluster);
+        let mut sampler = Sampler::new(
+            is_first_shard.then_some(self.cluster),
+            self.local_cluster.map(|cluster| &cluster.local),
+        );
         let injector = self.local_cluster.map(|cluster| FaultInjector {
             cluster,
             gateways: self.endpoints.get_gateways(),

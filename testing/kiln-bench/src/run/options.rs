@@ -7,8 +7,9 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use kiln_cluster::{Cluster, FaultRole, NodeKind, Override};
+use kiln_cluster::{Cluster, NodeKind, Override};
 
+use crate::fault::{CoreAssignment, FaultAction, FaultRole};
 use crate::generator::Shard;
 use crate::schedule::Schedule;
 use crate::target::TransportKind;
@@ -52,6 +53,9 @@ pub struct RunOptions {
     /// Drains and restarts every node of the local cluster in turn, starting after warm-up
     #[arg(long, conflicts_with = "cluster")]
     pub rolling_restart: bool,
+    /// Confines a role of the local cluster (platform, gateway, controller, log, worker) or the generator to cores such as 0-3,8; the others share the remaining cores; repeatable
+    #[arg(long, value_name = "ROLE=CORES", conflicts_with = "cluster")]
+    pub cores: Vec<CoreAssignment>,
     /// Generator threads [default: from the load]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroU16>,
@@ -97,7 +101,9 @@ impl RunOptions {
                 "{location}: faults need a local cluster; apply them yourself and declare them with --fault-window"
             );
             ensure!(
-                self.transport != TransportKind::Ingest || fault.role != FaultRole::Gateway,
+                self.transport != TransportKind::Ingest
+                    || (fault.role != FaultRole::Gateway
+                        && fault.action != FaultAction::PartitionCarrier),
                 "{location}: role \"gateway\" needs --transport twilio or sip"
             );
         }

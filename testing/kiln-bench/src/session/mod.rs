@@ -14,10 +14,11 @@ use kiln_protocol::{CallId, Timestamp};
 use self::agent_word::{AgentWord, ReceivedFrame};
 use self::conversation::Conversation;
 use self::uplink::{MAX_PLANNED_FRAME_COUNT, Uplink};
+use crate::acoustics::Acoustics;
 use crate::caller::{Behavior, TurnMeasurement};
 use crate::metrics::Metrics;
 use crate::prefetch::prefetch_value;
-use crate::random::derive_seed;
+use crate::random::{derive_rng, derive_seed};
 use crate::schedule::Schedule;
 use crate::timeline::{CallEvent, EndReason, Timeline};
 use crate::transport::{CallKey, Disconnection, Transport, TransportEvent, TransportEventKind};
@@ -67,6 +68,7 @@ pub(crate) struct Session<B> {
     has_finished_turns: bool,
     key: CallKey,
     encoder: ScriptEncoder,
+    acoustics: Option<Box<Acoustics>>,
     conversation: Box<Conversation<B>>,
     next_content: ScriptFrame,
     uplink: Uplink,
@@ -83,6 +85,10 @@ impl<B: Behavior> Session<B> {
             has_finished_turns: false,
             key: settings.key,
             encoder: ScriptEncoder::new(derive_seed(settings.seed, "audio", 0)),
+            acoustics: settings
+                .trunk
+                .and_then(|trunk| Acoustics::draw(trunk, derive_rng(settings.seed, "acoustics", 0)))
+                .map(Box::new),
             conversation: Box::new(Conversation::new(behavior, &settings)),
             next_content: ScriptFrame::Silence,
             uplink: Uplink::new(settings),
@@ -167,7 +173,15 @@ impl<B: Behavior> Session<B> {
                 self.next_content = self.conversation.poll_frame(is_lost)?;
                 self.has_finished_turns = !self.conversation.caller.meter.finished_turns.is_empty();
             }
-            let audio = self.encoder.encode_frame(&self.next_content);
+            let mut audio = self.encoder.encode_frame(&self.next_content);
+            if let Some(acoustics) = &mut self.acoustics
+                && !matches!(self.next_content, ScriptFrame::Caller(_))
+            {
+                acoustics.mix_frame(
+                    self.uplink.get_scheduled_time(self.uplink.sent_count),
+                    &mut audio,
+                );
+            }
             let audio = (!is_lost).then_some(&audio);
             let is_sent = transport.send_frame(clock, self.key, audio);
             if is_carrier {
@@ -249,6 +263,9 @@ impl<B: Behavior> Session<B> {
         match &event.kind {
             TransportEventKind::AgentFrame { audio, position } => {
                 if let Some(ScriptFrame::Agent(word)) = decode_word(audio) {
+                    if let Some(acoustics) = &mut self.acoustics {
+                        acoustics.handle_agent_frame(event.time, audio);
+                    }
                     let frame = ReceivedFrame {
                         time: event.time,
                         word,
@@ -344,6 +361,10 @@ impl<B: Behavior> Session<B> {
         transport: &mut (impl Transport + ?Sized),
     ) {
         self.catch_up();
+        let run_end = self.uplink.schedule.get_end();
+        if reason == EndReason::HungUp && !run_end.is_zero() && time >= run_end {
+            self.conversation.observation.record_run_end();
+        }
         self.conversation.end_call(time, reason);
         transport.disconnect(
             self.key,

@@ -81,7 +81,8 @@ impl Composer {
                 let number = draft.rng.random_range(2_000_000_000..9_000_000_000);
                 draft.push_dictation(phrases::PHONE_LEAD_INS, number, has_correction);
             }
-            TurnKind::Loss | TurnKind::Detail => draft.push_free_speech(&[], has_correction),
+            TurnKind::Loss => draft.push_free_speech(phrases::LOSSES, has_correction),
+            TurnKind::Detail => draft.push_free_speech(&[], has_correction),
             TurnKind::Lookup => draft.push_free_speech(phrases::LOOKUPS, has_correction),
             TurnKind::PayoutRequest => {
                 draft.push_free_speech(phrases::PAYOUT_REQUESTS, has_correction)

@@ -68,6 +68,19 @@ pub(crate) const DETAILS: &[&str] = &[
 /// A turn's last sentence is chosen by its exact length when at most this many words remain.
 pub(crate) const MAX_EXACT_LENGTH: usize = 10;
 
+/// Sentences that state a loss. A description ends in one of them.
+pub(crate) const LOSSES: &[&str] = &[
+    "the kitchen flooded",
+    "a pipe burst",
+    "the carpet is ruined",
+    "the window is cracked",
+    "the smoke damaged every room",
+    "our fence blew down completely",
+    "a branch went through the roof",
+    "the leak started under the sink on monday",
+    "the bathroom ceiling collapsed in the early morning",
+];
+
 pub(crate) const POLICY_LEAD_INS: &[&str] = &["my policy number is", "the number is", "it's", ""];
 pub(crate) const PHONE_LEAD_INS: &[&str] =
     &["my phone number is", "you can reach me on", "my mobile is"];

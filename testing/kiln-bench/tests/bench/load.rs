@@ -44,6 +44,31 @@ fn closed_loop_ramps_up_and_holds_its_target() {
 }
 
 #[test]
+fn no_caller_is_replaced_while_the_count_exceeds_a_falling_target() {
+    let mut workload = build_fluent_workload();
+    let mut phase = workload.phases[1].clone();
+    (phase.duration_s, phase.concurrency_fraction) = (1.0, Some(0.5));
+    workload.phases[1] = phase.clone();
+    phase.duration_s = 400.0;
+    workload.phases.push(phase);
+    let outcome = play_workload(&workload, 40, build_behavior());
+    let count_calls_at = |time: Duration| {
+        let calls = outcome.calls.iter();
+        calls
+            .filter(|call| call.answer_time < time && time < call.timeline.last().unwrap().0)
+            .count()
+    };
+    assert_eq!(count_calls_at(Duration::from_secs(425)), 20);
+    for dial in outcome
+        .dials
+        .iter()
+        .filter(|dial| dial.time.as_secs() >= 31)
+    {
+        assert!(count_calls_at(dial.time) < 20, "a dial at {:?}", dial.time);
+    }
+}
+
+#[test]
 fn open_loop_dials_at_its_rate_whatever_the_platform_does() {
     let mut workload = build_fluent_workload();
     for phase in &mut workload.phases {

@@ -108,6 +108,15 @@ impl CallCheck<'_> {
             .any(|decision| decision.is_approval && decision.end_frame <= frame_count)
     }
 
+    pub(super) fn is_hold_ended_by_run(&self) -> bool {
+        let observation = self.observation;
+        observation.is_ended_by_run
+            && observation.decisions.last().is_some_and(|decision| {
+                decision.is_approval
+                    && observation.digests.len() as u32 <= decision.end_frame + HOLD_FRAMES
+            })
+    }
+
     pub(super) fn describe_unpaid_approval(&self) -> Option<String> {
         let approval = self
             .observation

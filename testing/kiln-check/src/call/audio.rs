@@ -10,6 +10,7 @@ use kiln_protocol::{Epoch, FRAME_DURATION, Timestamp};
 use super::CallCheck;
 use super::frames::LogIndexes;
 use super::held::count_frames;
+use crate::findings::Exemption;
 use crate::findings::ViolationKey::{AudioDisorder, StaleAudio};
 use crate::observation::{HeardRun, Transport};
 
@@ -20,7 +21,10 @@ type ClockOffsets = BTreeMap<u16, i64>;
 
 impl CallCheck<'_> {
     pub(super) fn check_audio_order(&mut self) {
-        self.findings.checked.agent_packets_lost += self.observation.lost_packet_count;
+        self.findings.excused.add(
+            Exemption::AgentPacketsLost,
+            self.observation.lost_packet_count,
+        );
         let mut previous: Option<&HeardRun> = None;
         let mut previous_reply: Option<&HeardRun> = None;
         let mut newest_epoch = None;
@@ -95,8 +99,10 @@ impl CallCheck<'_> {
         for (index, runs) in stale_runs {
             let (new_epoch, cancelled_at, record) = cancellations[index];
             if self.has_stopped_in_time(record, new_epoch, MAX_STALE_TIME) {
-                self.findings.checked.frames_held_after_fence +=
-                    u64::from(count_frames(runs.iter().copied()));
+                self.findings.excused.add(
+                    Exemption::FramesHeldAfterFence,
+                    u64::from(count_frames(runs.iter().copied())),
+                );
             } else if let Some(last) = runs.last()
                 && !self.exempt_audio_held_by_gateway(runs.iter().copied())
             {

@@ -8,6 +8,7 @@ use kiln_protocol::record::record::Kind;
 use kiln_protocol::{FRAME_DURATION, Timestamp};
 
 use super::CallCheck;
+use crate::findings::Exemption;
 use crate::findings::ViolationKey::FramesLost;
 use crate::observation::{NO_AUDIO, Transport};
 
@@ -120,7 +121,9 @@ impl CallCheck<'_> {
         let end_frame = self
             .find_first_frame_after_close(&log_indexes)
             .map_or(sent.len(), |frame| next_frame.max(frame as usize));
-        self.findings.checked.frames_after_close += (sent.len() - end_frame) as u64;
+        self.findings
+            .excused
+            .add(Exemption::FramesAfterClose, (sent.len() - end_frame) as u64);
         // A call that its gateway's failure ended has no next leg, or one without audio.
         let has_logged_gap =
             self.has_lost_last_leg() || logged.get_leg(u32::MAX) > get_previous_leg(next_index);
@@ -154,7 +157,9 @@ impl CallCheck<'_> {
                     .iter()
                     .any(|range| range.contains(frame))
             });
-        self.findings.checked.frames_unconfirmed += unconfirmed.len() as u64;
+        self.findings
+            .excused
+            .add(Exemption::FramesUnconfirmed, unconfirmed.len() as u64);
         for frames in delivered.chunk_by(|left, right| {
             observation.find_gateway(*left) == observation.find_gateway(*right)
         }) {
@@ -168,7 +173,9 @@ impl CallCheck<'_> {
         let starts_in_gateway_fault =
             self.is_gateway_faulty(first, delivered_at, MAX_IN_FLIGHT_TIME);
         if starts_in_gateway_fault && has_logged_gap {
-            self.findings.checked.frames_in_gateway_gaps += count as u64;
+            self.findings
+                .excused
+                .add(Exemption::FramesInGatewayGaps, count as u64);
             return;
         }
         let explanation = format!(

@@ -12,6 +12,7 @@ use kiln_protocol::{Epoch, FRAME_DURATION, Timestamp};
 
 use super::CallCheck;
 use super::frames::LogIndexes;
+use crate::findings::Exemption;
 use crate::logged::FrameArrival;
 use crate::observation::{HeardRun, MAX_FRAME_INTERVAL, Transport};
 
@@ -56,7 +57,9 @@ impl CallCheck<'_> {
             && (self.log.frames.get_leg(u32::MAX) > 0 || self.has_lost_last_leg())
             && runs.into_iter().all(is_in_fault);
         if is_held {
-            self.findings.checked.frames_held_by_gateways += u64::from(frame_count);
+            self.findings
+                .excused
+                .add(Exemption::FramesHeldByGateways, u64::from(frame_count));
         }
         is_held
     }

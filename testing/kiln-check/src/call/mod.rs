@@ -52,6 +52,7 @@ impl Findings {
             actions: check.collect_actions(&word_steps),
             unpaid_approval: check.describe_unpaid_approval(),
             last_decision: check.find_last_decision(),
+            is_hold_ended_by_run: check.is_hold_ended_by_run(),
             has_finished_approval: check.has_finished_approval(),
         };
         self.checked.calls += 1;

@@ -9,6 +9,7 @@ use kiln_protocol::{FRAME_DURATION, Timestamp};
 use super::CallCheck;
 use super::frames::LogIndexes;
 use super::held::count_frames;
+use crate::findings::Exemption;
 use crate::findings::ViolationKey::TalkOvers;
 use crate::observation::{MAX_FRAME_INTERVAL, SpokenWord, WordKind};
 
@@ -59,8 +60,10 @@ impl CallCheck<'_> {
             if conflict.is_in_speech
                 && self.has_started_in_time(frames.clone(), ONGOING_SPEECH_FRAMES, log_indexes)
             {
-                self.findings.checked.frames_held_after_fence +=
-                    u64::from(count_frames(burst.iter()));
+                self.findings.excused.add(
+                    Exemption::FramesHeldAfterFence,
+                    u64::from(count_frames(burst.iter())),
+                );
                 continue;
             }
             if self.exempt_audio_held_by_gateway(burst.iter()) {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kiln_check::Exemption;
 use kiln_check::ViolationKey::{self, *};
 use kiln_check::{PayoutCounts, Report, Transport, WordKind};
 use kiln_claims::api::LedgerEvent;
@@ -272,7 +273,7 @@ fn stale_audio_is_reported_apart_only_if_it_passed_the_fence_in_time() {
             history.records[3].client_clock_us = history.get_client_clock(159);
         });
         assert_eq!(
-            report.checked.frames_held_after_fence > 0,
+            report.excused.get_count(Exemption::FramesHeldAfterFence) > 0,
             expected.is_none()
         );
     }
@@ -293,7 +294,7 @@ fn talk_over_is_reported_apart_only_if_it_passed_the_fence_in_time() {
                 .push(("also", CONFIRMATION_FRAME - 9, WordKind::Speech));
         });
         assert_eq!(
-            report.checked.frames_held_after_fence > 0,
+            report.excused.get_count(Exemption::FramesHeldAfterFence) > 0,
             expected.is_none()
         );
     }

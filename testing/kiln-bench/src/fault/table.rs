@@ -1,15 +1,9 @@
 //! The `[[fault]]` table of a workload.
 
-mod apply;
-mod proxy;
-
+use kiln_cluster::NodeKind;
 use kiln_protocol::ZONE_COUNT;
 use kiln_protocol::node::Stage;
-pub use proxy::LinkState;
-pub(crate) use proxy::Proxy;
 use serde::{Deserialize, Serialize};
-
-use crate::NodeKind;
 
 /// One scheduled fault. `docs/benchmarking.md` describes each key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,6 +18,10 @@ pub struct Fault {
     pub zone: Option<u32>,
     pub trunk: Option<String>,
     pub added_latency_ms: Option<u32>,
+    pub busy_loops: Option<u8>,
+    pub cpu_share: Option<f64>,
+    pub core_count: Option<std::num::NonZeroU8>,
+    pub free_mib: Option<u32>,
 }
 
 /// What happens to the target.
@@ -35,9 +33,13 @@ pub enum FaultAction {
     Pause,
     Partition,
     PartitionOutbound,
+    PartitionCarrier,
+    PartitionClaims,
     WipeDisk,
     RollbackDisk,
+    FillDisk,
     Slow,
+    Starve,
     Disconnect,
 }
 
@@ -54,8 +56,10 @@ pub enum FaultRole {
     Tts,
     Log,
     Tool,
+    Worker,
     All,
     Claims,
+    Archive,
     Trunk,
 }
 
@@ -67,6 +71,7 @@ pub enum FaultScope {
     Process,
     Machine,
     Zone,
+    Cluster,
 }
 
 impl FaultRole {
@@ -88,7 +93,9 @@ impl FaultRole {
             NodeKind::ClaimsServer => return self == Self::Claims,
             NodeKind::Console => return false,
         };
-        self == role || self == Self::All
+        self == role
+            || self == Self::All
+            || (self == Self::Worker && matches!(kind, NodeKind::Worker { .. }))
     }
 }
 
@@ -96,7 +103,11 @@ impl Fault {
     /// Checks the combination of keys. The error is the key and the cause.
     pub fn validate(&self) -> Result<(), (&'static str, &'static str)> {
         let is_trunk = self.role == FaultRole::Trunk;
-        let is_internal = !is_trunk && self.role != FaultRole::Claims;
+        let is_internal = !matches!(
+            self.role,
+            FaultRole::Trunk | FaultRole::Claims | FaultRole::Archive
+        );
+        let is_starvation = self.action == FaultAction::Starve;
         let is_valid_time = |seconds: f64| (0.0..1e7).contains(&seconds);
         let changes_disk = matches!(
             self.action,
@@ -119,9 +130,9 @@ impl Fault {
                 "is required for internal roles and allowed only for them",
             ),
             (
-                self.zone.is_some() == is_internal,
+                self.zone.is_some() == (is_internal && self.scope != Some(FaultScope::Cluster)),
                 "zone",
-                "is required for internal roles and allowed only for them",
+                "is required for the scopes `process`, `machine` and `zone`, and allowed only for them",
             ),
             (
                 self.zone.is_none_or(|zone| zone < ZONE_COUNT),
@@ -134,9 +145,51 @@ impl Fault {
                 "is required for the role `trunk` and allowed only for it",
             ),
             (
-                (self.action == FaultAction::Disconnect) == is_trunk,
+                (self.action == FaultAction::Disconnect)
+                    == (is_trunk || self.role == FaultRole::Archive),
                 "action",
-                "`disconnect` is the only action of the role `trunk`, and applies only to it",
+                "`disconnect` is the only action of the roles `trunk` and `archive`, and applies only to them",
+            ),
+            (
+                self.action != FaultAction::PartitionCarrier
+                    || self.role.includes_kind(NodeKind::Gateway),
+                "role",
+                "`partition_carrier` applies only to gateways",
+            ),
+            (
+                self.action != FaultAction::PartitionClaims
+                    || self
+                        .role
+                        .includes_kind(NodeKind::Worker { stage: Stage::Tool }),
+                "role",
+                "`partition_claims` applies only to `tool` workers",
+            ),
+            (
+                self.action != FaultAction::FillDisk || self.role == FaultRole::Log,
+                "role",
+                "`fill_disk` applies only to the role `log`",
+            ),
+            (
+                self.free_mib.is_some() == (self.action == FaultAction::FillDisk),
+                "free_mib",
+                "is required for the action `fill_disk` and allowed only for it",
+            ),
+            (
+                u8::from(self.busy_loops.is_some()) + u8::from(self.cpu_share.is_some())
+                    == u8::from(is_starvation),
+                "action",
+                "`starve` needs exactly one of `busy_loops` and `cpu_share`, which no other action takes",
+            ),
+            (
+                self.cpu_share
+                    .is_none_or(|share| (0.01..=1.0).contains(&share)),
+                "cpu_share",
+                "must be from 0.01 to 1",
+            ),
+            (
+                self.core_count.is_none() || is_starvation,
+                "core_count",
+                "is allowed only for the action `starve`",
             ),
             (
                 is_internal || !changes_disk,
@@ -155,13 +208,22 @@ impl Fault {
             .map_or(Ok(()), |(_, key, cause)| Err((key, cause)))
     }
 
-    pub(crate) fn needs_proxy(&self) -> bool {
+    /// Returns whether the traffic between nodes must pass through the proxy.
+    pub(super) fn needs_node_proxy(&self) -> bool {
         match self.action {
             FaultAction::Partition | FaultAction::PartitionOutbound => true,
             FaultAction::Slow => {
-                self.role != FaultRole::Log || self.scope == Some(FaultScope::Machine)
+                !matches!(self.role, FaultRole::Log | FaultRole::Claims)
+                    || self.scope == Some(FaultScope::Machine)
             }
             _ => false,
         }
+    }
+
+    /// Returns whether requests to the claims server must pass through the proxy.
+    pub(super) fn needs_claims_proxy(&self) -> bool {
+        self.needs_node_proxy()
+            || self.action == FaultAction::PartitionClaims
+            || (self.action, self.role) == (FaultAction::Slow, FaultRole::Claims)
     }
 }

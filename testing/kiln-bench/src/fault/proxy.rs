@@ -16,12 +16,20 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
+/// The carrier's name in rules, which no node has. Its traffic bypasses the proxy.
+pub(crate) const CARRIER_NAME: &str = "carrier";
+
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Rule {
     /// Blocks what `names` send to any other node, and optionally what they receive.
     Partition {
         names: BTreeSet<String>,
         blocks_inbound: bool,
+    },
+    /// Blocks both directions between `names` and `peer`.
+    PartitionFromPeer {
+        names: BTreeSet<String>,
+        peer: String,
     },
     /// Delays what `names` receive.
     Delay {
@@ -32,7 +40,7 @@ pub(crate) enum Rule {
 
 /// The condition of the traffic in one direction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct LinkState {
+pub(crate) struct LinkState {
     /// Nothing is delivered.
     pub is_blocked: bool,
     /// Added to each delivery.
@@ -50,6 +58,10 @@ fn evaluate_rules(rules: &[Rule], source: &str, destination: &str) -> LinkState 
                 let is_outbound = names.contains(source);
                 state.is_blocked |=
                     is_outbound != names.contains(destination) && (is_outbound || *blocks_inbound);
+            }
+            Rule::PartitionFromPeer { names, peer } => {
+                state.is_blocked |= (names.contains(source) && destination == peer)
+                    || (names.contains(destination) && source == peer);
             }
             Rule::Delay { names, delay } if names.contains(destination) => state.delay += *delay,
             Rule::Delay { .. } => {}
@@ -106,7 +118,7 @@ impl Proxy {
                         rules.clone(),
                     ))),
                     Err(error) => {
-                        tracing::error!(%error, "the fault proxy cannot accept a connection");
+                        eprintln!("The fault proxy cannot accept a connection: {error}");
                         tokio::time::sleep(Duration::from_millis(100)).await;
                     }
                 }
@@ -138,9 +150,9 @@ async fn forward_connection(
     source: Option<String>,
     destination: String,
     address: SocketAddr,
-    rules: watch::Receiver<Vec<Rule>>,
+    mut rules: watch::Receiver<Vec<Rule>>,
 ) -> io::Result<()> {
-    let (source, prefix) = match source {
+    let (source, mut prefix) = match source {
         Some(source) => (source, Vec::new()),
         None => {
             let length = client.read_u32_le().await?;
@@ -152,6 +164,16 @@ async fn forward_connection(
             (Hello::decode(&prefix[4..])?.name, prefix)
         }
     };
+    // A partition loses the handshake, so a connection that is abandoned during it never arrives.
+    let is_open = |rules: &Vec<Rule>| {
+        !evaluate_rules(rules, &source, &destination).is_blocked
+            && !evaluate_rules(rules, &destination, &source).is_blocked
+    };
+    tokio::select! {
+        biased;
+        _ = rules.wait_for(is_open) => {}
+        result = client.read_to_end(&mut prefix) => return result.map(drop),
+    }
     let mut server = TcpStream::connect(address).await?;
     client.set_nodelay(true)?;
     server.set_nodelay(true)?;

@@ -1,0 +1,208 @@
+//! Merges shards and runs, and judges the result.
+
+use anyhow::{Context, Result, ensure};
+use kiln_check::{AnonymousRequests, Violation, Violations};
+
+use super::measurements::{
+    Measurements, RunDescription, Totals, UsageSample, Verdict, judge_totals,
+};
+use crate::histogram::LatencyHistogram;
+use crate::metrics::Merge;
+use crate::target::TransportKind;
+
+/// Shorter replies would understate the load on `reasoning` and `tts`.
+const MIN_MEAN_REPLY_WORDS: f64 = 14.0;
+
+/// The merged shards of one run.
+pub(super) struct RunTotals {
+    pub(super) seed: u64,
+    pub(super) totals: Totals,
+    pub(super) series: Vec<UsageSample>,
+}
+
+/// The figures of one or more runs of the same benchmark. `Display` writes the summary.
+pub struct Report {
+    pub(super) description: RunDescription,
+    pub(super) runs: Vec<RunTotals>,
+    /// All runs pooled.
+    pub(super) totals: Totals,
+    pub(super) violation_examples: Vec<Violation>,
+    pub(super) unpaid_examples: Vec<String>,
+    pub(super) problems: Vec<String>,
+}
+
+impl Report {
+    /// Merges the shards of each run, and pools the runs.
+    pub fn new(mut parts: Vec<Measurements>) -> Result<Self> {
+        let description = parts
+            .first()
+            .context("there are no measurements")?
+            .description
+            .clone();
+        if let Some(other) = parts.iter().find(|part| part.description != description) {
+            anyhow::bail!(
+                "the measurements are of different benchmarks: {description:?} and {:?}",
+                other.description
+            );
+        }
+        let mut report = Self {
+            description,
+            runs: Vec::new(),
+            totals: Totals::default(),
+            violation_examples: Vec::new(),
+            unpaid_examples: Vec::new(),
+            problems: Vec::new(),
+        };
+        parts.sort_by_key(|part| (part.start_unix_s, part.seed, part.shard));
+        for shards in parts.chunk_by(|left, right| {
+            (left.start_unix_s, left.seed) == (right.start_unix_s, right.seed)
+        }) {
+            report.add_run(shards)?;
+        }
+        Ok(report)
+    }
+
+    fn add_run(&mut self, shards: &[Measurements]) -> Result<()> {
+        let Measurements {
+            seed,
+            shard: first_shard,
+            ..
+        } = shards[0];
+        ensure!(
+            shards
+                .windows(2)
+                .all(|pair| pair[0].shard.index < pair[1].shard.index
+                    && pair[0].shard.count == pair[1].shard.count),
+            "the run with seed {seed} has a repeated shard or unequal shard counts"
+        );
+        if shards.len() != first_shard.count as usize {
+            self.problems.push(format!(
+                "the run with seed {seed} has {} of its {} shards",
+                shards.len(),
+                first_shard.count
+            ));
+        }
+        let mut run = RunTotals {
+            seed,
+            totals: Totals::default(),
+            series: shards[0].series.clone(),
+        };
+        for part in shards {
+            run.totals.merge(&part.totals);
+            self.violation_examples
+                .extend_from_slice(&part.violation_examples);
+            self.unpaid_examples
+                .extend_from_slice(&part.unpaid_examples);
+            self.problems.extend(part.list_problems());
+        }
+        if let Some(violations) = find_unmatched_requests(shards) {
+            run.totals.add_violations(&violations)?;
+            self.violation_examples.extend(violations.examples);
+        }
+        for part in &shards[1..] {
+            run.series
+                .iter_mut()
+                .zip(&part.series)
+                .for_each(|(sample, other)| sample.concurrent_calls += other.concurrent_calls);
+        }
+        if run.totals.callers.calls.admitted == 0 {
+            self.problems.push("no call was admitted".to_owned());
+        }
+        self.totals.merge(&run.totals);
+        self.runs.push(run);
+        Ok(())
+    }
+
+    /// Returns the overall result.
+    pub fn get_verdict(&self) -> Verdict {
+        judge_totals(&self.totals, &self.problems)
+    }
+
+    /// Returns the time after warm-up of all runs.
+    pub(super) fn get_measured_s(&self) -> f64 {
+        self.description.measured_s * self.runs.len() as f64
+    }
+
+    /// Returns the acknowledgement and failover times, from whichever side runs the ingest client.
+    pub(super) fn get_client_histograms(&self) -> [&LatencyHistogram; 2] {
+        let Totals {
+            callers, cluster, ..
+        } = &self.totals;
+        match self.description.transport {
+            TransportKind::Ingest => [&callers.frame_ack, &callers.failover],
+            TransportKind::Twilio | TransportKind::Sip => {
+                [&cluster.gateway_frame_ack, &cluster.gateway_failover]
+            }
+        }
+    }
+
+    /// Lists the progress requirements that the runs miss.
+    pub(super) fn list_progress_failures(&self) -> Vec<String> {
+        let Totals {
+            callers,
+            payouts,
+            faults_scheduled,
+            ..
+        } = &self.totals;
+        let turns = callers.get_all_turns();
+        // Each entry is a share, its highest allowed value and its meaning.
+        let mut shares = vec![(
+            divide_counts(turns.unanswered, turns.count),
+            0.001,
+            "of turns were unanswered",
+        )];
+        if let Some(target) = self
+            .description
+            .mean_target
+            .filter(|target| *target <= self.description.calls.into() && *faults_scheduled == 0)
+        {
+            let get_payouts = |key| payouts.get(key).copied().unwrap_or(0);
+            shares.extend([
+                (
+                    1.0 - callers.calls.connected_s / self.get_measured_s() / target,
+                    0.02,
+                    "of the target concurrency was missing",
+                ),
+                (
+                    divide_counts(callers.calls.refused, callers.calls.offered),
+                    0.001,
+                    "of calls were refused",
+                ),
+                (
+                    1.0 - divide_counts(get_payouts("paid"), get_payouts("approved")),
+                    0.02,
+                    "of approved payouts were not paid",
+                ),
+            ]);
+        }
+        let failures = shares
+            .into_iter()
+            .filter(|(share, limit, _)| share > limit)
+            .map(|(share, limit, meaning)| {
+                format!("{:.2}% {meaning} (limit {}%)", share * 100.0, limit * 100.0)
+            });
+        let mean_words = divide_counts(turns.reply_words, turns.complete_replies);
+        let short_replies = (turns.complete_replies >= 100 && mean_words < MIN_MEAN_REPLY_WORDS)
+            .then(|| {
+                format!("replies averaged {mean_words:.1} words (minimum {MIN_MEAN_REPLY_WORDS})")
+            });
+        failures.chain(short_replies).collect()
+    }
+}
+
+/// Returns the violations for claims requests that belong to no shard's call, or `None` if a shard
+/// is missing or did not check the ledger, which makes the run invalid.
+fn find_unmatched_requests(shards: &[Measurements]) -> Option<Violations> {
+    let mut requests = AnonymousRequests::default();
+    for index in 0..shards[0].shard.count as usize {
+        requests.merge(shards.get(index)?.anonymous_requests.clone()?);
+    }
+    let mut violations = Violations::default();
+    requests.report_unmatched(&mut violations);
+    Some(violations)
+}
+
+/// Returns NaN, which JSON writes as `null`, if there is nothing to divide.
+pub(super) fn divide_counts(count: u64, total: u64) -> f64 {
+    count as f64 / total as f64
+}
