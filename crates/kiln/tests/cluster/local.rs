@@ -1,44 +1,14 @@
 //! Clusters that `kiln cluster up` starts.
 
 use std::net::{Ipv4Addr, TcpListener};
-use std::path::PathBuf;
-use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use kiln_cluster::ClusterConfig;
 use rustix::process::{Pid, Resource, Rlimit, prlimit, test_kill_process};
 
+use crate::directory::ClusterDirectory;
+
 const RESERVATION_PORT_OFFSET: u16 = 39;
-
-/// The working directory of a local cluster, which stops when this is dropped.
-struct ClusterDirectory(tempfile::TempDir);
-
-impl ClusterDirectory {
-    fn new() -> Self {
-        Self(tempfile::tempdir().unwrap())
-    }
-
-    fn build_command(&self, arguments: &[&str]) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_kiln"));
-        command
-            .arg("cluster")
-            .args(arguments)
-            .current_dir(self.0.path())
-            .env_remove("KILN_CONFIG")
-            .stdout(Stdio::null());
-        command
-    }
-
-    fn get_config_path(&self) -> PathBuf {
-        self.0.path().join(".kiln/cluster.toml")
-    }
-}
-
-impl Drop for ClusterDirectory {
-    fn drop(&mut self) {
-        drop(self.build_command(&["down"]).output());
-    }
-}
 
 #[test]
 fn ports_stay_reserved_from_their_selection_until_the_cluster_stops() {

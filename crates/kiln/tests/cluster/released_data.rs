@@ -1,0 +1,103 @@
+//! Data that release 0.1.0 (`da03fc8`) wrote opens whole.
+//!
+//! `data.tar.gz` has the journals, archive and ledger of a cluster of that release, killed during a
+//! payout's hold. It holds that live call, a paid one, a parked one and one without a payout.
+//! `expected.json` has what the same release exported after a restart. Never regenerate either.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::directory::{ClusterDirectory, wait_until};
+
+const DATA_PATH: &str = concat!(
+    env!("CARGO_MANIFEST_DIR"),
+    "/tests/data/release-0.1.0/data.tar.gz"
+);
+const EXPECTED_CALLS: &str = include_str!("../data/release-0.1.0/expected.json");
+
+/// Objects may have gained keys. Everything else must be equal.
+fn assert_contains(actual: &Value, expected: &Value) {
+    match (actual, expected) {
+        (_, Value::Object(fields)) => fields
+            .iter()
+            .for_each(|(key, value)| assert_contains(&actual[key], value)),
+        (Value::Array(actual), Value::Array(expected)) if actual.len() == expected.len() => {
+            std::iter::zip(actual, expected)
+                .for_each(|(actual, expected)| assert_contains(actual, expected))
+        }
+        _ => assert_eq!(actual, expected),
+    }
+}
+
+fn assert_frames(directory: &ClusterDirectory, id: &str, expected: &Value) {
+    directory.read_output(&format!("calls export {id} {id}.jsonl"));
+    let lines = std::fs::read_to_string(directory.0.path().join(format!("{id}.jsonl"))).unwrap();
+    let format_frame = |line| {
+        let frame: Value = serde_json::from_str(line).unwrap();
+        format!(
+            "{} {} {} {}\n",
+            frame["sequence"], frame["flags"], frame["client_clock_us"], frame["audio"]
+        )
+    };
+    let frames: String = lines.lines().map(format_frame).collect();
+    assert_eq!(lines.lines().count(), expected["frame_count"]);
+    assert_eq!(
+        format!("{:016x}", xxhash_rust::xxh3::xxh3_64(frames.as_bytes())),
+        expected["frame_hash"]
+    );
+}
+
+#[test]
+fn released_calls_open_whole_and_their_parked_payouts_are_paid_once() {
+    let directory = ClusterDirectory::new();
+    let data_directory = directory.0.path().join(".kiln/data");
+    std::fs::create_dir_all(&data_directory).unwrap();
+    let status = Command::new("tar")
+        .args(["-xzf", DATA_PATH])
+        .current_dir(&data_directory)
+        .status();
+    assert!(status.unwrap().success());
+    directory.read_output("cluster up --calls=4");
+    wait_until(|| {
+        let output = directory.run_command("calls list");
+        String::from_utf8_lossy(&output.stdout)
+            .matches("archived")
+            .count()
+            == 4
+    });
+
+    for expected in serde_json::from_str::<Vec<Value>>(EXPECTED_CALLS).unwrap() {
+        let id = expected["call"]["id"].as_str().unwrap();
+        assert_contains(
+            &directory.read_json(&format!("calls show {id}")),
+            &expected["call"],
+        );
+        assert_frames(&directory, id, &expected);
+        directory.read_output(&format!("calls export {id} {id}.wav"));
+        assert!(
+            directory
+                .read_output(&format!("wav decode {id}.wav"))
+                .contains("flooded my kitchen")
+        );
+    }
+
+    let parked = directory.read_json("actions list");
+    let parked = parked["actions"].as_array().unwrap();
+    assert_eq!(parked.len(), 2);
+    for action in parked {
+        let id = action["id"].as_str().unwrap();
+        directory.read_output(&format!(
+            "actions resolve {id} --execute --note=confirmed --operator=test --verified-unapplied"
+        ));
+    }
+    let ledger =
+        std::fs::read_to_string(data_directory.join("claims-server-z0m0-0/ledger.jsonl")).unwrap();
+    let entries = ledger
+        .lines()
+        .map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let payments = entries.filter(|entry| {
+        entry["request"]["operation"] == "pay_offer" && entry["event"]["applied"]["status"] == 200
+    });
+    assert_eq!(payments.count(), 3);
+}
