@@ -34,7 +34,8 @@ impl Archive {
         })
     }
 
-    fn read_id(&self) -> Result<u64, Error> {
+    /// Returns the id without creating it.
+    pub fn read_id(&self) -> Result<u64, Error> {
         let path = ID_PATH.into();
         decode_envelope(&path, &self.get_object(&path)?)
     }

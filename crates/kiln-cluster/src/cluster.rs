@@ -28,6 +28,8 @@ pub struct Cluster {
 pub struct ClusterStatus {
     /// Each member that answered, by name.
     pub members: BTreeMap<String, NodeStatus>,
+    /// Why each other member gave no status, by name.
+    pub failures: BTreeMap<String, String>,
     /// The newest load of each worker that a controller is connected to, by name.
     pub workers: BTreeMap<String, WorkerLoad>,
 }
@@ -73,10 +75,15 @@ impl Cluster {
     pub fn fetch_status(&self) -> Result<ClusterStatus> {
         let addresses = self.access.seeds.iter().map(|seed| seed.address.as_str());
         let mut cluster_status = ClusterStatus::default();
-        for status in kiln_net::fetch_statuses(addresses, self.access.tls.as_ref(), STATUS_TIMEOUT)?
-            .into_iter()
-            .flatten()
-        {
+        let statuses = kiln_net::fetch_statuses(addresses, &self.access, STATUS_TIMEOUT)?;
+        for (seed, status) in self.access.seeds.iter().zip(statuses) {
+            let status = match status {
+                Ok(status) => status,
+                Err(reason) => {
+                    cluster_status.failures.insert(seed.name.clone(), reason);
+                    continue;
+                }
+            };
             for (name, load) in &status.workers {
                 let newest = cluster_status.workers.entry(name.clone()).or_insert(*load);
                 if load.total_busy_us > newest.total_busy_us {

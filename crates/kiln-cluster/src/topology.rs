@@ -220,7 +220,7 @@ impl ClusterConfig {
         }
     }
 
-    /// Loads the seed addresses and the TLS credentials.
+    /// Loads the seed addresses, the cluster's id and the TLS credentials.
     pub fn load_access(&self) -> Result<ClusterAccess> {
         let seeds = self
             .iter_nodes()
@@ -234,6 +234,7 @@ impl ClusterConfig {
             .map(|directory| Tls::load(&self.resolve_path(directory)));
         Ok(ClusterAccess {
             seeds,
+            id: Some(self.load_cluster_id()?),
             tls: tls
                 .transpose()
                 .with_context(|| format!("{}: `tls_directory`", self.path.display()))?,

@@ -388,7 +388,10 @@ fn main() -> Result<()> {
             ..Default::default()
         });
     }
-    let cluster = ClusterAccess { seeds, tls: None };
+    let cluster = ClusterAccess {
+        seeds,
+        ..Default::default()
+    };
     let settings = ReplicaSettings {
         part_interval_ms: arguments.part_interval_ms,
         checkpoint_interval_ms: arguments.checkpoint_interval_ms,

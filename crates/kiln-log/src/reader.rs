@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kiln_archive::{Archive, AudioPart, CallSummary, Manifest};
-use kiln_net::{BlockingConnection, ClusterAccess, Tls};
+use kiln_net::{BlockingConnection, ClusterAccess};
 use kiln_protocol::CallId;
 use kiln_protocol::node::Service;
 use prost::Message as _;
@@ -147,13 +147,17 @@ struct ReplicaClient {
 }
 
 impl ReplicaClient {
-    fn send_request(&self, request: &Bytes, tls: Option<&Tls>) -> Result<Bytes, kiln_net::Error> {
+    fn send_request(
+        &self,
+        request: &Bytes,
+        cluster: &ClusterAccess,
+    ) -> Result<Bytes, kiln_net::Error> {
         loop {
             let pooled_connection = self.lock_connections().pop();
             let was_pooled = pooled_connection.is_some();
             let mut connection = match pooled_connection {
                 Some(connection) => connection,
-                None => BlockingConnection::open(&self.address, Service::Log, tls)?,
+                None => BlockingConnection::open(&self.address, Service::Log, cluster)?,
             };
             connection.send_bytes(request.clone());
             match connection.receive_bytes(REQUEST_TIMEOUT) {
@@ -178,7 +182,7 @@ impl ReplicaClient {
 /// Reads calls from the replicas and the archive. Threads can share it.
 pub struct LogReader {
     replicas: Vec<ReplicaClient>,
-    tls: Option<Tls>,
+    cluster: ClusterAccess,
     archive: Archive,
 }
 
@@ -194,7 +198,7 @@ impl LogReader {
         });
         Self {
             replicas: replicas.collect(),
-            tls: cluster.tls.clone(),
+            cluster: cluster.clone(),
             archive,
         }
     }
@@ -297,7 +301,7 @@ impl LogReader {
     fn ask_replicas(&self, group: Option<u16>, request: Body) -> Vec<(u16, Bytes)> {
         let request = encode_control(request);
         let ask_replica =
-            |replica: &ReplicaClient| match replica.send_request(&request, self.tls.as_ref()) {
+            |replica: &ReplicaClient| match replica.send_request(&request, &self.cluster) {
                 Ok(reply) => Some((replica.id.group, reply)),
                 Err(error) => {
                     tracing::debug!(replica = %replica.id, %error, "log replica did not answer");

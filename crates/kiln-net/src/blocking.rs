@@ -7,15 +7,16 @@ use kiln_protocol::node::{NodeStatus, Service};
 use kiln_protocol::{ConnectionId, Lane, Message};
 use rustc_hash::FxHashMap;
 
-use crate::{ClusterAccess, Error, Event, Node, NodeOptions, Tls, read_clock};
+use crate::{ClusterAccess, Error, Event, Node, NodeOptions, read_clock};
 
-fn start_client(tls: Option<&Tls>) -> Result<Node, Error> {
+fn start_client(cluster: &ClusterAccess) -> Result<Node, Error> {
     Node::start(NodeOptions::for_client(
         "admin",
         0,
         ClusterAccess {
             seeds: Vec::new(),
-            tls: tls.cloned(),
+            tls: cluster.tls.clone(),
+            id: cluster.id.clone(),
         },
     ))
 }
@@ -29,8 +30,8 @@ pub struct BlockingConnection {
 
 impl BlockingConnection {
     /// Starts to connect to `address`. A failure to connect is reported by the first receive.
-    pub fn open(address: &str, service: Service, tls: Option<&Tls>) -> Result<Self, Error> {
-        let mut node = start_client(tls)?;
+    pub fn open(address: &str, service: Service, cluster: &ClusterAccess) -> Result<Self, Error> {
+        let mut node = start_client(cluster)?;
         let connection = node.connect(address, service);
         Ok(Self {
             node,
@@ -82,19 +83,20 @@ impl BlockingConnection {
     }
 }
 
-/// Asks all `addresses` for their status at once. A node that does not answer within `timeout` gives `None`.
+/// Asks all `addresses` for their status at once. A node that does not answer within `timeout`
+/// gives the reason.
 pub fn fetch_statuses<'a>(
     addresses: impl IntoIterator<Item = &'a str>,
-    tls: Option<&Tls>,
+    cluster: &ClusterAccess,
     timeout: Duration,
-) -> Result<Vec<Option<NodeStatus>>, Error> {
-    let mut node = start_client(tls)?;
+) -> Result<Vec<Result<NodeStatus, String>>, Error> {
+    let mut node = start_client(cluster)?;
     let mut pending: FxHashMap<ConnectionId, usize> = addresses
         .into_iter()
         .enumerate()
         .map(|(index, address)| (node.connect(address, Service::Status), index))
         .collect();
-    let mut statuses = vec![None; pending.len()];
+    let mut statuses = vec![Err(format!("no answer within {timeout:?}")); pending.len()];
     let deadline = read_clock() + timeout;
     while !pending.is_empty() && read_clock() < deadline {
         node.poll(deadline)?;
@@ -104,8 +106,13 @@ pub fn fetch_statuses<'a>(
                     connection,
                     payload,
                     ..
-                } => (connection, NodeStatus::decode(payload).ok()),
-                Event::Disconnected { connection, .. } => (connection, None),
+                } => (
+                    connection,
+                    NodeStatus::decode(payload).map_err(|error| error.to_string()),
+                ),
+                Event::Disconnected {
+                    connection, reason, ..
+                } => (connection, Err(reason)),
                 _ => continue,
             };
             if let Some(index) = pending.remove(&connection) {

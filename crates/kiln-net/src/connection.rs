@@ -3,14 +3,17 @@
 use std::collections::VecDeque;
 use std::io::{self, BufRead, ErrorKind, Read};
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
 
-use kiln_protocol::node::{Hello, Service};
-use kiln_protocol::{ConnectionId, Message, PROTOCOL_VERSION};
+use bytes::Bytes;
+use kiln_protocol::node::{ClusterId, Hello, HelloReply, Service, hello_reply};
+use kiln_protocol::{ConnectionId, Lane, Message};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use socket2::Socket;
 
 use crate::Event;
+use crate::handshake::negotiate_version;
 use crate::inbox::Inbox;
 use crate::outbox::Outbox;
 
@@ -34,8 +37,6 @@ pub(crate) struct Connection {
     pub(crate) tls: Option<Box<rustls::Connection>>,
     pub(crate) outbox: Outbox,
     pub(crate) receiver: Receiver,
-    /// This side opened the connection and has not reported `Event::Connected` yet.
-    pub(crate) is_connecting: bool,
     pub(crate) is_writable: bool,
     has_write_interest: bool,
     pub(crate) is_flush_scheduled: bool,
@@ -48,33 +49,63 @@ pub(crate) struct Receiver {
     pub(crate) id: ConnectionId,
     /// Absent until an accepted connection's `Hello` arrives.
     pub(crate) service: Option<Service>,
+    /// This side opened the connection, and the `HelloReply` has not arrived yet.
+    pub(crate) is_connecting: bool,
+    cluster_id: Option<Arc<ClusterId>>,
+    unsent_reply: Option<HelloReply>,
     inbox: Inbox,
 }
 
 impl Receiver {
     fn handle_input(&mut self, mut input: &[u8], events: &mut VecDeque<Event>) -> io::Result<()> {
-        let connection = self.id;
         while let Some(payload) = self.inbox.take_message(&mut input)? {
-            if let Some(service) = self.service {
-                events.push_back(Event::Message {
-                    connection,
+            events.push_back(match self.service {
+                None => self.handle_hello(payload)?,
+                Some(service) if self.is_connecting => self.handle_hello_reply(service, payload)?,
+                Some(service) => Event::Message {
+                    connection: self.id,
                     service,
                     payload,
-                });
-                continue;
-            }
-            let hello = Hello::decode(payload).map_err(to_invalid_data)?;
-            if hello.protocol_version != PROTOCOL_VERSION {
-                return Err(to_invalid_data(format!(
-                    "peer has protocol_version {}, expected {PROTOCOL_VERSION}",
-                    hello.protocol_version
-                )));
-            }
-            self.service = Some(Service::try_from(hello.service).map_err(to_invalid_data)?);
-            self.inbox.max_message_bytes = get_limits(self.service).0;
-            events.push_back(Event::Accepted { connection, hello });
+                },
+            });
         }
         Ok(())
+    }
+
+    fn handle_hello(&mut self, payload: Bytes) -> io::Result<Event> {
+        let hello = Hello::decode(payload).map_err(to_invalid_data)?;
+        let service = Service::try_from(hello.service).map_err(to_invalid_data)?;
+        let version = negotiate_version(&hello, self.cluster_id.as_deref());
+        self.unsent_reply = hello.min_protocol_version.map(|_| HelloReply {
+            result: Some(version.clone().map_or_else(
+                hello_reply::Result::Refusal,
+                hello_reply::Result::ProtocolVersion,
+            )),
+        });
+        let protocol_version = version.map_err(to_invalid_data)?;
+        self.service = Some(service);
+        self.inbox.max_message_bytes = get_limits(self.service).0;
+        Ok(Event::Accepted {
+            connection: self.id,
+            hello: Hello {
+                protocol_version,
+                ..hello
+            },
+        })
+    }
+
+    fn handle_hello_reply(&mut self, service: Service, payload: Bytes) -> io::Result<Event> {
+        match HelloReply::decode(payload).map_err(to_invalid_data)?.result {
+            Some(hello_reply::Result::ProtocolVersion(_)) => {
+                self.is_connecting = false;
+                Ok(Event::Connected {
+                    connection: self.id,
+                    service,
+                })
+            }
+            Some(hello_reply::Result::Refusal(reason)) => Err(to_invalid_data(reason)),
+            None => Err(to_invalid_data("the first message is not a HelloReply")),
+        }
     }
 }
 
@@ -84,7 +115,11 @@ fn to_invalid_data(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -
 
 impl Connection {
     /// Creates a connection. `service` is present if this side opens it.
-    pub(crate) fn new(id: ConnectionId, service: Option<Service>) -> Self {
+    pub(crate) fn new(
+        id: ConnectionId,
+        service: Option<Service>,
+        cluster_id: Option<Arc<ClusterId>>,
+    ) -> Self {
         Self {
             stream: None,
             tls: None,
@@ -92,9 +127,11 @@ impl Connection {
             receiver: Receiver {
                 id,
                 service,
+                is_connecting: service.is_some(),
+                cluster_id,
+                unsent_reply: None,
                 inbox: Inbox::new(get_limits(service).0),
             },
-            is_connecting: service.is_some(),
             is_writable: false,
             has_write_interest: false,
             is_flush_scheduled: false,
@@ -103,7 +140,7 @@ impl Connection {
     }
 
     pub(crate) fn is_established(&self) -> bool {
-        !self.is_connecting && self.receiver.service.is_some()
+        !self.receiver.is_connecting && self.receiver.service.is_some()
     }
 
     pub(crate) fn attach_stream(
@@ -142,6 +179,22 @@ impl Connection {
 
     /// Reads what has arrived. Returns true if the read budget ended before the data did.
     pub(crate) fn read(
+        &mut self,
+        buffer: &mut [u8],
+        events: &mut VecDeque<Event>,
+    ) -> io::Result<bool> {
+        let result = self.read_messages(buffer, events);
+        if let Some(reply) = self.receiver.unsent_reply.take() {
+            self.outbox
+                .push_with(Lane::Urgent, |buffer| reply.encode_raw(buffer));
+            // A refusal is written before the error in `result` closes the connection.
+            let flush_result = self.flush();
+            return result.and_then(|has_more| flush_result.map(|()| has_more));
+        }
+        result
+    }
+
+    fn read_messages(
         &mut self,
         buffer: &mut [u8],
         events: &mut VecDeque<Event>,

@@ -1,7 +1,7 @@
 //! The event loop of a Kiln process: framed connections, mutual TLS, membership and status.
 //!
 //! A message is a little-endian `u32` length followed by that many bytes. The side that opens a
-//! connection first sends a [`Hello`](kiln_protocol::node::Hello).
+//! connection first sends a [`Hello`](kiln_protocol::node::Hello), which the listener accepts or refuses.
 //!
 //! ```no_run
 //! # use kiln_net::{Event, Lane, Node, NodeOptions};
@@ -25,6 +25,7 @@ mod directory;
 mod error;
 mod gossip;
 mod handle;
+mod handshake;
 mod inbox;
 mod node;
 mod options;

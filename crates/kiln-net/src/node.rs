@@ -13,7 +13,7 @@ use signal_hook::consts::{SIGTERM, SIGUSR1};
 use crate::directory::Subscription;
 use crate::gossip::Gossip;
 use crate::transport::{Transport, WAKER_TOKEN};
-use crate::{ClusterAccess, Error, Event, NodeHandle, NodeOptions, read_clock};
+use crate::{ClusterAccess, Error, Event, NodeHandle, NodeOptions, Tls, read_clock};
 
 enum Membership {
     Gossip(Box<Gossip>),
@@ -44,7 +44,7 @@ impl Node {
             listen,
             cluster,
         } = options;
-        let mut transport = Transport::new(&member, cluster.tls.clone())?;
+        let mut transport = Transport::new(&member, &cluster)?;
         let membership = match listen {
             Some(address) if !address.ip().is_loopback() && cluster.tls.is_none() => {
                 return Err(Error::TlsRequired(address));
@@ -72,6 +72,7 @@ impl Node {
         let handle = NodeHandle {
             waker: transport.waker.clone(),
             is_draining: Arc::default(),
+            certificate_expiry: cluster.tls.as_ref().and_then(Tls::get_expiry),
             status: Arc::new(Mutex::new(status)),
         };
         let mut members = cluster.seeds.clone();
@@ -151,6 +152,7 @@ impl Node {
         *current = NodeStatus {
             member: self.member.clone(),
             process_id: current.process_id,
+            config_digest: current.config_digest,
             ..status
         };
     }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use kiln_protocol::node::{Member, Role};
+use kiln_protocol::node::{ClusterId, Member, Role};
 
 use crate::Tls;
 
@@ -13,6 +13,8 @@ pub struct ClusterAccess {
     pub seeds: Vec<Member>,
     /// Required unless the whole cluster is on loopback addresses.
     pub tls: Option<Tls>,
+    /// Processes with different ids refuse each other.
+    pub id: Option<ClusterId>,
 }
 
 /// A node's identity and addresses.

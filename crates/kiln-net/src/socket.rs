@@ -5,7 +5,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::Duration;
 
 use socket2::{Domain, SockAddr, Socket, TcpKeepalive, Type};
@@ -17,6 +17,10 @@ const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(4);
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(5);
 /// A Unix socket's send buffer also holds what TCP keeps in the peer's receive buffer.
 const UNIX_SEND_BUFFER_BYTES: usize = 2 << 20;
+const TCP_RTO_MIN_US: libc::c_int = 45;
+const TCP_DELACK_MAX_US: libc::c_int = 46;
+/// The kernel refuses a value under two timer ticks, which are 20 ms at 100 Hz.
+const TCP_TIMER_CANDIDATES_US: [libc::c_int; 2] = [5_000, 20_000];
 
 /// Binds the non-blocking listeners of `address`. Returns them and the bound address.
 pub(crate) fn bind_listeners(address: SocketAddr) -> io::Result<(Vec<Socket>, SocketAddr)> {
@@ -67,7 +71,37 @@ fn configure_stream(stream: Socket) -> io::Result<Socket> {
     stream.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
     // Unsent bulk data stays in the outbox, where an urgent message can overtake it.
     stream.set_tcp_notsent_lowat(256 << 10)?;
+    stream.set_tcp_thin_linear_timeouts(true)?;
+    shorten_retransmission_timers(&stream);
     Ok(stream)
+}
+
+/// Makes a lost packet cost about a round trip. Linux's default timeout of 200 ms outlasts the
+/// playout fence and the failure detector. See `journal/packet-loss.md`.
+#[allow(unsafe_code)]
+fn shorten_retransmission_timers(stream: &Socket) {
+    static WARNING: std::sync::Once = std::sync::Once::new();
+    let set_option = |option, value: libc::c_int| {
+        let length = size_of_val(&value) as libc::socklen_t;
+        // SAFETY: the kernel only reads `length` bytes of `value`.
+        0 == unsafe {
+            libc::setsockopt(
+                stream.as_raw_fd(),
+                libc::IPPROTO_TCP,
+                option,
+                (&raw const value).cast(),
+                length,
+            )
+        }
+    };
+    for option in [TCP_RTO_MIN_US, TCP_DELACK_MAX_US] {
+        if !TCP_TIMER_CANDIDATES_US
+            .iter()
+            .any(|value| set_option(option, *value))
+        {
+            WARNING.call_once(|| tracing::warn!("the kernel lacks TCP_RTO_MIN_US (Linux 6.15), so packet loss causes stutter; set `rto_min 5ms` on the routes between hosts"));
+        }
+    }
 }
 
 fn create_unix_socket() -> io::Result<Socket> {

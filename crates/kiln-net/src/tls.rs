@@ -7,9 +7,10 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 
 use crate::Error;
 
@@ -23,6 +24,7 @@ const KEY_FILE: &str = "node.key";
 pub struct Tls {
     client: Arc<rustls::ClientConfig>,
     server: Arc<rustls::ServerConfig>,
+    expiry: Option<SystemTime>,
 }
 
 fn with_path<T>(path: &Path, result: Result<T, impl Display>) -> Result<T, Error> {
@@ -40,7 +42,8 @@ fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error>
 }
 
 impl Tls {
-    /// Loads `ca.pem`, `node.pem` and `node.key` from `directory`.
+    /// Loads `ca.pem`, `node.pem` and `node.key` from `directory`. Fails unless peers would accept
+    /// the certificate now.
     pub fn load(directory: &Path) -> Result<Self, Error> {
         let (authority_path, key_path) = (directory.join(AUTHORITY_FILE), directory.join(KEY_FILE));
         let mut roots = rustls::RootCertStore::empty();
@@ -48,7 +51,8 @@ impl Tls {
             with_path(&authority_path, roots.add(certificate))?;
         }
         let roots = Arc::new(roots);
-        let chain = read_certificates(&directory.join(CERTIFICATE_FILE))?;
+        let certificate_path = directory.join(CERTIFICATE_FILE);
+        let chain = read_certificates(&certificate_path)?;
         let key = with_path(&key_path, PrivateKeyDer::from_pem_file(&key_path))?;
 
         let mut provider = rustls::crypto::aws_lc_rs::default_provider();
@@ -61,6 +65,20 @@ impl Tls {
             provider.clone(),
         );
         let verifier = with_path(&authority_path, verifier.build())?;
+        let (leaf, intermediates) = with_path(
+            &certificate_path,
+            chain.split_first().ok_or("the file has no certificate"),
+        )?;
+        let verify_at = |time| verifier.verify_client_cert(leaf, intermediates, time);
+        with_path(&certificate_path, verify_at(UnixTime::now()))?;
+        // The verifier reveals `not_after` only in its error.
+        let expiry = match verify_at(UnixTime::since_unix_epoch(Duration::MAX)) {
+            Err(rustls::Error::InvalidCertificate(rustls::CertificateError::ExpiredContext {
+                not_after,
+                ..
+            })) => Some(SystemTime::UNIX_EPOCH + Duration::from_secs(not_after.as_secs())),
+            _ => None,
+        };
         let server = rustls::ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&versions)
             .and_then(|builder| {
@@ -78,7 +96,12 @@ impl Tls {
         Ok(Self {
             client: Arc::new(with_path(&key_path, client)?),
             server: Arc::new(with_path(&key_path, server)?),
+            expiry,
         })
+    }
+
+    pub(crate) fn get_expiry(&self) -> Option<SystemTime> {
+        self.expiry
     }
 
     pub(crate) fn create_session(

@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kiln_protocol::node::{Hello, Member, Service};
+use kiln_protocol::node::{ClusterId, Hello, Member, Service};
 use kiln_protocol::{ConnectionId, Lane, Message, PROTOCOL_VERSION, Timestamp};
 use mio::unix::SourceFd;
 use mio::{Interest, Token};
@@ -16,9 +16,10 @@ use slab::Slab;
 use socket2::Socket;
 
 use crate::connection::{Connection, get_limits};
+use crate::handshake::get_min_version;
 use crate::outbox::Outbox;
 use crate::socket::{accept_stream, bind_listeners, connect_stream};
-use crate::{Tls, read_clock};
+use crate::{ClusterAccess, Tls, read_clock};
 
 /// The largest token of a socket registered through [`Node::registry`](crate::Node::registry).
 pub const MAX_SOCKET_TOKEN: usize = usize::MAX / 2;
@@ -29,17 +30,20 @@ const LISTENER_TOKEN: Token = Token(usize::MAX - 1);
 pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX - 2);
 /// Covers name resolution, the TCP and TLS handshakes and the `Hello`.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+const WARNING_INTERVAL: Duration = Duration::from_secs(1);
+/// Further inbound connections are closed at once. A controller of 40,000 calls has under 1,000.
+const MAX_CONNECTION_COUNT: usize = 8192;
 
 /// Something that happened on a node.
 #[derive(Debug)]
 #[allow(missing_docs)]
 pub enum Event {
-    /// A peer opened a connection.
+    /// A peer opened a connection. `hello.protocol_version` is the negotiated version.
     Accepted {
         connection: ConnectionId,
         hello: Hello,
     },
-    /// A connection from [`Node::connect`](crate::Node::connect) reached its peer.
+    /// A connection from [`Node::connect`](crate::Node::connect) was accepted by its peer.
     Connected {
         connection: ConnectionId,
         service: Service,
@@ -77,6 +81,8 @@ pub(crate) struct Transport {
     listeners: Vec<Socket>,
     tls: Option<Tls>,
     hello: Hello,
+    cluster_id: Option<Arc<ClusterId>>,
+    next_warning_at: Timestamp,
     /// A closed connection stays as `None` until its events are consumed, so that its index is not reused earlier.
     connections: Slab<Option<Connection>>,
     closed_indexes: Vec<usize>,
@@ -89,7 +95,7 @@ pub(crate) struct Transport {
 }
 
 impl Transport {
-    pub(crate) fn new(member: &Member, tls: Option<Tls>) -> io::Result<Self> {
+    pub(crate) fn new(member: &Member, cluster: &ClusterAccess) -> io::Result<Self> {
         let poll = mio::Poll::new()?;
         Ok(Self {
             waker: Arc::new(mio::Waker::new(poll.registry(), WAKER_TOKEN)?),
@@ -97,8 +103,11 @@ impl Transport {
             events: VecDeque::new(),
             readiness: None,
             listeners: Vec::new(),
-            tls,
+            tls: cluster.tls.clone(),
+            cluster_id: cluster.id.clone().map(Arc::new),
+            next_warning_at: Timestamp::ZERO,
             hello: Hello {
+                cluster_id: cluster.id.clone(),
                 protocol_version: PROTOCOL_VERSION,
                 name: member.name.clone(),
                 role: member.role,
@@ -137,6 +146,7 @@ impl Transport {
             Lane::Urgent,
             &Hello {
                 service: service.into(),
+                min_protocol_version: Some(get_min_version(service, self.hello.role())),
                 ..self.hello.clone()
             },
         );
@@ -167,7 +177,8 @@ impl Transport {
     fn insert_connection(&mut self, service: Option<Service>) -> ConnectionId {
         self.generation = self.generation.wrapping_add(1);
         let id = ConnectionId::new(self.connections.vacant_key() as u32, self.generation);
-        self.connections.insert(Some(Connection::new(id, service)));
+        self.connections
+            .insert(Some(Connection::new(id, service, self.cluster_id.clone())));
         self.handshake_deadlines
             .push_back((read_clock() + HANDSHAKE_TIMEOUT, id));
         id
@@ -184,7 +195,7 @@ impl Transport {
         let session = self
             .tls
             .as_ref()
-            .map(|tls| tls.create_session(connection.is_connecting));
+            .map(|tls| tls.create_session(connection.receiver.is_connecting));
         connection.tls = session.transpose().map_err(io::Error::other)?;
         connection.attach_stream(stream, self.poll.registry(), get_token(id.index()))
     }
@@ -248,8 +259,9 @@ impl Transport {
         else {
             return;
         };
-        if error.kind() == ErrorKind::InvalidData {
-            tracing::warn!(peer = ?stream.and_then(|stream| stream.peer_addr().ok()), %error, "closing a connection that sent invalid data");
+        if error.kind() == ErrorKind::InvalidData && self.is_warning_due() {
+            let peer = stream.and_then(|stream| stream.peer_addr().ok()?.as_socket());
+            tracing::warn!(?peer, %error, "closing a refused or malformed connection");
         }
         if let Some(service) = receiver.service {
             self.events.push_back(Event::Disconnected {
@@ -258,6 +270,16 @@ impl Transport {
                 reason: error.to_string(),
             });
         }
+    }
+
+    /// Limits the rate of warnings that a peer can cause.
+    fn is_warning_due(&mut self) -> bool {
+        let now = read_clock();
+        let is_due = now >= self.next_warning_at;
+        if is_due {
+            self.next_warning_at = now + WARNING_INTERVAL;
+        }
+        is_due
     }
 
     pub(crate) fn flush(&mut self) {
@@ -347,17 +369,6 @@ impl Transport {
                 };
                 connection.is_read_closed |= is_closed;
                 connection.is_writable |= is_writable;
-                if let Some(service) = connection.receiver.service
-                    && connection.is_connecting
-                    && is_writable
-                    && !is_closed
-                {
-                    connection.is_connecting = false;
-                    self.events.push_back(Event::Connected {
-                        connection: connection.receiver.id,
-                        service,
-                    });
-                }
                 // A TLS session may have handshake data to send after any read.
                 let has_output = connection.tls.is_some() || connection.outbox.queued_bytes() > 0;
                 if (has_output || is_writable)
@@ -386,6 +397,14 @@ impl Transport {
     fn accept_connections(&mut self, listener_index: usize) {
         loop {
             match accept_stream(&self.listeners[listener_index]) {
+                Ok(_) if self.connections.len() >= MAX_CONNECTION_COUNT => {
+                    if self.is_warning_due() {
+                        tracing::warn!(
+                            limit = MAX_CONNECTION_COUNT,
+                            "refusing a connection over the limit"
+                        );
+                    }
+                }
                 Ok(stream) => {
                     let id = self.insert_connection(None);
                     let result = self.attach_stream(id, stream);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kiln_net::*;
 use kiln_protocol::Timestamp;
-use kiln_protocol::node::{Member, NodeStatus, Role, Service};
+use kiln_protocol::node::{ClusterId, Member, NodeStatus, Role, Service};
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -20,6 +20,17 @@ struct EchoServer {
 
 impl EchoServer {
     fn start(name: &str, seeds: Vec<Member>, tls: Option<Tls>) -> Self {
+        Self::start_in_cluster(
+            name,
+            ClusterAccess {
+                seeds,
+                tls,
+                id: None,
+            },
+        )
+    }
+
+    fn start_in_cluster(name: &str, cluster: ClusterAccess) -> Self {
         let member = Member {
             name: name.into(),
             role: Role::Controller.into(),
@@ -29,7 +40,7 @@ impl EchoServer {
         let mut node = Node::start(NodeOptions {
             member,
             listen,
-            cluster: ClusterAccess { seeds, tls },
+            cluster,
         })
         .unwrap();
         node.publish_status(NodeStatus {
@@ -60,7 +71,7 @@ impl EchoServer {
     }
 
     fn connect(&self, tls: Option<&Tls>) -> BlockingConnection {
-        BlockingConnection::open(&self.member.address, Service::Log, tls).unwrap()
+        BlockingConnection::open(&self.member.address, Service::Log, &build_access(tls)).unwrap()
     }
 }
 
@@ -68,6 +79,13 @@ impl Drop for EchoServer {
     fn drop(&mut self) {
         self.handle.request_drain();
         self.thread.take().unwrap().join().unwrap();
+    }
+}
+
+fn build_access(tls: Option<&Tls>) -> ClusterAccess {
+    ClusterAccess {
+        tls: tls.cloned(),
+        ..Default::default()
     }
 }
 
@@ -118,7 +136,12 @@ fn messages_arrive_whole_and_in_order_through_a_tcp_proxy() {
             })
         });
         assert_echo(
-            &mut BlockingConnection::open(&proxy_address, Service::Log, tls.as_ref()).unwrap(),
+            &mut BlockingConnection::open(
+                &proxy_address,
+                Service::Log,
+                &build_access(tls.as_ref()),
+            )
+            .unwrap(),
         );
     }
 }
@@ -167,7 +190,7 @@ fn client_learns_of_members_that_join_and_fail() {
         0,
         ClusterAccess {
             seeds: seeds.clone(),
-            tls: None,
+            ..Default::default()
         },
     ))
     .unwrap();
@@ -198,7 +221,12 @@ fn client_learns_of_members_that_join_and_fail() {
 #[test]
 fn status_is_served() {
     let server = EchoServer::start("a", vec![], None);
-    let statuses = fetch_statuses([server.member.address.as_str()], None, TIMEOUT).unwrap();
+    let statuses = fetch_statuses(
+        [server.member.address.as_str()],
+        &build_access(None),
+        TIMEOUT,
+    )
+    .unwrap();
     let status = statuses[0].as_ref().unwrap();
     assert_eq!((status.member.name.as_str(), status.is_ready), ("a", true));
 }
@@ -223,4 +251,77 @@ fn one_poll_reports_every_ready_socket() {
         .filter(|event| matches!(event, Event::Socket { .. }))
         .count();
     assert_eq!(ready_count, sockets.len());
+}
+
+#[test]
+fn peer_of_another_cluster_is_refused_and_told_why() {
+    let tls = create_tls();
+    let build_cluster = |location: &str, archive_id| ClusterAccess {
+        id: Some(ClusterId {
+            archive_location: location.to_owned(),
+            archive_id,
+        }),
+        ..build_access(Some(&tls))
+    };
+    let server = EchoServer::start_in_cluster("a", build_cluster("/production", Some(1)));
+    for (location, archive_id, is_accepted) in [
+        ("/production", Some(1), true),
+        ("/production", None, true),
+        ("/another-mount-point", Some(1), true),
+        ("/staging", None, false),
+        ("/production", Some(2), false),
+    ] {
+        let cluster = build_cluster(location, archive_id);
+        let mut connection =
+            BlockingConnection::open(&server.member.address, Service::Log, &cluster).unwrap();
+        connection.send_bytes(Bytes::from_static(b"request"));
+        let result = connection.receive_bytes(TIMEOUT);
+        assert_eq!(result.is_ok(), is_accepted, "{location} {archive_id:?}");
+        if let Err(error) = result {
+            assert!(
+                error.to_string().contains("belongs to another cluster"),
+                "{error}"
+            );
+        }
+    }
+}
+
+/// Writes a self-signed certificate that expires `validity_s` from now.
+fn load_expiring_tls(validity_s: i64) -> Result<Tls, Error> {
+    let directory = tempfile::tempdir().unwrap();
+    let mut parameters = rcgen::CertificateParams::new(["kiln-node".to_owned()]).unwrap();
+    let expiry_s = (read_unix_ms() / 1000).saturating_add_signed(validity_s);
+    parameters.not_after = rcgen::date_time_ymd(1970, 1, 1) + Duration::from_secs(expiry_s);
+    let key = rcgen::KeyPair::generate().unwrap();
+    let certificate = parameters.self_signed(&key).unwrap().pem();
+    for (name, contents) in [
+        ("ca.pem", &certificate),
+        ("node.pem", &certificate),
+        ("node.key", &key.serialize_pem()),
+    ] {
+        std::fs::write(directory.path().join(name), contents).unwrap();
+    }
+    Tls::load(directory.path())
+}
+
+#[test]
+fn expired_certificate_is_refused_and_ends_readiness() {
+    let message = load_expiring_tls(-10).unwrap_err().to_string();
+    assert!(
+        message.contains("node.pem") && message.contains("expired"),
+        "{message}"
+    );
+
+    let server = EchoServer::start("a", vec![], load_expiring_tls(3600).ok());
+    let status = server.handle.get_status();
+    assert!(status.is_ready);
+    assert_eq!(status.problems[0].kind, "certificate_expiring");
+
+    let tls = (1..).find_map(|validity_s| load_expiring_tls(validity_s).ok());
+    let server = EchoServer::start("a", vec![], tls);
+    let deadline = read_clock() + TIMEOUT;
+    while server.handle.get_status().is_ready {
+        assert!(read_clock() < deadline, "the node stayed ready");
+        std::thread::sleep(Duration::from_millis(50));
+    }
 }

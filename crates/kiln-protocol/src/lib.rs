@@ -35,7 +35,7 @@ macro_rules! include_packages {
 include_packages!(dialogue, ingest, node, record, worker);
 
 /// The value of [`node::Hello::protocol_version`].
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 
 /// Number of zones, which is also the number of replicas in a log group.
 pub const ZONE_COUNT: u32 = 3;

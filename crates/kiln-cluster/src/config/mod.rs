@@ -11,6 +11,7 @@ pub(crate) use self::file::get_default_first_port;
 pub use self::file::{ClusterFile, Host};
 pub use self::overrides::Override;
 
+mod cluster_id;
 mod file;
 mod overrides;
 
@@ -20,6 +21,15 @@ pub(crate) fn parse_table<T: DeserializeOwned>(prefix: &str, table: Table) -> Re
         let key = format!("{prefix}.{}", error.path());
         anyhow!("`{}`: {}", key.trim_matches('.'), error.inner().message())
     })
+}
+
+/// Makes `path` absolute, with one spelling for its directory however the command was typed.
+fn resolve_directory(path: &Path) -> std::io::Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    match path.parent().zip(path.file_name()) {
+        Some((directory, name)) => Ok(directory.canonicalize()?.join(name)),
+        None => Ok(path),
+    }
 }
 
 /// A cluster file and its location.
@@ -44,7 +54,7 @@ impl ClusterConfig {
     pub fn load_unchecked(path: &Path) -> Result<Self> {
         Ok(Self {
             file: kiln_models::toml_file::load_toml(path)?,
-            path: std::path::absolute(path)?,
+            path: resolve_directory(path)?,
         })
     }
 

@@ -64,7 +64,7 @@ fn create_cluster_access() -> ClusterAccess {
     });
     ClusterAccess {
         seeds: seeds.collect(),
-        tls: None,
+        ..Default::default()
     }
 }
 
