@@ -30,6 +30,7 @@
 
 mod heard;
 mod reply;
+pub mod spoken;
 mod tool;
 
 pub use kiln_protocol::dialogue::{
