@@ -37,6 +37,17 @@ pub(crate) enum State {
     Ended,
 }
 
+/// A move from a controller that is not `Down`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Move {
+    #[default]
+    None,
+    /// The latest `RequestRelease` was sent for a move to this connection.
+    Requested { target_index: usize },
+    /// The call was stalled, and left to test whether another controller is quicker.
+    Trial,
+}
+
 pub(crate) enum Identity {
     /// Not yet admitted.
     New {
@@ -71,8 +82,6 @@ pub(crate) struct Call {
     /// Controls to resend after a resume, each with the sequence number of the following frame.
     /// The acknowledgement of that frame shows that the control was handled.
     pub unacknowledged_controls: Vec<(u32, client_control::Kind)>,
-    /// The time of the first late agent frame since one was last played.
-    pub late_since: Option<Timestamp>,
     pub fence: PlayoutFence,
     pub unacknowledged_frames: FrameQueue,
     pub identity: Identity,
@@ -80,10 +89,7 @@ pub(crate) struct Call {
     pub carrier_sequence: Option<u32>,
     /// Before the call's own claim: the highest competing `carrier_sequence`, and its first query's time.
     pub competing_claim: (u32, Timestamp),
-    /// The call left a live controller to test whether another one is quicker.
-    pub is_on_trial: bool,
-    /// The rewinds sent since `late_since`.
-    pub rewind_count: u32,
+    pub pending_move: Move,
     /// Connections that failed since the last backoff.
     pub tried_connections: SmallVec<[usize; 2]>,
     pub resume_counter: u32,
@@ -103,14 +109,13 @@ impl Call {
             is_provisional: false,
             is_closing: false,
             is_playout_stopped: false,
-            is_on_trial: false,
+            pending_move: Move::None,
             fence: PlayoutFence::default(),
             waiting_since: now,
             stalled_since: now,
             audio_received_at: Timestamp::ZERO,
             move_expected_until: Timestamp::ZERO,
-            late_since: None,
-            rewind_count: 0,
+
             tried_connections: SmallVec::new(),
             resume_counter: 0,
             is_failing_over: false,

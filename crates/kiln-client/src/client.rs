@@ -3,16 +3,19 @@
 
 mod downlink;
 mod failover;
+mod health;
+mod isolation;
 mod legs;
-mod slow_links;
+mod placement;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
+use kiln_liveness::LinkMonitor;
 use kiln_protocol::frame::{AgentFrame, CallerFrame, SILENCE};
-use kiln_protocol::ingest::{Close, TransferFailed, Uplink, client_control};
+use kiln_protocol::ingest::{Close, GatewayReport, TransferFailed, Uplink, client_control};
 use kiln_protocol::record::CloseReason;
-use kiln_protocol::{Audio, CallId, DelayEstimator, Timestamp};
+use kiln_protocol::{Audio, CallId, Timestamp};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use slab::Slab;
@@ -45,28 +48,26 @@ pub struct Client<Id> {
     /// One call can have several handles, while a new leg replaces an old one on this client.
     admitted_calls: BTreeSet<(CallId, CallHandle)>,
     connections: Slab<Connection<Id>>,
+    /// Has the indexes of `connections`.
+    monitor: LinkMonitor,
     retention: Retention,
     outputs: VecDeque<Output>,
     playout_buffer: PlayoutBuffer,
     metrics: ClientMetrics,
     rng: SmallRng,
     last_scan_at: Timestamp,
+    scan_count: usize,
+    next_report_at: Timestamp,
+    gateway_report: Option<GatewayReport>,
     /// When this client gave up each recently abandoned leg.
     leg_release_times: BTreeMap<CallId, Timestamp>,
-    /// The time of the last message from a controller that has a log quorum.
+    /// The log groups in which some live controller has a quorum.
+    quorum_group_mask: u64,
     quorum_reported_at: Option<Timestamp>,
     group_outages: GroupOutages,
-    delay_estimator: DelayEstimator,
-    /// How many more calls may leave live controllers before the next scan.
-    move_allowance: usize,
     /// How many more stalled calls may leave live controllers.
     trial_allowance: usize,
     last_trial_at: Timestamp,
-    /// The end of the last interval in which this process did not run.
-    unpaused_at: Timestamp,
-    /// The last time that no controller was live. The fault was then probably in this client's
-    /// network, so the controllers' timeouts start again.
-    isolated_at: Timestamp,
 }
 
 impl<Id: Copy + Eq> Client<Id> {
@@ -83,15 +84,17 @@ impl<Id: Copy + Eq> Client<Id> {
             metrics: ClientMetrics::default(),
             rng: SmallRng::seed_from_u64(seed),
             last_scan_at: Timestamp::ZERO,
-            delay_estimator: DelayEstimator::default(),
+            monitor: LinkMonitor::new(failover::CONTROLLER_TIMEOUT),
+            scan_count: 0,
+            next_report_at: Timestamp::ZERO,
+            gateway_report: None,
+            quorum_group_mask: 0,
             quorum_reported_at: None,
             group_outages: GroupOutages::default(),
             leg_release_times: BTreeMap::new(),
-            move_allowance: 0,
+
             trial_allowance: 0,
             last_trial_at: Timestamp::ZERO,
-            unpaused_at: Timestamp::ZERO,
-            isolated_at: Timestamp::ZERO,
         }
     }
 
@@ -262,7 +265,8 @@ impl<Id: Copy + Eq> Client<Id> {
     /// Adds an established connection to a controller in `zone`.
     pub fn handle_connected(&mut self, now: Timestamp, id: Id, zone: u32) {
         self.handle_disconnected(now, id);
-        self.connections.insert(Connection::new(now, id, zone));
+        let index = self.connections.insert(Connection::new(now, id, zone));
+        self.monitor.add_peer(index);
     }
 
     /// Returns the next event. `now` must be current, because the fence checks stamps against it.
@@ -322,11 +326,7 @@ impl<Id: Copy + Eq> Client<Id> {
 
     /// Returns when [`Self::handle_timeout`], [`Self::poll_event`] and [`Self::poll_uplink`] must next be called.
     pub fn poll_timeout(&self) -> Timestamp {
-        let scan_deadline = if self.calls.is_empty() {
-            Timestamp::MAX
-        } else {
-            self.last_scan_at + failover::SCAN_INTERVAL
-        };
+        let scan_deadline = self.last_scan_at + failover::SCAN_INTERVAL;
         self.connections
             .iter()
             .map(|(_, connection)| connection.get_send_deadline(self.settings.batch_interval))
@@ -345,45 +345,9 @@ impl<Id: Copy + Eq> Client<Id> {
         })
     }
 
-    /// Returns whether most calls have waited for a controller for at least `duration`.
-    pub fn are_most_calls_waiting(&self, now: Timestamp, duration: std::time::Duration) -> bool {
-        let waiting_calls = self
-            .calls
-            .iter()
-            .filter(|(_, call)| now - call.stalled_since >= duration && call.is_waiting());
-        2 * waiting_calls.count() > self.calls.len()
-    }
-
     /// The number of calls whose `Ended` event has not been polled.
     pub fn call_count(&self) -> usize {
         self.calls.len()
-    }
-
-    /// Counts the controllers that have sent a heartbeat recently.
-    pub fn count_live_controllers(&self, now: Timestamp) -> usize {
-        self.connections
-            .iter()
-            .filter(|(_, connection)| !connection.is_silent(now))
-            .count()
-    }
-
-    /// Returns whether a connected controller has yet to send its first message.
-    pub fn has_pending_handshake(&self) -> bool {
-        (self.connections.iter())
-            .any(|(_, connection)| connection.last_received_at == Timestamp::ZERO)
-    }
-
-    /// Returns whether a controller with a log quorum has been heard within `duration`.
-    pub fn has_working_controller(&self, now: Timestamp, duration: std::time::Duration) -> bool {
-        self.quorum_reported_at
-            .is_some_and(|time| now - time < duration)
-    }
-
-    /// Returns whether a live controller reports room for a new call.
-    pub fn has_capacity(&self, now: Timestamp) -> bool {
-        self.connections.iter().any(|(_, connection)| {
-            !connection.is_silent(now) && !connection.is_draining && connection.free_call_count > 0
-        })
     }
 
     /// The client's totals.
@@ -392,9 +356,6 @@ impl<Id: Copy + Eq> Client<Id> {
     }
 
     fn insert_call(&mut self, now: Timestamp, identity: Identity) -> CallHandle {
-        if self.calls.is_empty() {
-            self.last_scan_at = now;
-        }
         CallHandle(self.calls.insert(Call::new(now, identity)) as u32)
     }
 

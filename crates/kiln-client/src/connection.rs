@@ -1,11 +1,12 @@
-//! One connection to a controller: its streams, its pending batch and its health.
+//! One connection to a controller: its streams, its pending batch and its latest report.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::BytesMut;
+use kiln_liveness::Load;
 use kiln_protocol::frame::{CallerFrame, UplinkFrame};
-use kiln_protocol::ingest::{ClientControl, LegAnswer, Uplink, client_control};
+use kiln_protocol::ingest::{ClientControl, ClientReport, LegAnswer, Uplink, client_control};
 use kiln_protocol::{Timestamp, prefetch_bytes};
 use slab::Slab;
 use zerocopy::IntoBytes;
@@ -14,14 +15,7 @@ use crate::CallHandle;
 
 /// The heartbeat interval with streams. It adds to the age of the controller's stamps.
 const ACTIVE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
-const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-/// Eight of the controller's heartbeats.
-const SILENCE_THRESHOLD: Duration = Duration::from_millis(160);
-/// After this much silence the client stops sending. If it alone cannot receive, the controller
-/// then takes it for failed and has its calls adopted.
-const SEND_SUSPENSION_THRESHOLD: Duration = Duration::from_secs(1);
-/// Under CPU starvation the controllers are late in turn, so a short time on time shows nothing.
-const MIN_ON_TIME_DURATION: Duration = Duration::from_secs(2);
+const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
 /// The size at which a batch is completed and another is started.
 const BATCH_BYTES: usize = 256 * 1024;
 const BATCH_CONTROL_COUNT: usize = 256;
@@ -36,23 +30,18 @@ pub(crate) struct Connection<Id> {
     pub backlog_until: Timestamp,
     /// The controller's last report, less the opens sent since.
     pub free_call_count: u32,
+    pub has_reported: bool,
     pub is_draining: bool,
     pub is_overloaded: bool,
-    pub lacks_quorum: bool,
+    pub quorum_group_mask: u64,
+    /// The controller's last report, plus the calls sent to it since.
+    pub load: Load,
     /// The names of the gateways that the controller hears.
     pub live_gateways: BTreeSet<String>,
-    /// When an agent frame from this controller was last late.
-    pub last_late_at: Option<Timestamp>,
-    /// The first and the latest rewind since an agent frame from this controller last played.
-    pub late_period: Option<(Timestamp, Timestamp)>,
-    /// Other controllers are preferred until this time, because a call timed out here.
-    pub suspect_until: Timestamp,
-    /// The controller last reported that it has had no recent uplink.
-    pub is_uplink_overdue: bool,
-    /// How long every round trip has been too long for the fence, or every uplink overdue.
-    pub slow_duration: Duration,
-    /// Other controllers are preferred until this time, because of `slow_duration`.
-    pub slow_until: Timestamp,
+    /// Whether an agent frame has been late since the last report. `None` without any frame.
+    pub has_late_audio: Option<bool>,
+    /// Goes with the next batch.
+    pub report: Option<ClientReport>,
     /// Streams that become free once the pending batch, which may still name them, is sent.
     released_streams: Vec<u32>,
     controls: Vec<ClientControl>,
@@ -68,19 +57,17 @@ impl<Id> Connection<Id> {
             id,
             zone,
             streams: Slab::new(),
-            last_received_at: Timestamp::ZERO,
+            last_received_at: now,
             backlog_until: Timestamp::ZERO,
             free_call_count: u32::MAX,
+            has_reported: false,
             is_draining: false,
             is_overloaded: false,
-            lacks_quorum: false,
+            quorum_group_mask: 0,
+            load: Load::UNKNOWN,
             live_gateways: BTreeSet::new(),
-            last_late_at: None,
-            late_period: None,
-            suspect_until: Timestamp::ZERO,
-            is_uplink_overdue: false,
-            slow_duration: Duration::ZERO,
-            slow_until: Timestamp::ZERO,
+            has_late_audio: None,
+            report: None,
             released_streams: Vec::new(),
             controls: Vec::new(),
             leg_answers: Vec::new(),
@@ -90,22 +77,8 @@ impl<Id> Connection<Id> {
         }
     }
 
-    pub fn is_silent(&self, now: Timestamp) -> bool {
-        now - self.last_received_at >= SILENCE_THRESHOLD
-    }
-
-    pub fn can_take_calls(&self, now: Timestamp) -> bool {
-        !self.is_silent(now) && !self.is_draining && !self.lacks_quorum
-    }
-
-    /// Returns whether calls should move here from a controller that is slow but live.
-    pub fn has_headroom(&self, now: Timestamp) -> bool {
-        self.can_take_calls(now)
-            && !self.is_overloaded
-            && self.slow_until <= now
-            && self
-                .last_late_at
-                .is_none_or(|time| now - time >= MIN_ON_TIME_DURATION)
+    pub fn can_host_calls(&self) -> bool {
+        !self.is_draining && self.quorum_group_mask != 0
     }
 
     #[inline]
@@ -147,15 +120,8 @@ impl<Id> Connection<Id> {
         self.split_full_batch();
     }
 
-    fn is_sending_suspended(&self) -> bool {
-        self.last_sent_at - self.last_received_at >= SEND_SUSPENSION_THRESHOLD
-    }
-
     /// Returns when the next batch or heartbeat is due.
     pub fn get_send_deadline(&self, batch_interval: Duration) -> Timestamp {
-        if self.is_sending_suspended() {
-            return Timestamp::MAX;
-        }
         let interval = if !self.controls.is_empty()
             || !self.leg_answers.is_empty()
             || !self.full_batches.is_empty()
@@ -172,9 +138,7 @@ impl<Id> Connection<Id> {
     }
 
     pub fn poll_uplink(&mut self, now: Timestamp, batch_interval: Duration) -> Option<Uplink> {
-        if !self.is_sending_suspended()
-            && let Some(uplink) = self.full_batches.pop_front()
-        {
+        if let Some(uplink) = self.full_batches.pop_front() {
             return Some(uplink);
         }
         if now < self.get_send_deadline(batch_interval) {
@@ -202,6 +166,8 @@ impl<Id> Connection<Id> {
             controls: std::mem::take(&mut self.controls),
             leg_answers: std::mem::take(&mut self.leg_answers),
             frames: self.frames.split().freeze(),
+            downlink_age_us: Some((self.last_sent_at - self.last_received_at).as_micros() as u64),
+            report: self.report.take(),
             ..Default::default()
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kiln_net::{ConnectionId, Event, Lane, Node, read_clock};
 use kiln_protocol::ingest::Downlink;
-use kiln_protocol::node::{Role, Service};
+use kiln_protocol::node::{NodeStatus, Role, Service};
 use kiln_protocol::{Message, Timestamp};
 
 use crate::{Client, ClientSettings};
@@ -15,6 +15,7 @@ use crate::{Client, ClientSettings};
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 
 struct Controller {
+    name: String,
     zone: u32,
     connection: Option<ConnectionId>,
     reconnect_at: Timestamp,
@@ -109,6 +110,19 @@ impl ClientDriver {
             .fold(self.client.poll_timeout(), Timestamp::min)
     }
 
+    /// Writes the client's metrics and the controllers that it avoids into a node's `status`.
+    pub fn write_status(&self, status: &mut NodeStatus) {
+        self.client.metrics().write_status(status);
+        for Controller {
+            name, connection, ..
+        } in self.controllers.values()
+        {
+            if let Some(reason) = connection.and_then(|id| self.client.get_avoidance_reason(id)) {
+                reason.write_status(name, status);
+            }
+        }
+    }
+
     /// Follows the member list. It is only a hint, so an open connection outlives its member.
     fn update_controllers(&mut self, node: &Node) {
         self.controllers
@@ -119,6 +133,7 @@ impl ClientDriver {
             .filter(|member| member.role() == Role::Controller)
         {
             let controller = Controller {
+                name: member.name.clone(),
                 zone: member.zone,
                 connection: None,
                 reconnect_at: Timestamp::ZERO,

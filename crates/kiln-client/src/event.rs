@@ -136,6 +136,8 @@ pub struct ClientMetrics {
     pub failover: Histogram,
     /// Failovers started.
     pub failover_count: u64,
+    /// Moves between turns to a less loaded controller.
+    pub rebalance_count: u64,
     /// Agent frames that passed the fence.
     pub played_frame_count: u64,
     /// Agent frames dropped as cancelled, late or out of order.
@@ -149,6 +151,7 @@ impl ClientMetrics {
     pub fn write_status(&self, status: &mut NodeStatus) {
         let counters = [
             ("failovers", self.failover_count),
+            ("rebalances", self.rebalance_count),
             ("agent_frames_played", self.played_frame_count),
             ("agent_frames_dropped", self.dropped_frame_count),
             ("rewinds", self.rewind_count),

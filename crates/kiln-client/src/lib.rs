@@ -14,7 +14,7 @@ mod fence;
 mod group_outages;
 mod playout_buffer;
 mod retention;
-mod routing;
+
 mod settings;
 
 pub use client::Client;

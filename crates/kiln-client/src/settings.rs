@@ -15,12 +15,6 @@ pub struct ClientSettings {
     pub batch_interval: Duration,
     /// How far ahead of real time the user plays audio. It is subtracted from [`MAX_STAMP_AGE`].
     pub playout_lead: Duration,
-    /// The wait for a reply or an acknowledgement from a controller that sends nothing at all.
-    /// It grows while messages are often delayed.
-    pub silent_controller_timeout: Duration,
-    /// The same wait for a controller that still sends heartbeats. It is longer because the usual
-    /// cause is a slow log, which a takeover would load further.
-    pub live_controller_timeout: Duration,
     /// The time after which an open that no controller has answered counts as refused.
     pub open_timeout: Duration,
     /// The time without progress after which a call ends as lost. A user that must still deliver
@@ -33,9 +27,6 @@ impl Default for ClientSettings {
         Self {
             batch_interval: Duration::from_millis(4),
             playout_lead: Duration::ZERO,
-            silent_controller_timeout: Duration::from_millis(160),
-            live_controller_timeout: Duration::from_millis(2500),
-
             open_timeout: Duration::from_secs(2),
             resume_timeout: RESUME_TIMEOUT,
         }

@@ -9,23 +9,14 @@ use kiln_protocol::ingest::{ControllerControl, Downlink, Opened, Resumed, client
 use kiln_protocol::{CallId, Timestamp};
 
 use super::{Client, Output};
-use crate::call::{Identity, Route, State};
+use crate::call::{Identity, Move, Route, State};
 use crate::fence::Verdict;
 use crate::{CallCredentials, CallHandle, CallOutcome, ClientEvent, MAX_STAMP_AGE};
-
-/// How long all of a call's audio may arrive late before the call moves. It doubles with each
-/// resume of the call, up to eight times, because the cause may be common to all controllers.
-const LATE_AUDIO_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// An `Adopt` that may be this old is ignored, because the controller will have asked another
 /// gateway by now. The controller repeats a request that still stands.
 const ADOPTION_LIFETIME: Duration = Duration::from_millis(700);
 const BACKLOG_DURATION: Duration = Duration::from_millis(200);
-/// A trial that takes at most this long shows that the log is healthy, and admits this many more.
-const QUICK_TAKEOVER_DURATION: Duration = Duration::from_millis(500);
-const TRIAL_GROWTH_FACTOR: usize = 4;
-/// One or two delay spikes are not a reason to move, however far apart they are.
-const MIN_REWIND_COUNT: u32 = 3;
 /// Acknowledgements whose calls are prefetched together.
 const PREFETCH_BATCH_SIZE: usize = 16;
 
@@ -43,23 +34,11 @@ impl<Id: Copy + Eq> Client<Id> {
             return Ok(());
         };
         let connection = &mut self.connections[connection_index];
-        let interval = now - connection.last_received_at;
-        if connection.last_received_at != Timestamp::ZERO {
-            self.delay_estimator.record_interval(now, interval);
-            if interval >= ADOPTION_LIFETIME {
-                connection.backlog_until = now + BACKLOG_DURATION;
-            }
+        if now - connection.last_received_at >= ADOPTION_LIFETIME {
+            connection.backlog_until = now + BACKLOG_DURATION;
         }
         let is_backlog = now < connection.backlog_until;
-        connection.last_received_at = now;
-        connection.free_call_count = downlink.free_call_count.unwrap_or(u32::MAX);
-        connection.is_draining = downlink.is_draining();
-        connection.is_overloaded = downlink.is_overloaded();
-        connection.lacks_quorum = downlink.lacks_quorum();
-        if !connection.lacks_quorum {
-            self.record_quorum(now, downlink.quorum_group_mask.unwrap_or(u64::MAX));
-        }
-        self.record_round_trip(now, connection_index, downlink, interval);
+        self.record_controller_status(now, connection_index, downlink);
 
         // Controls that end playout, a call or a stream follow the batch's acknowledgements and audio.
         let is_ending = |control: &&ControllerControl| {
@@ -131,52 +110,27 @@ impl<Id: Copy + Eq> Client<Id> {
         } else {
             Verdict::Drop
         };
+        let Some(connection) = self.connections.get_mut(route.connection_index) else {
+            self.metrics.dropped_frame_count += 1;
+            return false;
+        };
         match verdict {
             Verdict::Play => {
-                self.connections[route.connection_index].late_period = None;
-                call.late_since = None;
+                connection.has_late_audio.get_or_insert(false);
                 self.metrics.played_frame_count += 1;
                 return true;
             }
             Verdict::Drop => {}
             Verdict::Rewind(rewind) => {
-                call.rewind_count = call.late_since.map_or(1, |_| call.rewind_count + 1);
-                let is_repeated = call.rewind_count >= MIN_REWIND_COUNT;
-                let late_since = *call.late_since.get_or_insert(now);
-                let timeout = LATE_AUDIO_TIMEOUT * (1 << call.resume_counter.min(3));
                 self.metrics.rewind_count += 1;
-                self.connections[route.connection_index]
-                    .push_control(route.stream, client_control::Kind::Rewind(rewind));
-                let is_controller_late = self.record_late_audio(now, route);
-                let has_run = self.has_run_since(now, late_since);
-                if !has_run {
-                    self.calls[handle.index()].late_since = None;
+                if !call.may_have_moved(now) {
+                    connection.has_late_audio = Some(true);
                 }
-                let is_call_late = has_run && is_repeated && now - late_since >= timeout;
-                if (is_controller_late || is_call_late)
-                    && self.move_allowance > 0
-                    && self.has_alternative(now, route)
-                {
-                    self.move_allowance -= 1;
-                    self.leave_controller(now, handle, route);
-                }
+                connection.push_control(route.stream, client_control::Kind::Rewind(rewind));
             }
         }
         self.metrics.dropped_frame_count += 1;
         false
-    }
-
-    /// Returns whether all of the controller's audio has been late for `LATE_AUDIO_TIMEOUT`.
-    /// Its calls then leave at their first late frame.
-    fn record_late_audio(&mut self, now: Timestamp, route: Route) -> bool {
-        let connection = &mut self.connections[route.connection_index];
-        connection.last_late_at = Some(now);
-        let period = &mut connection.late_period;
-        let start = period
-            .filter(|(_, end)| now - *end < LATE_AUDIO_TIMEOUT)
-            .map_or(now, |(start, _)| start);
-        *period = Some((start, now));
-        now - start >= LATE_AUDIO_TIMEOUT && self.has_run_since(now, start)
     }
 
     fn handle_control(
@@ -211,16 +165,18 @@ impl<Id: Copy + Eq> Client<Id> {
                 call.state = State::Backoff { retry_at: now };
                 self.end_call(handle, CallOutcome::Closed);
             }
+            (Kind::Released(_), State::Attached(_))
+                if matches!(call.pending_move, Move::Requested { .. }) =>
+            {
+                self.complete_rebalance(now, handle)
+            }
             (Kind::Released(_), _) => {
                 self.clear_route(now, handle);
                 self.start_attempt(now, handle);
             }
             (Kind::Pause(_), _) => self.playout_buffer.discard_frames(handle),
-            (Kind::Fence(epoch), _) => {
-                call.late_since = None;
-                if call.fence.raise_epoch(*epoch) {
-                    self.push_event(ClientEvent::AudioCancelled { call: handle });
-                }
+            (Kind::Fence(epoch), _) if call.fence.raise_epoch(*epoch) => {
+                self.push_event(ClientEvent::AudioCancelled { call: handle });
             }
             (Kind::EndCall(end_call), _) if !call.has_answered_end_request() => {
                 self.push_event(ClientEvent::EndRequested {
@@ -250,12 +206,8 @@ impl<Id: Copy + Eq> Client<Id> {
         route: Route,
         resumed: &Resumed,
     ) {
+        self.complete_trial(now, handle);
         let call = &mut self.calls[handle.index()];
-        if std::mem::take(&mut call.is_on_trial)
-            && now - call.waiting_since <= QUICK_TAKEOVER_DURATION
-        {
-            self.trial_allowance += TRIAL_GROWTH_FACTOR;
-        }
         if call.leg.is_some() {
             self.push_event(ClientEvent::Resumed {
                 call: handle,
@@ -287,7 +239,7 @@ impl<Id: Copy + Eq> Client<Id> {
         let call = &mut self.calls[handle.index()];
         call.state = State::Attached(route);
         call.waiting_since = now;
-        call.late_since = None;
+
         call.tried_connections.clear();
         call.fence.clear_rewind();
         let connection = &mut self.connections[route.connection_index];

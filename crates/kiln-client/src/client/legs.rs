@@ -16,13 +16,6 @@ const LIVE_GATEWAYS_LIFETIME: Duration = Duration::from_millis(500);
 const AUDIO_IN_FLIGHT_TIMEOUT: Duration = Duration::from_millis(200);
 
 impl<Id: Copy + Eq> Client<Id> {
-    /// Returns whether a live controller lists `gateway_name` among the gateways that it hears.
-    pub fn is_heard_by_controller(&self, now: Timestamp, gateway_name: &str) -> bool {
-        self.connections.iter().any(|(_, connection)| {
-            !connection.is_silent(now) && connection.live_gateways.contains(gateway_name)
-        })
-    }
-
     pub(super) fn answer_leg_queries(
         &mut self,
         now: Timestamp,
@@ -32,7 +25,7 @@ impl<Id: Copy + Eq> Client<Id> {
         let querier = &self.connections[connection_index];
         let omits_live_gateway = self.connections.iter().any(|(_, other)| {
             // A gateway that is cut off together with a controller has failed all the same.
-            let is_cut_off = (other.lacks_quorum && !querier.lacks_quorum)
+            let is_cut_off = (other.quorum_group_mask == 0 && querier.quorum_group_mask != 0)
                 || other.live_gateways.is_disjoint(&querier.live_gateways);
             !is_cut_off
                 && now - other.last_received_at < LIVE_GATEWAYS_LIFETIME

@@ -194,27 +194,27 @@ fn adoption_request_in_a_backlog_is_ignored() {
 }
 
 #[test]
-fn recurring_delays_lengthen_the_timeout_only_while_they_last() {
-    let mut harness = Harness::new(3, 10);
-    let calls = harness.open_calls(1);
-    let mut stall_controller = |index: usize, stalled_frame_count, running_frame_count| {
-        harness.controllers[index].is_delayed = true;
-        harness.send_audio(&calls, stalled_frame_count);
-        harness.controllers[index].is_delayed = false;
-        harness.send_audio(&calls, running_frame_count);
-        harness.client.metrics().failover_count
-    };
-    for index in 0..3 {
-        stall_controller(index, 5, 10);
+fn controllers_that_return_from_a_common_stall_in_turn_keep_their_calls() {
+    let mut harness = Harness::new(6, 10);
+    let calls = harness.open_calls(20);
+    for controller in &mut harness.controllers {
+        controller.is_delayed = true;
     }
-    assert_eq!(stall_controller(0, 20, 200), 0);
-    // One long fault is not a recurring delay.
-    stall_controller(1, 100, 5);
-    assert_eq!(stall_controller(0, 10, 0), 1);
+    harness.send_audio(&calls, 35);
+    for index in (0..6).rev() {
+        harness.controllers[index].is_delayed = false;
+        harness.send_audio(&calls, 15);
+    }
+    assert_eq!(harness.client.metrics().failover_count, 0);
+    // The next fault is detected as quickly as ever.
+    harness.send_audio(&calls, 15);
+    harness.controllers[0].is_delayed = true;
+    harness.send_audio(&calls, 9);
+    assert_eq!(harness.client.metrics().failover_count, 10);
 }
 
 #[test]
-fn stalled_call_stays_while_every_controller_is_overloaded() {
+fn stalled_call_stays_while_no_controller_has_a_quorum() {
     let mut harness = Harness::new(2, 10);
     let calls = harness.open_calls(1);
     for controller in &mut harness.controllers {
@@ -223,7 +223,7 @@ fn stalled_call_stays_while_every_controller_is_overloaded() {
     }
     harness.send_audio(&calls, 300);
     assert_eq!(harness.client.metrics().failover_count, 0);
-    harness.controllers[1].is_overloaded = false;
+    harness.controllers[1].lacks_quorum = false;
     harness.send_audio(&calls, 1);
     assert_eq!(harness.client.metrics().failover_count, 1);
 }
@@ -290,12 +290,26 @@ fn adoption_query_that_predates_the_release_of_the_leg_gets_an_objection() {
 }
 
 #[test]
-fn handshake_is_pending_until_the_first_message() {
-    let mut harness = Harness::new(3, 10);
-    harness.client.handle_connected(harness.now, 0, 0);
-    assert!(harness.client.has_pending_handshake());
-    harness.advance_ms(40);
-    assert!(!harness.client.has_pending_handshake());
+fn calls_spread_to_a_restarted_controller_and_then_stay() {
+    let mut harness = Harness::new(3, 1000);
+    for controller in &mut harness.controllers {
+        controller.limit = Some(300);
+    }
+    harness.controllers[2].is_silent = true;
+    harness.advance_ms(200);
+    let calls = harness.open_calls(600);
+    harness.controllers[2].is_silent = false;
+    harness.send_audio(&calls, 90);
+    assert_eq!(harness.controllers[2].streams.len(), 0);
+    harness.send_audio(&calls, 500);
+    let call_count = harness.controllers[2].streams.len();
+    assert!((150..=200).contains(&call_count), "{call_count}");
+    let metrics = harness.client.metrics();
+    assert_eq!(
+        (metrics.failover_count, metrics.rebalance_count),
+        (0, call_count as u64)
+    );
+    assert!(harness.logs.iter().all(|log| log.frames.len() >= 589));
 }
 
 #[test]

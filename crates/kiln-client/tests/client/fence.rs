@@ -103,7 +103,7 @@ fn older_epoch_does_not_follow_a_newer_one() {
 #[test]
 fn continually_late_audio_moves_the_call_and_mutes_the_old_controller() {
     let harness = &mut start_call();
-    for _ in 0..22 {
+    for _ in 0..70 {
         assert!(!deliver_frame(harness, EPOCH, 0, 200));
     }
     assert_eq!(harness.controllers[1].streams.len(), 1);
@@ -121,10 +121,10 @@ fn caller_frames_carry_the_playout_position() {
 }
 
 #[test]
-fn call_leaves_at_its_first_late_frame_if_only_its_controller_is_late() {
+fn silent_call_leaves_a_controller_whose_other_audio_is_late() {
     let harness = &mut Harness::new(2, 2);
     harness.open_calls(3);
-    for index in 0..22 {
+    for index in 0..70 {
         let frame = AgentFrame {
             stream: 0,
             epoch: EPOCH,
@@ -134,7 +134,6 @@ fn call_leaves_at_its_first_late_frame_if_only_its_controller_is_late() {
         };
         harness.controllers[1].frames.push(frame);
         harness.controllers[0].frames.push(AgentFrame {
-            stream: u32::from(index == 21),
             index: 0,
             stamp_us: 0,
             ..frame
@@ -145,21 +144,22 @@ fn call_leaves_at_its_first_late_frame_if_only_its_controller_is_late() {
 }
 
 #[test]
-fn late_audio_moves_no_call_to_a_controller_that_was_late_or_is_overloaded() {
+fn late_audio_moves_no_call_to_a_controller_that_is_late_or_is_overloaded() {
     for is_overloaded in [false, true] {
         let harness = &mut Harness::new(2, 1);
         harness.open_calls(2);
         harness.controllers[1].is_overloaded = is_overloaded;
-        if !is_overloaded {
-            harness.controllers[1].frames.push(AgentFrame {
-                stream: 0,
-                epoch: EPOCH,
-                index: 0,
-                stamp_us: 0,
-                audio: SILENCE,
-            });
-        }
-        for _ in 0..50 {
+        for _ in 0..200 {
+            if !is_overloaded {
+                harness.controllers[1].frames.push(AgentFrame {
+                    stream: 0,
+                    epoch: EPOCH,
+                    index: 0,
+                    stamp_us: 0,
+                    audio: SILENCE,
+                });
+            }
+
             assert!(!deliver_frame(harness, EPOCH, 0, 200));
         }
         assert_eq!(harness.client.metrics().failover_count, 0);

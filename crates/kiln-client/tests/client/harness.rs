@@ -20,6 +20,8 @@ pub struct Controller {
     /// Handles its input but sends nothing.
     pub is_delayed: bool,
     pub is_overloaded: bool,
+    /// The limit in `Downlink.load`. `None` reports no load.
+    pub limit: Option<u32>,
     pub lacks_quorum: bool,
     pub is_log_unavailable: bool,
     pub quorum_group_mask: Option<u64>,
@@ -88,7 +90,7 @@ impl Harness {
                 .client
                 .handle_connected(harness.now, index, index as u32 % 3);
         }
-        harness.advance_ms(1);
+        harness.advance_ms(2100);
         harness
     }
 
@@ -232,7 +234,9 @@ impl Controller {
                     ..Default::default()
                 }));
             }
-            Request::Detach(_) => return Some(Reply::Released(Released { is_closed: false })),
+            Request::Detach(_) | Request::RequestRelease(_) => {
+                return Some(Reply::Released(Released { is_closed: false }));
+            }
             Request::Close(_) => self.closing_streams.push(stream),
             Request::Rewind(rewind) => self.rewinds.push(rewind),
             Request::CarrierState(_) | Request::TransferFailed(_) | Request::ConfirmLeg(_) => {}
@@ -246,6 +250,10 @@ impl Controller {
             uplink_age_us: Some((now - read_at).as_micros() as u64),
             echoed_clock_us: Some(read_at.as_micros() - self.round_trip_ms * 1000),
             quorum_group_mask: self.quorum_group_mask,
+            load: self.limit.map(|limit| NodeLoad {
+                call_count: self.streams.len() as u32,
+                limit,
+            }),
             controls: std::mem::take(&mut self.controls),
             acks: std::mem::take(&mut self.acks).as_bytes().to_vec().into(),
             frames: std::mem::take(&mut self.frames).as_bytes().to_vec().into(),

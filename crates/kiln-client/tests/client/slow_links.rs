@@ -1,5 +1,7 @@
 use std::time::Duration;
 
+use kiln_liveness::LinkState;
+
 use crate::harness::Harness;
 
 /// Opens 20 calls on controller 0 of three.
@@ -17,13 +19,13 @@ fn run_with_round_trips(harness: &mut Harness, round_trips_ms: [u64; 3], duratio
 }
 
 #[test]
-fn calls_leave_a_slow_link_for_a_quick_one_although_it_is_overloaded() {
+fn calls_leave_a_slow_link_for_a_healthy_one() {
     let harness = &mut start_calls();
-    harness.controllers[2].is_overloaded = true;
+
     run_with_round_trips(harness, [150, 150, 0], 900);
     assert_eq!(harness.client.metrics().failover_count, 0);
     run_with_round_trips(harness, [150, 150, 150], 50);
-    run_with_round_trips(harness, [150, 150, 0], 500);
+    run_with_round_trips(harness, [150, 150, 0], 1100);
     assert_eq!(harness.controllers[2].streams.len(), 20);
     harness.open_calls(1);
     assert_eq!(harness.controllers[2].streams.len(), 21);
@@ -36,9 +38,9 @@ fn calls_stay_while_the_other_links_are_slow_in_turn() {
         run_with_round_trips(harness, [150, 150, 0], 500);
         run_with_round_trips(harness, [150, 0, 150], 500);
     }
-    assert!(!harness.client.are_all_links_slow(harness.now));
-    run_with_round_trips(harness, [150; 3], 1000);
-    assert!(harness.client.are_all_links_slow(harness.now));
+    assert_eq!(harness.client.get_best_link_state(), LinkState::Healthy);
+    run_with_round_trips(harness, [150; 3], 1001);
+    assert_eq!(harness.client.get_best_link_state(), LinkState::Slow);
     assert_eq!(harness.client.metrics().failover_count, 0);
 }
 
@@ -57,8 +59,7 @@ fn quick_link_to_a_controller_without_a_quorum_does_not_count() {
     let harness = &mut start_calls();
     harness.controllers[2].lacks_quorum = true;
     run_with_round_trips(harness, [150, 150, 0], 1100);
-    assert!(harness.client.are_all_links_slow(harness.now));
-    assert!(!harness.client.has_quick_link(harness.now));
+    assert_eq!(harness.client.get_best_link_state(), LinkState::Slow);
 }
 
 #[test]
@@ -69,9 +70,9 @@ fn calls_leave_a_blocked_uplink_together_unless_all_uplinks_are_blocked() {
         for controller in &mut harness.controllers[..blocked_count] {
             controller.uplink_blocked_at = Some(harness.now);
         }
-        harness.send_audio(&calls, 25);
+        harness.send_audio(&calls, 7);
         assert_eq!(harness.client.metrics().failover_count, 0);
-        harness.send_audio(&calls, 8);
+        harness.send_audio(&calls, if blocked_count == 1 { 2 } else { 26 });
         assert_eq!(
             harness.client.metrics().failover_count,
             expected_failover_count

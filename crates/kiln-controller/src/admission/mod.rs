@@ -85,6 +85,13 @@ impl Admission {
         self.settings.rated_call_count
     }
 
+    pub fn get_load(&self) -> kiln_liveness::Load {
+        kiln_liveness::Load {
+            call_count: self.reserved_count,
+            limit: (self.get_rated_count() * 3).div_ceil(2) + 1,
+        }
+    }
+
     pub fn get_reserved_count(&self) -> u32 {
         self.reserved_count
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kiln_liveness::Purpose;
 use kiln_protocol::ingest::Adopt;
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::{Message, Timestamp};
@@ -36,6 +37,10 @@ pub(super) fn build_adoption(hosted: &HostedCall) -> Adopt {
     }
 }
 
+fn can_move(hosted: &HostedCall) -> bool {
+    hosted.continuations.is_empty() && hosted.call.as_ref().is_some_and(|call| call.can_move())
+}
+
 impl Controller {
     /// Stops admission and starts to hand the calls to other controllers. Idempotent.
     pub fn start_draining(&mut self, now: Timestamp) {
@@ -53,11 +58,9 @@ impl Controller {
     pub(super) fn advance_drain(&mut self) {
         let Some(drain) = &self.drain else { return };
         let is_forced = self.context.now >= drain.forced_at;
-        let mut indexes = self.calls.find_indexes(|hosted| {
-            is_forced
-                || hosted.continuations.is_empty()
-                    && hosted.call.as_ref().is_some_and(|call| call.can_move())
-        });
+        let mut indexes = self
+            .calls
+            .find_indexes(|hosted| is_forced || can_move(hosted));
         indexes.truncate(drain.calls_per_scan);
         for index in indexes {
             self.metrics.calls_drained += 1;
@@ -65,21 +68,30 @@ impl Controller {
         }
     }
 
-    /// Restarts the timeout of silent clients if the fault may be this controller's.
+    /// Lets a client move a call to a less loaded controller, if the caller would not notice.
+    pub(super) fn handle_release_request(&mut self, index: usize) {
+        if can_move(&self.calls[index]) {
+            self.remove_call(index);
+        }
+    }
+
+    /// Updates the clients' links. If the fault may be this controller's, the calls' resume timeouts restart.
     pub(super) fn detect_outage(&mut self) {
         let now = self.context.now;
-        if now >= self.next_scan_at
-            && (now - self.next_scan_at >= CLIENT_TIMEOUT || !self.writer.has_quorum(now))
-        {
+        let pause = self.clients.update_links(now);
+        if !pause.is_zero() {
+            self.leg_claims.record_connectivity_change(now);
+        }
+        if pause >= CLIENT_TIMEOUT || (now >= self.next_scan_at && !self.writer.has_quorum(now)) {
             self.context.last_outage_at = now;
         }
     }
 
     fn needs_adoption(&self, hosted: &HostedCall) -> bool {
         hosted.carrier_state.is_some()
-            && hosted.route.is_none_or(|route| {
-                !self.clients[route.client_index as usize].is_live(self.context.now)
-            })
+            && hosted
+                .route
+                .is_none_or(|route| !self.clients[route.client_index as usize].is_live)
             && hosted
                 .call
                 .as_ref()
@@ -89,10 +101,7 @@ impl Controller {
     /// Starts an adoption request for each call that is due one.
     pub(super) fn advance_adoptions(&mut self) {
         let now = self.context.now;
-        let silent_clients = self
-            .clients
-            .iter()
-            .filter(|(_, client)| !client.is_live(now));
+        let silent_clients = self.clients.iter().filter(|(_, client)| !client.is_live);
         for index in silent_clients
             .flat_map(|(_, client)| client.list_call_indexes())
             .collect::<Vec<_>>()
@@ -172,24 +181,21 @@ impl Controller {
 
     pub(super) fn request_adoption(&mut self, index: usize) {
         if self.needs_adoption(&self.calls[index]) {
-            self.send_adoption(build_adoption(&self.calls[index]));
+            self.send_adoption(build_adoption(&self.calls[index]), None);
         }
     }
 
-    /// Sends requests to the live gateways in turn. Returns false if there is none.
-    pub(super) fn send_adoption(&mut self, adoption: Adopt) -> bool {
-        let now = self.context.now;
-        let mut gateways: Vec<_> = (self.clients.iter_mut().map(|(_, client)| client))
-            .filter(|client| client.gateway.is_some() && client.is_live(now))
-            .collect();
-        if let Some(position) = self
-            .metrics
-            .adoption_requests
-            .checked_rem(gateways.len() as u64)
-        {
-            gateways[position as usize].push_adoption(adoption);
-            self.metrics.adoption_requests += 1;
-        }
-        !gateways.is_empty()
+    /// Sends `adoption` to a gateway other than `excluded_index`, and returns that gateway's index.
+    pub(super) fn send_adoption(
+        &mut self,
+        adoption: Adopt,
+        excluded_index: Option<usize>,
+    ) -> Option<usize> {
+        let index = self
+            .clients
+            .choose_gateway(Purpose::Failover, |index| Some(index) == excluded_index)?;
+        self.clients[index].push_adoption(adoption);
+        self.metrics.adoption_requests += 1;
+        Some(index)
     }
 }

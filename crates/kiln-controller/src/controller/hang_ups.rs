@@ -14,8 +14,6 @@ use super::table::HostedCall;
 const CONFIRMATION_DELAY: Duration = Duration::from_secs(2);
 /// How long a hang-up waits for any live gateway.
 const HANG_UP_TIMEOUT: Duration = Duration::from_secs(60);
-/// The request is not repeated, and one gateway may be draining or about to count as failed.
-const ADOPTER_COUNT: usize = 2;
 
 pub(super) struct PendingHangUp {
     closed_at: Timestamp,
@@ -60,15 +58,18 @@ impl Controller {
         let mut hang_ups = std::mem::take(&mut self.pending_hang_ups);
         hang_ups.retain(|hang_up| {
             let gateway = self.clients.iter().find(|(_, client)| {
-                Some(client.connection) == hang_up.connection && client.is_live(now)
+                Some(client.connection) == hang_up.connection && client.is_live
             });
             match gateway {
                 Some((_, gateway)) => {
                     gateway.last_heard_at - hang_up.closed_at < CONFIRMATION_DELAY
                 }
+                None if now - hang_up.closed_at >= HANG_UP_TIMEOUT => false,
                 None => {
-                    now - hang_up.closed_at < HANG_UP_TIMEOUT
-                        && !(0..ADOPTER_COUNT).all(|_| self.send_adoption(hang_up.adoption.clone()))
+                    // The request is not repeated, and one gateway may be about to count as failed.
+                    let first_index = self.send_adoption(hang_up.adoption.clone(), None);
+                    self.send_adoption(hang_up.adoption.clone(), first_index);
+                    first_index.is_none()
                 }
             }
         });

@@ -109,7 +109,8 @@ impl Controller {
     ) -> Result<(), ProtocolError> {
         let uplink = Uplink::decode(payload)?;
         let frames = parse_packed::<UplinkFrame>(&uplink.frames)?;
-        self.clients[client_index].record_uplink(self.context.now);
+        self.clients
+            .record_uplink(client_index, &uplink, self.context.now);
         for answer in uplink.leg_answers {
             self.handle_leg_answer(client_index, answer);
         }
@@ -196,6 +197,7 @@ impl Controller {
             (Kind::Detach(_), Some(index)) => _ = self.detach_call(index),
             // The client repeats these after `Resumed`.
             (_, Some(index)) if self.calls[index].takeover.is_some() => {}
+            (Kind::RequestRelease(_), Some(index)) => self.handle_release_request(index),
             (Kind::ConfirmLeg(request), Some(index)) => {
                 self.start_leg_query(index, Some(request.carrier_sequence), self.context.now)
             }

@@ -42,7 +42,7 @@ pub(super) struct LegClaims {
     last_query_id: u64,
     /// Until this time, an absent or silent gateway may be reconnecting.
     reconnect_deadline: Timestamp,
-    last_advanced_at: Timestamp,
+
     /// Until this time after its own outage, the controller needs every member gateway's answer.
     recovery_deadline: Timestamp,
     member_gateways: Vec<String>,
@@ -57,7 +57,7 @@ impl LegClaims {
     }
 
     /// Records evidence that a network fault may just have ended.
-    fn record_connectivity_change(&mut self, now: Timestamp) {
+    pub fn record_connectivity_change(&mut self, now: Timestamp) {
         self.reconnect_deadline = now + RECONNECT_TIMEOUT;
     }
 
@@ -113,7 +113,7 @@ impl Controller {
         let (now, hosted) = (self.context.now, &mut self.calls[call_index]);
         let route = hosted
             .route
-            .filter(|route| self.clients[route.client_index as usize].is_live(now));
+            .filter(|route| self.clients[route.client_index as usize].is_live);
         let Some(claimant) = route else {
             return self.refuse_leg_claim(call_index, RefusalReason::Unavailable);
         };
@@ -138,7 +138,7 @@ impl Controller {
                 now
             },
         };
-        for (client_index, client) in &mut self.clients {
+        for (client_index, client) in self.clients.iter_mut() {
             client.push_leg_query(claim.build_query(client_index, client.clock_us));
         }
         claims.pending.insert(claims.last_query_id, claim);
@@ -190,8 +190,8 @@ impl Controller {
             (now >= self.leg_claims.recovery_deadline).then_some(self.context.last_outage_at)
         };
         let (mut has_changed, mut unanswered_ranges) = (false, Vec::new());
-        for (client_index, client) in &mut self.clients {
-            let is_live = client.is_live(now);
+        for (client_index, client) in self.clients.iter_mut() {
+            let is_live = client.is_live;
             let Some(gateway) = client
                 .gateway
                 .as_mut()
@@ -235,7 +235,7 @@ impl Controller {
                 .map(|gateway| gateway.name.clone())
                 .collect(),
         };
-        for (_, client) in &mut self.clients {
+        for (_, client) in self.clients.iter_mut() {
             client.push_live_gateways(&gateways);
         }
     }
@@ -249,10 +249,6 @@ impl Controller {
             .min()
             .unwrap_or(u64::MAX);
         let (now, claims) = (self.context.now, &mut self.leg_claims);
-        if now - std::mem::replace(&mut claims.last_advanced_at, now) >= RECONNECT_TIMEOUT {
-            // This process was paused.
-            claims.record_connectivity_change(now);
-        }
         let reconnect_deadline = claims.reconnect_deadline;
         let is_due = |_: &u64, claim: &mut PendingClaim| {
             now >= claim.earliest_confirmation_at

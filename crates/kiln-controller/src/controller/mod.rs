@@ -20,8 +20,6 @@ use kiln_protocol::node::{Hello, Member, Role, Service};
 use kiln_protocol::{ConnectionId, Lane, Timestamp};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use rustc_hash::FxHashMap;
-use slab::Slab;
 
 use self::handover::{Drain, SCAN_INTERVAL};
 use self::ingest::FrameGroups;
@@ -31,7 +29,7 @@ use self::table::CallTable;
 use self::takeover::AdoptedLog;
 use crate::Settings;
 use crate::admission::{Admission, CpuSample};
-use crate::clients::ClientConnection;
+use crate::clients::{ClientConnection, Clients};
 use crate::error::ProtocolError;
 use crate::log_dialer::LogDialer;
 use crate::output::{Output, OutputQueue};
@@ -50,8 +48,7 @@ pub struct Controller {
     /// Shared by all calls. `context.now` is the time of the input being handled.
     context: Context,
     calls: CallTable,
-    clients: Slab<ClientConnection>,
-    client_indexes: FxHashMap<ConnectionId, usize>,
+    clients: Clients,
     frame_groups: FrameGroups,
     writer: Writer,
     log_dialer: LogDialer,
@@ -62,6 +59,8 @@ pub struct Controller {
     adoption_deadlines: BTreeMap<usize, Timestamp>,
     /// Indexes of the calls whose term has started and whose records are not decoded yet.
     restoration_queue: VecDeque<usize>,
+    /// When the restorations so far would end if they got only their share of the event loop.
+    restoration_backlog_end: Timestamp,
     leg_claims: LegClaims,
     pending_hang_ups: Vec<hang_ups::PendingHangUp>,
     drain: Option<Drain>,
@@ -94,8 +93,7 @@ impl Controller {
                 ..Context::default()
             },
             calls: CallTable::default(),
-            clients: Slab::new(),
-            client_indexes: FxHashMap::default(),
+            clients: Clients::new(rng.random()),
             frame_groups: FrameGroups::default(),
             writer: Writer::new(settings.log_writer, rng.random()),
             log_dialer: LogDialer::default(),
@@ -104,6 +102,7 @@ impl Controller {
             admission: Admission::new(settings.admission, now),
             adoption_deadlines: BTreeMap::new(),
             restoration_queue: VecDeque::new(),
+            restoration_backlog_end: now,
             leg_claims: LegClaims::default(),
             pending_hang_ups: Vec::new(),
             drain: None,
@@ -141,8 +140,7 @@ impl Controller {
             Ok(Service::Ingest) => {
                 let gateway_name = (hello.role() == Role::Gateway).then(|| hello.name.clone());
                 let client = ClientConnection::new(connection, gateway_name, now);
-                self.client_indexes
-                    .insert(connection, self.clients.insert(client));
+                self.clients.insert_client(client, now);
             }
             Ok(Service::Worker) => self.scheduler.handle_accepted(
                 connection,
@@ -170,8 +168,8 @@ impl Controller {
     ) {
         self.context.now = now;
         let result = match service {
-            Service::Ingest => match self.client_indexes.get(&connection) {
-                Some(client_index) => self.handle_uplink(*client_index, payload),
+            Service::Ingest => match self.clients.find_client(connection) {
+                Some(client_index) => self.handle_uplink(client_index, payload),
                 None => Ok(()),
             },
             Service::Worker => self.scheduler.handle_message(connection, payload, now),
@@ -201,10 +199,10 @@ impl Controller {
         self.context.now = now;
         match service {
             Service::Ingest => {
-                let Some(client_index) = self.client_indexes.remove(&connection) else {
+                let Some(client) = self.clients.remove_client(connection) else {
                     return;
                 };
-                let client = self.clients.remove(client_index);
+
                 for index in client.list_call_indexes() {
                     let hosted = &mut self.calls[index];
                     (hosted.route, hosted.detached_clock_us) = (None, client.clock_us);
@@ -357,8 +355,9 @@ impl Controller {
         });
         let status = Downlink {
             free_call_count: Some(self.count_free_slots(now).unwrap_or(0)),
+            load: Some(self.admission.get_load().into()),
             is_draining: self.drain.is_some().then_some(true),
-            is_overloaded: (self.writer.is_slow(now) || self.admission.is_starved())
+            is_overloaded: (self.writer.is_slow(now) || self.is_busy_with_takeovers())
                 .then_some(true),
             lacks_quorum: (quorum_group_mask == 0).then_some(true),
             quorum_group_mask: Some(quorum_group_mask),

@@ -114,6 +114,7 @@ impl Controller {
         status
             .histograms
             .extend(histograms.map(|(name, histogram)| (name.to_owned(), histogram.clone())));
+        self.clients.write_status(&mut status);
         self.scheduler.add_to_status(&mut status);
         status
     }

@@ -21,6 +21,9 @@ use crate::clients::Route;
 const MAX_RECORDS_PER_PASS: usize = 8192;
 /// The rest of a restoration costs about as much as this many records.
 const RECORDS_PER_RESTORATION: usize = 32;
+/// Ten times a record's cost, so that optional moves take at most 10% of the event loop.
+const BUDGET_PER_RECORD: Duration = Duration::from_micros(12);
+const MAX_RESTORATION_BACKLOG: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Takeover {
@@ -47,6 +50,10 @@ pub(super) struct AdoptedLog {
 }
 
 impl Controller {
+    pub(super) fn is_busy_with_takeovers(&self) -> bool {
+        self.restoration_backlog_end - self.context.now > MAX_RESTORATION_BACKLOG
+    }
+
     fn can_take_over(&self) -> bool {
         self.drain.is_none()
             && self.prompts.is_complete()
@@ -148,6 +155,8 @@ impl Controller {
                 _ = self.start_restoration(index, log);
             }
         }
+        self.restoration_backlog_end = self.restoration_backlog_end.max(self.context.now)
+            + BUDGET_PER_RECORD * record_count as u32;
     }
 
     fn start_restoration(&mut self, index: usize, log: AdoptedLog) -> Result<(), Removed> {

@@ -146,19 +146,20 @@ fn drain_refuses_new_work_and_releases_every_call_for_a_resume() {
 }
 
 #[test]
-fn gateway_that_has_been_slow_gets_a_longer_timeout() {
+fn gateways_that_stall_together_keep_their_calls() {
     let (mut cluster, gateway, _) = start_carrier_call();
-    cluster.connect_client(0, Role::Gateway);
-    let mut pause_gateway = |pause_ms, running_ms| {
-        for (is_paused, duration_ms) in [(true, pause_ms), (false, running_ms)] {
-            cluster.clients[gateway].is_paused = is_paused;
-            cluster.advance_time(duration_ms);
-        }
-        cluster.sum_counter("adoption_requests")
-    };
-    pause_gateway(300, 10);
-    assert_eq!(pause_gateway(1500, 3500), 0);
-    assert_eq!(pause_gateway(800, 0), 1);
+    let other_gateway = cluster.connect_client(0, Role::Gateway);
+    for (are_paused, duration_ms, expected_count) in [
+        ([true, true], 1500, 0),
+        ([true, false], 400, 0),
+        ([false, false], 600, 0),
+        ([true, false], 800, 1),
+    ] {
+        cluster.clients[gateway].is_paused = are_paused[0];
+        cluster.clients[other_gateway].is_paused = are_paused[1];
+        cluster.advance_time(duration_ms);
+        assert_eq!(cluster.sum_counter("adoption_requests"), expected_count);
+    }
 }
 
 #[test]

@@ -497,8 +497,8 @@ fn failed_gateway_delays_a_new_leg_by_at_most_its_timeout_and_one_backoff() {
 }
 
 #[test]
-fn only_recurring_silences_raise_the_gateway_timeout_to_its_maximum() {
-    for (silences_ms, timeout_ms) in [(&[3000][..], 1500), (&[600; 3], 5000)] {
+fn earlier_silences_do_not_lengthen_the_gateway_timeout() {
+    for (silences_ms, timeout_ms) in [(&[3000][..], 500), (&[600; 3], 500)] {
         let mut harness = Harness::start();
         for &silence_ms in silences_ms {
             harness.gateways[0].is_sending_blocked = true;
@@ -534,7 +534,7 @@ fn call_of_a_gateway_that_can_send_but_not_receive_is_offered_for_adoption() {
         .client
         .save_carrier_state(harness.cluster.now, gateway.call.unwrap(), "dialog".into());
     gateway.is_receiving_blocked = true;
-    harness.run_for(2000);
+    harness.run_for(1000);
     assert_eq!(harness.cluster.sum_counter("adoption_requests"), 1);
 }
 

@@ -263,7 +263,7 @@ impl ControllerState {
             }
             Request::TransferFailed(_) => self.transfer_failure_count += 1,
             Request::ConfirmLeg(_) => self.send_control(Reply::LegConfirmed(Default::default())),
-            Request::Rewind(_) => {}
+            Request::Rewind(_) | Request::RequestRelease(_) => {}
         }
         Ok(())
     }

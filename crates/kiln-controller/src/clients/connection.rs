@@ -1,4 +1,4 @@
-//! Ingest connections: their stream tables and outgoing batches.
+//! One ingest connection: its stream table and outgoing batch.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -6,9 +6,9 @@ use std::time::Duration;
 use bytes::BytesMut;
 use kiln_protocol::frame::{AgentFrame, FrameAck};
 use kiln_protocol::ingest::{
-    Adopt, ControllerControl, Downlink, LegQuery, LiveGateways, controller_control,
+    Adopt, ClientReport, ControllerControl, Downlink, LegQuery, LiveGateways, controller_control,
 };
-use kiln_protocol::{ConnectionId, DelayEstimator, Lane, Timestamp};
+use kiln_protocol::{ConnectionId, Lane, Timestamp};
 use zerocopy::IntoBytes;
 
 use crate::error::ProtocolError;
@@ -19,19 +19,6 @@ pub(crate) const MAX_STREAM: u32 = (1 << 18) - 1;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 /// The interval between batches of acknowledgements, fences and audio that continues a segment.
 const BATCH_INTERVAL: Duration = Duration::from_millis(8);
-/// A client that has sent nothing for this long is presumed to have failed.
-pub(crate) const CLIENT_TIMEOUT: Duration = Duration::from_millis(500);
-/// An idle client's heartbeat interval, with a margin.
-const NOMINAL_UPLINK_INTERVAL: Duration = Duration::from_millis(120);
-/// A gateway that is wrongly presumed failed loses frames. So the timeout grows by this multiple of
-/// any recent excess over that interval, which includes this controller's own stalls.
-const DELAY_MARGIN_FACTOR: u32 = 12;
-/// The longest timeout, by how often the excess occurred. Starvation recurs, whereas a single long
-/// silence is a fault, which must not delay the failover after the next one by seconds.
-const MAX_CLIENT_TIMEOUTS: [(usize, Duration); 2] = [
-    (1, Duration::from_millis(1500)),
-    (3, Duration::from_secs(5)),
-];
 
 /// A call's stream on an ingest connection.
 #[derive(Clone, Copy)]
@@ -56,8 +43,9 @@ pub(crate) struct ClientConnection {
     /// The clock of the latest uplink.
     pub clock_us: u64,
     pub last_heard_at: Timestamp,
-    live_until: Timestamp,
-    delay_estimator: DelayEstimator,
+    /// The link is not `Down`.
+    pub is_live: bool,
+    pub report: Option<ClientReport>,
     /// The call index of each stream.
     streams: Vec<Option<u32>>,
     controls: Vec<ControllerControl>,
@@ -80,8 +68,8 @@ impl ClientConnection {
             }),
             clock_us: 0,
             last_heard_at: now,
-            live_until: now + CLIENT_TIMEOUT,
-            delay_estimator: DelayEstimator::default(),
+            is_live: true,
+            report: None,
             streams: Vec::new(),
             controls: Vec::new(),
             adoptions: Vec::new(),
@@ -92,22 +80,6 @@ impl ClientConnection {
             flushed_at: Timestamp::ZERO,
             flush_at: Timestamp::ZERO,
         }
-    }
-
-    pub fn is_live(&self, now: Timestamp) -> bool {
-        now < self.live_until
-    }
-
-    pub fn record_uplink(&mut self, now: Timestamp) {
-        let interval = now - std::mem::replace(&mut self.last_heard_at, now);
-        self.delay_estimator.record_interval(now, interval);
-        let [timeout_after_one, timeout_after_several] =
-            MAX_CLIENT_TIMEOUTS.map(|(occurrence_count, max_timeout)| {
-                let delay = (self.delay_estimator.estimate_interval(occurrence_count))
-                    .saturating_sub(NOMINAL_UPLINK_INTERVAL);
-                max_timeout.min(CLIENT_TIMEOUT + delay * DELAY_MARGIN_FACTOR)
-            });
-        self.live_until = now + timeout_after_one.max(timeout_after_several);
     }
 
     #[inline]

@@ -1,0 +1,118 @@
+//! What the controllers report about themselves, and what this client reports to them.
+
+use std::time::Duration;
+
+use kiln_liveness::{AvoidanceReason, Heartbeat, LinkMonitor, LinkState, Load, MAX_LINK_DELAY};
+use kiln_protocol::Timestamp;
+use kiln_protocol::ingest::{ClientReport, Downlink, GatewayReport};
+
+use super::Client;
+use crate::connection::Connection;
+
+/// The interval between a client's reports, and between the results that it records for a controller.
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+
+impl<Id: Copy + Eq> Client<Id> {
+    /// The monitor of the links to the controllers.
+    pub fn link_monitor(&mut self) -> &mut LinkMonitor {
+        &mut self.monitor
+    }
+
+    /// Sets what a gateway tells the controllers, which choose the gateways that calls move to.
+    pub fn set_gateway_report(&mut self, report: GatewayReport) {
+        self.gateway_report = Some(report);
+    }
+
+    /// Counts the controllers with which messages pass in both directions.
+    pub fn count_live_controllers(&self, _now: Timestamp) -> usize {
+        self.iter_live_connections().count()
+    }
+
+    /// Returns the best state among the controllers that have a log quorum.
+    pub fn get_best_link_state(&self) -> LinkState {
+        (self.connections.iter())
+            .filter(|(_, connection)| connection.quorum_group_mask != 0)
+            .map(|(index, _)| self.monitor.get_state(index))
+            .fold(LinkState::Down, LinkState::min)
+    }
+
+    /// Returns whether a live controller reports room for a new call.
+    pub fn has_capacity(&self, _now: Timestamp) -> bool {
+        self.iter_live_connections()
+            .any(|connection| !connection.is_draining && connection.free_call_count > 0)
+    }
+
+    /// Returns why the controller on connection `id` is avoided.
+    pub fn get_avoidance_reason(&self, id: Id) -> Option<AvoidanceReason> {
+        self.monitor.get_avoidance_reason(self.find_connection(id)?)
+    }
+
+    pub(super) fn iter_live_connections(&self) -> impl Iterator<Item = &Connection<Id>> {
+        (self.connections.iter())
+            .filter(|(index, _)| self.monitor.get_state(*index) < LinkState::Suspect)
+            .map(|(_, connection)| connection)
+    }
+
+    /// Records the reachability, quorum and load that `downlink` shows.
+    pub(super) fn record_controller_status(
+        &mut self,
+        now: Timestamp,
+        connection_index: usize,
+        downlink: &Downlink,
+    ) {
+        let connection = &mut self.connections[connection_index];
+        let group_mask = if downlink.lacks_quorum() {
+            0
+        } else {
+            downlink.quorum_group_mask.unwrap_or(u64::MAX)
+        };
+        connection.last_received_at = now;
+        connection.has_reported = true;
+        if group_mask != 0 {
+            self.quorum_reported_at = Some(now);
+        }
+        connection.free_call_count = downlink.free_call_count.unwrap_or(u32::MAX);
+        connection.load = downlink.load.map_or(Load::UNKNOWN, Load::from);
+        connection.is_draining = downlink.is_draining();
+        connection.is_overloaded = downlink.is_overloaded();
+        connection.quorum_group_mask = group_mask;
+
+        let outbound_silence = Duration::from_micros(downlink.uplink_age_us());
+        let sent_at = downlink.echoed_clock_us.map_or(now, Timestamp::from_micros);
+        let delay = now - (sent_at + outbound_silence) + self.settings.playout_lead;
+        let heartbeat = Heartbeat {
+            outbound_silence,
+            // A controller is also at fault if it alone lacks the quorum of a log group.
+            is_late: delay > MAX_LINK_DELAY || self.quorum_group_mask & !group_mask != 0,
+        };
+        (self.monitor).record_heartbeat(now, connection_index, heartbeat);
+        self.record_quorum(now, group_mask);
+    }
+
+    /// Judges each controller by its audio, and tells it the load of the others, which it has no
+    /// connection to.
+    pub(super) fn exchange_reports(&mut self, now: Timestamp) {
+        if now < self.next_report_at {
+            return;
+        }
+        self.next_report_at = now + REPORT_INTERVAL;
+        self.quorum_group_mask = (self.iter_live_connections())
+            .fold(0, |mask, connection| mask | connection.quorum_group_mask);
+        let loads: Vec<(usize, Load)> = (self.connections.iter())
+            .filter(|(index, _)| self.monitor.get_state(*index) != LinkState::Down)
+            .map(|(index, connection)| (index, connection.load))
+            .collect();
+        let controller_count = self.connections.len() as u32;
+        for (index, connection) in &mut self.connections {
+            if let Some(is_late) = connection.has_late_audio.take() {
+                self.monitor.record_result(index, is_late);
+            }
+            let other_loads = loads.iter().filter(|(other, _)| *other != index);
+            connection.report = Some(ClientReport {
+                other_controllers: other_loads.map(|(_, load)| *load).sum::<Load>().into(),
+                controller_count,
+                gateway: self.gateway_report,
+            });
+        }
+    }
+}

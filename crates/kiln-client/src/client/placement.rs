@@ -1,0 +1,110 @@
+//! Chooses each call's controller, and moves calls off controllers that are slow or busier than others.
+
+use kiln_liveness::{Candidate, LinkState, Load, Purpose, place_call};
+use kiln_protocol::Timestamp;
+use kiln_protocol::ingest::{RequestRelease, client_control};
+
+use super::Client;
+use crate::CallHandle;
+use crate::call::{Identity, Move, State};
+
+/// Each scan evaluates one call in this many, so a call is evaluated about once a second.
+const SCANS_PER_EVALUATION: usize = 100;
+
+impl<Id: Copy + Eq> Client<Id> {
+    /// Draws a controller that the call has not tried since its last backoff.
+    pub(super) fn choose_connection(&mut self, handle: CallHandle) -> Option<usize> {
+        let call = &self.calls[handle.index()];
+        let mut candidates = self.list_candidates();
+        // Retrying a live controller after a backoff is quicker than a timeout on a silent one.
+        if self.iter_live_connections().next().is_some() {
+            candidates.retain(|candidate| candidate.state < LinkState::Suspect);
+        }
+        candidates.retain(|candidate| !call.tried_connections.contains(&candidate.index));
+        let Identity::New { zone, .. } = call.identity else {
+            return place_call(Purpose::Failover, candidates, &mut self.rng);
+        };
+        // Reports can be stale, so one controller is asked whatever they say.
+        let has_room = |other: &Candidate| self.connections[other.index].free_call_count > 0;
+        if !call.tried_connections.is_empty() || candidates.iter().any(has_room) {
+            candidates.retain(has_room);
+        }
+        for candidate in &mut candidates {
+            candidate.is_local = self.connections[candidate.index].zone == zone;
+        }
+        place_call(Purpose::NewCall, candidates, &mut self.rng)
+    }
+
+    /// Evaluates the optional moves of this scan's share of the calls.
+    pub(super) fn rebalance_calls(&mut self, now: Timestamp) {
+        self.scan_count += 1;
+        let mut candidates = self.list_candidates();
+        candidates.retain(|candidate| candidate.accepts_moves);
+
+        let total_load: Load = candidates.iter().map(|candidate| candidate.load).sum();
+        let first_index = self.scan_count % SCANS_PER_EVALUATION;
+        for index in (first_index..self.calls.capacity()).step_by(SCANS_PER_EVALUATION) {
+            let Some(State::Attached(route)) = self.calls.get(index).map(|call| call.state) else {
+                continue;
+            };
+            self.calls[index].pending_move = Move::None;
+            let source = &mut self.connections[route.connection_index];
+            let purpose = match self.monitor.get_state(route.connection_index) {
+                LinkState::Slow => Purpose::Evacuation,
+                LinkState::Healthy if source.load.compute_ratio() > total_load.compute_ratio() => {
+                    Purpose::Rebalance(source.load)
+                }
+                _ => continue,
+            };
+            let Some(target_index) = place_call(purpose, candidates.iter().copied(), &mut self.rng)
+            else {
+                continue;
+            };
+            if let Purpose::Evacuation = purpose {
+                let handle = CallHandle::from_index(index);
+                self.detach_stream(route);
+                self.clear_route(now, handle);
+                self.send_request(now, handle, target_index);
+            } else {
+                // Only the controller knows whether a move would interrupt a turn.
+                let request = client_control::Kind::RequestRelease(RequestRelease {});
+                source.push_control(route.stream, request);
+                self.calls[index].pending_move = Move::Requested { target_index };
+            }
+        }
+    }
+
+    /// Resumes a call that its controller has released in answer to `RequestRelease`.
+    pub(super) fn complete_rebalance(&mut self, now: Timestamp, handle: CallHandle) {
+        let call = &mut self.calls[handle.index()];
+        call.restart_timers(now);
+        self.metrics.rebalance_count += 1;
+        match std::mem::take(&mut call.pending_move) {
+            Move::Requested { target_index } if self.monitor.is_stable(target_index) => {
+                self.send_request(now, handle, target_index)
+            }
+            _ => self.start_attempt(now, handle),
+        }
+    }
+
+    fn list_candidates(&self) -> Vec<Candidate> {
+        let candidates = self.connections.iter().map(|(index, connection)| {
+            // Such a controller would refuse the call, but the worst candidate is still tried last.
+            let best_state = if connection.can_host_calls() {
+                LinkState::Healthy
+            } else {
+                LinkState::Slow
+            };
+            Candidate {
+                index,
+                state: self.monitor.get_state(index).max(best_state),
+                accepts_moves: self.monitor.is_stable(index)
+                    && connection.can_host_calls()
+                    && !connection.is_overloaded,
+                is_local: false,
+                load: connection.load,
+            }
+        });
+        candidates.collect()
+    }
+}

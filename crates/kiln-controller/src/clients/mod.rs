@@ -1,0 +1,140 @@
+//! The ingest connections, their health, and the choice of a gateway for a call.
+
+mod connection;
+
+use std::ops::{Index, IndexMut};
+use std::time::Duration;
+
+use kiln_liveness::{Candidate, Heartbeat, LinkMonitor, LinkState, Load, Purpose, place_call};
+use kiln_protocol::ingest::{GatewayReport, Uplink};
+use kiln_protocol::node::NodeStatus;
+use kiln_protocol::{ConnectionId, Timestamp};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+pub(crate) use self::connection::{ClientConnection, GatewayLink, MAX_STREAM, Route};
+
+/// The silence after which a client is `Down`.
+pub(crate) const CLIENT_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub(crate) struct Clients {
+    connections: Slab<ClientConnection>,
+    indexes: FxHashMap<ConnectionId, usize>,
+    /// Has the indexes of `connections`.
+    pub monitor: LinkMonitor,
+    rng: SmallRng,
+}
+
+impl Clients {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            connections: Slab::new(),
+            indexes: FxHashMap::default(),
+            monitor: LinkMonitor::new(CLIENT_TIMEOUT),
+            rng: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    pub fn insert_client(&mut self, client: ClientConnection, now: Timestamp) {
+        let connection = client.connection;
+        let index = self.connections.insert(client);
+        self.indexes.insert(connection, index);
+        self.monitor.add_peer(index);
+        self.monitor
+            .record_heartbeat(now, index, Heartbeat::default());
+    }
+
+    pub fn remove_client(&mut self, connection: ConnectionId) -> Option<ClientConnection> {
+        let index = self.indexes.remove(&connection)?;
+        self.monitor.remove_peer(index);
+        Some(self.connections.remove(index))
+    }
+
+    pub fn find_client(&self, connection: ConnectionId) -> Option<usize> {
+        self.indexes.get(&connection).copied()
+    }
+
+    pub fn iter(&self) -> slab::Iter<'_, ClientConnection> {
+        self.connections.iter()
+    }
+
+    pub fn iter_mut(&mut self) -> slab::IterMut<'_, ClientConnection> {
+        self.connections.iter_mut()
+    }
+
+    pub fn record_uplink(&mut self, index: usize, uplink: &Uplink, now: Timestamp) {
+        let client = &mut self.connections[index];
+        client.last_heard_at = now;
+        client.report = uplink.report.or(client.report);
+        let heartbeat = Heartbeat {
+            outbound_silence: Duration::from_micros(uplink.downlink_age_us()),
+            is_late: get_gateway_report(client).is_slow,
+        };
+        self.monitor.record_heartbeat(now, index, heartbeat);
+        client.is_live = self.monitor.get_state(index) != LinkState::Down;
+    }
+
+    /// Applies the timeouts. Returns how long this process has been paused since the last call.
+    pub fn update_links(&mut self, now: Timestamp) -> Duration {
+        let pause = self.monitor.update_links(now);
+        for (index, client) in &mut self.connections {
+            client.is_live = self.monitor.get_state(index) != LinkState::Down;
+        }
+        pause
+    }
+
+    /// Draws the index of a gateway that is not draining and that `is_excluded` does not accept.
+    pub fn choose_gateway(
+        &mut self,
+        purpose: Purpose,
+        is_excluded: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
+        let candidates = (self.connections.iter())
+            .filter(|(index, client)| client.gateway.is_some() && !is_excluded(*index))
+            .map(|(index, client)| (index, get_gateway_report(client)))
+            .filter(|(_, report)| !report.is_draining)
+            .map(|(index, report)| Candidate {
+                index,
+                state: self.monitor.get_state(index),
+                accepts_moves: self.monitor.is_stable(index) && !report.is_slow,
+                is_local: false,
+                load: report.load.into(),
+            });
+        place_call(purpose, candidates, &mut self.rng)
+    }
+
+    pub fn write_status(&self, status: &mut NodeStatus) {
+        for (index, client) in &self.connections {
+            if let Some(gateway) = &client.gateway
+                && let Some(reason) = self.monitor.get_avoidance_reason(index)
+            {
+                reason.write_status(&gateway.name, status);
+            }
+        }
+    }
+}
+
+fn get_gateway_report(client: &ClientConnection) -> GatewayReport {
+    (client.report.and_then(|report| report.gateway)).unwrap_or(GatewayReport {
+        load: Load::UNKNOWN.into(),
+        ..Default::default()
+    })
+}
+
+impl Index<usize> for Clients {
+    type Output = ClientConnection;
+
+    #[inline]
+    fn index(&self, index: usize) -> &ClientConnection {
+        &self.connections[index]
+    }
+}
+
+impl IndexMut<usize> for Clients {
+    #[inline]
+    fn index_mut(&mut self, index: usize) -> &mut ClientConnection {
+        &mut self.connections[index]
+    }
+}

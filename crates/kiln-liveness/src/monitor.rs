@@ -1,0 +1,287 @@
+//! The link monitor.
+
+use std::time::Duration;
+
+use kiln_protocol::Timestamp;
+use kiln_protocol::node::NodeStatus;
+
+use crate::results::{ResultHistory, compute_baseline};
+
+/// The longest round trip of a healthy link. With batching, audio then still passes the 80 ms fence.
+pub const MAX_LINK_DELAY: Duration = Duration::from_millis(60);
+/// A longer interval between two readings of the clock means that this process did not run.
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(80);
+/// How far the clock advances across a pause, so that the timeouts of a starved process still expire.
+const PAUSE_STEP: Duration = Duration::from_millis(20);
+const GRACE_PERIOD: Duration = Duration::from_millis(500);
+/// The silence timeout in a grace period, and the longest that returning peers extend the period.
+const GRACE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A link is `Slow` once every message of this long has been late.
+const SLOW_TIMEOUT: Duration = Duration::from_secs(1);
+/// Starved nodes are late in turn, so a shorter time in good health does not show a better node.
+const STABLE_DURATION: Duration = Duration::from_secs(2);
+
+/// A peer's health, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LinkState {
+    /// It answers in time.
+    Healthy,
+    /// It answers late, or fails work that its peers complete.
+    Slow,
+    /// It has been silent for half the timeout, or for longer in a grace period.
+    Suspect,
+    /// It is disconnected, has never been heard, or is silent in either direction.
+    Down,
+}
+
+/// Why a peer is avoided.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AvoidanceReason {
+    /// [`LinkState::Down`].
+    Down,
+    /// Its messages are late.
+    Slow,
+    /// It fails or delays work that its peers complete.
+    Failing,
+}
+
+impl AvoidanceReason {
+    /// Sets the gauge `avoided_peer{peer, reason}` in `status`.
+    pub fn write_status(self, peer_name: &str, status: &mut NodeStatus) {
+        let reason = match self {
+            Self::Down => "down",
+            Self::Slow => "slow",
+            Self::Failing => "failing",
+        };
+        let peer = peer_name.replace(['"', '\\', '\n'], "_");
+        let name = format!("avoided_peer{{peer=\"{peer}\",reason=\"{reason}\"}}");
+        status.gauges.insert(name, 1.0);
+    }
+}
+
+/// What one message shows about its link.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Heartbeat {
+    /// How long the peer had received nothing from this process.
+    pub outbound_silence: Duration,
+    /// The round trip exceeded [`MAX_LINK_DELAY`], or the peer reports that it cannot serve calls.
+    pub is_late: bool,
+}
+
+/// All times are values of the monitor's clock.
+#[derive(Default)]
+struct Link {
+    /// When messages last passed in both directions.
+    heard_at: Option<Timestamp>,
+    is_up: bool,
+    late_since: Option<Timestamp>,
+    /// The last time that the link was unhealthy, or late for longer than the silence timeout.
+    unhealthy_at: Timestamp,
+    results: ResultHistory,
+}
+
+impl Link {
+    fn measure_silence(&self, clock: Timestamp) -> Duration {
+        self.heard_at.map_or(Duration::MAX, |time| clock - time)
+    }
+
+    fn is_late_for(&self, duration: Duration, clock: Timestamp) -> bool {
+        self.late_since.is_some_and(|time| clock - time >= duration)
+    }
+
+    fn get_avoidance_reason(&self, clock: Timestamp) -> Option<AvoidanceReason> {
+        if !self.is_up {
+            Some(AvoidanceReason::Down)
+        } else if self.is_late_for(SLOW_TIMEOUT, clock) {
+            Some(AvoidanceReason::Slow)
+        } else {
+            (self.results.is_failing(clock)).then_some(AvoidanceReason::Failing)
+        }
+    }
+}
+
+/// Monitors the links to a set of interchangeable peers, which the user names by dense indexes.
+///
+/// Its clock leaves out this process's pauses. After such a pause, or while most peers are silent,
+/// the fault is probably not one peer's, so a grace period lengthens the silence timeout.
+/// Call [`Self::update_links`] at least every 50 ms, after handling the messages that have arrived.
+pub struct LinkMonitor {
+    silence_timeout: Duration,
+    links: Vec<Option<Link>>,
+    /// The latest `now`, less `paused_duration`.
+    clock: Timestamp,
+    paused_duration: Duration,
+    /// The part of `paused_duration` that `update_links` has not returned yet.
+    unreported_pause: Duration,
+    /// The last time at which a grace period had a cause.
+    grace_started_at: Timestamp,
+    grace_until: Timestamp,
+    /// The failure rate of a typical peer.
+    baseline_failure_rate: f64,
+    has_new_results: bool,
+}
+
+impl LinkMonitor {
+    /// Creates a monitor whose peers are `Down` after `silence_timeout`. They must be heard at
+    /// intervals of less than half of it.
+    pub fn new(silence_timeout: Duration) -> Self {
+        Self {
+            silence_timeout,
+            links: Vec::new(),
+            clock: Timestamp::ZERO,
+            paused_duration: Duration::ZERO,
+            unreported_pause: Duration::ZERO,
+            grace_started_at: Timestamp::ZERO,
+            grace_until: Timestamp::ZERO,
+            baseline_failure_rate: 0.0,
+            has_new_results: false,
+        }
+    }
+
+    /// Returns `now` less the time for which this process has been paused.
+    pub fn read_clock(&mut self, now: Timestamp) -> Timestamp {
+        let elapsed = (now - self.paused_duration) - self.clock;
+        if elapsed > PAUSE_THRESHOLD && self.clock != Timestamp::ZERO {
+            self.paused_duration += elapsed - PAUSE_STEP;
+            self.unreported_pause += elapsed - PAUSE_STEP;
+            self.clock += PAUSE_STEP;
+            self.start_grace_period();
+        } else {
+            self.clock += elapsed;
+        }
+        self.clock
+    }
+
+    /// Adds a peer, which is `Down` until its first message.
+    pub fn add_peer(&mut self, index: usize) {
+        if self.links.len() <= index {
+            self.links.resize_with(index + 1, || None);
+        }
+        self.links[index] = Some(Link {
+            unhealthy_at: self.clock,
+            ..Link::default()
+        });
+    }
+
+    /// Removes a peer whose connection has closed.
+    pub fn remove_peer(&mut self, index: usize) {
+        self.links[index] = None;
+    }
+
+    /// Records a message from the peer at `index`.
+    pub fn record_heartbeat(&mut self, now: Timestamp, index: usize, heartbeat: Heartbeat) {
+        let (clock, timeout) = (self.read_clock(now), self.silence_timeout);
+        let is_two_way = heartbeat.outbound_silence < timeout / 2;
+        match self.get_state(index) {
+            LinkState::Suspect if is_two_way && self.is_in_grace_period() => {
+                self.grace_until =
+                    (clock + GRACE_PERIOD).min(self.grace_started_at + GRACE_TIMEOUT);
+            }
+            LinkState::Down if is_two_way && self.count_live_peers() == 0 => {
+                // The fault was probably in this process's network, so the others get time to return.
+                for link in self.links.iter_mut().flatten() {
+                    if link.heard_at.is_some() {
+                        (link.heard_at, link.is_up) = (Some(clock - timeout), true);
+                    }
+                }
+                if self.count_live_peers() > 1 {
+                    self.start_grace_period();
+                }
+            }
+            _ => {}
+        }
+        let link = self.get_link_mut(index);
+        link.heard_at = link.heard_at.max(Some(clock - heartbeat.outbound_silence));
+        link.is_up |= is_two_way;
+        link.late_since = (heartbeat.is_late).then(|| link.late_since.unwrap_or(clock));
+    }
+
+    /// Records whether the peer at `index` failed or delayed one unit of work.
+    pub fn record_result(&mut self, index: usize, is_failure: bool) {
+        let (clock, baseline) = (self.clock, self.baseline_failure_rate);
+        // After a stall all work is late, whoever did it.
+        if !self.is_in_grace_period() {
+            (self.get_link_mut(index).results).record_result(is_failure, baseline, clock);
+            self.has_new_results = true;
+        }
+    }
+
+    /// Applies the timeouts. Returns how long this process has been paused since the last call.
+    pub fn update_links(&mut self, now: Timestamp) -> Duration {
+        let clock = self.read_clock(now);
+        let suspect_count = (0..self.links.len())
+            .filter(|index| self.get_state(*index) == LinkState::Suspect)
+            .count();
+        if 2 * suspect_count > self.count_live_peers() {
+            self.start_grace_period();
+        }
+        let timeout = if self.is_in_grace_period() {
+            GRACE_TIMEOUT
+        } else {
+            self.silence_timeout
+        };
+        for link in self.links.iter_mut().flatten() {
+            let silence = link.measure_silence(clock);
+            link.is_up &= silence < timeout;
+            if silence >= self.silence_timeout
+                || link.is_late_for(self.silence_timeout, clock)
+                || link.get_avoidance_reason(clock).is_some()
+            {
+                link.unhealthy_at = clock;
+            }
+        }
+        if std::mem::take(&mut self.has_new_results) {
+            let live_links = self.links.iter().flatten().filter(|link| link.is_up);
+            self.baseline_failure_rate = compute_baseline(live_links.map(|link| &link.results));
+        }
+        std::mem::take(&mut self.unreported_pause)
+    }
+
+    /// Returns the state of the peer at `index`. An unknown peer is `Down`.
+    pub fn get_state(&self, index: usize) -> LinkState {
+        match self.find_link(index).filter(|link| link.is_up) {
+            None => LinkState::Down,
+            Some(link) if link.measure_silence(self.clock) >= self.silence_timeout / 2 => {
+                LinkState::Suspect
+            }
+            Some(link) if link.get_avoidance_reason(self.clock).is_some() => LinkState::Slow,
+            Some(_) => LinkState::Healthy,
+        }
+    }
+
+    /// Returns why the peer at `index` is `Down` or `Slow`.
+    pub fn get_avoidance_reason(&self, index: usize) -> Option<AvoidanceReason> {
+        self.find_link(index)?.get_avoidance_reason(self.clock)
+    }
+
+    /// Returns whether the peer at `index` may get calls that could stay where they are.
+    pub fn is_stable(&self, index: usize) -> bool {
+        !self.is_in_grace_period()
+            && self.get_state(index) == LinkState::Healthy
+            && (self.find_link(index))
+                .is_some_and(|link| self.clock - link.unhealthy_at >= STABLE_DURATION)
+    }
+
+    /// Returns whether this process or most of its peers have just stalled.
+    pub fn is_in_grace_period(&self) -> bool {
+        self.clock < self.grace_until
+    }
+
+    /// Counts the peers that are not `Down`.
+    pub fn count_live_peers(&self) -> usize {
+        let links = self.links.iter().flatten();
+        links.filter(|link| link.is_up).count()
+    }
+
+    fn start_grace_period(&mut self) {
+        (self.grace_started_at, self.grace_until) = (self.clock, self.clock + GRACE_PERIOD);
+    }
+
+    fn find_link(&self, index: usize) -> Option<&Link> {
+        self.links.get(index)?.as_ref()
+    }
+
+    fn get_link_mut(&mut self, index: usize) -> &mut Link {
+        (self.links[index].as_mut()).expect("`index` was passed to `add_peer`")
+    }
+}

@@ -1,0 +1,157 @@
+use std::time::Duration;
+
+use kiln_liveness::LinkState::{self, Down, Healthy, Slow, Suspect};
+use kiln_liveness::{AvoidanceReason, Heartbeat, LinkMonitor};
+use kiln_protocol::Timestamp;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use self::Behaviour::*;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Behaviour {
+    Working,
+    Silent,
+    Late,
+    Failing,
+}
+
+struct Harness {
+    monitor: LinkMonitor,
+    now: Timestamp,
+}
+
+impl Harness {
+    fn new() -> Self {
+        let mut harness = Self {
+            monitor: LinkMonitor::new(Duration::from_millis(160)),
+            now: Timestamp::from_millis(10_000),
+        };
+        (0..3).for_each(|index| harness.monitor.add_peer(index));
+        assert_eq!(harness.run_peers(3000, [Working; 3]), [Healthy; 3]);
+        harness
+    }
+
+    fn run_peers(&mut self, duration_ms: u64, behaviours: [Behaviour; 3]) -> [LinkState; 3] {
+        for _ in 0..duration_ms / 20 {
+            self.now += Duration::from_millis(20);
+            for (index, behaviour) in behaviours.into_iter().enumerate() {
+                let heartbeat = Heartbeat {
+                    is_late: behaviour == Late,
+                    ..Heartbeat::default()
+                };
+                if behaviour != Silent {
+                    self.monitor.record_heartbeat(self.now, index, heartbeat);
+                }
+                if self.monitor.get_state(index) == Healthy {
+                    self.monitor.record_result(index, behaviour == Failing);
+                }
+            }
+            self.monitor.update_links(self.now);
+        }
+        [0, 1, 2].map(|index| self.monitor.get_state(index))
+    }
+
+    fn check_steps(steps: &[(u64, [Behaviour; 3], [LinkState; 3])]) {
+        let mut harness = Self::new();
+        for (index, (duration_ms, behaviours, expected)) in steps.iter().enumerate() {
+            assert_eq!(
+                harness.run_peers(*duration_ms, *behaviours),
+                *expected,
+                "step {index}"
+            );
+        }
+    }
+}
+
+#[test]
+fn successive_failures_are_each_detected_at_the_timeout() {
+    Harness::check_steps(&[
+        (140, [Silent, Working, Working], [Suspect, Healthy, Healthy]),
+        (20, [Silent, Working, Working], [Down, Healthy, Healthy]),
+        (160, [Silent, Silent, Working], [Down, Down, Healthy]),
+    ]);
+}
+
+#[test]
+fn silence_of_most_peers_lengthens_the_timeout() {
+    Harness::check_steps(&[
+        (2980, [Silent, Silent, Working], [Suspect, Suspect, Healthy]),
+        (20, [Silent, Silent, Working], [Down, Down, Healthy]),
+    ]);
+}
+
+#[test]
+fn returning_peer_restarts_the_grace_period() {
+    for (outage_ms, expected) in [(700, Suspect), (5000, Down)] {
+        Harness::check_steps(&[
+            (outage_ms, [Silent; 3], [expected; 3]),
+            (400, [Silent, Silent, Working], [Suspect, Suspect, Healthy]),
+            (480, [Silent, Working, Working], [Suspect, Healthy, Healthy]),
+            (60, [Silent, Working, Working], [Down, Healthy, Healthy]),
+        ]);
+    }
+}
+
+#[test]
+fn own_pause_counts_in_no_timeout() {
+    let mut harness = Harness::new();
+    harness.run_peers(20, [Working, Late, Working]);
+    harness.now += Duration::from_secs(60);
+    let behaviours = [Silent, Late, Working];
+    assert_eq!(
+        harness.run_peers(480, behaviours),
+        [Suspect, Healthy, Healthy]
+    );
+    assert!(!harness.monitor.is_stable(2));
+    assert_eq!(harness.run_peers(60, behaviours), [Down, Healthy, Healthy]);
+    assert!(harness.monitor.is_stable(2) && !harness.monitor.is_stable(1));
+}
+
+#[test]
+fn link_is_slow_only_if_it_is_late_throughout_a_second() {
+    Harness::check_steps(&[
+        (900, [Late, Working, Working], [Healthy; 3]),
+        (20, [Working; 3], [Healthy; 3]),
+        (900, [Late, Working, Working], [Healthy; 3]),
+        (200, [Late, Working, Working], [Slow, Healthy, Healthy]),
+    ]);
+}
+
+#[test]
+fn failing_peer_is_avoided_and_probed_until_it_recovers() {
+    let mut harness = Harness::new();
+    harness.run_peers(60, [Failing, Working, Working]);
+    assert_eq!(
+        harness.monitor.get_avoidance_reason(0),
+        Some(AvoidanceReason::Failing)
+    );
+    assert_eq!(
+        harness.run_peers(60_000, [Failing, Working, Working]),
+        [Slow, Healthy, Healthy]
+    );
+    assert_eq!(harness.run_peers(32_000, [Working; 3]), [Healthy; 3]);
+}
+
+#[test]
+fn peers_that_fail_alike_are_kept() {
+    let mut harness = Harness::new();
+    for _ in 0..500 {
+        assert_eq!(harness.run_peers(20, [Failing; 3]), [Healthy; 3]);
+    }
+}
+
+#[test]
+fn occasional_failures_avoid_no_peer() {
+    let (mut harness, mut rng) = (Harness::new(), SmallRng::seed_from_u64(1));
+    for _ in 0..1000 {
+        let behaviours = [(); 3].map(|_| {
+            if rng.random_bool(0.02) {
+                Failing
+            } else {
+                Working
+            }
+        });
+        assert_eq!(harness.run_peers(20, behaviours), [Healthy; 3]);
+    }
+}
