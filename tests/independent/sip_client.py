@@ -188,8 +188,9 @@ class SipLine:
             while True:
                 packet, (host, _) = media_socket.recvfrom(2048, socket.MSG_DONTWAIT)
                 self.received_us = read_clock_us()
-                if media_socket is self.rtp_socket and not self.call.outcome:
-                    audio = packet[RTP_HEADER.size :]
+                audio = packet[RTP_HEADER.size :]
+                is_silence = not audio.strip(b"\xff")
+                if media_socket is self.rtp_socket and not self.call.outcome and not is_silence:
                     sender = "" if host == self.destination[0] else self.get_gateway_name(host)
                     earliest_us = self.clock.get_earliest_arrival_us()
                     self.caller.play_frame(audio, None, earliest_us, sender)

@@ -193,7 +193,7 @@ impl Call {
     }
 
     fn flush_frames(&mut self, now: Timestamp, context: &mut Context) {
-        if let Media::Rtp(session) = &mut self.media {
+        if let Media::Rtp(session, _) = &mut self.media {
             session.flush_packets(now, &mut self.timeline);
         }
         self.timeline.flush_partial_frame();
@@ -213,7 +213,7 @@ impl Call {
         self.media = Media::None;
         match end {
             MediaEnd::HungUp => self.close(now, context, CloseReason::CallerHungUp),
-            MediaEnd::TimedOut => self.close(now, context, CloseReason::Lost),
+            MediaEnd::Failed => self.close(now, context, CloseReason::Lost),
             MediaEnd::Disconnected if self.is_open() => {
                 self.phase = Phase::Disconnected;
                 self.abandon_if_disconnected(context);
@@ -224,7 +224,7 @@ impl Call {
 
     pub fn update_hold(&mut self, now: Timestamp, context: &mut Context) {
         let can_play = self.can_play();
-        let Media::Rtp(session) = &mut self.media else {
+        let Media::Rtp(session, _) = &mut self.media else {
             return self.timeline.set_hold(now, self.is_ringing_transfer_target);
         };
         // A leg's first frame must show that the carrier has moved, and a hold generates frames.
@@ -246,7 +246,7 @@ impl Call {
         } else {
             reason
         };
-        if let (CloseReason::CallerHungUp, Media::Rtp(session)) = (reason, &mut self.media) {
+        if let (CloseReason::CallerHungUp, Media::Rtp(session, _)) = (reason, &mut self.media) {
             session.handle_hang_up(now, &mut self.timeline);
         }
         self.flush_frames(now, context);
@@ -256,6 +256,10 @@ impl Call {
 
     pub fn handle_timeout(&mut self, now: Timestamp, context: &mut Context) {
         self.timeline.handle_timeout(now);
+        let is_sending = self.is_open() || self.is_apologizing();
+        if let Media::Rtp(session, _) = &mut self.media {
+            session.set_sending(is_sending);
+        }
         let result = self.media.handle_timeout(now, &mut self.timeline);
         self.advance_apology(now, context);
         self.handle_media_result(now, context, result);

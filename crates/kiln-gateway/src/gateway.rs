@@ -69,9 +69,9 @@ impl Gateway {
         let rtp_ip = listeners
             .sip
             .map_or(Ipv4Addr::LOCALHOST.into(), |address| address.ip());
-        let mut ports = PortPool::new(rtp_ip, settings.sip.rtp_ports);
+        let mut ports = PortPool::new(rtp_ip, &settings.sip);
         if listeners.sip.is_some() {
-            ports.open_spare_ports(node.registry(), 0);
+            ports.open_spare_ports(read_clock(), node.registry(), 0);
         }
         Self {
             node,
@@ -194,7 +194,10 @@ impl Gateway {
             }
             (Command::ConfigureRtp(parameters, reply), Some(index)) => {
                 match self.configure_rtp(now, index, *parameters) {
-                    Ok(port) => drop(reply.send(port)),
+                    Ok(port) => drop(reply.send(Some(port))),
+                    Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => {
+                        _ = reply.send(None)
+                    }
                     Err(error) => tracing::warn!(%error, "cannot allocate an RTP port"),
                 }
             }
@@ -285,8 +288,15 @@ impl Gateway {
         let port_number = port.number;
         self.update_call(now, index, |call, context| {
             match &mut call.media {
-                Media::Rtp(session) => session.reconfigure(now, port, parameters),
-                media => *media = Media::Rtp(Box::new(RtpSession::new(now, port, parameters))),
+                Media::Rtp(session, current_port) => {
+                    session.reconfigure(now, parameters);
+                    *current_port = port;
+                }
+                media => {
+                    let session =
+                        RtpSession::new(now, kiln_net::read_unix_ms(), rand::random(), parameters);
+                    *media = Media::Rtp(Box::new(session), port);
+                }
             }
             call.update_hold(now, context);
             call.handle_media_result(now, context, Ok(()));

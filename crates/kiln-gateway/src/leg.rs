@@ -12,7 +12,7 @@ use kiln_protocol::record::CloseReason;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::rtp::RtpParameters;
+use crate::rtp::{PORT_OBSERVATION_PERIOD, RtpParameters};
 use crate::sip::SessionState;
 use crate::twilio::TwilioStream;
 
@@ -60,11 +60,13 @@ pub(crate) enum CallSource {
 pub(crate) enum Command {
     Start(CallSource, mpsc::Sender<LegEvent>),
     AttachStream(Box<TwilioStream>),
-    /// Starts or changes the RTP session. The reply is the local port.
-    ConfigureRtp(Box<RtpParameters>, oneshot::Sender<u16>),
+    /// Starts or changes the RTP session. The reply is the local port, or `None` if none is ready yet.
+    ConfigureRtp(Box<RtpParameters>, oneshot::Sender<Option<u16>>),
     /// Replies at the call's first frame. The sender is dropped if the leg ends first.
     NotifyOnFrame(oneshot::Sender<()>),
     SaveState(Bytes),
+    /// A key from a SIP `INFO` request.
+    PressKey(u8),
     /// The carrier is ringing the transfer target; the call is on hold until the outcome.
     StartTransfer,
     FailTransfer,
@@ -244,9 +246,14 @@ impl Leg {
 
     /// Returns the local RTP port, or `None` if no port is free or the call has ended.
     pub async fn configure_rtp(&self, parameters: RtpParameters) -> Option<u16> {
-        let (sender, port) = oneshot::channel();
-        self.send_command(Command::ConfigureRtp(Box::new(parameters), sender))
-            .await;
-        port.await.ok()
+        loop {
+            let (sender, port) = oneshot::channel();
+            self.send_command(Command::ConfigureRtp(Box::new(parameters.clone()), sender))
+                .await;
+            match port.await.ok()? {
+                Some(port) => return Some(port),
+                None => tokio::time::sleep(PORT_OBSERVATION_PERIOD).await,
+            }
+        }
     }
 }

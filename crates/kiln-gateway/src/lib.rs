@@ -12,6 +12,7 @@ mod gateway;
 mod leg;
 mod media;
 mod metrics;
+mod pacing;
 mod rtp;
 mod settings;
 mod signalling;

@@ -1,8 +1,10 @@
 //! A call's media path, in either carrier protocol.
 
+use std::rc::Rc;
+
 use kiln_protocol::{Audio, Timestamp, prefetch_bytes};
 
-use crate::rtp::RtpSession;
+use crate::rtp::{Port, RtpSession};
 use crate::timeline::Timeline;
 use crate::twilio::TwilioStream;
 
@@ -13,14 +15,14 @@ pub(crate) enum MediaEnd {
     HungUp,
     /// The stream failed or was closed, and the carrier may reconnect through any gateway.
     Disconnected,
-    /// The carrier stopped sending without ending the call.
-    TimedOut,
+    /// The carrier stopped sending without ending the call, or exceeded a rate limit.
+    Failed,
 }
 
 pub(crate) enum Media {
     None,
     Twilio(Box<TwilioStream>),
-    Rtp(Box<RtpSession>),
+    Rtp(Box<RtpSession>, Rc<Port>),
 }
 
 impl Media {
@@ -28,7 +30,7 @@ impl Media {
         match self {
             Self::None => {}
             Self::Twilio(stream) => prefetch_bytes(&**stream, size_of::<TwilioStream>()),
-            Self::Rtp(session) => prefetch_bytes(&**session, size_of::<RtpSession>()),
+            Self::Rtp(session, _) => prefetch_bytes(&**session, size_of::<RtpSession>()),
         }
     }
 
@@ -36,7 +38,9 @@ impl Media {
         match self {
             Self::None => {}
             Self::Twilio(stream) => stream.play_frame(now, audio),
-            Self::Rtp(session) => session.play_frame(now, audio),
+            Self::Rtp(session, port) => {
+                session.play_frame(now, audio, &mut |datagram| port.send_datagram(datagram))
+            }
         }
     }
 
@@ -54,8 +58,10 @@ impl Media {
     ) -> Result<(), MediaEnd> {
         match self {
             Self::None => Ok(()),
-            Self::Twilio(stream) => stream.handle_timeout(now),
-            Self::Rtp(session) => session.handle_timeout(now, timeline),
+            Self::Twilio(stream) => stream.handle_timeout(now, timeline),
+            Self::Rtp(session, port) => {
+                session.handle_timeout(now, timeline, &mut |datagram| port.send_datagram(datagram))
+            }
         }
     }
 
@@ -63,7 +69,7 @@ impl Media {
         match self {
             Self::None => Timestamp::MAX,
             Self::Twilio(stream) => stream.poll_timeout(),
-            Self::Rtp(session) => session.poll_timeout(),
+            Self::Rtp(session, _) => session.poll_timeout(),
         }
     }
 }

@@ -1,16 +1,23 @@
 //! RTP, RTCP and SRTP for G.711, on the event loop.
 
+mod events;
+mod keypad;
+mod latch;
 mod ports;
 mod receiver;
 mod reorder;
+mod sender;
 mod session;
 mod srtp;
+mod tones;
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use ports::{FIRST_PORT_TOKEN, PortPool};
+pub(crate) use events::EVENT_KEYS;
+pub(crate) use ports::{FIRST_PORT_TOKEN, PORT_OBSERVATION_PERIOD, Port, PortPool};
+pub(crate) use sender::Datagram;
 pub(crate) use session::RtpSession;
 pub(crate) use srtp::{CryptoSuite, SrtpKey};
 
@@ -28,7 +35,31 @@ pub(crate) struct RemoteMedia {
     pub payload_type: u8,
     /// The payload type of RFC 4733 telephone events.
     pub event_payload_type: Option<u8>,
+    /// The type that our last offer gave them. RFC 3264 has the carrier send with this one.
+    pub offered_event_payload_type: Option<u8>,
     pub is_on_hold: bool,
+    /// The address that the carrier signals from, if its SDP names a private one.
+    pub nat_ip: Option<IpAddr>,
+}
+
+impl RemoteMedia {
+    /// Returns the IP addresses that may send the call's media.
+    fn list_ips(&self) -> impl Iterator<Item = IpAddr> {
+        std::iter::once(self.rtp_address.ip()).chain(self.nat_ip)
+    }
+
+    #[cfg(test)]
+    fn for_test(address: SocketAddr) -> Self {
+        Self {
+            rtp_address: address,
+            rtcp_address: address,
+            payload_type: PCMU,
+            event_payload_type: None,
+            offered_event_payload_type: None,
+            is_on_hold: false,
+            nat_ip: None,
+        }
+    }
 }
 
 /// What signalling has negotiated so far.
@@ -43,4 +74,6 @@ pub(crate) struct RtpParameters {
     pub is_established: bool,
     /// The carrier's stream began before this leg.
     pub is_adopted: bool,
+    /// Frames of silence fill the pauses in the agent's audio.
+    pub sends_silence: bool,
 }

@@ -73,6 +73,13 @@ pub struct SipSettings {
     pub public_ip: Option<IpAddr>,
     /// The first and last UDP port for RTP and RTCP.
     pub rtp_ports: [u16; 2],
+    /// Lets calls share RTP ports, which saves gateway CPU (`journal/rtp-ports.md`). It is off because
+    /// the source address then selects the call. Turn it on only if the carrier sends each call from the
+    /// address in its SDP, and never changes that address in an answer.
+    pub share_rtp_ports: bool,
+    /// Sends no RTP while the agent is silent, which saves gateway CPU (`journal/rtp-ports.md`). It is
+    /// off because some carriers then stop sending or hang up. Turn it on for one that is known not to.
+    pub suppress_silence: bool,
     /// Refuses calls that do not offer SRTP.
     pub require_srtp: bool,
     /// The SIP URI that transfers refer to.
@@ -89,6 +96,8 @@ impl Default for SipSettings {
             allowed_networks: Vec::new(),
             public_ip: None,
             rtp_ports: [10_000, 19_999],
+            share_rtp_ports: false,
+            suppress_silence: false,
             require_srtp: false,
             transfer_to: None,
             tls: None,

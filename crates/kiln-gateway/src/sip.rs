@@ -5,6 +5,7 @@
 mod address;
 mod dialog;
 mod framing;
+mod info;
 mod sdp;
 mod server;
 mod session;
@@ -16,7 +17,7 @@ pub(crate) use session::SessionState;
 
 use rsipstack::sip::Header;
 
-const ALLOWED_METHODS: &str = "INVITE, ACK, CANCEL, BYE, OPTIONS, UPDATE, NOTIFY";
+const ALLOWED_METHODS: &str = "INVITE, ACK, CANCEL, BYE, OPTIONS, UPDATE, NOTIFY, INFO";
 /// Names the call's record in the answer and in a transfer.
 const CALL_ID_HEADER: &str = "X-Kiln-Call-Id";
 

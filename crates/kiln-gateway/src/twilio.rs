@@ -2,6 +2,8 @@
 
 mod http;
 mod message;
+pub(crate) mod protocol;
+mod receiver;
 pub(crate) mod signature;
 mod socket;
 mod stream;

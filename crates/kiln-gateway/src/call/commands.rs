@@ -13,6 +13,11 @@ impl Call {
         match command {
             Command::SaveState(state) => self.save_state(now, context, state),
             Command::NotifyOnFrame(sender) => self.frame_notifier = Some(sender),
+            Command::PressKey(key) => {
+                if let Media::Rtp(session, _) = &mut self.media {
+                    session.handle_info_key(now, key, &mut self.timeline)
+                }
+            }
             Command::StartTransfer => self.start_transfer(now, context),
             Command::FailTransfer => self.fail_transfer(now, context),
             Command::Close(reason) => self.close(now, context, reason),

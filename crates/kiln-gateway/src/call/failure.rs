@@ -58,7 +58,7 @@ impl Call {
         let was_cut_off = context
             .last_cut_off_at
             .is_some_and(|time| now - time < UNCERTAIN_OWNERSHIP_PERIOD);
-        if let Media::Rtp(session) = &self.media
+        if let Media::Rtp(session, _) = &self.media
             && apology.may_have_moved(
                 now,
                 session.last_received_at,
@@ -73,7 +73,7 @@ impl Call {
             }
             return;
         }
-        let is_on_hold = matches!(&self.media, Media::Rtp(session) if session.is_on_hold());
+        let is_on_hold = matches!(&self.media, Media::Rtp(session, _) if session.is_on_hold());
         match apology.poll_step(now, self.caller_silence, is_on_hold, context.apology.len()) {
             None => {}
             Some(Step::Play { frame_index }) => {
@@ -90,7 +90,7 @@ impl Call {
                     }
                 }
                 1..FRAMES_IN_FLIGHT_AT_HANG_UP => {}
-                ..REDIRECT_FRAME_COUNT if !matches!(self.media, Media::Rtp(_)) => {}
+                ..REDIRECT_FRAME_COUNT if !matches!(self.media, Media::Rtp(..)) => {}
                 _ => self.close(now, context, CloseReason::PlatformFailure),
             },
         }

@@ -34,7 +34,7 @@ impl Call {
         self.handover_attempt_count += 1;
         self.next_handover_at = now + RETRY_INTERVAL;
         self.redirect_stream(now);
-        if !matches!(self.media, Media::Rtp(_)) || self.carrier_state.is_empty() {
+        if !matches!(self.media, Media::Rtp(..)) || self.carrier_state.is_empty() {
             return None;
         }
         let CallCredentials {
@@ -67,7 +67,7 @@ impl Call {
     pub(super) fn handle_leg_request(&mut self, now: Timestamp, context: &mut Context) {
         let is_idle = now - self.idle_since >= STREAM_IDLE_TIMEOUT && self.is_logging();
         match &mut self.media {
-            Media::Rtp(_) => self.yield_at = self.yield_at.min(now + RTP_IDLE_TIMEOUT),
+            Media::Rtp(..) => self.yield_at = self.yield_at.min(now + RTP_IDLE_TIMEOUT),
             // The closing handshake delivers any audio that is still in flight.
             Media::Twilio(stream) if is_idle => stream.start_close(now),
             Media::None if is_idle => self.yield_leg(now, context),

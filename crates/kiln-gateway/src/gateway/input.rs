@@ -1,5 +1,6 @@
 //! Reads the carriers' media sockets.
 
+use std::net::SocketAddr;
 use std::ops::Range;
 
 use kiln_protocol::{Timestamp, prefetch_bytes};
@@ -17,8 +18,8 @@ const MAX_READ_COUNT: usize = 32;
 pub(super) struct CarrierInput {
     /// Each socket with input, and whether a short read may leave some, such as its end of stream.
     pub ready_sockets: Vec<(Token, bool)>,
-    /// Each unhandled RTP packet's call index and range in `packet_bytes`.
-    packets: Vec<(usize, Range<usize>)>,
+    /// Each unhandled RTP packet's call index, source and range in `packet_bytes`.
+    packets: Vec<(usize, SocketAddr, Range<usize>)>,
     packet_bytes: Vec<u8>,
 }
 
@@ -76,15 +77,19 @@ impl Gateway {
             packet_bytes,
             ..
         } = &mut self.input;
-        let has_more = self
-            .ports
-            .receive_packets(now, token, |index, packet| match index {
-                Some(index) => {
-                    packets.push((index, packet_bytes.len()..packet_bytes.len() + packet.len()));
-                    packet_bytes.extend_from_slice(packet);
-                }
-                None => self.context.metrics.rejected_packet_count += 1,
-            });
+        let has_more =
+            self.ports
+                .receive_packets(now, token, |index, source, packet| match index {
+                    Some(index) => {
+                        packets.push((
+                            index,
+                            source,
+                            packet_bytes.len()..packet_bytes.len() + packet.len(),
+                        ));
+                        packet_bytes.extend_from_slice(packet);
+                    }
+                    None => self.context.metrics.rejected_packet_count += 1,
+                });
         if packets.len() >= PREFETCH_BATCH_SIZE {
             self.handle_packets(now);
         }
@@ -93,12 +98,12 @@ impl Gateway {
 
     fn handle_packets(&mut self, now: Timestamp) {
         for batch in self.input.packets.chunks(PREFETCH_BATCH_SIZE) {
-            self.prefetch_receivers(batch.iter().map(|(index, _)| *index));
-            for (index, range) in batch.iter().cloned() {
+            self.prefetch_receivers(batch.iter().map(|(index, ..)| *index));
+            for (index, source, range) in batch.iter().cloned() {
                 let (call, packet) = (&mut self.calls[index], &self.input.packet_bytes[range]);
-                if let Media::Rtp(session) = &mut call.media
+                if let Media::Rtp(session, _) = &mut call.media
                     && session
-                        .handle_packet(now, packet, &mut call.timeline)
+                        .handle_packet(now, source, packet, &mut call.timeline)
                         .is_some()
                 {
                     call.handle_media_result(now, &mut self.context, Ok(()));

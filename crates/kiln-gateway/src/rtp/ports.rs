@@ -1,7 +1,8 @@
-//! The UDP ports that calls share.
+//! The UDP ports of SIP calls.
 //!
-//! A packet's source address selects its call, so only the negotiated peer is heard, and one
-//! `recvmmsg` serves many calls. Calls with the same peer address get different ports.
+//! Each call has its own pair of ports, so no address that a carrier names or sends from can lead its
+//! packets to another call. With `sip.share_rtp_ports`, a packet's source address selects its call
+//! instead, and one `recvmmsg` serves many calls.
 
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
@@ -16,7 +17,8 @@ use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg};
 use rustc_hash::FxHashMap;
 use socket2::SockRef;
 
-use super::RemoteMedia;
+use super::{Datagram, RemoteMedia};
+use crate::SipSettings;
 
 /// Tokens below this one belong to Twilio streams.
 pub(crate) const FIRST_PORT_TOKEN: usize = 1 << 30;
@@ -32,9 +34,11 @@ const MAX_PACKET_BYTES: usize = 2048;
 const ROUTE_REUSE_DELAY: Duration = Duration::from_secs(2);
 /// Bounds the memory that packets from unknown addresses can use.
 const MAX_BLOCKED_ROUTE_COUNT: usize = 65_536;
-/// One in this many of the range's ports is bound ahead of its use. The carrier may still be sending
-/// to a failed gateway's port, and those packets must be seen before a call gets their route.
-const PORTS_PER_SPARE_PORT: usize = 200;
+/// How long a port is bound before a call gets it. The carrier may still be sending to a failed
+/// gateway's port, and those packets must be seen first.
+pub(crate) const PORT_OBSERVATION_PERIOD: Duration = Duration::from_millis(50);
+/// Beside these, one port is bound ahead of its use for every four calls.
+const MIN_SPARE_PORT_COUNT: usize = 24;
 
 /// A local socket and a peer's address.
 type Route = (Token, SocketAddr);
@@ -46,9 +50,37 @@ pub(crate) struct Port {
     pub rtcp_socket: UdpSocket,
 }
 
+impl Port {
+    /// A failed send is a lost packet, which the peer sees in the sequence numbers.
+    pub fn send_datagram(&self, datagram: Datagram) {
+        let socket = if datagram.is_rtcp_port {
+            &self.rtcp_socket
+        } else {
+            &self.rtp_socket
+        };
+        let _ = socket.send_to(datagram.bytes, datagram.destination);
+    }
+}
+
 struct PortEntry {
     port: Rc<Port>,
-    free_call_count: usize,
+    usage: Usage,
+    /// The number of calls that the receive buffer can serve.
+    capacity: usize,
+    /// The end of the observation period, or of the delay after the last call that owned the port.
+    usable_at: Timestamp,
+    /// When the port can take a call whose carrier address is not known yet.
+    quiet_at: Timestamp,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Usage {
+    Owned { call_index: usize },
+    Shared { call_count: usize },
+}
+
+impl Usage {
+    const FREE: Self = Self::Shared { call_count: 0 };
 }
 
 struct Assignment {
@@ -60,13 +92,14 @@ pub(crate) struct PortPool {
     ip: IpAddr,
     range: [u16; 2],
     entries: Vec<PortEntry>,
+    shares_ports: bool,
     /// Includes the spare ports.
     target_port_count: usize,
     /// By call index.
     assignments: FxHashMap<usize, Assignment>,
     /// The call index of each route.
     routes: FxHashMap<Route, usize>,
-    /// When each route without a call can be used again.
+    /// When each route without a call can be used again. Port 0 stands for any of an IP address.
     blocked_routes: FxHashMap<Route, Timestamp>,
     next_expiry_at: Timestamp,
     headers: MultiHeaders<SockaddrStorage>,
@@ -74,10 +107,11 @@ pub(crate) struct PortPool {
 }
 
 impl PortPool {
-    pub fn new(ip: IpAddr, range: [u16; 2]) -> Self {
+    pub fn new(ip: IpAddr, settings: &SipSettings) -> Self {
         Self {
             ip,
-            range,
+            range: settings.rtp_ports,
+            shares_ports: settings.share_rtp_ports,
             entries: Vec::new(),
             target_port_count: 0,
             assignments: FxHashMap::default(),
@@ -89,8 +123,8 @@ impl PortPool {
         }
     }
 
-    /// Routes `remote`'s packets to a call. The call keeps its port unless another call on that
-    /// port has the same peer address.
+    /// Returns the port for a call with `remote`, which is its current port if possible.
+    /// After `WouldBlock`, a port may be available in [`PORT_OBSERVATION_PERIOD`].
     pub fn assign_port(
         &mut self,
         now: Timestamp,
@@ -98,46 +132,76 @@ impl PortPool {
         call_index: usize,
         remote: Option<&RemoteMedia>,
     ) -> io::Result<Rc<Port>> {
+        if let Some(assignment) = self.assignments.get(&call_index)
+            && let entry = &self.entries[assignment.port_index]
+            && entry.usage == (Usage::Owned { call_index })
+        {
+            return Ok(entry.port.clone());
+        }
         if now >= self.next_expiry_at {
             self.next_expiry_at = now + ROUTE_REUSE_DELAY;
             self.blocked_routes.retain(|_, end| *end > now);
         }
+        let shared_remote =
+            remote.filter(|remote| self.shares_ports && !remote.rtp_address.ip().is_unspecified());
         let current_index = self.release_port(now, call_index).filter(|index| {
-            list_routes(*index, remote).all(|route| !self.routes.contains_key(&route))
+            shared_remote.is_some()
+                && list_routes(*index, remote).all(|route| !self.routes.contains_key(&route))
         });
         // Filling the lowest ports first makes the batches large.
-        let free_index = current_index.or_else(|| {
-            (0..self.entries.len()).find(|index| {
-                self.entries[*index].free_call_count > 0
-                    && list_routes(*index, remote).all(|route| {
-                        !self.routes.contains_key(&route)
-                            && self
-                                .blocked_routes
-                                .get(&route)
-                                .is_none_or(|end| *end <= now)
-                    })
-            })
-        });
-        let port_index = match free_index {
-            Some(index) => index,
-            None => self.open_port(registry)?,
+        let Some(port_index) = current_index.or_else(|| {
+            (0..self.entries.len())
+                .find(|index| self.is_available(now, *index, remote, shared_remote.is_some()))
+        }) else {
+            self.open_port(now, registry)?;
+            return Err(ErrorKind::WouldBlock.into());
         };
-        let routes: Vec<Route> = list_routes(port_index, remote).collect();
+        let routes: Vec<Route> = list_routes(port_index, shared_remote).collect();
         self.routes
             .extend(routes.iter().map(|route| (*route, call_index)));
         self.assignments
             .insert(call_index, Assignment { port_index, routes });
-        self.entries[port_index].free_call_count -= 1;
-        self.open_spare_ports(registry, port_index + 1);
+        match &mut self.entries[port_index].usage {
+            Usage::Shared { call_count } if shared_remote.is_some() => *call_count += 1,
+            usage => *usage = Usage::Owned { call_index },
+        }
+        self.open_spare_ports(now, registry, port_index + 1);
         Ok(self.entries[port_index].port.clone())
     }
 
+    fn is_available(
+        &self,
+        now: Timestamp,
+        port_index: usize,
+        remote: Option<&RemoteMedia>,
+        is_shared: bool,
+    ) -> bool {
+        let entry = &self.entries[port_index];
+        let is_free = |route: Route| {
+            !self.routes.contains_key(&route)
+                && self
+                    .blocked_routes
+                    .get(&route)
+                    .is_none_or(|end| *end <= now)
+        };
+        match (entry.usage, remote) {
+            _ if now < entry.usable_at => false,
+            (Usage::Shared { call_count }, _) if is_shared => {
+                call_count < entry.capacity && list_routes(port_index, remote).all(is_free)
+            }
+            (Usage::FREE, Some(remote)) if !remote.rtp_address.ip().is_unspecified() => {
+                (remote.list_ips()).all(|ip| is_free((get_tokens(port_index)[0], (ip, 0).into())))
+            }
+            (usage, _) => usage == Usage::FREE && entry.quiet_at <= now,
+        }
+    }
+
     /// Binds the spare ports that follow the first `used_count`, as far as the range allows.
-    pub fn open_spare_ports(&mut self, registry: &Registry, used_count: usize) {
-        let spare_count = usize::from(self.range[1] - self.range[0]) / 2 / PORTS_PER_SPARE_PORT;
-        if used_count + spare_count > self.target_port_count {
-            self.target_port_count = used_count + spare_count;
-            while self.entries.len() < self.target_port_count && self.open_port(registry).is_ok() {}
+    pub fn open_spare_ports(&mut self, now: Timestamp, registry: &Registry, used_count: usize) {
+        let port_count = used_count + used_count / 4 + MIN_SPARE_PORT_COUNT;
+        if port_count > self.target_port_count {
+            self.target_port_count = port_count;
+            while self.entries.len() < port_count && self.open_port(now, registry).is_ok() {}
         }
     }
 
@@ -148,20 +212,32 @@ impl PortPool {
             self.routes.remove(&route);
             self.blocked_routes.insert(route, now + ROUTE_REUSE_DELAY);
         }
-        self.entries[assignment.port_index].free_call_count += 1;
+        let entry = &mut self.entries[assignment.port_index];
+        entry.quiet_at = now + ROUTE_REUSE_DELAY;
+        match &mut entry.usage {
+            Usage::Shared { call_count } => *call_count -= 1,
+            Usage::Owned { .. } => (entry.usage, entry.usable_at) = (Usage::FREE, entry.quiet_at),
+        }
         Some(assignment.port_index)
     }
 
-    /// Passes each waiting packet, with its call's index if it has one, to `handle_packet`.
+    /// Passes each waiting packet, with its call's index if it has one and its source, to `handle_packet`.
     /// Returns whether more may be waiting.
     pub fn receive_packets(
         &mut self,
         now: Timestamp,
         token: Token,
-        mut handle_packet: impl FnMut(Option<usize>, &[u8]),
+        mut handle_packet: impl FnMut(Option<usize>, SocketAddr, &[u8]),
     ) -> bool {
         let socket_index = token.0 - FIRST_PORT_TOKEN;
-        let port = &self.entries[socket_index / 2].port;
+        let entry = &mut self.entries[socket_index / 2];
+        let (port, usage) = (&entry.port, entry.usage);
+        // Preparing a header has a cost, and a call's own port seldom has more than one packet.
+        let mut batch_size = if matches!(usage, Usage::Owned { .. }) {
+            2
+        } else {
+            BATCH_SIZE
+        };
         let descriptor = [&port.rtp_socket, &port.rtcp_socket][socket_index % 2].as_raw_fd();
         for _ in 0..MAX_BATCHES_PER_READ {
             let mut slices = self
@@ -171,7 +247,7 @@ impl PortPool {
             let Ok(messages) = recvmmsg(
                 descriptor,
                 &mut self.headers,
-                &mut slices,
+                &mut slices[..batch_size],
                 MsgFlags::MSG_DONTWAIT,
                 None,
             ) else {
@@ -180,20 +256,30 @@ impl PortPool {
             let mut packet_count = 0;
             for message in messages {
                 packet_count += 1;
-                let route = message
-                    .address
-                    .and_then(|address| Some((token, convert_address(&address)?)));
-                let call_index = route
-                    .filter(|_| !message.flags.contains(MsgFlags::MSG_TRUNC))
-                    .and_then(|route| self.routes.get(&route).copied());
-                if let (Some(route), None) = (route, call_index)
-                    && self.blocked_routes.len() < MAX_BLOCKED_ROUTE_COUNT
-                {
-                    self.blocked_routes.insert(route, now + ROUTE_REUSE_DELAY);
+                let Some(source) = message.address.as_ref().and_then(convert_address) else {
+                    continue;
+                };
+                let call_index = match usage {
+                    Usage::Owned { call_index } => Some(call_index),
+                    Usage::Shared { .. } => self.routes.get(&(token, source)).copied(),
+                };
+                if call_index.is_none() {
+                    entry.quiet_at = now + ROUTE_REUSE_DELAY;
+                    if self.blocked_routes.len() < MAX_BLOCKED_ROUTE_COUNT {
+                        let sources = [source, (source.ip(), 0).into()];
+                        self.blocked_routes
+                            .extend(sources.map(|source| ((token, source), entry.quiet_at)));
+                    }
                 }
-                handle_packet(call_index, message.iovs().next().unwrap_or_default());
+                let call_index =
+                    call_index.filter(|_| !message.flags.contains(MsgFlags::MSG_TRUNC));
+                handle_packet(
+                    call_index,
+                    source,
+                    message.iovs().next().unwrap_or_default(),
+                );
             }
-            if packet_count < BATCH_SIZE {
+            if packet_count < std::mem::replace(&mut batch_size, BATCH_SIZE) {
                 return false;
             }
         }
@@ -201,11 +287,14 @@ impl PortPool {
     }
 
     /// Binds a pair of ports, searching from a random one because gateways may share a host.
-    fn open_port(&mut self, registry: &Registry) -> io::Result<usize> {
-        let mut numbers: Vec<u16> = (self.range[0]..self.range[1]).step_by(2).collect();
+    fn open_port(&mut self, now: Timestamp, registry: &Registry) -> io::Result<()> {
+        let numbers = (self.range[0]..self.range[1]).step_by(2);
         let first_index = rand::random_range(0..numbers.len());
-        numbers.rotate_left(first_index);
-        for number in numbers {
+        for number in numbers
+            .clone()
+            .skip(first_index)
+            .chain(numbers.take(first_index))
+        {
             let bind = |number| UdpSocket::bind(SocketAddr::new(self.ip, number));
             let (mut rtp_socket, mut rtcp_socket) =
                 match bind(number).and_then(|socket| Ok((socket, bind(number + 1)?))) {
@@ -219,16 +308,19 @@ impl PortPool {
             // `net.core.rmem_max` caps the buffer, and so the number of calls on the port.
             let socket = SockRef::from(&rtp_socket);
             socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-            let free_call_count = socket.recv_buffer_size()?.div_ceil(BUFFER_BYTES_PER_CALL);
+            let capacity = socket.recv_buffer_size()?.div_ceil(BUFFER_BYTES_PER_CALL);
             self.entries.push(PortEntry {
                 port: Rc::new(Port {
                     number,
                     rtp_socket,
                     rtcp_socket,
                 }),
-                free_call_count,
+                usage: Usage::FREE,
+                capacity,
+                usable_at: now + PORT_OBSERVATION_PERIOD,
+                quiet_at: now,
             });
-            return Ok(index);
+            return Ok(());
         }
         Err(io::Error::other(format!(
             "every port in gateway.sip.rtp_ports {:?} is in use",
@@ -242,14 +334,11 @@ fn get_tokens(port_index: usize) -> [Token; 2] {
 }
 
 fn list_routes(port_index: usize, remote: Option<&RemoteMedia>) -> impl Iterator<Item = Route> {
-    remote
-        .filter(|remote| !remote.rtp_address.ip().is_unspecified())
-        .into_iter()
-        .flat_map(move |remote| {
-            get_tokens(port_index)
-                .into_iter()
-                .zip([remote.rtp_address, remote.rtcp_address])
-        })
+    remote.into_iter().flat_map(move |remote| {
+        get_tokens(port_index)
+            .into_iter()
+            .zip([remote.rtp_address, remote.rtcp_address])
+    })
 }
 
 fn convert_address(address: &SockaddrStorage) -> Option<SocketAddr> {
@@ -269,25 +358,29 @@ mod tests {
 
     #[test]
     fn route_that_receives_packets_of_an_unknown_call_is_not_assigned() {
+        [false, true].into_iter().for_each(check_blocked_route);
+    }
+
+    fn check_blocked_route(share_rtp_ports: bool) {
         let mut poll = Poll::new().unwrap();
         let carrier = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
         let address = carrier.local_addr().unwrap();
-        let remote = RemoteMedia {
-            rtp_address: address,
-            rtcp_address: address,
-            payload_type: 0,
-            event_payload_type: None,
-            is_on_hold: false,
+        let remote = RemoteMedia::for_test(address);
+        let settings = SipSettings {
+            share_rtp_ports,
+            ..Default::default()
         };
-        let mut pool = PortPool::new(address.ip(), [10_000, 19_999]);
-        pool.open_spare_ports(poll.registry(), 0);
+        let mut pool = PortPool::new(address.ip(), &settings);
+        pool.open_spare_ports(Timestamp::ZERO, poll.registry(), 0);
+        let early_result = pool.assign_port(Timestamp::ZERO, poll.registry(), 0, Some(&remote));
+        assert_eq!(early_result.err().unwrap().kind(), ErrorKind::WouldBlock);
         let first_port = pool.entries[0].port.number;
         carrier
             .send_to(b"packet", (address.ip(), first_port))
             .unwrap();
         poll.poll(&mut Events::with_capacity(1), Some(Duration::from_secs(30)))
             .unwrap();
-        pool.receive_packets(Timestamp::ZERO, get_tokens(0)[0], |_, _| {});
+        pool.receive_packets(Timestamp::ZERO, get_tokens(0)[0], |_, _, _| {});
 
         for (call_index, time_ms, expected) in [(0, 1999, false), (1, 2000, true)] {
             let now = Timestamp::from_millis(time_ms);

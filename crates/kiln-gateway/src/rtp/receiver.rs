@@ -2,12 +2,16 @@
 
 use std::time::Duration;
 
-use kiln_audio::g711::convert_alaw_to_ulaw;
+use kiln_audio::g711::{ULAW_SILENCE, convert_alaw_to_ulaw};
 use kiln_protocol::{FRAME_BYTES, Timestamp};
 use rtp_types::RtpPacket;
 
+use super::events::{PressTracker, TelephoneEvent};
+use super::keypad::{KeyMethod, Keypad};
 use super::reorder::{Continuity, ReorderBuffer};
+use super::tones::{ToneDetector, ToneState};
 use super::{COMFORT_NOISE, PCMA, PCMU};
+use crate::pacing::{AudioBudget, MAX_LEAD};
 use crate::timeline::{SAMPLE_DURATION, Timeline};
 
 /// How late a packet may be before its time is logged as suppressed silence.
@@ -28,22 +32,25 @@ const MAX_HANGOVER_SAMPLE_COUNT: u32 = 8000;
 /// If the logged silence exceeds the sender's own by this many samples (200 ms), its packets were
 /// delayed. That silence is then reported as a gap, so that it cannot release a payout.
 const MAX_EXCESS_SILENCE: u32 = 1600;
-/// The keys of RFC 4733's events 0 to 15.
-const EVENT_KEYS: &[u8; 16] = b"0123456789*#ABCD";
-/// A longer event continues in a segment with a new timestamp (RFC 4733, section 2.5.1.3).
-const MAX_SEGMENT_DURATION: u32 = 0xFFFF;
+/// A renumbered stream cannot show that nothing is missing, so it has lost at least this many samples
+/// (60 ms), which could hide a word.
+const MIN_RENUMBERING_LOSS: u32 = 480;
+/// A loss exceeds the time that passed by at most this many samples (1 s), whatever the numbers say.
+const MAX_EXCESS_LOSS: u32 = 8000;
+const FRAME_SAMPLE_COUNT: u32 = FRAME_BYTES as u32;
 
 #[derive(Default)]
 pub(super) struct RtpReceiver {
     reorder_buffer: ReorderBuffer,
     depacketizer: Depacketizer,
+    has_exceeded_budget: bool,
 }
 
 impl RtpReceiver {
     /// `is_mid_stream` means that another gateway received the earlier packets.
     pub fn new(is_mid_stream: bool) -> Self {
         let mut receiver = Self::default();
-        receiver.depacketizer.is_mid_stream = is_mid_stream;
+        receiver.depacketizer.presses.is_mid_stream = is_mid_stream;
         receiver
     }
 
@@ -55,27 +62,60 @@ impl RtpReceiver {
     pub fn configure(
         &mut self,
         now: Timestamp,
-        event_payload_type: Option<u8>,
+        event_payload_types: [Option<u8>; 2],
         is_established: bool,
     ) {
-        self.depacketizer.event_payload_type = event_payload_type;
+        self.depacketizer.event_payload_types = event_payload_types;
         if is_established {
             self.depacketizer.next_audio_at.get_or_insert(now);
         }
     }
 
-    /// Returns `None` if `bytes` is not RTP.
+    /// Returns `None` if `bytes` is not RTP, or the stream is over its rate limit.
     pub fn handle_packet(
         &mut self,
         now: Timestamp,
         bytes: &[u8],
         timeline: &mut Timeline,
     ) -> Option<()> {
-        self.reorder_buffer
-            .handle_packet(now, bytes, &mut |packet, continuity| {
+        let packet = RtpPacket::parse(bytes).ok()?;
+        if self.depacketizer.budget.is_exceeded(now) {
+            if !std::mem::replace(&mut self.has_exceeded_budget, true) {
+                tracing::warn!(
+                    "dropping RTP packets that are over {MAX_LEAD:?} ahead of real time"
+                );
+            }
+            return None;
+        }
+        let mut ssrc = packet.ssrc();
+        // Relays send keys under an SSRC of their own, with the audio's sequence numbers or others.
+        if let Some(audio_ssrc) = self.reorder_buffer.ssrc().filter(|other| *other != ssrc)
+            && let Some(event) = self.depacketizer.parse_event(&packet)
+        {
+            if !self
+                .reorder_buffer
+                .is_next_sequence(packet.sequence_number())
+            {
+                self.depacketizer.handle_event(now, event, timeline);
+                return Some(());
+            }
+            ssrc = audio_ssrc;
+        }
+        self.reorder_buffer.handle_packet(
+            now,
+            ssrc,
+            (&packet, bytes),
+            &mut |packet, continuity| {
                 self.depacketizer
                     .handle_packet(now, packet, continuity, timeline)
-            })
+            },
+        );
+        Some(())
+    }
+
+    pub fn handle_info_key(&mut self, now: Timestamp, key: u8, timeline: &mut Timeline) {
+        (self.depacketizer.keypad).start_press(now, key, KeyMethod::Info, timeline);
+        self.depacketizer.announce_silence(now);
     }
 
     /// Confirms the current silence if the source's `packet_count` shows that nothing is missing.
@@ -122,7 +162,7 @@ impl RtpReceiver {
     }
 
     /// Logs a gap unless the line was complete until just before a hang-up at `now`. No later packet
-    /// will reveal a loss, and the hang-up would release a payout to which she may have objected.
+    /// will reveal a loss, in which the caller may have objected to a payout.
     pub fn handle_hang_up(&mut self, now: Timestamp, timeline: &mut Timeline) {
         self.flush_packets(now, timeline);
         let Depacketizer {
@@ -147,6 +187,7 @@ impl RtpReceiver {
             });
         while self.poll_timeout() <= now {
             self.depacketizer.filled_sample_count += FRAME_BYTES as u32;
+            self.depacketizer.budget.record_samples(now, FRAME_BYTES);
             timeline.push_suppressed(FRAME_BYTES);
         }
     }
@@ -170,17 +211,10 @@ struct PacketCounts {
     unverified_offset: Option<u32>,
 }
 
-#[derive(Clone, Copy)]
-struct TelephoneEvent {
-    timestamp: u32,
-    code: u8,
-    has_ended: bool,
-}
-
 /// Handles packets in sequence order.
 #[derive(Default)]
 struct Depacketizer {
-    event_payload_type: Option<u8>,
+    event_payload_types: [Option<u8>; 2],
     /// The RTP timestamp after the last audio packet's samples.
     next_timestamp: Option<u32>,
     /// When the next audio packet is due.
@@ -194,10 +228,10 @@ struct Depacketizer {
     /// The samples received since the last speech or suppressed silence.
     quiet_sample_count: u32,
     is_source_continuous: bool,
-    last_event: Option<TelephoneEvent>,
-    /// A key press may have started on the previous leg.
-    is_mid_stream: bool,
-    first_audio_timestamp: Option<u32>,
+    presses: PressTracker,
+    tones: ToneDetector,
+    keypad: Keypad,
+    budget: AudioBudget,
     counts: PacketCounts,
 }
 
@@ -212,11 +246,14 @@ impl Depacketizer {
         self.verified_at = Some(now);
         let lost_count = match continuity {
             Continuity::Follows { lost_count } => u32::from(lost_count),
+            Continuity::Starts => {
+                timeline.resolve_silence(false);
+                0
+            }
             Continuity::Restarts => {
-                // Nothing can show that the previous source lost no packet in its last silence.
-                timeline.resolve_silence(self.counts.packet_count > 0);
-                self.is_mid_stream &= self.counts.packet_count == 0;
-                (self.next_timestamp, self.last_event, self.counts) = Default::default();
+                self.counts = PacketCounts::default();
+                self.presses.handle_restart();
+                self.handle_renumbering(now, 0, timeline);
                 0
             }
         };
@@ -225,15 +262,12 @@ impl Depacketizer {
             self.counts.offset = offset;
         }
         if matches!(packet.payload_type(), PCMU | PCMA) && !packet.payload().is_empty() {
-            return self.handle_audio(now, packet, lost_count > 0, timeline);
+            return self.handle_audio(now, packet, lost_count, timeline);
         }
         // Comfort noise, a telephone event or a keep-alive. Its timestamp does not give the
         // length of a loss, so each lost packet counts as one frame.
-        let is_event = Some(packet.payload_type()) == self.event_payload_type;
-        let event_duration = match packet.payload() {
-            &[_, _, high, low, ..] if is_event => u16::from_be_bytes([high, low]),
-            _ => 0,
-        };
+        let event = self.parse_event(packet);
+        let (is_event, event_duration) = (event.is_some(), event.map_or(0, |event| event.duration));
         if is_event {
             // Otherwise the silence before the press would count as a pause after it.
             let silent_count = (self.count_skipped_samples(packet.timestamp()))
@@ -245,19 +279,47 @@ impl Depacketizer {
                 timeline.announce_silence();
             }
             timeline.resolve_silence(
-                lost_count > 0
-                    || self.is_delayed(packet.timestamp().wrapping_add(event_duration.into())),
+                lost_count > 0 || self.is_delayed(packet.timestamp().wrapping_add(event_duration)),
             );
         }
-        timeline.push_loss(lost_count as usize * FRAME_BYTES);
-        self.filled_sample_count = self
-            .filled_sample_count
-            .saturating_add(lost_count * FRAME_BYTES as u32);
+        self.push_loss(now, lost_count * FRAME_SAMPLE_COUNT, timeline);
+        match event {
+            Some(event) => self.handle_event(now, event, timeline),
+            None => self.announce_silence(now),
+        }
+    }
+
+    /// Logs the time since the last audio as lost, because the new numbers say nothing about it.
+    fn handle_renumbering(&mut self, now: Timestamp, lost_count: u32, timeline: &mut Timeline) {
+        let elapsed = now - self.next_audio_at.unwrap_or(now);
+        let sample_count = (elapsed.div_duration_f64(SAMPLE_DURATION) as u32)
+            .saturating_sub(self.filled_sample_count)
+            .max(lost_count * FRAME_SAMPLE_COUNT)
+            .max(MIN_RENUMBERING_LOSS);
+        timeline.resolve_silence(true);
+        self.push_loss(
+            now,
+            sample_count - sample_count % FRAME_SAMPLE_COUNT,
+            timeline,
+        );
+        self.next_timestamp = None;
+    }
+
+    fn push_loss(&mut self, now: Timestamp, sample_count: u32, timeline: &mut Timeline) {
+        let limit = self
+            .budget
+            .count_overdue_samples(now)
+            .saturating_add(MAX_EXCESS_LOSS);
+        let sample_count = sample_count.min(limit - limit % FRAME_SAMPLE_COUNT);
+        self.budget.record_samples(now, sample_count as usize);
+        self.filled_sample_count = self.filled_sample_count.saturating_add(sample_count);
+        timeline.push_loss(sample_count as usize);
+    }
+
+    /// Makes the timer produce frames as soon as audio is overdue.
+    fn announce_silence(&mut self, now: Timestamp) {
         self.next_audio_at.get_or_insert(now);
         self.is_silence_announced = true;
-        if is_event {
-            self.handle_event(packet, timeline);
-        }
     }
 
     /// Audio that arrives after its time was logged as silence is still appended, so none is lost.
@@ -265,29 +327,24 @@ impl Depacketizer {
         &mut self,
         now: Timestamp,
         packet: &RtpPacket,
-        has_loss: bool,
+        lost_count: u32,
         timeline: &mut Timeline,
     ) {
-        self.first_audio_timestamp.get_or_insert(packet.timestamp());
-        let skipped_count = self.count_skipped_samples(packet.timestamp());
-        if has_loss {
-            timeline.resolve_silence(true);
-            timeline.push_loss(skipped_count.saturating_sub(self.filled_sample_count) as usize);
-        } else {
-            self.fill_silence(now, skipped_count, timeline);
-            timeline.resolve_silence(self.is_delayed(packet.timestamp()));
-        }
+        self.presses
+            .first_audio_timestamp
+            .get_or_insert(packet.timestamp());
+        self.resolve_interval(now, packet, lost_count, timeline);
         let payload = packet.payload();
-        if packet.payload_type() == PCMU {
-            timeline.push_audio(payload);
-        } else {
-            for chunk in payload.chunks(FRAME_BYTES) {
-                let samples = &mut [0; FRAME_BYTES][..chunk.len()];
-                samples.copy_from_slice(chunk);
+        for chunk in payload.chunks(FRAME_BYTES) {
+            let samples = &mut [0; FRAME_BYTES][..chunk.len()];
+            samples.copy_from_slice(chunk);
+            if packet.payload_type() == PCMA {
                 convert_alaw_to_ulaw(samples);
-                timeline.push_audio(samples);
             }
+            self.replace_tones(now, samples, timeline);
+            timeline.push_audio(samples);
         }
+        self.budget.record_samples(now, payload.len());
         self.next_timestamp = Some(packet.timestamp().wrapping_add(payload.len() as u32));
         self.next_audio_at = Some(now + SAMPLE_DURATION * payload.len() as u32);
         self.filled_sample_count = 0;
@@ -299,6 +356,56 @@ impl Depacketizer {
             self.quiet_sample_count.saturating_add(payload.len() as u32)
         };
         self.is_source_continuous |= self.quiet_sample_count >= MAX_HANGOVER_SAMPLE_COUNT;
+    }
+
+    /// Logs what lies between the previous audio and `packet` as loss or as suppressed silence.
+    fn resolve_interval(
+        &mut self,
+        now: Timestamp,
+        packet: &RtpPacket,
+        lost_count: u32,
+        timeline: &mut Timeline,
+    ) {
+        let advance = (self.next_timestamp).map_or(0, |expected| {
+            packet.timestamp().wrapping_sub(expected) as i32
+        });
+        // A relay that renumbers its packets shows an upstream loss only in the timestamps.
+        let is_unexplained_jump = advance >= FRAME_BYTES as i32
+            && (self.is_in_speech || self.is_source_continuous)
+            && !(self.is_silence_announced || packet.marker_bit());
+        if advance >= FRAME_BYTES as i32 * 2 && lost_count == 0 {
+            self.tones = ToneDetector::default();
+        }
+        if advance <= -(MIN_RENUMBERING_LOSS as i32) || (advance < 0 && lost_count > 0) {
+            self.handle_renumbering(now, lost_count, timeline);
+        } else if lost_count > 0 || is_unexplained_jump {
+            let sample_count = match self.next_timestamp {
+                Some(_) => (advance as u32).saturating_sub(self.filled_sample_count),
+                None => lost_count * FRAME_SAMPLE_COUNT,
+            };
+            timeline.resolve_silence(true);
+            self.push_loss(now, sample_count, timeline);
+            if is_unexplained_jump {
+                (self.quiet_sample_count, self.is_source_continuous) = (0, false);
+            }
+        } else {
+            self.fill_silence(now, advance.max(0) as u32, timeline);
+            timeline.resolve_silence(self.is_delayed(packet.timestamp()));
+        }
+    }
+
+    /// Logs a key for each DTMF tone in `samples` and mutes the rest of the tone, which is not speech.
+    fn replace_tones(&mut self, now: Timestamp, samples: &mut [u8], timeline: &mut Timeline) {
+        for block in samples.as_chunks_mut().0 {
+            match self.tones.handle_block(block) {
+                ToneState::Absent => continue,
+                ToneState::Starts(key) => {
+                    self.keypad.start_press(now, key, KeyMethod::Tone, timeline)
+                }
+                ToneState::Continues(key) => self.keypad.extend_press(now, key),
+            }
+            block.fill(ULAW_SILENCE);
+        }
     }
 
     /// Logs the rest of the `sample_count` samples that the source skipped after its last audio.
@@ -315,37 +422,25 @@ impl Depacketizer {
             .min(elapsed_frame_count * FRAME_BYTES as u32)
             .saturating_sub(self.filled_sample_count);
         self.filled_sample_count += missing_count;
+        self.budget.record_samples(now, missing_count as usize);
         timeline.push_suppressed(missing_count as usize);
     }
 
-    /// All packets of one press have the same timestamp, whatever their marker and end bits.
-    fn handle_event(&mut self, packet: &RtpPacket, timeline: &mut Timeline) {
-        let &[code, end_and_volume, _, _, ..] = packet.payload() else {
-            return;
-        };
-        let event = TelephoneEvent {
-            timestamp: packet.timestamp(),
-            code,
-            has_ended: end_and_volume & 0x80 != 0,
-        };
-        let is_new_press = match self.last_event {
-            // The previous leg has logged a press that started there, or lost it in a gap.
-            None if self.is_mid_stream => {
-                packet.marker_bit()
-                    || (self.first_audio_timestamp)
-                        .is_some_and(|first| event.timestamp.wrapping_sub(first) as i32 >= 0)
-            }
-            None => true,
-            Some(last) => match event.timestamp.wrapping_sub(last.timestamp) {
-                0 => false,
-                MAX_SEGMENT_DURATION => last.has_ended || last.code != code,
-                advance if advance as i32 > 0 => true,
-                _ => return,
-            },
-        };
-        self.last_event = Some(event);
-        if let Some(key) = EVENT_KEYS.get(usize::from(code)).filter(|_| is_new_press) {
-            timeline.push_key(*key);
+    fn parse_event(&self, packet: &RtpPacket) -> Option<TelephoneEvent> {
+        let is_event = self
+            .event_payload_types
+            .contains(&Some(packet.payload_type()));
+        is_event.then(|| TelephoneEvent::parse(packet))?
+    }
+
+    fn handle_event(&mut self, now: Timestamp, event: TelephoneEvent, timeline: &mut Timeline) {
+        self.announce_silence(now);
+        match (self.presses.handle_event(event), event.get_key()) {
+            (true, Some(key)) => self
+                .keypad
+                .start_press(now, key, KeyMethod::Event, timeline),
+            (false, Some(key)) => self.keypad.extend_press(now, key),
+            (_, None) => {}
         }
     }
 

@@ -1,23 +1,30 @@
 //! Puts a source's packets in sequence order. After the start, a packet that is in order is not
 //! delayed or copied.
 
+use std::hash::BuildHasher;
+use std::num::NonZeroU16;
 use std::time::Duration;
 
 use kiln_protocol::Timestamp;
 use rtp_types::RtpPacket;
+use rustc_hash::FxBuildHasher;
 
 /// How long later packets wait for a missing one.
 const REORDER_TIMEOUT: Duration = Duration::from_millis(40);
 const MAX_BUFFERED_COUNT: usize = 16;
 /// The limits of RFC 3550, appendix A.1. A packet beyond them may start a new sequence.
 const MAX_DROPOUT: i16 = 3000;
-const MAX_MISORDER: i16 = 100;
-/// How long after a change of SSRC the previous source's packets count as delayed.
-const SOURCE_CHANGE_PERIOD: Duration = Duration::from_millis(200);
+const MAX_MISORDER: i16 = 128;
+/// Two packets whose sequence numbers differ by at most this are taken for one sequence.
+const MAX_NEIGHBOUR_DISTANCE: u16 = 3;
+/// How long after a restart the previous sequence's packets count as delayed.
+const RESTART_PERIOD: Duration = Duration::from_millis(200);
 
 /// A packet's relation to the one delivered before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Continuity {
+    /// No packet was delivered before it.
+    Starts,
     /// This many packets between them never arrived.
     Follows { lost_count: u16 },
     /// The sequence numbers and timestamps have a new base.
@@ -30,17 +37,39 @@ struct BufferedPacket {
     bytes: Vec<u8>,
 }
 
-#[derive(Default)]
 pub(super) struct ReorderBuffer {
     /// A packet has been delivered.
     pub has_started: bool,
     ssrc: Option<u32>,
     previous_source: Option<(u32, Timestamp)>,
     next_sequence: u16,
+    /// When the last packet of the current sequence arrived.
+    accepted_at: Timestamp,
     /// In sequence order.
     buffered: Vec<BufferedPacket>,
-    /// A packet far from the sequence, which is used if its successor follows.
+    /// A packet outside the sequence, which starts a new one if its neighbour follows.
     probation: Option<BufferedPacket>,
+    /// The timestamp of the last delivered packet.
+    last_timestamp: u32,
+    /// A hash of each recently delivered packet, by sequence number. It tells a duplicate from new
+    /// audio whose sequence number has dropped.
+    fingerprints: [Option<NonZeroU16>; MAX_MISORDER as usize],
+}
+
+impl Default for ReorderBuffer {
+    fn default() -> Self {
+        Self {
+            has_started: false,
+            ssrc: None,
+            previous_source: None,
+            next_sequence: 0,
+            accepted_at: Timestamp::ZERO,
+            buffered: Vec::new(),
+            probation: None,
+            last_timestamp: 0,
+            fingerprints: [None; MAX_MISORDER as usize],
+        }
+    }
 }
 
 impl ReorderBuffer {
@@ -48,63 +77,60 @@ impl ReorderBuffer {
         self.ssrc
     }
 
-    /// Passes the packets that are now in order to `deliver`. Returns `None` if `bytes` is not RTP.
+    /// Returns whether a packet with `sequence` would continue the current sequence.
+    pub fn is_next_sequence(&self, sequence: u16) -> bool {
+        usize::from(sequence.wrapping_sub(self.next_sequence))
+            < usize::from(MAX_NEIGHBOUR_DISTANCE) + self.buffered.len()
+    }
+
+    /// Adds `packet`, parsed from `bytes`, to the sequence of `ssrc`. Passes the packets that are now
+    /// in order to `deliver`.
     pub fn handle_packet(
         &mut self,
         now: Timestamp,
-        bytes: &[u8],
+        ssrc: u32,
+        (packet, bytes): (&RtpPacket, &[u8]),
         deliver: &mut impl FnMut(&RtpPacket, Continuity),
-    ) -> Option<()> {
-        let packet = RtpPacket::parse(bytes).ok()?;
-        let (ssrc, sequence) = (packet.ssrc(), packet.sequence_number());
+    ) {
+        let sequence = packet.sequence_number();
         if self.ssrc.is_none() && !self.has_started {
             // The first packet to arrive may have overtaken others, so it waits for them too.
             self.ssrc = Some(ssrc);
             self.next_sequence = sequence.wrapping_sub(MAX_BUFFERED_COUNT as u16);
         }
-        let offset = self.get_offset(sequence);
+        if self.ssrc != Some(ssrc) {
+            return self.change_source(now, packet, deliver);
+        }
+        if self.probation.is_some() {
+            self.end_probation(packet, deliver);
+        }
         let copy_packet = || BufferedPacket {
             sequence,
             received_at: now,
             bytes: bytes.to_vec(),
         };
-        if self.ssrc != Some(ssrc) {
-            if self
-                .previous_source
-                .is_none_or(|(previous_ssrc, expires_at)| {
-                    previous_ssrc != ssrc || expires_at <= now
-                })
-            {
-                self.flush(deliver);
-                self.previous_source = self
-                    .ssrc
-                    .replace(ssrc)
-                    .map(|ssrc| (ssrc, now + SOURCE_CHANGE_PERIOD));
-                self.deliver_packet(&packet, Continuity::Restarts, deliver);
+        match self.get_offset(sequence) {
+            0 => self.deliver_packet(packet, Continuity::Follows { lost_count: 0 }, deliver),
+            offset @ 1..=MAX_DROPOUT => {
+                if let Err(index) = self
+                    .buffered
+                    .binary_search_by_key(&offset, |packet| self.get_offset(packet.sequence))
+                {
+                    self.buffered.insert(index, copy_packet());
+                }
             }
-        } else if offset == 0 {
-            self.deliver_packet(&packet, Continuity::Follows { lost_count: 0 }, deliver);
-        } else if (1..=MAX_DROPOUT).contains(&offset) {
-            if let Err(index) = self
-                .buffered
-                .binary_search_by_key(&offset, |packet| self.get_offset(packet.sequence))
-            {
-                self.buffered.insert(index, copy_packet());
+            _ => {
+                // A sender that plays recorded packets repeats their numbers after a pause.
+                let may_start_replay =
+                    packet.marker_bit() && now - self.accepted_at > REORDER_TIMEOUT;
+                if may_start_replay || !self.is_stale(packet) {
+                    self.probation = Some(copy_packet());
+                }
+                return;
             }
-        } else if (-MAX_MISORDER..0).contains(&offset) {
-            // A duplicate, or a packet that has already been logged as a gap.
-        } else if let Some(first) = self
-            .probation
-            .take_if(|first| first.sequence.wrapping_add(1) == sequence)
-        {
-            self.flush(deliver);
-            deliver(&RtpPacket::parse(&first.bytes).ok()?, Continuity::Restarts);
-            self.deliver_packet(&packet, Continuity::Follows { lost_count: 0 }, deliver);
-        } else {
-            self.probation = Some(copy_packet());
         }
+        self.accepted_at = now;
         self.release_packets(Timestamp::ZERO, deliver);
-        Some(())
     }
 
     /// Delivers the buffered packets that are in order, or whose wait has ended at `now`.
@@ -122,9 +148,8 @@ impl ReorderBuffer {
             {
                 return;
             }
-            let bytes = self.buffered.remove(0).bytes;
-            let packet = RtpPacket::parse(&bytes).expect("the packet was parsed on arrival");
-            self.deliver_packet(&packet, Continuity::Follows { lost_count }, deliver);
+            let packet = self.buffered.remove(0);
+            self.deliver_packet(&packet.parse(), Continuity::Follows { lost_count }, deliver);
         }
     }
 
@@ -139,6 +164,53 @@ impl ReorderBuffer {
             .min()
     }
 
+    fn change_source(
+        &mut self,
+        now: Timestamp,
+        packet: &RtpPacket,
+        deliver: &mut impl FnMut(&RtpPacket, Continuity),
+    ) {
+        let is_delayed = (self.previous_source)
+            .is_some_and(|(ssrc, expires_at)| ssrc == packet.ssrc() && now < expires_at);
+        if !is_delayed {
+            self.flush(deliver);
+            let previous_ssrc = self.ssrc.replace(packet.ssrc());
+            self.previous_source = previous_ssrc.map(|ssrc| (ssrc, now + RESTART_PERIOD));
+            self.has_started &= previous_ssrc.is_some();
+            (self.probation, self.accepted_at) = (None, now);
+            self.deliver_packet(packet, Continuity::Restarts, deliver);
+        }
+    }
+
+    /// Restarts the sequence at the packet on probation if `packet` is its neighbour.
+    fn end_probation(
+        &mut self,
+        packet: &RtpPacket,
+        deliver: &mut impl FnMut(&RtpPacket, Continuity),
+    ) {
+        let sequence = packet.sequence_number();
+        let Some(first) = self.probation.take_if(|first| first.sequence != sequence) else {
+            return;
+        };
+        let distance = sequence.wrapping_sub(first.sequence) as i16;
+        // A delayed duplicate is followed by new packets, and a replay by more stale ones.
+        let was_duplicate = self.is_stale(&first.parse()) && !self.is_stale(packet);
+        if distance.unsigned_abs() <= MAX_NEIGHBOUR_DISTANCE && !was_duplicate {
+            self.flush(deliver);
+            self.deliver_packet(&first.parse(), Continuity::Restarts, deliver);
+        }
+    }
+
+    /// Returns whether `packet` is a duplicate, or belongs in a gap that has been reported.
+    fn is_stale(&self, packet: &RtpPacket) -> bool {
+        let sequence = packet.sequence_number();
+        (-MAX_MISORDER..0).contains(&self.get_offset(sequence))
+            && match self.fingerprints[get_slot(sequence)] {
+                Some(fingerprint) => fingerprint == compute_fingerprint(packet),
+                None => packet.timestamp().wrapping_sub(self.last_timestamp) as i32 <= 0,
+            }
+    }
+
     fn get_offset(&self, sequence: u16) -> i16 {
         sequence.wrapping_sub(self.next_sequence) as i16
     }
@@ -146,14 +218,37 @@ impl ReorderBuffer {
     fn deliver_packet(
         &mut self,
         packet: &RtpPacket,
-        continuity: Continuity,
+        mut continuity: Continuity,
         deliver: &mut impl FnMut(&RtpPacket, Continuity),
     ) {
-        self.next_sequence = packet.sequence_number().wrapping_add(1);
-        if std::mem::replace(&mut self.has_started, true) {
-            deliver(packet, continuity);
-        } else {
-            deliver(packet, Continuity::Restarts);
+        if !std::mem::replace(&mut self.has_started, true) {
+            continuity = Continuity::Starts;
         }
+        let skipped_count = match continuity {
+            Continuity::Follows { lost_count } => lost_count.min(MAX_MISORDER as u16),
+            Continuity::Starts | Continuity::Restarts => MAX_MISORDER as u16,
+        };
+        for offset in 0..skipped_count {
+            self.fingerprints[get_slot(self.next_sequence.wrapping_add(offset))] = None;
+        }
+        let sequence = packet.sequence_number();
+        self.fingerprints[get_slot(sequence)] = Some(compute_fingerprint(packet));
+        (self.next_sequence, self.last_timestamp) = (sequence.wrapping_add(1), packet.timestamp());
+        deliver(packet, continuity);
     }
+}
+
+impl BufferedPacket {
+    fn parse(&self) -> RtpPacket<'_> {
+        RtpPacket::parse(&self.bytes).expect("the packet was parsed on arrival")
+    }
+}
+
+fn get_slot(sequence: u16) -> usize {
+    usize::from(sequence) % MAX_MISORDER as usize
+}
+
+fn compute_fingerprint(packet: &RtpPacket) -> NonZeroU16 {
+    let hash = FxBuildHasher.hash_one((packet.timestamp(), packet.payload()));
+    NonZeroU16::new(hash as u16).unwrap_or(NonZeroU16::MAX)
 }

@@ -33,6 +33,8 @@ pub(super) struct Negotiation {
     /// The tag and suite of the `crypto` attribute, if the session uses SRTP.
     crypto: Option<(u32, CryptoSuite)>,
     has_comfort_noise: bool,
+    /// The type of telephone events in our last offer.
+    offered_event_payload_type: Option<u8>,
     is_remote_sending: bool,
     /// The other streams' `m=` lines with port 0, and the audio stream's index among them.
     rejected_streams: Vec<String>,
@@ -54,6 +56,7 @@ impl Negotiation {
             remote_key: None,
             crypto: requires_srtp.then_some((1, CryptoSuite::Tag80)),
             has_comfort_noise: true,
+            offered_event_payload_type: None,
             is_remote_sending: true,
             rejected_streams: Vec::new(),
             audio_index: 0,
@@ -94,15 +97,28 @@ impl Negotiation {
         self.audio_index = audio_index;
         self.crypto = stream.crypto.as_ref().map(|(tag, key)| (*tag, key.suite));
         self.remote_key = stream.crypto.map(|(_, key)| key);
-        self.remote = Some(stream.remote);
+        self.remote = Some(RemoteMedia {
+            offered_event_payload_type: self.offered_event_payload_type,
+            ..stream.remote
+        });
         self.has_comfort_noise = stream.has_comfort_noise;
         self.is_remote_sending = stream.is_sending;
         self.update_local_key();
         Ok(())
     }
 
-    /// Builds our description. An offer is always `sendrecv`, because only the carrier holds.
+    /// Builds our description. An offer is always `sendrecv`, because only the carrier holds, and
+    /// always has telephone events, whatever the last answer listed (RFC 3261, section 14.2).
     pub fn build_description(&mut self, address: SocketAddr, is_offer: bool) -> Vec<u8> {
+        if is_offer {
+            let negotiated_type = self
+                .remote
+                .as_ref()
+                .and_then(|remote| remote.event_payload_type);
+            self.offered_event_payload_type = negotiated_type
+                .or(self.offered_event_payload_type)
+                .or(Some(DEFAULT_EVENT_PAYLOAD_TYPE));
+        }
         let (before, after) = self
             .rejected_streams
             .split_at(self.audio_index.min(self.rejected_streams.len()));
@@ -144,9 +160,11 @@ impl Negotiation {
             remote.is_none_or(|remote| remote.payload_type == *payload_type)
         });
         formats.extend(self.has_comfort_noise.then_some((COMFORT_NOISE, "CN")));
-        let event_payload_type = remote.map_or(Some(DEFAULT_EVENT_PAYLOAD_TYPE), |remote| {
-            remote.event_payload_type
-        });
+        let event_payload_type = if is_offer {
+            self.offered_event_payload_type
+        } else {
+            remote.and_then(|remote| remote.event_payload_type)
+        };
         formats.extend(event_payload_type.map(|payload_type| (payload_type, "telephone-event")));
 
         let protocol = if self.crypto.is_some() {
@@ -283,6 +301,8 @@ fn parse_stream(session: &sdp_types::Session, media: &sdp_types::Media) -> Optio
                 .iter()
                 .find(|payload_type| matches!(**payload_type, PCMU | PCMA))?,
             event_payload_type,
+            offered_event_payload_type: None,
+            nat_ip: None,
             is_on_hold: matches!(direction, "sendonly" | "inactive") || ip.is_unspecified(),
         },
         crypto,

@@ -137,7 +137,7 @@ impl SipServer {
             (None, Method::Options) if is_outside_dialog && !self.link.has_capacity() => {
                 self.refuse_request(transaction)
             }
-            (None, Method::Bye | Method::Update | Method::Notify) => {
+            (None, Method::Bye | Method::Update | Method::Notify | Method::Info) => {
                 send_reply(transaction, StatusCode::CallTransactionDoesNotExist, None)
             }
             (None, _) if is_outside_dialog => send_capabilities(transaction),

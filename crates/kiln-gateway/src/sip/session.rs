@@ -209,6 +209,11 @@ impl Session {
         match transaction.original.method {
             Method::Invite | Method::Update => self.handle_session_update(transaction).await,
             Method::Notify => self.handle_notify(transaction).await,
+            Method::Info => {
+                if let Some(key) = super::info::answer_info(transaction) {
+                    self.leg.send_command(Command::PressKey(key)).await;
+                }
+            }
             Method::Bye => {
                 self.is_terminated = true;
                 // Some carriers complete a transfer with a BYE and no final NOTIFY.

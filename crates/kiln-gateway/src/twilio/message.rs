@@ -60,6 +60,9 @@ impl MediaFormat {
 
 #[derive(Deserialize)]
 pub(super) struct MediaChunk<'a> {
+    /// The number of the chunk, from 1.
+    #[serde(borrow, default)]
+    pub chunk: Cow<'a, str>,
     /// Milliseconds since the start of the stream.
     #[serde(borrow)]
     pub timestamp: Cow<'a, str>,

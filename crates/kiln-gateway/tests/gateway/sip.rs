@@ -325,6 +325,7 @@ fn secure_call_is_adopted_over_a_new_tls_connection_with_a_new_key() {
     cluster.settings.sip.tls = Some(certificate.settings.clone());
     cluster.settings.sip.carrier_ca_file = certificate.settings.certificate_file.clone();
     cluster.settings.sip.require_srtp = true;
+    cluster.settings.sip.suppress_silence = true;
     let gateways = [(); 2].map(|()| cluster.start_gateway());
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut carrier = Carrier::new(gateways[0].sip_address);

@@ -143,12 +143,12 @@ impl Carrier {
             .unwrap();
     }
 
-    /// Returns the next RTP packet and its source, skipping RTCP.
+    /// Returns the next RTP packet and its source, skipping RTCP and silence.
     pub fn receive_rtp(&self) -> (Vec<u8>, SocketAddr) {
         let mut buffer = [0; 2048];
         loop {
             let (length, source) = self.media_socket.recv_from(&mut buffer).unwrap();
-            if buffer[1] & 0x7F == 0 {
+            if buffer[1] & 0x7F == 0 && buffer[12..length] != [0xFF; 160] {
                 return (buffer[..length].to_vec(), source);
             }
         }

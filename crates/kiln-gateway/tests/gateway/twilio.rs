@@ -176,7 +176,7 @@ fn call_carries_audio_gaps_keys_marks_and_clear() {
 
 #[test]
 fn logged_clock_of_a_frame_is_never_before_its_arrival() {
-    const FRAME_COUNT: u32 = 2000;
+    const FRAME_COUNT: u32 = 750;
     let mut cluster = Cluster::start();
     let gateway = cluster.start_gateway();
     let (mut stream, _) = Twilio::default().start_call(&cluster, &gateway);

@@ -9,11 +9,21 @@ use crate::timeline::LineFrame;
 
 const EVENT: u8 = 101;
 
+const POLICY_NUMBER: &str = "4821930775";
+
+/// Builds packet `index` of a press that ends at index 4.
+fn build_event(digit: u8, index: u16) -> [u8; 4] {
+    let [high, low] = (160 * (index.min(4) + 1)).to_be_bytes();
+    [digit - b'0', u8::from(index >= 4) << 7, high, low]
+}
+
 struct Line {
     receiver: RtpReceiver,
     timeline: Timeline,
     now: Timestamp,
     ssrc: u32,
+    /// Applies to the next packet only.
+    has_marker: bool,
 }
 
 impl Line {
@@ -21,18 +31,20 @@ impl Line {
     fn new() -> Self {
         let mut receiver = RtpReceiver::default();
         receiver.reorder_buffer.has_started = true;
-        receiver.configure(Timestamp::ZERO, Some(EVENT), true);
+        receiver.configure(Timestamp::ZERO, [Some(EVENT), None], true);
         Self {
             receiver,
             timeline: Timeline::default(),
             now: Timestamp::ZERO,
             ssrc: 7,
+            has_marker: false,
         }
     }
 
     fn send_packet(&mut self, payload_type: u8, sequence: u16, timestamp: u32, payload: &[u8]) {
         let builder = RtpPacketBuilder::<&[u8], &[u8]>::new()
             .payload_type(payload_type)
+            .marker_bit(std::mem::take(&mut self.has_marker))
             .ssrc(self.ssrc);
         let packet = builder
             .sequence_number(sequence)
@@ -57,6 +69,27 @@ impl Line {
         self.now += Duration::from_millis(duration_ms);
         self.timeline.handle_timeout(self.now);
         self.receiver.handle_timeout(self.now, &mut self.timeline);
+    }
+
+    /// Sends a press of 100 ms as 5 packets from `sequence`, and the last twice more. Waits 200 ms.
+    fn send_press(&mut self, digit: u8, sequence: u16, timestamp: u32) {
+        self.has_marker = true;
+        for index in [0, 1, 2, 3, 4, 4, 4] {
+            self.send_packet(
+                EVENT,
+                sequence + index,
+                timestamp,
+                &build_event(digit, index),
+            );
+            self.advance_ms(20);
+        }
+        self.advance_ms(60);
+    }
+
+    fn take_keys(&mut self) -> String {
+        self.timeline.flush_partial_frame();
+        let keys = self.take_frames().into_iter().map(|frame| frame.keypad);
+        keys.filter(|key| *key != 0).map(char::from).collect()
     }
 
     fn take_frames(&mut self) -> Vec<LineFrame> {
@@ -124,7 +157,7 @@ fn sequence_and_timestamp_wrap() {
 }
 
 #[test]
-fn new_ssrc_continues_the_frames_and_ignores_delayed_packets_of_the_old_one() {
+fn new_ssrc_is_a_gap_and_delayed_packets_of_the_old_one_are_ignored() {
     let mut line = Line::new();
     for (ssrc, sequence, label) in [
         (1, 10, 'a'),
@@ -135,7 +168,7 @@ fn new_ssrc_continues_the_frames_and_ignores_delayed_packets_of_the_old_one() {
         line.ssrc = ssrc;
         line.send_audio(sequence, sequence.into(), label);
     }
-    assert_eq!(line.take_summary(), "abc");
+    assert_eq!(line.take_summary(), "a___bc");
 }
 
 #[test]
@@ -150,7 +183,7 @@ fn sequence_jump_needs_two_consecutive_packets() {
     ] {
         line.send_audio(sequence, sequence.into(), label);
     }
-    assert_eq!(line.take_summary(), "abcd");
+    assert_eq!(line.take_summary(), "ab___cd");
 }
 
 #[test]
@@ -216,6 +249,7 @@ fn stall_of_a_continuous_source_does_not_lengthen_a_pause() {
     assert_eq!(line.take_summary(), "a".repeat(100));
 
     // The source starts to suppress silence.
+    line.has_marker = true;
     line.send_audio(100, 102, 'b');
     line.advance_ms(200);
     assert!(line.take_summary().ends_with("b........"));
@@ -409,7 +443,7 @@ fn press_that_started_on_the_previous_leg_is_not_logged_again() {
         [(false, 98, "5"), (true, 98, "5"), (true, 101, "45")]
     {
         let mut line = Line::new();
-        line.receiver.depacketizer.is_mid_stream = true;
+        line.receiver.depacketizer.presses.is_mid_stream = true;
         if has_audio {
             line.send_audio(0, 100, 'a');
         }
@@ -452,7 +486,7 @@ fn first_packet_on_hold_reveals_an_earlier_loss_and_later_loss_is_ignored() {
     for (payload_type, ssrc, expected) in [
         (PCMU, 7, "!_____"),
         (COMFORT_NOISE, 7, "!_____"),
-        (PCMU, 8, "!"),
+        (PCMU, 8, "!_____"),
     ] {
         let mut line = Line::new();
         line.send_audio(0, 0, 'a');
@@ -500,4 +534,165 @@ fn silence_starts_when_a_hold_ends() {
     line.receiver.set_hold(line.now, false, &mut line.timeline);
     line.advance_ms(40);
     assert_eq!(line.take_summary(), "..");
+}
+
+#[test]
+fn key_after_the_timestamp_jumps_back_is_logged() {
+    let mut line = Line::new();
+    line.send_audio(0, 4000, 'a');
+    line.send_press(b'1', 1, 4001 * 160);
+    line.send_audio(6, 1011, 'b');
+    line.send_press(b'1', 7, 1012 * 160);
+    assert_eq!(line.take_keys(), "11");
+}
+
+#[test]
+fn outage_that_ends_with_new_numbers_is_a_gap_of_its_length() {
+    // A new SSRC, a new sequence base, only a lower timestamp, and only a higher one.
+    for (ssrc, sequence, frame_index) in [(8, 60, 60), (7, 30_000, 9), (7, 60, 9), (7, 60, 110)] {
+        let mut line = Line::new();
+        for sequence in 0..60 {
+            line.send_audio(sequence, sequence.into(), 'a');
+        }
+        line.advance_ms(1000);
+        line.ssrc = ssrc;
+        line.send_audio(sequence, frame_index, 'b');
+        line.send_audio(sequence + 1, frame_index + 1, 'c');
+        let summary = line.take_summary();
+        assert_eq!(summary.replace(['a', '_'], ""), "bc");
+        assert!(matches!(summary.matches('_').count(), 50..=51), "{summary}");
+    }
+}
+
+#[test]
+fn audio_after_a_drop_in_the_sequence_is_logged_after_a_gap() {
+    for (drop_count, drops_timestamp) in (1..150).flat_map(|count| [(count, false), (count, true)])
+    {
+        let mut line = Line::new();
+        for sequence in 0..200 {
+            line.send_audio(sequence, sequence.into(), 'a');
+        }
+        for (index, label) in (200..).zip("stop".chars()) {
+            let frame_index = index - drop_count * u16::from(drops_timestamp);
+            line.send_audio(index - drop_count, frame_index.into(), label);
+        }
+        assert_eq!(&line.take_summary()[200..], "___stop", "{drop_count}");
+    }
+}
+
+#[test]
+fn keys_under_their_own_ssrc_are_logged_once_without_a_gap() {
+    for (shares_sequence, has_audio_in_press) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let mut line = Line::new();
+        let (mut sequences, mut frame_index) = ([0, 20_000], 0);
+        for digit in POLICY_NUMBER.bytes() {
+            let timestamp = (frame_index + 3) * 160;
+            for index in 0..10u16 {
+                if index < 3 || has_audio_in_press {
+                    (line.ssrc, sequences[0]) = (7, sequences[0] + 1);
+                    line.send_packet(PCMU, sequences[0], frame_index * 160, &[0xFE; 160]);
+                }
+                if let Some(index) = index.checked_sub(3) {
+                    let sequence = &mut sequences[usize::from(!shares_sequence)];
+                    (line.ssrc, line.has_marker, *sequence) = (8, index == 0, *sequence + 1);
+                    line.send_packet(EVENT, *sequence, timestamp, &build_event(digit, index));
+                }
+                frame_index += 1;
+                line.advance_ms(20);
+            }
+        }
+        let frames = line.take_frames();
+        let keys = frames
+            .iter()
+            .map(|frame| frame.keypad)
+            .filter(|key| *key != 0);
+        assert_eq!(Vec::from_iter(keys), POLICY_NUMBER.as_bytes());
+        let loss_flags = CallerFrame::LOST | CallerFrame::REVEALS_LOSS;
+        assert!(frames.iter().all(|frame| frame.flags & loss_flags == 0));
+    }
+}
+
+#[test]
+fn end_packet_with_a_raised_timestamp_is_not_a_second_press() {
+    for raised_index in 4..7 {
+        let mut line = Line::new();
+        for index in 0..7 {
+            line.has_marker = index == 0;
+            let timestamp = 160 * u32::from(index == raised_index);
+            line.send_packet(EVENT, index, timestamp, &build_event(b'7', index));
+        }
+        line.send_press(b'7', 7, 1120);
+        assert_eq!(line.take_keys(), "77");
+    }
+}
+
+/// SIPp's captures were recorded one after another, and keep their numbers when played in any order.
+#[test]
+fn recorded_presses_are_logged_in_any_order() {
+    let mut line = Line::new();
+    for digit in "48219307753546".bytes() {
+        let first_packet = u16::from(digit - b'0') * 40;
+        line.send_press(digit, 8000 + first_packet, u32::from(first_packet) * 160);
+    }
+    assert_eq!(line.take_keys(), "48219307753546");
+}
+
+#[test]
+fn press_is_one_key_whichever_methods_report_it_and_its_tone_is_muted() {
+    let rng = &mut SmallRng::seed_from_u64(0);
+    for (has_event, has_info) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut line = Line::new();
+        let (mut sequences, mut timestamps) = (0.., (0..).step_by(160));
+        for digit in POLICY_NUMBER.bytes() {
+            let mut samples =
+                crate::rtp::tones::tests::generate_tone(digit, 800, [1.; 2], [5000.; 2], rng);
+            samples.extend([0xFF; 480]);
+            for ((index, frame), timestamp) in (0..).zip(samples.chunks(160)).zip(&mut timestamps) {
+                line.send_packet(PCMU, sequences.next().unwrap(), timestamp, frame);
+                if has_event {
+                    line.has_marker = index == 0;
+                    let start = timestamp - 160 * u32::from(index);
+                    line.send_packet(
+                        EVENT,
+                        sequences.next().unwrap(),
+                        start,
+                        &build_event(digit, index),
+                    );
+                }
+                line.advance_ms(20);
+            }
+            if has_info {
+                line.receiver
+                    .handle_info_key(line.now, digit, &mut line.timeline);
+            }
+        }
+        let frames = line.take_frames();
+        let keys = frames
+            .iter()
+            .map(|frame| frame.keypad)
+            .filter(|key| *key != 0);
+        assert_eq!(Vec::from_iter(keys), POLICY_NUMBER.as_bytes());
+        let loud_frames = frames.iter().filter(|frame| frame.audio != [0xFF; 160]);
+        assert_eq!(loud_frames.count(), POLICY_NUMBER.len());
+    }
+}
+
+#[test]
+fn unpaced_or_jumping_stream_adds_a_bounded_number_of_frames() {
+    for step in [1, 2000] {
+        let mut line = Line::new();
+        for index in 0..10_000u32 {
+            let packet = RtpPacketBuilder::<&[u8], &[u8]>::new()
+                .payload_type(PCMU)
+                .sequence_number((index * step) as u16)
+                .timestamp(index * step * 160)
+                .payload(&[1; 160]);
+            let packet = packet.write_vec().unwrap();
+            line.receiver
+                .handle_packet(line.now, &packet, &mut line.timeline);
+        }
+        assert!(line.take_frames().len() < 900);
+    }
 }

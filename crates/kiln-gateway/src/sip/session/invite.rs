@@ -171,6 +171,7 @@ impl Session {
             remote_key: negotiation.remote_key.clone(),
             is_established: self.is_established,
             is_adopted: self.is_adopted,
+            sends_silence: !self.server.settings.suppress_silence,
         };
         let port = self.leg.configure_rtp(parameters).await;
         match port {

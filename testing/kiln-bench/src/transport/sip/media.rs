@@ -153,11 +153,10 @@ impl MediaSockets {
                 RtpPacket::parse(&buffer[..received.byte_count]),
                 received.source,
             ) {
-                let audio = packet
-                    .payload()
-                    .try_into()
-                    .ok()
-                    .filter(|_| packet.payload_type() == PCMU_PAYLOAD_TYPE);
+                let audio = packet.payload().try_into().ok().filter(|audio| {
+                    packet.payload_type() == PCMU_PAYLOAD_TYPE
+                        && *audio != kiln_protocol::frame::SILENCE
+                });
                 return Some(AgentPacket {
                     source,
                     time: received.time,

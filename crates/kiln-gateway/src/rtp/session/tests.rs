@@ -1,0 +1,178 @@
+use kiln_protocol::FRAME_DURATION;
+use kiln_protocol::frame::CallerFrame;
+use rtp_types::RtpPacketBuilder;
+
+use super::*;
+use crate::rtp::{CryptoSuite, PCMU, RemoteMedia, SrtpKey};
+
+const NEGOTIATED: &str = "192.0.2.9:4000";
+const TRANSLATED: &str = "192.0.2.9:5000";
+const SAME_HOST_STRANGER: &str = "192.0.2.9:6000";
+const STRANGER: &str = "198.51.100.1:4000";
+
+struct TestCall {
+    session: RtpSession,
+    timeline: Timeline,
+    now: Timestamp,
+    sequence: u16,
+    sent_packets: Vec<(String, Vec<u8>)>,
+}
+
+fn build_parameters() -> RtpParameters {
+    RtpParameters {
+        remote: Some(RemoteMedia::for_test(NEGOTIATED.parse().unwrap())),
+        local_key: None,
+        remote_key: None,
+        is_established: true,
+        is_adopted: false,
+        sends_silence: true,
+    }
+}
+
+fn build_packet(sequence: u16, sample: u8) -> Vec<u8> {
+    RtpPacketBuilder::<&[u8], &[u8]>::new()
+        .payload_type(PCMU)
+        .sequence_number(sequence)
+        .timestamp(u32::from(sequence) * 160)
+        .payload(&[sample; 160])
+        .write_vec()
+        .unwrap()
+}
+
+impl TestCall {
+    fn new(parameters: RtpParameters) -> Self {
+        let now = Timestamp::from_millis(1000);
+        Self {
+            session: RtpSession::new(now, 0, 0, parameters),
+            timeline: Timeline::default(),
+            now,
+            sequence: 0,
+            sent_packets: Vec::new(),
+        }
+    }
+
+    fn receive_packet(&mut self, source: &str, packet: &[u8]) {
+        (self.session).handle_packet(
+            self.now,
+            source.parse().unwrap(),
+            packet,
+            &mut self.timeline,
+        );
+    }
+
+    /// For each frame, each of `sources` sends a packet of its sample.
+    fn run_frames(&mut self, frame_count: usize, sources: &[(&str, u8)]) {
+        for _ in 0..frame_count {
+            for (source, sample) in sources {
+                self.receive_packet(source, &build_packet(self.sequence, *sample));
+            }
+            self.sequence += 1;
+            self.now += FRAME_DURATION;
+            let send = &mut |datagram: Datagram| {
+                (self.sent_packets)
+                    .push((datagram.destination.to_string(), datagram.bytes.to_vec()))
+            };
+            (self
+                .session
+                .handle_timeout(self.now, &mut self.timeline, send))
+            .unwrap();
+        }
+    }
+
+    fn take_samples(&mut self) -> Vec<u8> {
+        let samples = self.timeline.drain_frames().map(|frame| frame.audio[0]);
+        samples.filter(|sample| *sample != 0xFF).collect()
+    }
+
+    fn has_sent_to(&self, address: &str) -> bool {
+        self.sent_packets
+            .iter()
+            .any(|(destination, _)| destination == address)
+    }
+}
+
+#[test]
+fn translated_source_is_heard_from_its_first_packet_and_is_never_replaced_by_a_stranger() {
+    let mut call = TestCall::new(build_parameters());
+    call.run_frames(20, &[(STRANGER, 66)]);
+    call.run_frames(20, &[(STRANGER, 66), (TRANSLATED, 1)]);
+    call.run_frames(50, &[(STRANGER, 66), (SAME_HOST_STRANGER, 67)]);
+    assert_eq!(call.take_samples(), [1; 20]);
+    assert!(call.has_sent_to(TRANSLATED) && call.has_sent_to(NEGOTIATED));
+    assert!(!call.has_sent_to(STRANGER) && !call.has_sent_to(SAME_HOST_STRANGER));
+}
+
+#[test]
+fn stranger_who_sends_first_is_not_heard() {
+    for (carrier_source, expected_count) in [(NEGOTIATED, 20), (TRANSLATED, 0)] {
+        let mut call = TestCall::new(build_parameters());
+        call.run_frames(5, &[(SAME_HOST_STRANGER, 66)]);
+        call.run_frames(20, &[(SAME_HOST_STRANGER, 66), (carrier_source, 1)]);
+        assert_eq!(call.take_samples(), vec![1; expected_count]);
+        assert!(!call.has_sent_to(SAME_HOST_STRANGER));
+    }
+}
+
+#[test]
+fn negotiated_address_replaces_a_translated_one_permanently() {
+    let mut call = TestCall::new(build_parameters());
+    call.run_frames(20, &[(TRANSLATED, 66)]);
+    call.take_samples();
+    call.run_frames(1, &[(NEGOTIATED, 1)]);
+    call.session.reconfigure(call.now, build_parameters());
+    call.run_frames(50, &[(TRANSLATED, 66)]);
+    assert_eq!(call.take_samples(), [1]);
+}
+
+#[test]
+fn silence_is_sent_in_real_time_except_during_a_reply() {
+    let mut call = TestCall::new(build_parameters());
+    call.run_frames(50, &[]);
+    assert_eq!(std::mem::take(&mut call.sent_packets).len(), 50);
+    for _ in 0..10 {
+        call.session.play_frame(call.now, &[9; 160], &mut |_| {});
+        call.run_frames(1, &[]);
+    }
+    assert_eq!(call.sent_packets, []);
+    call.run_frames(10, &[]);
+    assert_eq!(std::mem::take(&mut call.sent_packets).len(), 7);
+    call.session.set_sending(false);
+    call.run_frames(10, &[]);
+    assert_eq!(call.sent_packets, []);
+}
+
+#[test]
+fn encrypted_packets_that_precede_a_late_answer_are_logged_or_are_a_gap() {
+    for answer_has_their_key in [true, false] {
+        let [key, other_key] = [(); 2].map(|()| SrtpKey::generate(CryptoSuite::Tag80));
+        let mut parameters = RtpParameters {
+            local_key: Some(other_key.clone()),
+            is_established: false,
+            is_adopted: true,
+            ..build_parameters()
+        };
+        let (mut call, mut encryptor) = (TestCall::new(parameters.clone()), key.create_context());
+        for sequence in 0..11 {
+            call.receive_packet(
+                NEGOTIATED,
+                &encryptor.encrypt_rtp(&build_packet(sequence, 1)).unwrap(),
+            );
+            call.run_frames(1, &[]);
+        }
+        parameters.remote_key = Some(if answer_has_their_key { key } else { other_key });
+        parameters.is_established = true;
+        call.session.reconfigure(call.now, parameters);
+        call.session.set_hold(call.now, false, &mut call.timeline);
+        call.run_frames(1, &[]);
+        let frames = call
+            .timeline
+            .drain_frames()
+            .map(|frame| (frame.audio[0], frame.flags));
+        let expected = if answer_has_their_key {
+            (1, 0)
+        } else {
+            (0xFF, CallerFrame::LOST)
+        };
+        assert_eq!(Vec::from_iter(frames), [expected; 11]);
+    }
+}

@@ -1,0 +1,150 @@
+use kiln_protocol::FRAME_DURATION;
+use kiln_protocol::frame::CallerFrame;
+use serde_json::json;
+
+use super::*;
+use crate::fuzz::generate_mutations;
+
+const QUIET: [u8; 2] = [0xFE, 0x7E];
+const SPEECH: [u8; 2] = [0xA0, 0x20];
+
+/// A stream whose peer echoes marks.
+struct TestStream {
+    protocol: StreamProtocol,
+    timeline: Timeline,
+    now: Timestamp,
+    chunk_count: u32,
+}
+
+impl TestStream {
+    fn new() -> Self {
+        Self {
+            protocol: StreamProtocol::new(Timestamp::ZERO, "MZ1"),
+            timeline: Timeline::default(),
+            now: Timestamp::ZERO,
+            chunk_count: 0,
+        }
+    }
+
+    fn send_text(&mut self, text: &str) -> Result<(), MediaEnd> {
+        (self.protocol).handle_message(self.now, text, &mut self.timeline, &mut Metrics::default())
+    }
+
+    fn send_chunk(&mut self, timestamp: u64, samples: [u8; 2]) -> Result<(), MediaEnd> {
+        self.chunk_count += 1;
+        let media = json!({
+            "chunk": self.chunk_count.to_string(),
+            "timestamp": timestamp.to_string(),
+            "payload": STANDARD.encode_to_string(samples.repeat(80)),
+        });
+        self.send_text(&json!({"event": "media", "media": media}).to_string())
+    }
+
+    fn run_frames(&mut self, frame_count: usize, samples: Option<[u8; 2]>) {
+        for _ in 0..frame_count {
+            if let Some(samples) = samples {
+                self.send_chunk(self.now.as_micros() / 1000, samples)
+                    .unwrap();
+            }
+            self.now += FRAME_DURATION;
+            let mut mark = None;
+            let send = &mut |parts: &[&[u8]]| mark = String::from_utf8(parts.concat()).ok();
+            (self
+                .protocol
+                .handle_timeout(self.now, &mut self.timeline, send))
+            .unwrap();
+            if let Some(mark) = mark {
+                self.send_text(&mark).unwrap();
+            }
+        }
+    }
+
+    /// Returns the number of frames, and of those that report a loss.
+    fn take_counts(&mut self) -> (usize, usize) {
+        let flags = Vec::from_iter(self.timeline.drain_frames().map(|frame| frame.flags));
+        let is_loss = |flags: &&u8| **flags & (CallerFrame::LOST | CallerFrame::REVEALS_LOSS) != 0;
+        (flags.len(), flags.iter().filter(is_loss).count())
+    }
+}
+
+#[test]
+fn stream_without_media_in_silence_stays_open_and_its_silence_is_logged() {
+    let mut stream = TestStream::new();
+    for _ in 0..2 {
+        stream.run_frames(1500, None);
+        stream.run_frames(20, Some(SPEECH));
+        stream.run_frames(5, Some(QUIET));
+        assert_eq!(stream.take_counts(), (1525, 0));
+    }
+    stream.run_frames(15, None);
+    assert_eq!(stream.take_counts(), (13, 0));
+
+    stream.run_frames(5, Some(SPEECH));
+    stream.run_frames(9, None);
+    stream.run_frames(5, Some(SPEECH));
+    assert_eq!(stream.take_counts().1, 9);
+}
+
+#[test]
+fn outage_of_a_continuous_stream_is_never_confirmed_silence() {
+    for frame_count in [1, 10, 150, 400] {
+        let mut stream = TestStream::new();
+        stream.run_frames(50, Some(QUIET));
+        stream.run_frames(frame_count, None);
+        stream.run_frames(1, Some(QUIET));
+        let (total_count, loss_count) = stream.take_counts();
+        assert!(total_count == 51 + frame_count && loss_count > 0);
+    }
+}
+
+#[test]
+fn stream_that_echoes_nothing_is_disconnected() {
+    let mut stream = TestStream::new();
+    let result = (stream.protocol).handle_timeout(
+        stream.now + RECEIVE_TIMEOUT,
+        &mut stream.timeline,
+        &mut |_| {},
+    );
+    assert_eq!(result, Err(MediaEnd::Disconnected));
+}
+
+#[test]
+fn stream_that_is_unpaced_or_counts_microseconds_ends_its_call() {
+    for timestamp_step in [20, 20_000] {
+        let mut stream = TestStream::new();
+        let result =
+            (0..1000).try_for_each(|index| stream.send_chunk(index * timestamp_step, QUIET));
+        assert_eq!(result, Err(MediaEnd::Failed));
+        assert!(stream.take_counts().0 < 800);
+    }
+    let mut stream = TestStream::new();
+    let result = (0..4000).try_for_each(|_| stream.send_text(r#"{"event":"other"}"#));
+    assert_eq!(result, Err(MediaEnd::Failed));
+}
+
+#[test]
+fn backlog_after_a_pause_of_the_gateway_is_accepted() {
+    let mut stream = TestStream::new();
+    stream.run_frames(50, Some(QUIET));
+    stream.now += Duration::from_secs(60);
+    for index in 50..3050 {
+        stream.send_chunk(index * 20, QUIET).unwrap();
+    }
+    assert_eq!(stream.take_counts(), (3050, 0));
+}
+
+#[test]
+fn mutated_messages_add_a_bounded_number_of_frames() {
+    let samples = [
+        r#"{"event":"media","media":{"timestamp":"20","payload":"AAEC\/wQFBgc="}}"#,
+        r#"{"event":"dtmf","dtmf":{"digit":"1"}}"#,
+        r#"{"event":"mark","mark":{"name":"1"}}"#,
+    ];
+    let mut accepted_count = 0;
+    for input in generate_mutations(samples.map(Vec::from).to_vec()) {
+        let mut stream = TestStream::new();
+        accepted_count += usize::from(stream.send_text(&String::from_utf8_lossy(&input)).is_ok());
+        assert!(stream.take_counts().0 <= 251);
+    }
+    assert!(accepted_count > 100);
+}
