@@ -1,14 +1,20 @@
 openapi: 3.1.0
 info:
   title: Claims system API required by Kiln
-  version: 1.0.0
+  version: 1.1.0
   description: |
-    The four operations that the Kinross agent calls. `kiln claims-server` implements them.
+    The operations that the Kinross agent calls. `kiln claims-server` implements them, and
+    `kiln claims-conformance` tests another implementation.
 
     Kiln sends a request again, with the same `Idempotency-Key` and the same bytes, until it knows
-    the outcome. The claims system must store each key's result in the same transaction as its
-    effect, keep it for at least 24 hours, and return it for every repetition. A payout's key is
-    its `offer_id`. After a key expires, `Claim.payment` must show that the offer is paid.
+    the outcome. The claims system must:
+
+    - Reserve the key before it starts work. Two requests with one key can be in flight at once,
+      and the second must get 409 or wait for the first one's result.
+    - Store the result in the same transaction as the effect, keep it for at least 24 hours, and
+      return it for every repetition. After a key expires, `Claim.payment` must show the payment.
+    - Answer within 30 s, or finish the work although Kiln has disconnected.
+    - Reject the payout of an offer that a later one has superseded.
 
     Reads use POST so that policy numbers stay out of access logs.
 servers:
@@ -37,7 +43,7 @@ paths:
   /v1/claims:
     post:
       operationId: open_claim
-      summary: Open a claim, or return the one that this caller already has on the policy.
+      summary: Return this caller's oldest claim on the policy that is not in `distinct_from`, or else open one.
       parameters: *parameters
       requestBody:
         required: true
@@ -75,13 +81,37 @@ paths:
         content: { application/json: { schema: { $ref: "#/components/schemas/Offer" } } }
       responses:
         "200":
-          description: The payment is durable.
+          description: The payment is durable. Kiln parks the action if the body does not match the request.
           content: { application/json: { schema: { $ref: "#/components/schemas/Payment" } } }
-        "400": { $ref: "#/components/responses/Rejected" }
-        "404": { $ref: "#/components/responses/Rejected" }
+        "400": { $ref: "#/components/responses/PayoutRejected" }
+        "404": { $ref: "#/components/responses/PayoutRejected" }
         "409": { $ref: "#/components/responses/Running" }
         "422": { $ref: "#/components/responses/KeyConflict" }
         default: { $ref: "#/components/responses/Retryable" }
+  /v1/notes:
+    post:
+      operationId: add_note
+      summary: Store something that the caller said, for the claim's handler.
+      parameters: *parameters
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Note" } } }
+      responses: &stored_responses
+        "200":
+          description: The request is durable.
+          content: { application/json: { schema: { type: object } } }
+        "409": { $ref: "#/components/responses/Running" }
+        "422": { $ref: "#/components/responses/KeyConflict" }
+        default: { $ref: "#/components/responses/Retryable" }
+  /v1/notifications:
+    post:
+      operationId: notify_caller
+      summary: Tell the claimant, by text message for example, that the call ended before this offer was paid and that an operator will decide.
+      parameters: *parameters
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Offer" } } }
+      responses: *stored_responses
 components:
   securitySchemes:
     bearer: { type: http, scheme: bearer }
@@ -101,14 +131,26 @@ components:
     Rejected:
       description: No request with this key had or will have an effect. Kiln does not retry.
       content: &error { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    PayoutRejected:
+      description: >-
+        The offer has not been paid and will not be. An error without the request's `offer_id` may
+        come from a proxy, so Kiln treats its outcome as unknown.
+      content:
+        application/json:
+          schema:
+            allOf: [{ $ref: "#/components/schemas/Error" }]
+            required: [offer_id]
+            properties: { offer_id: { type: string } }
     Running:
       description: A request with this key is still running. Kiln polls for its result.
       content: *error
     KeyConflict:
-      description: The key was used with another body. Kiln parks the action, as it does for 413.
+      description: The key was used with another body. Kiln parks the action.
       content: *error
     Retryable:
-      description: Any other response, such as 401, 429 or 503, or a body that is not JSON. Kiln retries.
+      description: >-
+        Kiln retries 202, 401, 403, 408, 429, 5xx, a 404 without an `error` and a success that is
+        not JSON, and honours `Retry-After`. It parks a write that gets a permanent error.
   schemas:
     PolicyQuery:
       type: object
@@ -128,21 +170,36 @@ components:
       type: object
       required: [cover_limit, excess]
       properties:
-        cover_limit: { $ref: "#/components/schemas/Pounds" }
-        excess: { $ref: "#/components/schemas/Pounds" }
+        cover_limit: { $ref: "#/components/schemas/Amount" }
+        excess: { $ref: "#/components/schemas/Amount" }
     NewClaim:
       allOf: [{ $ref: "#/components/schemas/PolicyQuery" }]
       required: [description]
       properties:
         description: { type: string, maxLength: 2000 }
+        distinct_from:
+          type: array
+          items: { type: string }
+          description: The ids of claims from which the caller has said that this loss differs.
+    Note:
+      allOf: [{ $ref: "#/components/schemas/PolicyQuery" }]
+      required: [kind, text]
+      properties:
+        claim_id: { type: string }
+        kind: { enum: [detail, contact_number, dispute, bank_details, third_party, request] }
+        text: { type: string, maxLength: 2000 }
     Claim:
       type: object
-      required: [claim_id, policy_number, cover, offer]
+      required: [claim_id, policy_number, cover]
       properties:
         claim_id: { type: string }
         policy_number: { type: string }
+        status: { enum: [accepted, under_review, declined], description: "If absent: accepted with an offer above 0 or a payment, otherwise under review." }
+        description: { type: string, description: "From the request that opened the claim. The agent reads it to a caller who redials." }
+        is_existing: { type: boolean, default: false, description: An earlier request opened this claim. }
+        currency: { enum: [GBP, EUR, USD], default: GBP }
         cover: { $ref: "#/components/schemas/Cover" }
-        offer: { $ref: "#/components/schemas/Offer" }
+        offer: { oneOf: [{ $ref: "#/components/schemas/Offer" }, { type: "null" }] }
         payment: { oneOf: [{ $ref: "#/components/schemas/Payment" }, { type: "null" }] }
     Offer:
       type: object
@@ -150,13 +207,14 @@ components:
       required: [offer_id, amount]
       properties:
         offer_id: { type: string, pattern: "^[A-Za-z0-9._:-]{1,255}$" }
-        amount: { $ref: "#/components/schemas/Pounds" }
+        amount: { $ref: "#/components/schemas/Amount" }
     Payment:
       allOf: [{ $ref: "#/components/schemas/Offer" }]
       required: [reference]
       properties:
         reference: { type: integer, minimum: 0 }
-    Pounds: { type: integer, minimum: 0 }
+        status: { enum: [paid, pending], default: paid, description: Kiln repeats the request while it is pending. }
+    Amount: { type: integer, minimum: 0, description: Whole units of the claim's currency. }
     Error:
       type: object
       required: [error]

@@ -1,5 +1,6 @@
 //! The claims system's HTTP interface. `docs/openapi/claims.yaml` describes the same messages.
 
+pub use kiln_agent::spoken::Currency;
 use serde::{Deserialize, Serialize};
 
 /// The header that carries a request's idempotency key.
@@ -19,15 +20,21 @@ pub enum Operation {
     LookUpClaim,
     /// [`Offer`] to [`Payment`].
     PayOffer,
+    /// [`Note`] to any object.
+    AddNote,
+    /// [`Offer`] to any object. Tells the caller that the offer's payout awaits an operator.
+    NotifyCaller,
 }
 
 impl Operation {
     /// Every operation.
-    pub const ALL: [Self; 4] = [
+    pub const ALL: [Self; 6] = [
         Self::LookUpPolicy,
         Self::OpenClaim,
         Self::LookUpClaim,
         Self::PayOffer,
+        Self::AddNote,
+        Self::NotifyCaller,
     ];
 
     /// The name of the tool that performs the operation.
@@ -37,6 +44,8 @@ impl Operation {
             Self::OpenClaim => "open_claim",
             Self::LookUpClaim => "look_up_claim",
             Self::PayOffer => "pay_offer",
+            Self::AddNote => "add_note",
+            Self::NotifyCaller => "notify_caller",
         }
     }
 
@@ -54,6 +63,8 @@ impl Operation {
             Self::OpenClaim => "/v1/claims",
             Self::LookUpClaim => "/v1/claims/lookup",
             Self::PayOffer => "/v1/payouts",
+            Self::AddNote => "/v1/notes",
+            Self::NotifyCaller => "/v1/notifications",
         }
     }
 }
@@ -90,11 +101,11 @@ pub enum PolicyStatus {
 }
 
 /// The terms of a policy.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cover {
-    /// The cover limit in pounds.
+    /// The cover limit, in the claim's currency.
     pub cover_limit: u64,
-    /// The excess in pounds.
+    /// The excess, in the claim's currency.
     pub excess: u64,
 }
 
@@ -107,6 +118,43 @@ pub struct NewClaim {
     pub caller_number: String,
     /// The loss in the caller's words.
     pub description: String,
+    /// The claims from which the caller has said that this loss differs. None of them is returned.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub distinct_from: Vec<String>,
+}
+
+/// Something that the caller said, for the claim's handler.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    /// The verified policy.
+    pub policy_number: String,
+    /// The caller's phone number.
+    pub caller_number: String,
+    /// The claim, if the call has one.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub claim_id: Option<String>,
+    /// What the note is about.
+    pub kind: NoteKind,
+    /// The caller's words, without card and account numbers.
+    pub text: String,
+}
+
+/// The subject of a [`Note`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NoteKind {
+    /// More about the loss.
+    Detail,
+    /// A number on which to call back. The text is its digits.
+    ContactNumber,
+    /// A complaint, or a dispute of the offer.
+    Dispute,
+    /// The bank details on the policy may be wrong.
+    BankDetails,
+    /// The caller is not the policyholder.
+    ThirdParty,
+    /// A request that the agent cannot serve, such as withdrawing the claim.
+    Request,
 }
 
 /// Identifies a claim.
@@ -117,26 +165,58 @@ pub struct ClaimQuery {
 }
 
 /// A claim's current state.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
-    /// The claim's identifier.
+    /// The claim's identifier, which is the business key of its payout.
     pub claim_id: String,
     /// The policy that the claim is on.
     pub policy_number: String,
+    /// The insurer's decision.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub status: ClaimStatus,
+    /// The description with which the claim was opened.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub description: String,
+    /// In a response to [`NewClaim`]: an earlier request opened this claim.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_existing: bool,
+    /// The currency of every amount; pounds if absent.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub currency: Option<Currency>,
     /// The policy's current terms.
     pub cover: Cover,
-    /// The settlement offer, which keeps its id across calls.
-    pub offer: Offer,
-    /// The first payment of the offer.
+    /// The current settlement offer, which keeps its id across calls.
+    pub offer: Option<Offer>,
+    /// The first payment of any of the claim's offers.
     pub payment: Option<Payment>,
+}
+
+impl Claim {
+    /// Returns the word that follows the claim's amounts, such as "pounds".
+    pub fn get_currency_name(&self) -> &'static str {
+        self.currency.unwrap_or(Currency::Gbp).get_plural_name()
+    }
+}
+
+/// The insurer's decision about a claim.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClaimStatus {
+    /// The claim will be paid.
+    #[default]
+    Accepted,
+    /// There is no decision yet.
+    UnderReview,
+    /// The claim will not be paid.
+    Declined,
 }
 
 /// A settlement offer. It is also the whole body of the request that pays it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {
-    /// The offer's identifier, which Kiln uses as the payout's idempotency key.
+    /// The offer's identifier, which is the idempotency key of its payout.
     pub offer_id: String,
-    /// The amount in pounds.
+    /// The amount in whole units of the claim's currency.
     pub amount: u64,
 }
 
@@ -145,10 +225,14 @@ pub struct Offer {
 pub struct Payment {
     /// The offer that was paid.
     pub offer_id: String,
-    /// The amount in pounds.
+    /// The offer's amount.
     pub amount: u64,
     /// The reference that the agent reads to the caller.
     pub reference: u64,
+}
+
+pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 /// One request as the claims system received it.

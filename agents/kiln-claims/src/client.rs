@@ -55,6 +55,15 @@ impl ClaimsClient {
         request: &Request,
         timeout: Duration,
     ) -> Result<Response, reqwest::Error> {
+        Ok(self.fetch_response(request, timeout).await?.0)
+    }
+
+    /// Sends `request` once, and also returns the delay in the response's `Retry-After` header.
+    pub(crate) async fn fetch_response(
+        &self,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<(Response, Option<Duration>), reqwest::Error> {
         let response = self
             .build_request(Method::POST, request.operation.path(), timeout)
             .header(header::CONTENT_TYPE, "application/json")
@@ -66,10 +75,13 @@ impl ClaimsClient {
             .body(request.body.clone())
             .send()
             .await?;
-        Ok(Response {
+        let retry_delay = (response.headers().get(header::RETRY_AFTER))
+            .and_then(|value| parse_retry_after(value.to_str().ok()?));
+        let response = Response {
             status: response.status().as_u16(),
             body: response.text().await?,
-        })
+        };
+        Ok((response, retry_delay))
     }
 
     /// Reads the stand-in server's whole ledger.
@@ -118,6 +130,17 @@ impl ClaimsClient {
             None => request,
         }
     }
+}
+
+/// Parses seconds or an HTTP date.
+fn parse_retry_after(value: &str) -> Option<Duration> {
+    value.parse().map(Duration::from_secs).ok().or_else(|| {
+        let deadline = jiff::fmt::rfc2822::parse(value).ok()?.timestamp();
+        jiff::Timestamp::now()
+            .duration_until(deadline)
+            .try_into()
+            .ok()
+    })
 }
 
 /// Reads ledger pages until an empty one. `build_request` takes a page's offset.

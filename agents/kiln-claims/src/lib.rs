@@ -3,10 +3,12 @@
 mod agent;
 pub mod api;
 mod client;
+pub mod conformance;
 mod language;
 pub mod server;
 pub mod system;
 pub mod tools;
+mod validation;
 
 pub use agent::KinrossAgent;
 pub use client::{ClaimsClient, ClientError};

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::api::{
-    Claim, ClaimQuery, Cover, LedgerEntry, LedgerEvent, NewClaim, Offer, Operation, Payment,
+    Claim, ClaimQuery, Cover, LedgerEntry, LedgerEvent, NewClaim, Note, Offer, Operation, Payment,
     Policy, PolicyQuery, PolicyStatus, Request, Response,
 };
 
@@ -107,6 +107,8 @@ struct KeyState {
 struct StoredClaim {
     caller_number: String,
     claim: Claim,
+    /// Superseded offers that are still paid, as a faulty system would.
+    payable_offers: Vec<Offer>,
 }
 
 /// The claims system's state. The driver appends each returned [`LedgerEntry`] to its ledger in
@@ -142,6 +144,22 @@ impl ClaimsSystem {
         self.added_latency = latency;
     }
 
+    /// Replaces the offer of `claim_id` with one of `amount` under a new id, until a restart. With
+    /// `keeps_old_offer`, the superseded offer can still be paid, against the API's rules.
+    pub fn revise_offer(&mut self, claim_id: &str, amount: u64, keeps_old_offer: bool) {
+        if let Some(stored) = self.claims.get_mut(claim_id)
+            && let Some(offer) = &mut stored.claim.offer
+        {
+            stored
+                .payable_offers
+                .extend(keeps_old_offer.then(|| offer.clone()));
+            *offer = Offer {
+                offer_id: format!("{}.{amount}", offer.offer_id),
+                amount,
+            };
+        }
+    }
+
     /// Applies the effect of `entry`. After a restart, call it for each durable entry in order.
     pub fn apply_entry(&mut self, entry: &LedgerEntry) {
         let LedgerEvent::Applied(response) = &entry.event else {
@@ -167,6 +185,7 @@ impl ClaimsSystem {
                 .or_insert(StoredClaim {
                     caller_number,
                     claim,
+                    payable_offers: Vec::new(),
                 });
         }
     }
@@ -268,11 +287,13 @@ impl ClaimsSystem {
                     ));
                 };
                 let claim = derive_claim(new_claim, cover);
-                serde_json::to_string(
-                    self.claims
-                        .get(&claim.claim_id)
-                        .map_or(&claim, |stored| &stored.claim),
-                )?
+                serde_json::to_string(&match self.claims.get(&claim.claim_id) {
+                    Some(stored) => Claim {
+                        is_existing: true,
+                        ..stored.claim.clone()
+                    },
+                    None => claim,
+                })?
             }
             Operation::LookUpClaim => {
                 let query: ClaimQuery = serde_json::from_str(&request.body)?;
@@ -285,8 +306,16 @@ impl ClaimsSystem {
             Operation::PayOffer => {
                 let offer: Offer = serde_json::from_str(&request.body)?;
                 let stored = self.claims.get(&derive_claim_id(&offer.offer_id));
-                if stored.is_none_or(|stored| stored.claim.offer != offer) {
-                    return Ok(build_error(404, "no offer has this offer_id and amount"));
+                if !stored.is_some_and(|stored| {
+                    stored.claim.offer.as_ref() == Some(&offer)
+                        || stored.payable_offers.contains(&offer)
+                }) {
+                    let error = "no current offer has this offer_id and amount";
+                    let body = serde_json::json!({ "error": error, "offer_id": offer.offer_id });
+                    return Ok(Response {
+                        status: 404,
+                        body: body.to_string(),
+                    });
                 }
                 let reference = FIRST_PAYMENT_REFERENCE + self.payment_count;
                 serde_json::to_string(&Payment {
@@ -294,6 +323,13 @@ impl ClaimsSystem {
                     amount: offer.amount,
                     reference,
                 })?
+            }
+            // The ledger is the only store of notes and notifications.
+            Operation::AddNote => {
+                serde_json::from_str::<Note>(&request.body).map(|_| "{}".into())?
+            }
+            Operation::NotifyCaller => {
+                serde_json::from_str::<Offer>(&request.body).map(|_| "{}".into())?
             }
         };
         Ok(Response { status: 200, body })
@@ -344,23 +380,32 @@ fn look_up_policy(policy_number: &str) -> PolicyStatus {
     })
 }
 
+/// Returns the first claim in the caller's sequence on the policy that `new_claim` does not exclude.
 fn derive_claim(new_claim: NewClaim, cover: Cover) -> Claim {
-    let hash =
-        xxh3_64(format!("{}/{}", new_claim.policy_number, new_claim.caller_number).as_bytes());
+    let owner = format!("{}/{}", new_claim.policy_number, new_claim.caller_number);
+    let (claim_id, hash) = (0..)
+        .map(|loss_index| xxh3_64_with_seed(owner.as_bytes(), loss_index))
+        .map(|hash| (format!("{CLAIM_ID_PREFIX}{hash:016x}"), hash))
+        .find(|(claim_id, _)| !new_claim.distinct_from.contains(claim_id))
+        .expect("distinct_from is finite");
     Claim {
-        claim_id: format!("{CLAIM_ID_PREFIX}{hash:016x}"),
-        offer: Offer {
+        claim_id,
+        offer: Some(Offer {
             offer_id: format!("{OFFER_ID_PREFIX}{hash:016x}"),
             amount: 100 * (5 + hash % 90),
-        },
+        }),
         policy_number: new_claim.policy_number,
+        description: new_claim.description,
         cover,
-        payment: None,
+        ..Claim::default()
     }
 }
 
 fn derive_claim_id(offer_id: &str) -> String {
-    offer_id.replacen(OFFER_ID_PREFIX, CLAIM_ID_PREFIX, 1)
+    let first_offer_id = offer_id
+        .split_once('.')
+        .map_or(offer_id, |(first, _)| first);
+    first_offer_id.replacen(OFFER_ID_PREFIX, CLAIM_ID_PREFIX, 1)
 }
 
 fn hash_request(request: &Request) -> u64 {

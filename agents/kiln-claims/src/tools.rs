@@ -1,22 +1,30 @@
 //! The agent's tools: one HTTP request to the claims system for each [`Operation`].
 
 use std::num::NonZeroU16;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use kiln_agent::{ToolCall, ToolOutcome, Toolbox};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::api::{Operation, Request, Response};
 use crate::client::{ClaimsClient, ClientError};
+pub use crate::validation::parse_response;
 
-/// A request without a response is sent again after this long, which recovers a lost response.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
-/// The interval between polls of a request that the claims system reports as running.
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// The limit of one attempt, including its wait for a permit.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
+/// The time that a request stays open. A system may roll back when its client disconnects.
+pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The limit of one attempt, including its waits. The controller's limit is 35 s.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(34);
+/// A caller is waiting for a lookup, so after this long a second copy recovers a lost response.
+const HEDGE_DELAY: Duration = Duration::from_secs(3);
+/// The range of the doubling interval between polls of a request that is reported as running.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(8);
+/// A longer `Retry-After` is shortened to this.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(120);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// How a `tool` worker reaches the claims system.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,46 +50,33 @@ impl Default for ToolSettings {
 
 /// Builds the tools of [`KinrossAgent`](crate::KinrossAgent). Invoking one requires a Tokio runtime.
 pub fn build_toolbox(settings: ToolSettings) -> Result<Toolbox, ClientError> {
-    let client = ClaimsClient::new(&settings.url, settings.token)?;
-    let shared = Arc::new((client, Semaphore::new(settings.max_in_flight.get().into())));
-    let tool = move |call: ToolCall| {
-        let shared = Arc::clone(&shared);
+    let permit_count = usize::from(settings.max_in_flight.get());
+    let sender = Arc::new(RequestSender {
+        client: ClaimsClient::new(&settings.url, settings.token)?,
+        permits: Semaphore::new(permit_count),
+        note_permits: Semaphore::new(permit_count.div_ceil(2)),
+        resume_times: Mutex::new([Instant::now(); Operation::ALL.len()]),
+        next_warning_time: Mutex::new(Instant::now()),
+    });
+    Ok(build_toolbox_with(move |request| {
+        let sender = Arc::clone(&sender);
         async move {
-            let (client, permits) = &*shared;
-            let Some(request) = build_request(call) else {
-                return ToolOutcome::NeedsOperator;
-            };
-            let attempt = run_attempt(client, permits, &request);
-            tokio::time::timeout(ATTEMPT_TIMEOUT, attempt)
-                .await
-                .unwrap_or(ToolOutcome::Retry)
+            let outcome = timeout(ATTEMPT_TIMEOUT, sender.run_attempt(&request)).await;
+            outcome.unwrap_or(ToolOutcome::Retry)
         }
-    };
-    Ok(Operation::ALL
+    }))
+}
+
+/// Builds a toolbox whose tools pass their requests to `send_request`.
+pub(crate) fn build_toolbox_with<F: Future<Output = ToolOutcome> + Send + 'static>(
+    send_request: impl Fn(Request) -> F + Clone + Send + Sync + 'static,
+) -> Toolbox {
+    let tool = move |call| send_request(build_request(call).expect("each tool is an operation"));
+    Operation::ALL
         .into_iter()
         .fold(Toolbox::default(), |toolbox, operation| {
             toolbox.with_tool(operation.tool_name(), tool.clone())
-        }))
-}
-
-/// Holds a permit for as long as the claims system may be executing `request`, because a request
-/// that timed out here still counts toward the limit there.
-async fn run_attempt(client: &ClaimsClient, permits: &Semaphore, request: &Request) -> ToolOutcome {
-    let _permit = permits
-        .acquire()
-        .await
-        .expect("the semaphore is never closed");
-    loop {
-        match client.send_request(request, RESPONSE_TIMEOUT).await {
-            Ok(Response { status: 409, .. }) => tokio::time::sleep(POLL_INTERVAL).await,
-            Ok(response) => return parse_response(response),
-            Err(error) if error.is_timeout() => {}
-            Err(error) => {
-                tracing::debug!(%error, "claims request failed");
-                return ToolOutcome::Retry;
-            }
-        }
-    }
+        })
 }
 
 /// Converts a tool call to the request that it sends. Returns `None` for another agent's tool.
@@ -94,39 +89,92 @@ pub fn build_request(call: ToolCall) -> Option<Request> {
     })
 }
 
-/// Converts the claims system's response to the attempt's outcome.
-pub fn parse_response(response: Response) -> ToolOutcome {
-    // A proxy's error says nothing about an earlier attempt, so only the API's own is definite.
-    let body: serde_json::Value = serde_json::from_str(&response.body).unwrap_or_default();
-    match response.status {
-        200 | 201 if body.is_object() => ToolOutcome::Succeeded(response.body),
-        400 | 404 if body["error"].is_string() => ToolOutcome::Rejected(response.body),
-        413 | 422 => ToolOutcome::NeedsOperator,
-        _ => ToolOutcome::Retry,
+struct RequestSender {
+    client: ClaimsClient,
+    permits: Semaphore,
+    /// Notes also need one of these, which leaves permits for requests that a caller waits for.
+    note_permits: Semaphore,
+    /// For each operation, the end of its last `Retry-After` delay.
+    resume_times: Mutex<[Instant; Operation::ALL.len()]>,
+    next_warning_time: Mutex<Instant>,
+}
+
+impl RequestSender {
+    /// Holds a permit for as long as the claims system may be executing `request`.
+    async fn run_attempt(&self, request: &Request) -> ToolOutcome {
+        let (operation, started_at) = (request.operation, Instant::now());
+        let _note_permit = match operation {
+            Operation::AddNote => Some(self.note_permits.acquire().await),
+            _ => None,
+        };
+        let resume_time = lock_mutex(&self.resume_times)[operation as usize];
+        if resume_time > started_at {
+            sleep_until(resume_time).await;
+        }
+        let _permit = self.permits.acquire().await;
+        let response = match operation {
+            // The attempt's timeout must not close the connection of a payout early.
+            Operation::PayOffer if started_at.elapsed() + RESPONSE_TIMEOUT > ATTEMPT_TIMEOUT => {
+                None
+            }
+            Operation::PayOffer | Operation::AddNote | Operation::NotifyCaller => {
+                self.poll_response(request).await
+            }
+            Operation::LookUpPolicy | Operation::OpenClaim | Operation::LookUpClaim => {
+                let hedge = async {
+                    sleep(HEDGE_DELAY).await;
+                    self.poll_response(request).await
+                };
+                tokio::select! {
+                    response = self.poll_response(request) => response,
+                    response @ Some(Response { status: 200 | 201, .. }) = hedge => response,
+                }
+            }
+        };
+        response.map_or(ToolOutcome::Retry, |response| {
+            parse_response(request, &response)
+        })
+    }
+
+    /// Sends `request` until the claims system no longer reports it as running.
+    async fn poll_response(&self, request: &Request) -> Option<Response> {
+        let mut poll_interval = MIN_POLL_INTERVAL;
+        loop {
+            let (response, retry_delay) =
+                (self.client.fetch_response(request, RESPONSE_TIMEOUT).await)
+                    .inspect_err(|error| {
+                        self.log_warning(&format!("claims.url does not answer: {error}"))
+                    })
+                    .ok()?;
+            let retry_delay = retry_delay.unwrap_or_default().min(MAX_RETRY_DELAY);
+            match response.status {
+                409 => {
+                    sleep(poll_interval.max(retry_delay)).await;
+                    poll_interval = MAX_POLL_INTERVAL.min(2 * poll_interval);
+                    continue;
+                }
+                status @ (401 | 403) => self.log_warning(&format!(
+                    "the claims system refuses claims.token with status {status}"
+                )),
+                429 | 503 if !retry_delay.is_zero() => {
+                    lock_mutex(&self.resume_times)[request.operation as usize] =
+                        Instant::now() + retry_delay;
+                }
+                _ => {}
+            }
+            return Some(response);
+        }
+    }
+
+    fn log_warning(&self, message: &str) {
+        let mut next_warning_time = lock_mutex(&self.next_warning_time);
+        if *next_warning_time <= Instant::now() {
+            *next_warning_time = Instant::now() + WARNING_INTERVAL;
+            tracing::warn!("{message}; requests are being retried");
+        }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_claims_systems_own_error_is_a_rejection() {
-        let parse_not_found = |body: &str| {
-            parse_response(Response {
-                status: 404,
-                body: body.into(),
-            })
-        };
-        assert!(matches!(
-            parse_not_found(r#"{"error":"no offer"}"#),
-            ToolOutcome::Rejected(_)
-        ));
-        for body in [r#"{"message":"no route"}"#, "<html>", "[]"] {
-            assert!(
-                matches!(parse_not_found(body), ToolOutcome::Retry),
-                "{body}"
-            );
-        }
-    }
+pub(crate) fn lock_mutex<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of the lock panics")
 }

@@ -243,8 +243,11 @@ impl<'a> LedgerIndex<'a> {
         } else if request.operation != Operation::LookUpPolicy
             && let Ok(claim) = serde_json::from_str::<Claim>(&response.body)
         {
-            self.offers
-                .insert((&entry.caller_number, claim.offer.amount));
+            self.offers.extend(
+                claim
+                    .offer
+                    .map(|offer| (entry.caller_number.as_str(), offer.amount)),
+            );
         }
         if let Some(explanation) = duplicate {
             violations.add(ActionsDuplicated, 1, &request.call_id, explanation);

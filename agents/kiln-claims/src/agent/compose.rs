@@ -60,6 +60,7 @@ impl Step<'_> {
                 policy_number: self.state.policy_number.clone(),
                 caller_number: self.input.caller_number.clone(),
                 description: self.state.description.clone(),
+                distinct_from: Vec::new(),
             };
             self.actions.push(Action::new(
                 Operation::OpenClaim.tool_name(),
@@ -98,13 +99,16 @@ impl Step<'_> {
                 "I am transferring you to a colleague, who will have the record of this call.",
                 Open,
             ),
-            Phase::ClaimOpen(claim)
-                if needs_approval && state.topics.is_empty() && !has_partial_number =>
-            {
+            Phase::ClaimOpen(
+                claim @ crate::api::Claim {
+                    offer: Some(offer), ..
+                },
+            ) if needs_approval && state.topics.is_empty() && !has_partial_number => {
                 return (
                     format!(
-                        "Our settlement offer is {} pounds. Do you approve?",
-                        claim.offer.amount
+                        "Our settlement offer is {} {}. Do you approve?",
+                        offer.amount,
+                        claim.get_currency_name()
                     ),
                     YesNo,
                 );

@@ -155,7 +155,7 @@ impl Step<'_> {
             self.withdrawn_key = self
                 .state
                 .get_claim()
-                .map(|claim| claim.offer.offer_id.clone());
+                .and_then(|claim| Some(claim.offer.clone()?.offer_id));
         }
         if matches!(self.state.payout, Payout::Offered | Payout::Interrupted) {
             self.state.payout = Payout::Idle;

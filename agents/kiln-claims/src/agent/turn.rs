@@ -114,9 +114,12 @@ impl Step<'_> {
     }
 
     fn apply_approval(&mut self, words: &Words) {
-        let (Some(claim), Payout::Offered | Payout::Interrupted) =
-            (self.state.get_claim(), self.state.payout)
-        else {
+        let (Some(offer), Payout::Offered | Payout::Interrupted) = (
+            self.state
+                .get_claim()
+                .and_then(|claim| claim.offer.as_ref()),
+            self.state.payout,
+        ) else {
             if words.contains_any("pay|payout|payment|offer|settlement|money") {
                 return self.request_topic(Topic::Payout, words);
             }
@@ -132,14 +135,14 @@ impl Step<'_> {
         if !repeats_approval
             && !self
                 .input
-                .has_heard_before_turn(&format!("offer is {} pounds", claim.offer.amount))
+                .has_heard_before_turn(&format!("offer is {} pounds", offer.amount))
         {
             self.remark = "Before you decide, please hear the full amount.".into();
             return self.count_failure();
         }
-        let action = Action::new(Operation::PayOffer.tool_name(), json!(claim.offer));
+        let action = Action::new(Operation::PayOffer.tool_name(), json!(offer));
         self.actions
-            .push(action.with_business_key(&claim.offer.offer_id).with_hold());
+            .push(action.with_business_key(&offer.offer_id).with_hold());
         self.state.payout = Payout::Committed;
         self.notices
             .retain(|notice| *notice != Notice::PayoutOutcome);

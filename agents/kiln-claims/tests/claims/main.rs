@@ -2,6 +2,7 @@
 
 mod conversation;
 mod dialogue;
+mod faulty_systems;
 mod intents;
 mod payout;
 mod repetition;

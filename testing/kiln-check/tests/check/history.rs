@@ -120,8 +120,8 @@ impl History {
                 cover_limit: 50_000,
                 excess: 100,
             },
-            offer: offer.clone(),
-            payment: None,
+            offer: Some(offer.clone()),
+            ..Default::default()
         };
         let lookup = Action {
             tool: Operation::LookUpClaim.tool_name().into(),

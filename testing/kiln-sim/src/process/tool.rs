@@ -49,8 +49,8 @@ impl Model for QueuedToolModel {
 
 pub(super) struct ToolProcess {
     inner: WorkerProcess<QueuedToolModel>,
-    /// The job and the deadline of each attempt in progress.
-    attempts: BTreeMap<ConnectionId, (JobId, Timestamp)>,
+    /// The job, the deadline and the request of each attempt in progress.
+    attempts: BTreeMap<ConnectionId, (JobId, Timestamp, kiln_claims::api::Request)>,
 }
 
 impl ToolProcess {
@@ -67,7 +67,7 @@ impl ToolProcess {
         connection: ConnectionId,
         outcome: ToolOutcome,
     ) {
-        let (job_id, _) = self
+        let (job_id, ..) = self
             .attempts
             .remove(&connection)
             .expect("a closed connection has no further input");
@@ -92,7 +92,8 @@ impl Process for ToolProcess {
             }
             Segment::Open(_) | Segment::Established => return,
             Segment::Message(payload) => parse_response(
-                serde_json::from_slice(payload).expect("the claims system sends JSON"),
+                &self.attempts[&input.connection].2,
+                &serde_json::from_slice(payload).expect("the claims system sends JSON"),
             ),
             Segment::Close => ToolOutcome::Retry,
         };
@@ -103,7 +104,7 @@ impl Process for ToolProcess {
         while let Some((&connection, _)) = self
             .attempts
             .iter()
-            .find(|(_, (_, deadline))| *deadline <= context.now)
+            .find(|(_, (_, deadline, _))| *deadline <= context.now)
         {
             self.finish_attempt(context, connection, ToolOutcome::Retry);
         }
@@ -119,13 +120,15 @@ impl Process for ToolProcess {
                 Lane::Bulk,
                 serde_json::to_vec(&request).expect("a request is valid JSON"),
             );
-            self.attempts
-                .insert(connection, (job_id, context.now + RESPONSE_TIMEOUT));
+            self.attempts.insert(
+                connection,
+                (job_id, context.now + RESPONSE_TIMEOUT, request),
+            );
         }
         Some(
             self.attempts
                 .values()
-                .map(|(_, deadline)| *deadline)
+                .map(|(_, deadline, _)| *deadline)
                 .fold(deadline, Timestamp::min),
         )
     }

@@ -110,17 +110,17 @@ impl Stages {
         let (entry, admission) = self.claims.start_request(&request);
         self.ledger.push(entry);
         match admission {
-            Admission::Answered(answer) => {
-                ToolProgress::Answered(response::Kind::Tool(parse_response(answer).into()))
-            }
+            Admission::Answered(answer) => ToolProgress::Answered(response::Kind::Tool(
+                parse_response(&request, &answer).into(),
+            )),
             Admission::Running(latency) => ToolProgress::Running(latency, request),
         }
     }
 
     pub fn finish_tool(&mut self, request: Request) -> Option<response::Kind> {
-        let (entry, answer) = self.claims.finish_request(request);
+        let (entry, answer) = self.claims.finish_request(request.clone());
         self.ledger.push(entry);
-        answer.map(|answer| response::Kind::Tool(parse_response(answer).into()))
+        answer.map(|answer| response::Kind::Tool(parse_response(&request, &answer).into()))
     }
 }
 

@@ -1,0 +1,292 @@
+//! Tests a claims system against the rules of `docs/openapi/claims.yaml`.
+//!
+//! The checks open three claims and pay two of them, so the system must be a test system.
+
+use std::time::Duration;
+
+use kiln_agent::ToolOutcome;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+
+use crate::ClaimsClient;
+use crate::api::{
+    Claim, ClaimQuery, NewClaim, Note, NoteKind, Offer, Operation, Payment, Policy, PolicyQuery,
+    PolicyStatus, Request, Response,
+};
+use crate::tools::RESPONSE_TIMEOUT;
+use crate::validation::{parse_response, validate_body};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// Long enough to deliver a request on an open connection, and shorter than a typical payout.
+const DISCONNECT_DELAY: Duration = Duration::from_millis(50);
+/// The claims of earlier runs that a run skips at most.
+const MAX_EXISTING_CLAIMS: usize = 300;
+
+/// What the test system must contain.
+#[derive(Debug, Clone)]
+pub struct Fixture {
+    /// A policy on which every claim gets an offer, and its holder's number.
+    pub holder: PolicyQuery,
+    /// An unpaid offer that a later one has replaced.
+    pub superseded_offer: Option<Offer>,
+}
+
+/// The result of one check.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct CheckResult {
+    /// The rule that was checked.
+    pub rule: &'static str,
+    /// How the system broke the rule.
+    pub failure: Option<String>,
+}
+
+/// Runs every check for which `fixture` has the data.
+pub async fn run_checks(client: &ClaimsClient, fixture: &Fixture) -> Vec<CheckResult> {
+    let mut checker = Checker {
+        client,
+        holder: &fixture.holder,
+        claim_ids: Vec::new(),
+    };
+    let mut results = vec![
+        (
+            "the holder's policy is verified",
+            checker.check_policy().await,
+        ),
+        (
+            "a key that is reused with another body gets 422",
+            checker.check_key_conflict().await,
+        ),
+        (
+            "a redial finds the same claim and offer, which accept a note and a notification",
+            checker.check_claim().await,
+        ),
+        (
+            "concurrent and repeated payouts with one key pay once",
+            checker.check_concurrent_payouts().await,
+        ),
+        (
+            "a payout whose client disconnects pays once",
+            checker.check_disconnected_payout().await,
+        ),
+        (
+            "an unknown offer is rejected with its offer_id",
+            checker
+                .check_rejection(&Offer {
+                    offer_id: draw_key(),
+                    amount: 1,
+                })
+                .await,
+        ),
+    ];
+    if let Some(offer) = &fixture.superseded_offer {
+        results.push((
+            "a superseded offer is rejected with its offer_id",
+            checker.check_rejection(offer).await,
+        ));
+    }
+    results
+        .into_iter()
+        .map(|(rule, result)| CheckResult {
+            rule,
+            failure: result.err(),
+        })
+        .collect()
+}
+
+struct Checker<'a> {
+    client: &'a ClaimsClient,
+    holder: &'a PolicyQuery,
+    /// The holder's claims so far.
+    claim_ids: Vec<String>,
+}
+
+impl Checker<'_> {
+    async fn check_policy(&self) -> Result<(), String> {
+        let policy: Policy = self
+            .fetch_result(&build_request(Operation::LookUpPolicy, self.holder))
+            .await?;
+        require(
+            matches!(policy.status, PolicyStatus::Verified(_)),
+            format!("the status is {:?}", policy.status),
+        )
+    }
+
+    async fn check_key_conflict(&self) -> Result<(), String> {
+        let mut request = self.build_note_request(None, "first");
+        self.fetch_result::<Value>(&request).await?;
+        request.body = self.build_note_request(None, "second").body;
+        let status = self.fetch_response(&request).await?.status;
+        require(status == 422, format!("the status is {status}"))
+    }
+
+    async fn check_claim(&mut self) -> Result<(), String> {
+        let (claim, offer, mut request) = self.open_new_claim().await?;
+        request.idempotency_key = draw_key();
+        let found: Claim = self.fetch_result(&request).await?;
+        let expected = Claim {
+            is_existing: true,
+            ..claim
+        };
+        require(
+            found == expected,
+            format!("expected {expected:?}, found {found:?}"),
+        )?;
+        require(
+            !found.description.is_empty(),
+            "the claim has no `description`".into(),
+        )?;
+        self.fetch_result::<Value>(&self.build_note_request(Some(found.claim_id), "a detail"))
+            .await?;
+        self.fetch_result::<Value>(&build_request(Operation::NotifyCaller, &offer))
+            .await
+            .map(drop)
+    }
+
+    async fn check_concurrent_payouts(&mut self) -> Result<(), String> {
+        let (claim, offer, _) = self.open_new_claim().await?;
+        let request = build_payout_request(&offer);
+        let (first, second) =
+            tokio::try_join!(self.fetch_result(&request), self.fetch_result(&request))?;
+        self.require_one_payment(claim, &[first, second, self.fetch_result(&request).await?])
+            .await
+    }
+
+    async fn check_disconnected_payout(&mut self) -> Result<(), String> {
+        let (claim, offer, _) = self.open_new_claim().await?;
+        let request = build_payout_request(&offer);
+        drop(self.client.send_request(&request, DISCONNECT_DELAY).await);
+        let payments = [
+            self.fetch_result(&request).await?,
+            self.fetch_result(&request).await?,
+        ];
+        self.require_one_payment(claim, &payments).await
+    }
+
+    async fn check_rejection(&self, offer: &Offer) -> Result<(), String> {
+        let request = build_payout_request(offer);
+        let response = self.fetch_response(&request).await?;
+        let is_rejected = matches!(
+            parse_response(&request, &response),
+            ToolOutcome::Rejected(_)
+        );
+        require(
+            is_rejected,
+            format!("the response is {} {}", response.status, response.body),
+        )
+    }
+
+    async fn require_one_payment(&self, claim: Claim, payments: &[Payment]) -> Result<(), String> {
+        let query = ClaimQuery {
+            claim_id: claim.claim_id,
+        };
+        let Claim {
+            payment: first_payment,
+            ..
+        } = self
+            .fetch_result(&build_request(Operation::LookUpClaim, &query))
+            .await?;
+        require(
+            payments
+                .iter()
+                .all(|payment| Some(payment) == first_payment.as_ref()),
+            format!("the claim has {first_payment:?}, and the responses have {payments:?}"),
+        )
+    }
+
+    async fn open_new_claim(&mut self) -> Result<(Claim, Offer, Request), String> {
+        while self.claim_ids.len() <= MAX_EXISTING_CLAIMS {
+            let new_claim = NewClaim {
+                policy_number: self.holder.policy_number.clone(),
+                caller_number: self.holder.caller_number.clone(),
+                description: "conformance test: a pipe burst".into(),
+                distinct_from: self.claim_ids.clone(),
+            };
+            let request = build_request(Operation::OpenClaim, &new_claim);
+            let claim: Claim = self.fetch_result(&request).await?;
+            self.claim_ids.push(claim.claim_id.clone());
+            if !claim.is_existing {
+                let offer = claim.offer.clone().ok_or("the new claim has no offer")?;
+                return Ok((claim, offer, request));
+            }
+        }
+        Err(format!(
+            "the policy has over {MAX_EXISTING_CLAIMS} claims; use another"
+        ))
+    }
+
+    fn build_note_request(&self, claim_id: Option<String>, text: &str) -> Request {
+        let PolicyQuery {
+            policy_number,
+            caller_number,
+        } = self.holder.clone();
+        let text = format!("conformance test: {text}");
+        build_request(
+            Operation::AddNote,
+            &Note {
+                policy_number,
+                caller_number,
+                claim_id,
+                kind: NoteKind::Detail,
+                text,
+            },
+        )
+    }
+
+    /// Returns the validated body of a successful response.
+    async fn fetch_result<T: DeserializeOwned>(&self, request: &Request) -> Result<T, String> {
+        let Response { status, body } = self.fetch_response(request).await?;
+        let result = match status {
+            200 | 201 => validate_body(request, &serde_json::from_str(&body).unwrap_or_default()),
+            _ => Err("expected status 200"),
+        };
+        let result = result.map_err(|defect| {
+            format!(
+                "{} answered {status} {body}: {defect}",
+                request.operation.path()
+            )
+        })?;
+        serde_json::from_str(&result).map_err(|error| error.to_string())
+    }
+
+    /// Sends `request` until the response is not a temporary one.
+    async fn fetch_response(&self, request: &Request) -> Result<Response, String> {
+        let deadline = Instant::now() + RESPONSE_TIMEOUT;
+        loop {
+            let response = self
+                .client
+                .send_request(request, RESPONSE_TIMEOUT)
+                .await
+                .map_err(|error| error.to_string())?;
+            if !matches!(response.status, 202 | 409 | 429 | 503) || Instant::now() >= deadline {
+                return Ok(response);
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+}
+
+fn require(condition: bool, failure: String) -> Result<(), String> {
+    condition.then_some(()).ok_or(failure)
+}
+
+fn draw_key() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+fn build_request(operation: Operation, body: &impl Serialize) -> Request {
+    Request {
+        operation,
+        idempotency_key: draw_key(),
+        call_id: draw_key(),
+        body: json!(body).to_string(),
+    }
+}
+
+fn build_payout_request(offer: &Offer) -> Request {
+    Request {
+        idempotency_key: offer.offer_id.clone(),
+        ..build_request(Operation::PayOffer, offer)
+    }
+}
