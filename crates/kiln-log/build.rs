@@ -6,6 +6,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     prost_build::Config::new()
         .bytes(["."])
         .extern_path(".kiln.common", "::kiln_protocol")
+        .extern_path(".kiln.log.SlotOwner", "::kiln_archive::SlotOwner")
         .extern_path(".kiln.log.AudioPart", "::kiln_archive::AudioPart")
         .extern_path(".kiln.log.LoggedRecord", "::kiln_archive::LoggedRecord")
         .compile_fds(descriptors)?;

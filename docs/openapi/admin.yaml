@@ -107,7 +107,7 @@ paths:
                 call_id: { $ref: "#/components/schemas/CallId" }
       responses:
         "200":
-          description: The erasure is complete if `live_calls` and `unavailable_log_groups` are empty
+          description: The erasure is complete if every list but `erased_calls` is empty
           content: { application/json: { schema: { $ref: "#/components/schemas/ErasureReport" } } }
         default: { $ref: "#/components/responses/Error" }
 components:
@@ -129,11 +129,16 @@ components:
       items: { type: integer }
     CallList:
       type: object
-      required: [calls, next_before, unavailable_log_groups]
+      required: [calls, next_before, unavailable_log_groups, damaged_objects]
       properties:
         calls: { type: array, items: { $ref: "#/components/schemas/CallListing" } }
         next_before: { type: [string, "null"] }
         unavailable_log_groups: { $ref: "#/components/schemas/UnavailableLogGroups" }
+        damaged_objects: { $ref: "#/components/schemas/DamagedObjects" }
+    DamagedObjects:
+      description: What the result may lack because stored data is damaged or missing
+      type: array
+      items: { type: string }
     CallListing:
       type: object
       required: [id, started_at, duration_ms, state, caller, labels, turn_count, has_parked_action, close_reason]
@@ -149,9 +154,10 @@ components:
         close_reason: { enum: [caller_hung_up, agent_hung_up, transferred, platform_failure, lost, null] }
     Call:
       allOf: [{ $ref: "#/components/schemas/CallListing" }]
-      required: [has_recording, transcript, attempts, events, actions, records]
+      required: [has_recording, damaged_objects, transcript, attempts, events, actions, records]
       properties:
         has_recording: { type: boolean }
+        damaged_objects: { $ref: "#/components/schemas/DamagedObjects" }
         transcript:
           type: array
           items:
@@ -199,10 +205,11 @@ components:
           items: { type: object }
     ActionList:
       type: object
-      required: [actions, is_truncated, unavailable_log_groups]
+      required: [actions, is_truncated, unavailable_log_groups, damaged_objects]
       properties:
         actions: { type: array, items: { $ref: "#/components/schemas/Action" } }
         is_truncated: { type: boolean }
+        damaged_objects: { $ref: "#/components/schemas/DamagedObjects" }
         unavailable_log_groups: { $ref: "#/components/schemas/UnavailableLogGroups" }
     Action:
       type: object
@@ -250,11 +257,13 @@ components:
               result: { type: [string, "null"] }
     ErasureReport:
       type: object
-      required: [erased_calls, live_calls, unavailable_log_groups]
+      required: [erased_calls, live_calls, unresolved_calls, unavailable_log_groups, damaged_objects]
       properties:
         erased_calls: { type: array, items: { $ref: "#/components/schemas/CallId" } }
         live_calls: { type: array, items: { $ref: "#/components/schemas/CallId" } }
+        unresolved_calls: { type: array, items: { $ref: "#/components/schemas/CallId" } }
         unavailable_log_groups: { $ref: "#/components/schemas/UnavailableLogGroups" }
+        damaged_objects: { $ref: "#/components/schemas/DamagedObjects" }
     Overview:
       type: object
       required: [call_capacity, history, nodes, pools]

@@ -32,7 +32,10 @@ fn main() -> anyhow::Result<()> {
         ..Default::default()
     };
     let thread = thread::current();
-    let worker = ArchiveWorker::spawn(&settings, move || thread.unpark())?;
+    let archive = Archive::create(&settings)?;
+    let worker = ArchiveWorker::spawn(archive.clone(), "generated".to_owned(), move || {
+        thread.unpark()
+    })?;
     let first_unix_ms =
         jiff::Timestamp::now().as_millisecond() as u64 - call_count * CALL_INTERVAL_MS;
     let (mut index, mut stored_count) = (0, 0);
@@ -50,7 +53,7 @@ fn main() -> anyhow::Result<()> {
             let call = SampleCall::new(index, first_unix_ms + index * CALL_INTERVAL_MS, status);
             let mut manifest = call.build_manifest();
             if index == call_count {
-                manifest.parts = Archive::open(&settings)?.put_pack(vec![call.build_audio()])?;
+                manifest.parts = archive.put_pack(vec![call.build_audio()])?;
             }
             worker.submit_request(index, Request::PutManifest(manifest));
         } else {

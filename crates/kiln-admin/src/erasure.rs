@@ -1,33 +1,39 @@
-//! Erasure of recordings and transcripts, on request and after the retention period.
+//! Erasure of recordings and transcripts on request.
 
-use std::collections::BTreeSet;
-
-use kiln_archive::{LoggedRecord, Manifest};
+use kiln_archive::{ERASURE_STREAM, MAX_WRITE_DURATION, Manifest, Marker};
 use kiln_net::read_unix_ms;
-use kiln_protocol::dialogue::{Action, ActionId, Plan};
-use kiln_protocol::record::record::Kind;
-use kiln_protocol::record::{Record, StepCommitted};
-use kiln_protocol::{CallId, Message};
-use rayon::prelude::*;
+use kiln_protocol::CallId;
 use serde::Serialize;
 
+use crate::detail::{ActionState, decode_records};
 use crate::index::{CallerNumber, Term};
-use crate::search::build_id_bound;
+use crate::search::list_all_ids;
+use crate::tombstone::keep_payment_records;
 use crate::{Admin, Error};
 
-const DAY_MS: u64 = 24 * 60 * 60 * 1000;
-const EXPIRED_CALLS_PER_QUERY: u32 = 10_000;
-const MANIFESTS_PER_CHANGE_LIST: usize = 256;
-
-/// The result of an erasure. It is complete if both of the last two lists are empty.
+/// The result of an erasure.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct ErasureReport {
     /// The calls that are now erased.
     pub erased_calls: Vec<CallId>,
     /// Calls that cannot be erased until they are archived.
     pub live_calls: Vec<CallId>,
+    /// Calls that cannot be erased until their parked actions are resolved.
+    pub unresolved_calls: Vec<CallId>,
     /// Log groups without a reachable quorum, which may hold more calls.
     pub unavailable_log_groups: Vec<u16>,
+    /// A description of each damaged object that may hold more of the data.
+    pub damaged_objects: Vec<String>,
+}
+
+impl ErasureReport {
+    /// Whether nothing can remain.
+    pub fn is_complete(&self) -> bool {
+        self.live_calls.is_empty()
+            && self.unresolved_calls.is_empty()
+            && self.unavailable_log_groups.is_empty()
+            && self.damaged_objects.is_empty()
+    }
 }
 
 impl Admin {
@@ -41,134 +47,118 @@ impl Admin {
         let list = self.find_all_calls(Term::Caller(CallerNumber(caller)))?;
         let mut report = ErasureReport {
             unavailable_log_groups: list.unavailable_log_groups,
+            damaged_objects: list.damaged_objects,
             ..ErasureReport::default()
         };
-        list.calls
-            .iter()
-            .try_for_each(|call| self.erase_if_archived(call.id, &mut report))?;
-        self.index.refresh()?;
-        Ok(report)
-    }
-
-    /// Erases one call, if it is archived. Its tombstone and payment record remain.
-    pub fn erase_call(&self, call_id: CallId) -> Result<ErasureReport, Error> {
-        self.read_log(call_id)?;
-        let mut report = ErasureReport::default();
-        self.erase_if_archived(call_id, &mut report)?;
-        self.index.refresh()?;
-        Ok(report)
-    }
-
-    /// Erases the calls that started over `retention_days` ago, deletes the packs of that age, and
-    /// returns the number of calls erased. Does nothing if no retention period is set.
-    pub fn enforce_retention(&self) -> Result<usize, Error> {
-        let Some(days) = self.settings.retention_days else {
-            return Ok(0);
-        };
-        let archive = self.reader.archive();
-        let cutoff_unix_ms = read_unix_ms().saturating_sub(u64::from(days.get()) * DAY_MS);
-        let mut expired_ids = build_id_bound(0)..build_id_bound(cutoff_unix_ms);
-        let mut erased_count = 0;
-        self.index.refresh()?;
-        loop {
-            let calls = self.index.find_calls(
-                &[Term::Recorded],
-                expired_ids.clone(),
-                EXPIRED_CALLS_PER_QUERY,
-            )?;
-            let Some(oldest) = calls.last() else {
-                break;
+        for call in list.calls {
+            let result = match self.reader.archive().read_manifest(call.id) {
+                Ok(Some(manifest)) => self.erase_manifest(manifest, &mut report),
+                Ok(None) => self
+                    .read_log(call.id)
+                    .map(|_| report.live_calls.push(call.id)),
+                Err(error) => Err(error.into()),
             };
-            calls
-                .par_chunks(MANIFESTS_PER_CHANGE_LIST)
-                .try_for_each(|calls| {
-                    let manifests = calls
-                        .iter()
-                        .filter_map(|call| archive.read_manifest(call.id).transpose());
-                    archive.erase_manifests(
-                        &manifests.collect::<Result<Vec<Manifest>, _>>()?,
-                        read_unix_ms(),
-                        keep_payment_records,
-                    )
-                })?;
-            expired_ids.end = oldest.id;
-            erased_count += calls.len();
+            Error::collect_damage(result, &mut report.damaged_objects)?;
         }
-        archive
-            .list_packs(0..=cutoff_unix_ms)?
-            .into_par_iter()
-            .try_for_each(|pack_id| archive.delete_pack(pack_id))?;
-        archive.remove_abandoned_packs()?;
         self.index.refresh()?;
-        Ok(erased_count)
+        Ok(report)
+    }
+
+    /// Erases one call, if it is archived. Its tombstone and payment record remain. A manifest that
+    /// is damaged or missing becomes an empty tombstone.
+    pub fn erase_call(&self, call_id: CallId) -> Result<ErasureReport, Error> {
+        let archive = self.reader.archive();
+        let mut report = ErasureReport::default();
+        match archive.read_manifest(call_id) {
+            Ok(Some(manifest)) => self.erase_manifest(manifest, &mut report)?,
+            Ok(None) if !self.was_archived(call_id)? => {
+                self.read_log(call_id)?;
+                report.live_calls.push(call_id);
+            }
+            Err(error) if !error.is_data_loss() => return Err(error.into()),
+            _ => self.erase_manifest(
+                Manifest {
+                    call_id,
+                    ..Default::default()
+                },
+                &mut report,
+            )?,
+        }
+        self.index.refresh()?;
+        Ok(report)
+    }
+
+    /// Completes interrupted erasures, and repeats each one that is older than `MAX_WRITE_DURATION`
+    /// at `unix_ms`, in case the upload of a replica that was killed has landed since.
+    pub fn finish_erasures(&self, unix_ms: u64) -> Result<(), Error> {
+        let archive = self.reader.archive();
+        let finish_erasure = |call_id| {
+            let Some(manifest) = archive.read_manifest(call_id)? else {
+                return Ok(());
+            };
+            let mut report = ErasureReport::default();
+            let is_settled = (manifest.erased_unix_ms)
+                .map(|erased_ms| erased_ms + MAX_WRITE_DURATION.as_millis() as u64 <= unix_ms);
+            if is_settled != Some(false) {
+                self.erase_manifest(manifest, &mut report)?;
+            }
+            if is_settled == Some(true) && report.is_complete() {
+                archive.delete_call_marker(Marker::Erasing, call_id)?;
+            }
+            Error::from_damage(report.damaged_objects)
+        };
+        let mut damaged_objects = Vec::new();
+        for call_id in archive.list_marked_calls(Marker::Erasing)? {
+            Error::collect_damage(finish_erasure(call_id), &mut damaged_objects)?;
+        }
+        Error::from_damage(damaged_objects)
+    }
+
+    /// Whether an operator still needs the call's evidence.
+    pub(crate) fn has_unresolved_action(&self, manifest: &Manifest) -> Result<bool, Error> {
+        if !manifest.needs_operator() {
+            return Ok(false);
+        }
+        let actions = self.read_actions(manifest.call_id, &decode_records(&manifest.records)?)?;
+        Ok(actions
+            .iter()
+            .any(|action| action.state == ActionState::Parked))
+    }
+
+    fn was_archived(&self, call_id: CallId) -> Result<bool, Error> {
+        Ok(self.index.get_erasure_states(&[call_id])?[0].is_some()
+            || self
+                .index
+                .list_problems(list_all_ids())?
+                .contains_key(&call_id))
     }
 
     /// The audio goes first: until the manifest is replaced, a retry still finds the call.
-    fn erase_if_archived(&self, call_id: CallId, report: &mut ErasureReport) -> Result<(), Error> {
-        let archive = self.reader.archive();
-        match archive.read_manifest(call_id)? {
-            Some(manifest) => {
-                archive.erase_audio(&manifest)?;
-                archive.remove_abandoned_packs()?;
-                archive.erase_manifests(&[manifest], read_unix_ms(), keep_payment_records)?;
-                report.erased_calls.push(call_id);
-            }
-            None => report.live_calls.push(call_id),
+    fn erase_manifest(
+        &self,
+        mut manifest: Manifest,
+        report: &mut ErasureReport,
+    ) -> Result<(), Error> {
+        let (archive, call_id) = (self.reader.archive(), manifest.call_id);
+        if self.has_unresolved_action(&manifest)? {
+            report.unresolved_calls.push(call_id);
+            return Ok(());
+        }
+        archive.begin_erasure(call_id)?;
+        let damaged = archive.erase_audio(&mut manifest)?;
+        report
+            .damaged_objects
+            .extend(damaged.errors.iter().map(ToString::to_string));
+        archive.remove_abandoned_packs()?;
+        if !damaged.has_audio {
+            archive.erase_manifests(
+                ERASURE_STREAM,
+                &[manifest],
+                read_unix_ms(),
+                keep_payment_records,
+            )?;
+            report.erased_calls.push(call_id);
         }
         Ok(())
     }
-}
-
-/// Keeps the close record, and the requests and outcomes of actions with a hold. This is an
-/// allow-list, so a new kind of record is erased by default.
-fn keep_payment_records(records: &[LoggedRecord]) -> Vec<LoggedRecord> {
-    let mut kept_ids = BTreeSet::new();
-    let to_key = |id: ActionId| (id.turn, id.step, id.index);
-    let redact_record = |logged: &LoggedRecord| {
-        let record = Record::decode(logged.body.clone()).ok()?;
-        let kind = match record.kind? {
-            Kind::StepCommitted(StepCommitted {
-                turn,
-                step,
-                epoch,
-                plan,
-                ..
-            }) if plan.actions.iter().any(|action| action.needs_hold) => {
-                let mut actions = plan.actions;
-                for (index, action) in (0..).zip(&mut actions) {
-                    if action.needs_hold {
-                        kept_ids.insert((turn, step, index));
-                    } else {
-                        *action = Action::default();
-                    }
-                }
-                Kind::StepCommitted(StepCommitted {
-                    turn,
-                    step,
-                    epoch,
-                    plan: Plan {
-                        actions,
-                        ..Default::default()
-                    },
-                    ..Default::default()
-                })
-            }
-            Kind::ActionReleased(released) if kept_ids.contains(&to_key(released.id)) => {
-                Kind::ActionReleased(released)
-            }
-            Kind::ActionFinished(result) if kept_ids.contains(&to_key(result.id)) => {
-                Kind::ActionFinished(result)
-            }
-            kind @ Kind::CallClosed(_) => kind,
-            _ => return None,
-        };
-        let body = Record {
-            kind: Some(kind),
-            ..record
-        }
-        .encode_to_vec()
-        .into();
-        Some(LoggedRecord { body, ..*logged })
-    };
-    records.iter().filter_map(redact_record).collect()
 }

@@ -21,6 +21,9 @@ pub enum Error {
     /// A logged record or an audit entry could not be decoded.
     #[error("cannot decode stored data: {0}")]
     Decode(String),
+    /// An operation did all that it could, but skipped these damaged objects.
+    #[error("{}", .0.join("; "))]
+    Damaged(Vec<String>),
     /// The search index failed.
     #[error("search index: {0}")]
     Index(#[from] rusqlite::Error),
@@ -30,4 +33,35 @@ pub enum Error {
     /// A file, socket or thread could not be created.
     #[error(transparent)]
     Io(#[from] std::io::Error),
+}
+
+impl Error {
+    /// Moves an error that affects only one call's stored data to `damaged_objects`.
+    pub(crate) fn collect_damage<T>(
+        result: Result<T, Self>,
+        damaged_objects: &mut Vec<String>,
+    ) -> Result<Option<T>, Self> {
+        let description = match result {
+            Err(Self::Archive(error) | Self::Log(kiln_log::ReadError::Archive(error)))
+                if error.is_data_loss() =>
+            {
+                error.to_string()
+            }
+            Err(error @ (Self::NotFound(_) | Self::Decode(_) | Self::Damaged(_))) => {
+                error.to_string()
+            }
+            result => return result.map(Some),
+        };
+        damaged_objects.push(description);
+        Ok(None)
+    }
+
+    /// Fails unless `damaged_objects` is empty.
+    pub(crate) fn from_damage(damaged_objects: Vec<String>) -> Result<(), Self> {
+        if damaged_objects.is_empty() {
+            Ok(())
+        } else {
+            Err(Self::Damaged(damaged_objects))
+        }
+    }
 }

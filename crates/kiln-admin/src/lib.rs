@@ -13,9 +13,12 @@ mod monitoring;
 mod prometheus;
 mod recording;
 mod resolution;
+mod retention;
 mod search;
 mod settings;
+mod tombstone;
 mod traces;
+mod verify;
 
 use std::path::Path;
 use std::sync::LazyLock;
@@ -29,6 +32,7 @@ pub use monitoring::spawn_monitoring_endpoint;
 pub use resolution::{ActionList, AuditEntry, AuditEvent, Decision, Resolution};
 pub use search::{CallList, CallListing, CallQuery, CallState};
 pub use settings::Settings;
+pub use verify::ArchiveReport;
 
 /// Runs the console's server, tool requests and span exports.
 static RUNTIME: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {

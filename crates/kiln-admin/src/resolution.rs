@@ -9,7 +9,6 @@ use kiln_agent::{ToolCall, Toolbox};
 use kiln_protocol::CallId;
 use kiln_protocol::record::Record;
 use kiln_protocol::worker::ToolStatus;
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::detail::{ActionDetail, ActionState, decode_records, list_actions};
@@ -93,6 +92,8 @@ pub struct ActionList {
     pub is_truncated: bool,
     /// Log groups without a reachable quorum, whose live calls may be missing.
     pub unavailable_log_groups: Vec<u16>,
+    /// A description of each damaged object that may hide an action.
+    pub damaged_objects: Vec<String>,
 }
 
 impl Admin {
@@ -103,17 +104,21 @@ impl Admin {
         limit: u32,
     ) -> Result<ActionList, Error> {
         validate_limit(limit)?;
-        let list = self.find_all_calls(if includes_resolved {
+        let mut list = self.find_all_calls(if includes_resolved {
             Term::Parked
         } else {
             Term::Unresolved
         })?;
         let (mut actions, mut resolved_ids) = (Vec::new(), Vec::new());
         for calls in list.calls.chunks(CALLS_PER_BATCH) {
-            let results = calls.par_iter().map(|call| {
+            let results = self.reader.archive().map_concurrently(calls, |call| {
                 self.read_actions(call.id, &decode_records(&self.read_log(call.id)?.records)?)
             });
-            for (call, call_actions) in calls.iter().zip(results.collect::<Result<Vec<_>, _>>()?) {
+            for (call, result) in calls.iter().zip(results) {
+                let Some(call_actions) = Error::collect_damage(result, &mut list.damaged_objects)?
+                else {
+                    continue;
+                };
                 let is_open = |action: &ActionDetail| action.state == ActionState::Parked;
                 if call.close_reason.is_some()
                     && !includes_resolved
@@ -136,6 +141,7 @@ impl Admin {
             actions,
             is_truncated,
             unavailable_log_groups: list.unavailable_log_groups,
+            damaged_objects: list.damaged_objects,
         })
     }
 

@@ -63,6 +63,8 @@ pub struct CallList {
     pub next_before: Option<CallId>,
     /// Log groups without a reachable quorum, whose live calls may be missing.
     pub unavailable_log_groups: Vec<u16>,
+    /// A description of each damaged manifest whose call may match.
+    pub damaged_objects: Vec<String>,
 }
 
 /// Where a call's data is.
@@ -137,6 +139,10 @@ pub(crate) fn build_id_bound(unix_ms: u64) -> CallId {
     CallId::new(unix_ms.min(MAX_UNIX_MS), 0, 0)
 }
 
+pub(crate) fn list_all_ids() -> Range<CallId> {
+    build_id_bound(0)..build_id_bound(u64::MAX)
+}
+
 impl Admin {
     /// Returns the newest calls that match `query`.
     pub fn search_calls(&self, query: &CallQuery) -> Result<CallList, Error> {
@@ -161,10 +167,16 @@ impl Admin {
         )
     }
 
-    /// Reads every manifest again, which repairs an index that missed calls because of a wrong clock.
+    /// Reads every manifest again, and restores missing parked markers.
     pub fn rebuild_index(&self) -> Result<(), Error> {
-        self.index.rewind()?;
-        self.index.refresh()
+        self.index.clear()?;
+        self.index.restore_parked_markers()?;
+        Error::from_damage(
+            self.index
+                .list_problems(list_all_ids())?
+                .into_values()
+                .collect(),
+        )
     }
 
     pub(crate) fn find_calls(
@@ -175,9 +187,10 @@ impl Admin {
     ) -> Result<CallList, Error> {
         // Live calls are listed first, so a call that is archived in between is in both results.
         let live = self.list_live_calls()?;
-        self.index.refresh()?;
         let fetch_count = limit.saturating_add(1);
-        let mut calls = self.index.find_calls(terms, ids.clone(), fetch_count)?;
+        let mut calls = self
+            .index
+            .search_archive(terms, ids.clone(), fetch_count, |id| live.may_hold(id))?;
         let matches = live.calls.iter().rev().filter(|call| {
             ids.contains(&call.call_id)
                 && terms
@@ -201,16 +214,13 @@ impl Admin {
             calls,
             next_before,
             unavailable_log_groups: live.unavailable_groups.clone(),
+            damaged_objects: self.index.list_problems(ids)?.into_values().collect(),
         })
     }
 
     /// Returns every call that has `term`.
     pub(crate) fn find_all_calls(&self, term: Term) -> Result<CallList, Error> {
-        self.find_calls(
-            &[term],
-            build_id_bound(0)..build_id_bound(u64::MAX),
-            u32::MAX,
-        )
+        self.find_calls(&[term], list_all_ids(), u32::MAX)
     }
 
     fn list_live_calls(&self) -> Result<Arc<LiveCalls>, Error> {
@@ -221,7 +231,7 @@ impl Admin {
         {
             return Ok(live.clone());
         }
-        let live = Arc::new(self.reader.list_live_calls()?);
+        let live = Arc::new(self.reader.list_all_live_calls()?);
         *cache = Some((
             live.clone(),
             Instant::now() + LIVE_CACHE_TIME_PER_CALL * live.calls.len() as u32,

@@ -32,10 +32,11 @@ fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
     let directory = tempfile::tempdir_in(&arguments.directory)?;
     let worker = ArchiveWorker::spawn(
-        &Settings {
+        kiln_archive::Archive::create(&Settings {
             directory: directory.path().into(),
             ..Default::default()
-        },
+        })?,
+        "load".to_owned(),
         || {},
     )?;
     let block: Bytes = rand::random_iter().take(BLOCK_BYTES).collect();

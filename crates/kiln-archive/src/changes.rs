@@ -1,47 +1,91 @@
-//! Change lists, which let an index follow the manifests without listing all of them.
-
-use std::ops::RangeInclusive;
+//! Change streams, which let an index follow the manifests without listing all of them.
+//!
+//! Each log slot appends to its own stream. Indexes are consecutive and written with put-if-absent,
+//! so a reader needs no clock, and detects a list that is missing.
 
 use kiln_protocol::CallId;
+use object_store::path::Path;
 
-use crate::envelope::{decode_envelope, encode_envelope};
-use crate::{Archive, Error, ObjectId};
+use crate::envelope::encode_envelope;
+use crate::{Archive, Error};
 
-const CHANGES: &str = "changes";
+pub(crate) const STREAMS: &str = "streams";
+const LISTS_PER_PARTITION: u64 = 1000;
+/// The stream of the calls that were erased on request.
+pub const ERASURE_STREAM: &str = "erasure";
+/// The stream of the calls that were erased by retention.
+pub const RETENTION_STREAM: &str = "retention";
+/// The stream of [`Archive::put_manifest`].
+pub(crate) const IMPORT_STREAM: &str = "import";
 
-/// Calls whose manifests are about to change. The list is stored first, so that a crash cannot
-/// hide a change; a reader retries each call until its manifest shows the change.
+/// Calls whose manifests have been stored or erased. The replicas keep a call until it is in a
+/// list, so a crash cannot hide it.
 #[derive(Clone, PartialEq, Eq, prost::Message)]
 pub struct ChangeList {
     /// The calls.
     #[prost(message, repeated, tag = 1)]
     pub call_ids: Vec<CallId>,
-    /// The manifests are being erased, not created.
-    #[prost(bool, tag = 2)]
-    pub is_erasure: bool,
+    /// Tells this list from another that takes its index after the archive is restored.
+    #[prost(fixed64, tag = 2)]
+    pub nonce: u64,
+}
+
+pub(crate) fn build_list_path(stream: &str, index: u64) -> Path {
+    format!("{STREAMS}/{stream}/{}/{index}", index / LISTS_PER_PARTITION).into()
 }
 
 impl Archive {
-    /// Returns the change lists created within `unix_ms`, oldest first.
-    pub fn list_change_lists(&self, unix_ms: RangeInclusive<u64>) -> Result<Vec<ObjectId>, Error> {
-        self.list_ids(CHANGES, unix_ms)
+    /// Returns the names of the change streams.
+    pub fn list_streams(&self) -> Result<Vec<String>, Error> {
+        Ok(self.list_names(&STREAMS.into())?.collect())
+    }
+
+    /// Returns the index after the last list of `stream`. A `previous_length` saves requests.
+    pub fn find_stream_length(&self, stream: &str, previous_length: u64) -> Result<u64, Error> {
+        let find_last = |prefix: String| {
+            let names = self.list_names(&prefix.into())?;
+            Ok::<_, Error>(names.filter_map(|name| name.parse::<u64>().ok()).max())
+        };
+        let mut partition = match previous_length.checked_sub(1) {
+            Some(index) => index / LISTS_PER_PARTITION,
+            // The last partition of a directory may have been created without its first list.
+            None => find_last(format!("{STREAMS}/{stream}"))?
+                .unwrap_or(0)
+                .saturating_sub(1),
+        };
+        let mut length = 0;
+        while let Some(index) = find_last(format!("{STREAMS}/{stream}/{partition}"))? {
+            (length, partition) = (index + 1, partition + 1);
+        }
+        if length == 0 && previous_length > 0 {
+            return self.find_stream_length(stream, 0);
+        }
+        Ok(length)
     }
 
     /// Reads one change list.
-    pub fn read_change_list(&self, id: ObjectId) -> Result<ChangeList, Error> {
-        let path = id.to_path(CHANGES);
-        decode_envelope(&path, &self.get_object(&path)?)
+    pub fn read_change_list(&self, stream: &str, index: u64) -> Result<ChangeList, Error> {
+        self.read_message(&build_list_path(stream, index))
     }
 
-    pub(crate) fn put_change_list(
+    /// Appends a list, and returns the stream's new length. `known_length` is the result of this
+    /// writer's previous append.
+    pub(crate) fn append_change_list(
         &self,
+        stream: &str,
+        mut known_length: Option<u64>,
         call_ids: Vec<CallId>,
-        is_erasure: bool,
-    ) -> Result<(), Error> {
-        let content = encode_envelope(&ChangeList {
-            call_ids,
-            is_erasure,
-        });
-        self.put_object(&self.generate_id().to_path(CHANGES), content.into())
+    ) -> Result<u64, Error> {
+        let nonce = self.generate_id().to_u128() as u64;
+        let content = encode_envelope(&ChangeList { call_ids, nonce });
+        // Each failed attempt means that another append succeeded.
+        loop {
+            let index = known_length
+                .take()
+                .map_or_else(|| self.find_stream_length(stream, 0), Ok)?;
+            if self.put_if_absent(&build_list_path(stream, index), content.clone().into())? {
+                return Ok(index + 1);
+            }
+        }
     }
 }

@@ -1,12 +1,13 @@
-//! Named documents.
+//! Named documents. Version 0.1 stored JSON objects without an envelope, and those stay readable.
 
 use bytes::Bytes;
 use object_store::path::Path;
 
+use crate::envelope::{build_corrupt_error, decode_envelope, encode_envelope, retry_corrupt};
 use crate::error::allow_missing;
 use crate::{Archive, Error};
 
-const DOCUMENTS: &str = "documents";
+pub(crate) const DOCUMENTS: &str = "documents";
 
 impl Archive {
     /// Stores `content` unless the document exists, and returns the content that is stored.
@@ -18,16 +19,16 @@ impl Archive {
         content: Bytes,
     ) -> Result<Bytes, Error> {
         let path = build_document_path(collection, name);
-        if self.put_if_absent(&path, content.clone().into())? {
+        if self.put_if_absent(&path, encode_envelope(&content).into())? {
             return Ok(content);
         }
         self.sync_parent_directory(&path)?;
-        self.get_object(&path)
+        self.read_document_at(&path)
     }
 
     /// Returns a document, or `None` if it does not exist.
     pub fn read_document(&self, collection: &str, name: &str) -> Result<Option<Bytes>, Error> {
-        allow_missing(self.get_object(&build_document_path(collection, name)))
+        allow_missing(self.read_document_at(&build_document_path(collection, name)))
     }
 
     /// Stores `content` whether or not the document exists. For documents with one writer.
@@ -37,12 +38,27 @@ impl Archive {
         name: &str,
         content: Bytes,
     ) -> Result<(), Error> {
-        self.put_object(&build_document_path(collection, name), content.into())
+        self.put_object(
+            &build_document_path(collection, name),
+            encode_envelope(&content).into(),
+        )
     }
 
     /// Deletes a document if it exists.
     pub fn delete_document(&self, collection: &str, name: &str) -> Result<(), Error> {
         self.delete_object(&build_document_path(collection, name))
+    }
+
+    pub(crate) fn read_document_at(&self, path: &Path) -> Result<Bytes, Error> {
+        retry_corrupt(|| match self.get_object(path)? {
+            json if json.starts_with(b"{") => {
+                match serde_json::from_slice::<serde::de::IgnoredAny>(&json) {
+                    Ok(_) => Ok(json),
+                    Err(error) => Err(build_corrupt_error(path, error)),
+                }
+            }
+            envelope => decode_envelope(path, &envelope),
+        })
     }
 }
 

@@ -60,6 +60,14 @@ pub(crate) fn slice_verified<'a>(
     }
 }
 
+/// Repeats a `read` that fails its checksum, because the damage may have occurred in transit.
+pub(crate) fn retry_corrupt<T>(mut read: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
+    match read() {
+        Err(Error::Corrupt { .. }) => read(),
+        result => result,
+    }
+}
+
 pub(crate) fn build_corrupt_error(path: &Path, cause: impl ToString) -> Error {
     Error::Corrupt {
         path: path.to_string(),

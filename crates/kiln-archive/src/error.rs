@@ -16,12 +16,17 @@ pub enum Error {
     Unavailable(String),
     /// This directory or S3 URL is not an archive.
     #[error(
-        "{0} has no kiln-archive marker: the bucket or prefix is wrong, the directory is not mounted, or no log replica has started yet"
+        "{location} has no `{object}`: the bucket or prefix is wrong, the directory was moved or is not mounted, or no log replica has started yet"
     )]
-    MissingMarker(String),
+    MissingMarker {
+        /// The directory or S3 URL.
+        location: String,
+        /// The marker or the id.
+        object: &'static str,
+    },
     /// The configured location does not hold the archive that the log group has used.
     #[error(
-        "{location} holds {}, but this log group uses archive {expected}; correct the bucket, prefix or directory in `[archive]`, or copy the whole archive there",
+        "{location} holds {}, but this cluster uses archive {expected}; correct the bucket, prefix or directory in `[archive]`, or copy the whole archive there",
         actual.map_or("no archive".to_owned(), |id| format!("archive {id}"))
     )]
     WrongArchive {
@@ -46,6 +51,16 @@ pub enum Error {
     /// None of the given parts holds the frame with this index.
     #[error("no archived part holds frame {0}")]
     MissingFrame(u32),
+}
+
+impl Error {
+    /// Whether data is damaged or missing, so that a retry cannot help.
+    pub fn is_data_loss(&self) -> bool {
+        matches!(
+            self,
+            Self::NotFound(_) | Self::Corrupt { .. } | Self::MissingFrame(_)
+        )
+    }
 }
 
 impl From<object_store::Error> for Error {

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use bytes::{Buf, Bytes};
 use kiln_store::{BulkReader, write_bulk_file};
@@ -19,8 +19,9 @@ const SPARE_EXTENSION: &str = "spare";
 const MAX_STAGED_FILE_COUNT: usize = 128;
 
 impl Archive {
-    /// Like [`Self::put_object`], but does not delay the syncs of journals on the same disk. See
-    /// [`write_bulk_file`] for `write_content`.
+    /// Stores an object without delaying the syncs of journals on the same disk. See
+    /// [`write_bulk_file`] for `write_content`. On S3 it never replaces an object, because a
+    /// request that timed out can be applied after an erasure.
     pub(crate) fn put_large_object(
         &self,
         path: &Path,
@@ -30,10 +31,11 @@ impl Archive {
             let mut content = Vec::new();
             let header = write_content(&mut content)?;
             content[..header.len()].copy_from_slice(&header);
-            return self.put_object(path, content.into());
+            return self.put_if_absent(path, content.into()).map(drop);
         };
-        self.check_marker()?;
+        self.check_identity()?;
         let staging_directory = directory.join(STAGING_PATH);
+        create_subdirectories(directory, &staging_directory)?;
         let staged =
             TempPath::try_from_path(staging_directory.join(self.generate_id().to_string()))?;
         // Only one process succeeds in renaming a spare.
@@ -46,7 +48,7 @@ impl Archive {
         write_bulk_file(&options.open(&staged)?, write_content)?;
         let target = directory.join(path.as_ref());
         let parent = target.parent().unwrap_or(directory);
-        fs::create_dir_all(parent)?;
+        create_subdirectories(directory, parent)?;
         staged.persist(&target).map_err(|error| error.error)?;
         for ancestor in parent
             .ancestors()
@@ -54,14 +56,14 @@ impl Archive {
         {
             File::open(ancestor)?.sync_all()?;
         }
-        Ok(())
+        self.check_identity()
     }
 
     pub(crate) fn open_large_object(&self, path: &Path) -> Result<Box<dyn Read>, Error> {
         let Some(directory) = self.get_directory() else {
             return Ok(Box::new(self.get_object(path)?.reader()));
         };
-        self.check_marker()?;
+        self.check_identity()?;
         match File::open(directory.join(path.as_ref())) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 Err(Error::NotFound(path.to_string()))
@@ -88,7 +90,9 @@ impl Archive {
         let Some(directory) = self.get_directory() else {
             return Ok(());
         };
-        let cutoff = SystemTime::now() - Duration::from_millis(crate::MAX_CLOCK_SKEW_MS);
+        let cutoff = SystemTime::now() - crate::MAX_WRITE_DURATION;
+        self.check_identity()?;
+        create_subdirectories(directory, &directory.join(STAGING_PATH))?;
         for entry in fs::read_dir(directory.join(STAGING_PATH))? {
             let entry = entry?;
             // Another process may rename or remove the file at any time.
@@ -101,5 +105,17 @@ impl Archive {
             }
         }
         Ok(())
+    }
+}
+
+/// Never creates `root`, which may have been moved or unmounted.
+fn create_subdirectories(root: &std::path::Path, path: &std::path::Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| path != root) else {
+        return Ok(());
+    };
+    create_subdirectories(root, parent)?;
+    match fs::create_dir(path) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        result => result,
     }
 }

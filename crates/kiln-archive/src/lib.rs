@@ -4,7 +4,9 @@
 //! |---|---|
 //! | `packs/…` | A few seconds of the frames of many calls, with an index |
 //! | `calls/…` | One [`Manifest`] for each closed call, which is also its tombstone |
-//! | `changes/…` | The ids of new or erased manifests, which keep search indexes current |
+//! | `streams/…` | The ids of new or erased manifests, which keep search indexes current |
+//! | `parked/…`, `erasing/…` | A [`Marker`] for each call that needs attention |
+//! | `slots/…`, `active/…` | The [`SlotOwner`] of each log slot, and the slots that may hold calls |
 //! | `documents/…` | Named documents, such as the audit records of resolved actions |
 //!
 //! [`Archive`] is blocking and can be shared by threads. An event loop uses [`ArchiveWorker`], and
@@ -18,26 +20,33 @@ mod error;
 mod identity;
 mod large_object;
 mod manifest;
+mod markers;
 mod object_id;
 mod pack;
 mod request;
 mod s3;
 mod settings;
+mod slots;
 mod store;
 mod summary;
+mod uploader;
+mod verify;
 mod worker;
 
-pub use changes::ChangeList;
+pub use changes::{ChangeList, ERASURE_STREAM, RETENTION_STREAM};
+pub use erasure::DamagedPacks;
 pub use error::Error;
-pub use manifest::{LoggedRecord, Manifest};
+pub use manifest::{LoggedRecord, Manifest, build_manifest_path};
+pub use markers::Marker;
 pub use object_id::ObjectId;
-pub use pack::{AudioPart, PackPart};
+pub use pack::{AudioPart, PackPart, Recording};
 pub use request::{MemoryArchive, Request, Response};
 pub use settings::{S3Settings, Secret, Settings};
+pub use slots::SlotOwner;
 pub use store::Archive;
 pub use summary::CallSummary;
+pub use verify::Verification;
 pub use worker::ArchiveWorker;
 
-/// The largest assumed difference between two nodes' wall clocks plus the duration of a write.
-/// Only search and erasure depend on it.
-pub const MAX_CLOCK_SKEW_MS: u64 = 15 * 60 * 1000;
+/// A write of a process that has been killed is assumed to land within this time, or never.
+pub const MAX_WRITE_DURATION: std::time::Duration = std::time::Duration::from_secs(15 * 60);

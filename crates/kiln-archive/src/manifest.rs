@@ -6,11 +6,12 @@ use bytes::Bytes;
 use kiln_protocol::CallId;
 use object_store::path::Path;
 
-use crate::envelope::{decode_envelope, encode_envelope};
+use crate::changes::IMPORT_STREAM;
+use crate::envelope::{build_corrupt_error, encode_envelope};
 use crate::error::allow_missing;
-use crate::{Archive, AudioPart, Error, ObjectId};
+use crate::{Archive, AudioPart, CallSummary, Error, Marker, ObjectId};
 
-const CALLS: &str = "calls";
+pub(crate) const CALLS: &str = "calls";
 
 /// A control record and its position among the call's frames.
 #[derive(Clone, PartialEq, Eq, Hash, prost::Message)]
@@ -41,21 +42,52 @@ pub struct Manifest {
     /// When the recording and the transcript were erased. `parts` is then empty.
     #[prost(uint64, optional, tag = 5)]
     pub erased_unix_ms: Option<u64>,
+    /// After an erasure, the times of the first and the last pack that could hold the call's audio.
+    #[prost(uint64, repeated, tag = 6)]
+    pub upload_unix_ms: Vec<u64>,
+    /// Acknowledged frames and records that were lost, because two replicas' disks were damaged.
+    #[prost(uint32, tag = 7)]
+    pub lost_entry_count: u32,
 }
 
-pub(crate) fn build_manifest_path(call_id: CallId) -> Path {
+impl Manifest {
+    /// Whether the call has a parked action, or has lost records that may have had one.
+    pub fn needs_operator(&self) -> bool {
+        self.check_complete().is_err() || CallSummary::from_records(&self.records).has_parked_action
+    }
+
+    /// Fails if the call has lost entries and is not erased.
+    pub fn check_complete(&self) -> Result<(), Error> {
+        match self.lost_entry_count {
+            count @ 1.. if self.erased_unix_ms.is_none() => Err(build_corrupt_error(
+                &build_manifest_path(self.call_id),
+                format!(
+                    "damaged journals lost at least {count} acknowledged entries, which may include actions"
+                ),
+            )),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Returns the path of a call's manifest.
+pub fn build_manifest_path(call_id: CallId) -> Path {
     ObjectId::from_u128(call_id.to_u128()).to_path(CALLS)
 }
 
 impl Archive {
     /// Stores `manifest`, unless the call already has one.
     pub fn put_manifest(&self, manifest: &Manifest) -> Result<(), Error> {
-        self.put_change_list(vec![manifest.call_id], false)?;
-        self.put_announced_manifest(manifest)
+        self.put_unannounced_manifest(manifest)?;
+        self.append_change_list(IMPORT_STREAM, None, vec![manifest.call_id])
+            .map(drop)
     }
 
-    /// Stores a manifest that a change list already names.
-    pub(crate) fn put_announced_manifest(&self, manifest: &Manifest) -> Result<(), Error> {
+    /// Stores a manifest, which a change list must then name.
+    pub(crate) fn put_unannounced_manifest(&self, manifest: &Manifest) -> Result<(), Error> {
+        if manifest.needs_operator() {
+            self.put_call_marker(Marker::Parked, manifest.call_id)?;
+        }
         let path = build_manifest_path(manifest.call_id);
         if !self.put_if_absent(&path, encode_envelope(manifest).into())? {
             self.sync_parent_directory(&path)?;
@@ -74,11 +106,16 @@ impl Archive {
 
     /// Returns the call's manifest, or `None` if it is not archived.
     pub fn read_manifest(&self, call_id: CallId) -> Result<Option<Manifest>, Error> {
-        let path = build_manifest_path(call_id);
-        allow_missing(
-            self.get_object(&path)
-                .and_then(|content| decode_envelope(&path, &content)),
-        )
+        allow_missing(self.read_message(&build_manifest_path(call_id)))
+    }
+
+    /// Returns the periods that overlap `unix_ms` and may have archived calls, oldest first. One
+    /// request lists the calls of a period.
+    pub fn list_call_partitions(
+        &self,
+        unix_ms: RangeInclusive<u64>,
+    ) -> Result<Vec<RangeInclusive<u64>>, Error> {
+        self.list_partitions(CALLS, &unix_ms)
     }
 
     /// Returns the archived calls that were admitted within `unix_ms`, oldest first.

@@ -11,8 +11,12 @@ use crate::{Archive, Error};
 const RANDOM_BITS: u32 = 80;
 /// Ids that share this many leading hexadecimal digits (17 minutes) share a directory.
 const PARTITION_DIGITS: usize = 7;
+/// The time that a partition spans is 2 to this power, in milliseconds.
+const PARTITION_BITS: u32 = 128 - RANDOM_BITS - 4 * PARTITION_DIGITS as u32;
+/// Up to this many partitions are assumed to exist, instead of listing all of them.
+const MAX_ASSUMED_PARTITIONS: u64 = 64;
 
-/// The id of a pack or a change list. Ids sort by creation time; uniqueness rests on 80 random bits.
+/// The id of a pack. Ids sort by creation time; uniqueness rests on 80 random bits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, prost::Message)]
 pub struct ObjectId {
     #[prost(fixed64, required, tag = 1)]
@@ -59,27 +63,42 @@ impl fmt::Display for ObjectId {
 }
 
 impl Archive {
+    /// Returns the periods of the partitions of `collection` that overlap `unix_ms`, oldest first.
+    pub(crate) fn list_partitions(
+        &self,
+        collection: &str,
+        unix_ms: &RangeInclusive<u64>,
+    ) -> Result<Vec<RangeInclusive<u64>>, Error> {
+        let range = unix_ms.start() >> PARTITION_BITS..=unix_ms.end() >> PARTITION_BITS;
+        let mut partitions: Vec<u64> =
+            if range.end().saturating_sub(*range.start()) < MAX_ASSUMED_PARTITIONS {
+                range.collect()
+            } else {
+                self.list_names(&collection.into())?
+                    .filter_map(|name| u64::from_str_radix(&name, 16).ok())
+                    .filter(|partition| range.contains(partition))
+                    .collect()
+            };
+        partitions.sort_unstable();
+        let to_period =
+            |partition: u64| partition << PARTITION_BITS..=!(!partition << PARTITION_BITS);
+        Ok(partitions.into_iter().map(to_period).collect())
+    }
+
     /// Returns the ids in `collection` that were created within `unix_ms`, in ascending order.
     pub(crate) fn list_ids(
         &self,
         collection: &str,
         unix_ms: RangeInclusive<u64>,
     ) -> Result<Vec<ObjectId>, Error> {
-        let get_partition = |&unix_ms| ObjectId::new(unix_ms, 0).to_partition(collection);
-        let partitions = get_partition(unix_ms.start())..=get_partition(unix_ms.end());
+        let listings = self
+            .map_concurrently(&self.list_partitions(collection, &unix_ms)?, |period| {
+                self.list_names(&ObjectId::new(*period.start(), 0).to_partition(collection))
+            });
         let mut ids = Vec::new();
-        for partition in self.list_children(&collection.into())?.common_prefixes {
-            if partitions.contains(&partition) {
-                let objects = self.list_children(&partition)?.objects;
-                let names = objects
-                    .iter()
-                    .filter_map(|object| object.location.filename());
-                ids.extend(
-                    names
-                        .filter_map(|name| u128::from_str_radix(name, 16).ok())
-                        .map(ObjectId::from_u128),
-                );
-            }
+        for names in listings {
+            let values = names?.filter_map(|name| u128::from_str_radix(&name, 16).ok());
+            ids.extend(values.map(ObjectId::from_u128));
         }
         ids.retain(|id| unix_ms.contains(&id.unix_ms()));
         ids.sort_unstable();

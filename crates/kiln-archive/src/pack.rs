@@ -4,17 +4,17 @@ use std::io::Read;
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
-use kiln_protocol::CallId;
-use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::frame::{CallerFrame, SILENCE, parse_packed};
 use kiln_protocol::frame_codec::{EncodedFrames, encode_frames};
+use kiln_protocol::{CallId, FRAME_DURATION};
 use kiln_store::compute_crc32c;
 use object_store::path::Path;
 use prost::Message;
-use zerocopy::IntoBytes;
+use zerocopy::{FromZeros, IntoBytes};
 
 use crate::envelope::{
     HEADER_BYTES, build_corrupt_error, decode_envelope, encode_envelope, parse_header,
-    slice_verified,
+    retry_corrupt, slice_verified,
 };
 use crate::{Archive, Error, ObjectId};
 
@@ -71,6 +71,11 @@ pub struct AudioPart {
 }
 
 impl AudioPart {
+    /// Returns the path of the pack.
+    pub fn build_pack_path(&self) -> Path {
+        self.pack_id.to_path(PACKS)
+    }
+
     /// The index after the last frame.
     pub fn end_frame(&self) -> u32 {
         self.first_frame.saturating_add(self.frame_count)
@@ -78,6 +83,52 @@ impl AudioPart {
 
     pub(crate) fn byte_range(&self) -> Range<usize> {
         self.offset as usize..self.offset as usize + self.byte_count as usize
+    }
+}
+
+/// Frames of one call, of which some may have been lost from the archive.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Recording {
+    /// Every frame. Those in `gaps` are silent and flagged [`CallerFrame::LOST`].
+    pub frames: Vec<CallerFrame>,
+    /// The indexes in the call of the frames that could not be read, with the cause.
+    pub gaps: Vec<(Range<u32>, Error)>,
+    /// The number of lost frames at the end of `frames`.
+    trailing_gap_length: usize,
+}
+
+impl Recording {
+    /// Appends an array of [`CallerFrame`]. The lost frames before it get its numbering.
+    pub fn push_frames(&mut self, packed_frames: &[u8]) {
+        let frames: &[CallerFrame] =
+            parse_packed(packed_frames).expect("`packed_frames` holds whole frames");
+        let Some(next) = frames.first() else { return };
+        let gap_length = std::mem::take(&mut self.trailing_gap_length);
+        for (frame, distance) in self.frames.iter_mut().rev().take(gap_length).zip(1..) {
+            frame.leg = next.leg;
+            frame.sequence = next.sequence.saturating_sub(distance);
+            frame.client_clock_us = next
+                .client_clock_us
+                .saturating_sub((FRAME_DURATION * distance).as_micros() as u64);
+        }
+        self.frames.extend(frames);
+    }
+
+    fn push_gap(&mut self, range: Range<u32>, error: Error) {
+        let previous = self
+            .frames
+            .last()
+            .copied()
+            .unwrap_or_else(CallerFrame::new_zeroed);
+        let frame = CallerFrame {
+            flags: CallerFrame::LOST,
+            keypad: 0,
+            audio: SILENCE,
+            ..previous
+        };
+        self.frames.extend(range.clone().map(|_| frame));
+        self.trailing_gap_length += range.len();
+        self.gaps.push((range, error));
     }
 }
 
@@ -101,7 +152,19 @@ impl Archive {
     /// # Panics
     /// If the pack exceeds 4 GiB.
     pub fn put_pack(&self, parts: Vec<PackPart>) -> Result<Vec<AudioPart>, Error> {
-        let pack_id = self.generate_id();
+        self.put_pack_as(self.generate_id(), parts)
+    }
+
+    pub(crate) fn put_empty_pack(&self, pack_id: ObjectId) -> Result<(), Error> {
+        let content = encode_envelope(&PackIndex::default());
+        self.put_object(&pack_id.to_path(PACKS), content.into())
+    }
+
+    pub(crate) fn put_pack_as(
+        &self,
+        pack_id: ObjectId,
+        parts: Vec<PackPart>,
+    ) -> Result<Vec<AudioPart>, Error> {
         let mut index = PackIndex {
             entries: parts
                 .iter()
@@ -135,9 +198,15 @@ impl Archive {
                 continue;
             }
             let path = part.pack_id.to_path(PACKS);
-            let content = self.get_range(&path, part.byte_range())?;
             let mut decoded = Vec::new();
-            decode_part(&path, part, &content, &mut decoded)?;
+            retry_corrupt(|| {
+                decode_part(
+                    &path,
+                    part,
+                    &self.get_range(&path, part.byte_range())?,
+                    &mut decoded,
+                )
+            })?;
             let end = frames.end.min(part.end_frame());
             let get_offset = |frame: u32| (frame - part.first_frame) as usize;
             output.extend_from_slice(decoded[get_offset(frames.start)..get_offset(end)].as_bytes());
@@ -148,6 +217,34 @@ impl Archive {
         } else {
             Err(Error::MissingFrame(frames.start))
         }
+    }
+
+    /// Like [`Self::read_frames`], but a damaged or missing part costs only its own frames.
+    pub fn read_recording(
+        &self,
+        parts: &[AudioPart],
+        frames: Range<u32>,
+    ) -> Result<Recording, Error> {
+        let mut bounds = vec![frames.start, frames.end];
+        bounds.extend(
+            parts
+                .iter()
+                .map(AudioPart::end_frame)
+                .filter(|end| frames.contains(end)),
+        );
+        bounds.sort_unstable();
+        bounds.dedup();
+        let ranges: Vec<_> = bounds.windows(2).map(|pair| pair[0]..pair[1]).collect();
+        let results =
+            self.map_concurrently(&ranges, |range| self.read_frames(parts, range.clone()));
+        let mut recording = Recording::default();
+        for (range, result) in ranges.into_iter().zip(results) {
+            match result {
+                Err(error) if error.is_data_loss() => recording.push_gap(range, error),
+                result => recording.push_frames(&result?),
+            }
+        }
+        Ok(recording)
     }
 
     /// Returns the packs created within `unix_ms`, oldest first. A pack becomes visible when its
@@ -198,8 +295,10 @@ impl Archive {
     /// Reads only a pack's index: each part and the call that it belongs to.
     pub fn list_pack_parts(&self, pack_id: ObjectId) -> Result<Vec<(CallId, AudioPart)>, Error> {
         let path = pack_id.to_path(PACKS);
-        let (length, _) = parse_header(&path, &self.get_range(&path, 0..HEADER_BYTES)?)?;
-        let index: PackIndex = decode_envelope(&path, &self.get_range(&path, 0..length)?)?;
+        let index: PackIndex = retry_corrupt(|| {
+            let (length, _) = parse_header(&path, &self.get_range(&path, 0..HEADER_BYTES)?)?;
+            decode_envelope(&path, &self.get_range(&path, 0..length)?)
+        })?;
         Ok(index
             .entries
             .iter()

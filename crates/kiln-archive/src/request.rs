@@ -2,18 +2,14 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use kiln_protocol::CallId;
 
-use crate::{Archive, AudioPart, Error, Manifest, PackPart};
+use crate::changes::IMPORT_STREAM;
+use crate::{Archive, AudioPart, Error, Manifest, PackPart, Recording};
 
 /// An archive operation.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
-    /// [`Archive::initialize`].
-    Initialize,
-    /// [`Archive::verify_id`].
-    VerifyId(u64),
     /// [`Archive::put_pack`].
     PutPack {
         /// The pack's content.
@@ -21,9 +17,10 @@ pub enum Request {
     },
     /// [`Archive::put_manifest`].
     PutManifest(Manifest),
-    /// [`Archive::has_manifest`].
+    /// [`Archive::has_manifest`]. A manifest that exists is announced, because its writer may have
+    /// failed before that.
     HasManifest(CallId),
-    /// [`Archive::read_frames`].
+    /// [`Archive::read_recording`].
     ReadFrames {
         /// The call's parts, ordered by their ends.
         parts: Vec<AudioPart>,
@@ -35,33 +32,33 @@ pub enum Request {
 /// The result of a successful [`Request`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Response {
-    /// The archive's id.
-    Id(u64),
     /// The pack is durable. Holds a reference to each part, in request order.
     PackStored(Vec<AudioPart>),
     /// This manifest or an earlier one of the call is durable.
     ManifestStored,
     /// Whether the call has a durable manifest.
     ManifestExists(bool),
-    /// An array of [`CallerFrame`](kiln_protocol::frame::CallerFrame).
-    Frames(Bytes),
+    /// The frames that were read.
+    Frames(Recording),
 }
 
 impl Archive {
     /// Runs `request` on the calling thread.
     pub fn execute(&self, request: Request) -> Result<Response, Error> {
         match request {
-            Request::Initialize => self.initialize().map(Response::Id),
-            Request::VerifyId(id) => self.verify_id(id).map(|()| Response::Id(id)),
             Request::PutPack { parts } => self.put_pack(parts).map(Response::PackStored),
             Request::PutManifest(manifest) => self
                 .put_manifest(&manifest)
                 .map(|()| Response::ManifestStored),
             Request::HasManifest(call_id) => {
-                self.has_manifest(call_id).map(Response::ManifestExists)
+                let exists = self.has_manifest(call_id)?;
+                if exists {
+                    self.append_change_list(IMPORT_STREAM, None, vec![call_id])?;
+                }
+                Ok(Response::ManifestExists(exists))
             }
             Request::ReadFrames { parts, frames } => {
-                self.read_frames(&parts, frames).map(Response::Frames)
+                self.read_recording(&parts, frames).map(Response::Frames)
             }
         }
     }

@@ -25,6 +25,11 @@ pub(crate) fn build_s3_store(settings: &S3Settings) -> Result<PrefixStore<Amazon
     if settings.bucket.is_empty() {
         return Err("`bucket` is empty".to_owned());
     }
+    let uses_kms = (settings.server_side_encryption.iter()).any(|mode| mode.starts_with("aws:kms"));
+    if settings.kms_key_id.is_some() && !uses_kms {
+        return Err("`kms_key_id` needs `server_side_encryption = \"aws:kms\"`".to_owned());
+    }
+    let parse_key = |key: &str| key.parse().expect("`object_store` has this key");
     let retry = RetryConfig {
         max_retries: 3,
         retry_timeout: Duration::from_secs(30),
@@ -45,6 +50,11 @@ pub(crate) fn build_s3_store(settings: &S3Settings) -> Result<PrefixStore<Amazon
         _ => {}
     }
     for (key, value) in [
+        (
+            parse_key("server_side_encryption"),
+            settings.server_side_encryption.as_ref(),
+        ),
+        (parse_key("sse_kms_key_id"), settings.kms_key_id.as_ref()),
         (AmazonS3ConfigKey::Region, settings.region.as_ref()),
         (AmazonS3ConfigKey::Endpoint, settings.endpoint.as_ref()),
         (

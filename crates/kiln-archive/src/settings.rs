@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub struct Settings {
     /// The archive's directory, used unless `s3` is set.
     pub directory: PathBuf,
-    /// Refuses a `directory` without the marker file instead of creating an empty archive there.
+    /// A new archive needs the marker file in `directory`, instead of creating both.
     /// Set for any directory that may be a mount.
     #[serde(skip)]
     pub must_exist: bool,
@@ -46,6 +46,10 @@ pub struct S3Settings {
     pub access_key_id: Option<String>,
     /// Static secret access key.
     pub secret_access_key: Option<Secret>,
+    /// Sent with each write: `AES256`, `aws:kms` or `aws:kms:dsse`. Unset, the bucket's default applies.
+    pub server_side_encryption: Option<String>,
+    /// The key for `aws:kms` and `aws:kms:dsse`.
+    pub kms_key_id: Option<String>,
 }
 
 /// A string that `Debug` does not print.

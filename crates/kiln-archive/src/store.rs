@@ -1,25 +1,35 @@
 //! Blocking, durable access to the object store.
 
-use std::fs::{self, DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::File;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::SystemTime;
 
 use bytes::Bytes;
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
+use object_store::prefix::PrefixStore;
 use object_store::{ListResult, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
+use rayon::prelude::*;
 
+use crate::envelope::{decode_envelope, retry_corrupt};
 use crate::error::allow_missing;
-use crate::large_object::STAGING_PATH;
+use crate::identity::Identity;
 use crate::s3::{S3_RUNTIME, build_s3_store};
 use crate::{Error, Settings};
 
-/// An object whose presence shows that a prefix is an archive or that a directory is mounted.
-const MARKER_PATH: &str = "kiln-archive";
+/// The threads mostly wait for the store, so there are more of them than cores.
+static REQUEST_POOL: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
+    let builder = rayon::ThreadPoolBuilder::new().num_threads(64);
+    let pool = builder
+        .thread_name(|_| "archive-request".to_owned())
+        .build();
+    pool.expect("cannot start the archive's request threads")
+});
+/// A smaller difference from the store's clock is not corrected. S3 reports whole seconds.
+const CLOCK_TOLERANCE_MS: i64 = 5000;
 
 /// A handle to the archive. Every method blocks, so call none from an async task. A write is
 /// durable when it returns.
@@ -27,94 +37,128 @@ const MARKER_PATH: &str = "kiln-archive";
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
     backend: Arc<Backend>,
+    identity: Arc<Identity>,
+    /// The store's clock minus the local one.
+    clock_offset_ms: Arc<AtomicI64>,
 }
 
 enum Backend {
-    Directory(PathBuf),
-    S3 { url: String, has_marker: AtomicBool },
+    Directory { path: PathBuf, must_exist: bool },
+    S3 { url: String },
     Memory { next_id: AtomicU64 },
 }
 
+fn read_unix_ms() -> i64 {
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_millis() as i64
+}
+
+/// Returns an absolute path without `..`. Its last components need not exist.
+fn resolve_path(path: &std::path::Path) -> std::io::Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    match (path.parent(), path.file_name()) {
+        (Some(parent), Some(name)) => Ok(resolve_path(parent)?.join(name)),
+        _ => path.canonicalize(),
+    }
+}
+
 impl Archive {
-    /// Opens the archive. An S3 server is not contacted until the first operation.
+    /// Opens the archive without accessing it. Operations fail until it is
+    /// [initialized](Self::initialize).
     pub fn open(settings: &Settings) -> Result<Self, Error> {
-        match &settings.s3 {
-            Some(s3) => {
-                let store = build_s3_store(s3)
-                    .map_err(|cause| Error::InvalidSetting { key: "s3", cause })?;
-                let has_marker = AtomicBool::new(false);
-                let url = format!("s3://{}/{}", s3.bucket, s3.prefix);
-                Ok(Self::new(store, Backend::S3 { url, has_marker }))
-            }
-            None if settings.must_exist
-                && !settings.directory.join(MARKER_PATH).try_exists()? =>
-            {
-                let directory = settings.directory.display();
-                Err(Error::InvalidSetting {
-                    key: "directory",
-                    cause: format!(
-                        "{directory} has no {MARKER_PATH} file; mount the directory, or for a new archive run `touch {directory}/{MARKER_PATH}`"
-                    ),
-                })
-            }
-            None => {
-                Self::open_directory(&settings.directory).map_err(|error| Error::InvalidSetting {
-                    key: "directory",
-                    cause: format!("{}: {error}", settings.directory.display()),
-                })
-            }
+        if let Some(s3) = &settings.s3 {
+            let store =
+                build_s3_store(s3).map_err(|cause| Error::InvalidSetting { key: "s3", cause })?;
+            let url = format!("s3://{}/{}", s3.bucket, s3.prefix);
+            return Ok(Self::new(store, Backend::S3 { url }));
         }
+        let reject = |error: &dyn std::error::Error| Error::InvalidSetting {
+            key: "directory",
+            cause: format!("{}: {error}", settings.directory.display()),
+        };
+        let path = resolve_path(&settings.directory).map_err(|error| reject(&error))?;
+        let prefix = Path::from_absolute_path(&path).map_err(|error| reject(&error))?;
+        let store = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
+        let must_exist = settings.must_exist;
+        Ok(Self::new(store, Backend::Directory { path, must_exist }))
     }
 
     /// Creates an empty archive in memory, whose object ids are deterministic.
     pub fn in_memory() -> Self {
-        Self::new(
-            InMemory::new(),
-            Backend::Memory {
-                next_id: AtomicU64::new(1),
-            },
-        )
+        let next_id = AtomicU64::new(1);
+        Self::new(InMemory::new(), Backend::Memory { next_id })
+    }
+
+    /// Runs `request` for many `items` at once, and returns the results in the same order.
+    pub fn map_concurrently<T: Sync, R: Send>(
+        &self,
+        items: &[T],
+        request: impl Fn(&T) -> R + Sync,
+    ) -> Vec<R> {
+        if items.len() < 2 || matches!(*self.backend, Backend::Memory { .. }) {
+            return items.iter().map(request).collect();
+        }
+        REQUEST_POOL.install(|| items.par_iter().with_max_len(1).map(&request).collect())
     }
 
     fn new(store: impl ObjectStore, backend: Backend) -> Self {
         Self {
             store: Arc::new(store),
             backend: Arc::new(backend),
+            identity: Arc::default(),
+            clock_offset_ms: Arc::default(),
         }
     }
 
-    fn open_directory(directory: &std::path::Path) -> Result<Self, Error> {
-        let directory = std::path::absolute(directory)?;
-        let missing_count = directory
-            .ancestors()
-            .take_while(|path| !path.exists())
-            .count();
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(&directory)?;
-        for path in directory.ancestors().take(missing_count + 1) {
-            File::open(path)?.sync_all()?;
-        }
-        fs::create_dir_all(directory.join(STAGING_PATH))?;
-        let store = LocalFileSystem::new_with_prefix(&directory)?.with_fsync(true);
-        let archive = Self::new(store, Backend::Directory(directory));
-        archive.put_marker()?;
-        Ok(archive)
+    pub(crate) fn store(&self) -> &dyn ObjectStore {
+        &*self.store
+    }
+
+    pub(crate) fn identity(&self) -> &Identity {
+        &self.identity
     }
 
     pub(crate) fn generate_id(&self) -> crate::ObjectId {
-        let (unix_ms, random) = match &*self.backend {
-            Backend::Memory { next_id } => (0, next_id.fetch_add(1, Ordering::Relaxed).into()),
-            _ => (
-                SystemTime::UNIX_EPOCH
-                    .elapsed()
-                    .unwrap_or_default()
-                    .as_millis() as u64,
-                rand::random(),
-            ),
-        };
-        crate::ObjectId::new(unix_ms, random)
+        if let Backend::Memory { next_id } = &*self.backend {
+            return crate::ObjectId::new(0, next_id.fetch_add(1, Ordering::Relaxed).into());
+        }
+        let unix_ms = read_unix_ms() + self.clock_offset_ms.load(Ordering::Relaxed);
+        crate::ObjectId::new(unix_ms.max(0) as u64, rand::random())
+    }
+
+    /// Corrects the time of later ids. `write` returns the store's time of a write that it makes.
+    pub(crate) fn calibrate_clock(
+        &self,
+        write: impl FnOnce() -> Result<u64, Error>,
+    ) -> Result<(), Error> {
+        let start_ms = read_unix_ms();
+        let store_ms = write()? as i64;
+        let offset_ms = store_ms - store_ms.min(read_unix_ms()).max(start_ms);
+        let is_wrong = offset_ms.abs() > CLOCK_TOLERANCE_MS;
+        self.clock_offset_ms
+            .store(if is_wrong { offset_ms } else { 0 }, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Reads an object that is one envelope.
+    pub(crate) fn read_message<M: prost::Message + Default>(
+        &self,
+        path: &Path,
+    ) -> Result<M, Error> {
+        retry_corrupt(|| decode_envelope(path, &self.get_object(path)?))
+    }
+
+    /// Returns the names of the objects and prefixes directly under `prefix`.
+    pub(crate) fn list_names(
+        &self,
+        prefix: &Path,
+    ) -> Result<impl Iterator<Item = String> + use<>, Error> {
+        let listing = self.list_children(prefix)?;
+        let objects = listing.objects.into_iter().map(|object| object.location);
+        let paths = objects.chain(listing.common_prefixes);
+        Ok(paths.filter_map(|path| path.filename().map(str::to_owned)))
     }
 
     pub(crate) fn put_object(&self, path: &Path, payload: PutPayload) -> Result<(), Error> {
@@ -136,10 +180,18 @@ impl Archive {
         path: &Path,
         range: std::ops::Range<usize>,
     ) -> Result<Bytes, Error> {
-        self.run_operation(
-            self.store
-                .get_range(path, range.start as u64..range.end as u64),
-        )
+        let range = range.start as u64..range.end as u64;
+        self.run_operation(async {
+            match self.store.get_range(path, range.clone()).await {
+                // A store refuses a range that starts after the end.
+                Err(object_store::Error::Generic { .. })
+                    if self.store.head(path).await?.size <= range.start =>
+                {
+                    Ok(Bytes::new())
+                }
+                result => result,
+            }
+        })
     }
 
     pub(crate) fn get_modified_unix_ms(&self, path: &Path) -> Result<u64, Error> {
@@ -164,11 +216,11 @@ impl Archive {
         path: &Path,
         update: impl Fn(Bytes) -> Result<Bytes, Error>,
     ) -> Result<(), Error> {
-        if let Backend::Directory(directory) = &*self.backend {
+        if let Some(directory) = self.get_directory() {
             // A file system has no compare-and-swap, so updates hold a lock.
             let lock = File::options()
                 .write(true)
-                .open(directory.join(MARKER_PATH))?;
+                .open(directory.join(crate::identity::MARKER_PATH))?;
             lock.lock()?;
             let content = update(self.get_object(path)?)?;
             return self.put_large_object(path, |writer| {
@@ -194,7 +246,7 @@ impl Archive {
     }
 
     /// Returns whether the condition of `mode` held.
-    async fn put_conditionally(
+    pub(crate) async fn put_conditionally(
         &self,
         path: &Path,
         payload: PutPayload,
@@ -213,14 +265,14 @@ impl Archive {
 
     pub(crate) fn get_directory(&self) -> Option<&std::path::Path> {
         match &*self.backend {
-            Backend::Directory(directory) => Some(directory),
+            Backend::Directory { path, .. } => Some(path),
             _ => None,
         }
     }
 
     /// Makes an object durable that another process has published but may not have synced yet.
     pub(crate) fn sync_parent_directory(&self, path: &Path) -> Result<(), Error> {
-        if let Backend::Directory(directory) = &*self.backend
+        if let Some(directory) = self.get_directory()
             && let Some(parent) = directory.join(path.as_ref()).parent()
         {
             File::open(parent)?.sync_all()?;
@@ -228,39 +280,27 @@ impl Archive {
         Ok(())
     }
 
-    /// Checks the marker: a wrong prefix, a missing bucket or an unmounted directory must not read
-    /// as an empty archive, or an archived call would appear to have no tombstone.
+    /// Accepts a result, and above all an absence, only from the expected archive.
     fn run_operation<T>(
         &self,
         operation: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, Error> {
-        match &*self.backend {
-            Backend::S3 { has_marker, .. } if has_marker.load(Ordering::Relaxed) => {}
-            _ => self.check_marker()?,
-        }
+        self.check_identity_if_due()?;
         let result = self.block_on(operation);
-        if let Err(object_store::Error::NotFound { .. }) = result {
-            self.check_marker()?;
+        if !self.is_s3() || matches!(result, Err(object_store::Error::NotFound { .. })) {
+            self.check_identity()?;
         }
         Ok(result?)
     }
 
-    pub(crate) fn check_marker(&self) -> Result<(), Error> {
-        let exists = match &*self.backend {
-            Backend::Directory(directory) => directory.join(MARKER_PATH).try_exists()?,
-            Backend::S3 { has_marker, .. } => {
-                let result = self.block_on(self.store.head(&MARKER_PATH.into()));
-                let exists = allow_missing(result.map_err(Error::from))?.is_some();
-                has_marker.store(exists, Ordering::Relaxed);
-                exists
+    pub(crate) fn must_exist(&self) -> bool {
+        matches!(
+            *self.backend,
+            Backend::Directory {
+                must_exist: true,
+                ..
             }
-            Backend::Memory { .. } => true,
-        };
-        if exists {
-            Ok(())
-        } else {
-            Err(Error::MissingMarker(self.format_location()))
-        }
+        )
     }
 
     pub(crate) fn is_s3(&self) -> bool {
@@ -269,31 +309,13 @@ impl Archive {
 
     pub(crate) fn format_location(&self) -> String {
         match &*self.backend {
-            Backend::Directory(directory) => directory.display().to_string(),
+            Backend::Directory { path, .. } => path.display().to_string(),
             Backend::S3 { url, .. } => url.clone(),
             Backend::Memory { .. } => "memory".to_owned(),
         }
     }
 
-    /// Creates the marker. A second creation must fail, or the store would overwrite tombstones.
-    pub(crate) fn put_marker(&self) -> Result<(), Error> {
-        let create_marker = || {
-            self.block_on(self.put_conditionally(
-                &MARKER_PATH.into(),
-                "Kiln call archive\n".into(),
-                PutMode::Create,
-            ))
-            .map_err(|error| Error::Unavailable(error.to_string()))
-        };
-        if create_marker()? && create_marker()? {
-            return Err(Error::Unavailable(
-                "the server ignores `If-None-Match` on PUT".to_owned(),
-            ));
-        }
-        Ok(())
-    }
-
-    fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+    pub(crate) fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
         match *self.backend {
             Backend::S3 { .. } => S3_RUNTIME.block_on(future),
             // Outside a Tokio runtime, `object_store` does file I/O on the calling thread.

@@ -5,15 +5,17 @@ use std::time::{Duration, Instant};
 use std::{io, iter, thread};
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
+use kiln_protocol::CallId;
 
-use crate::{Archive, Error, Manifest, Request, Response, Settings};
+use crate::uploader::Uploader;
+use crate::{Archive, Error, Request, Response};
 
 // Each kind of request has its own threads, so a lookup never queues behind writes.
 const PACK_THREAD_COUNT: usize = 4;
 const S3_MANIFEST_THREAD_COUNT: usize = 32;
 /// More threads would only spin on the directory's lock.
 const DIRECTORY_MANIFEST_THREAD_COUNT: usize = 2;
-const READ_THREAD_COUNT: usize = 8;
+const READ_THREAD_COUNT: usize = 32;
 
 /// Manifests share a change list, which is written at this interval or at the batch size.
 const CHANGE_LIST_INTERVAL: Duration = Duration::from_millis(500);
@@ -23,57 +25,54 @@ const CHANGE_LIST_BATCH_SIZE: usize = 32;
 /// bounds the number of outstanding requests.
 pub struct ArchiveWorker {
     packs: Sender<(u64, Request)>,
-    manifests: Sender<(u64, Manifest)>,
+    manifests: Sender<(u64, Request)>,
     reads: Sender<(u64, Request)>,
     responses: Receiver<(u64, Result<Response, Error>)>,
 }
 
 impl ArchiveWorker {
-    /// Opens the archive and starts the threads, which call `wake` after each response.
+    /// Starts the threads, which call `wake` after each response. New manifests are announced in
+    /// the change stream `stream`.
     pub fn spawn(
-        settings: &Settings,
+        archive: Archive,
+        stream: String,
         wake: impl Fn() + Send + Sync + 'static,
-    ) -> Result<Self, Error> {
-        let (response_sender, responses) = unbounded();
-        let context = Context {
-            archive: Archive::open(settings)?,
+    ) -> io::Result<Self> {
+        let ((response_sender, responses), (announcement_sender, announcements)) =
+            (unbounded(), unbounded());
+        let responder = Responder {
             responses: response_sender,
             wake: Arc::new(wake),
         };
-        let manifest_thread_count = match settings.s3 {
-            Some(_) => S3_MANIFEST_THREAD_COUNT,
-            None => DIRECTORY_MANIFEST_THREAD_COUNT,
+        let manifest_thread_count = match archive.is_s3() {
+            true => S3_MANIFEST_THREAD_COUNT,
+            false => DIRECTORY_MANIFEST_THREAD_COUNT,
         };
-        let packs = context.spawn_pool("archive-pack", PACK_THREAD_COUNT, Archive::execute)?;
-        let reads = context.spawn_pool("archive-read", READ_THREAD_COUNT, Archive::execute)?;
-        let announced = context.spawn_pool(
-            "archive-call",
-            manifest_thread_count,
-            |archive, manifest| {
-                archive
-                    .put_announced_manifest(&manifest)
-                    .map(|()| Response::ManifestStored)
-            },
-        )?;
-        let (manifests, unannounced) = unbounded();
+        let executor = Arc::new(Executor {
+            archive: archive.clone(),
+            uploader: Uploader::default(),
+            announcements: announcement_sender,
+            responder: responder.clone(),
+        });
         thread::Builder::new()
             .name("archive-changes".to_owned())
-            .spawn(move || context.announce_manifests(&unannounced, &announced))?;
+            .spawn(move || announce_manifests(&archive, &stream, &announcements, &responder))?;
         Ok(Self {
-            packs,
-            manifests,
-            reads,
+            packs: executor.spawn_pool("archive-pack", PACK_THREAD_COUNT)?,
+            manifests: executor.spawn_pool("archive-call", manifest_thread_count)?,
+            reads: executor.spawn_pool("archive-read", READ_THREAD_COUNT)?,
             responses,
         })
     }
 
     /// Queues `request`. Its response carries `id`.
     pub fn submit_request(&self, id: u64, request: Request) {
-        let is_queued = match request {
-            Request::PutManifest(manifest) => self.manifests.send((id, manifest)).is_ok(),
-            Request::PutPack { .. } => self.packs.send((id, request)).is_ok(),
-            _ => self.reads.send((id, request)).is_ok(),
+        let pool = match request {
+            Request::PutManifest(_) => &self.manifests,
+            Request::PutPack { .. } => &self.packs,
+            _ => &self.reads,
         };
+        let is_queued = pool.send((id, request)).is_ok();
         assert!(is_queued, "archive threads run until the worker is dropped");
     }
 
@@ -84,64 +83,106 @@ impl ArchiveWorker {
 }
 
 #[derive(Clone)]
-struct Context {
-    archive: Archive,
+struct Responder {
     responses: Sender<(u64, Result<Response, Error>)>,
     wake: Arc<dyn Fn() + Send + Sync>,
 }
 
-impl Context {
-    fn spawn_pool<T: Send + 'static>(
-        &self,
+impl Responder {
+    fn send_response(&self, id: u64, result: Result<Response, Error>) {
+        if self.responses.send((id, result)).is_ok() {
+            (self.wake)();
+        }
+    }
+}
+
+/// A response that lets the replicas drop a call, and so waits until a change list names it.
+struct Announcement {
+    request_id: u64,
+    call_id: CallId,
+    response: Response,
+}
+
+struct Executor {
+    archive: Archive,
+    uploader: Uploader,
+    announcements: Sender<Announcement>,
+    responder: Responder,
+}
+
+impl Executor {
+    fn spawn_pool(
+        self: &Arc<Self>,
         name: &str,
         thread_count: usize,
-        execute: fn(&Archive, T) -> Result<Response, Error>,
-    ) -> io::Result<Sender<(u64, T)>> {
+    ) -> io::Result<Sender<(u64, Request)>> {
         let (sender, receiver) = unbounded();
         for _ in 0..thread_count {
-            let (context, receiver) = (self.clone(), receiver.clone());
+            let (executor, receiver) = (self.clone(), receiver.clone());
             thread::Builder::new()
                 .name(name.to_owned())
                 .spawn(move || {
                     for (id, request) in receiver {
-                        context.send_response(id, execute(&context.archive, request));
+                        if let Some(result) = executor.execute(id, request).transpose() {
+                            executor.responder.send_response(id, result);
+                        }
                     }
                 })?;
         }
         Ok(sender)
     }
 
-    /// Writes a change list for each batch of manifests, then forwards them to `announced`.
-    fn announce_manifests(
-        &self,
-        unannounced: &Receiver<(u64, Manifest)>,
-        announced: &Sender<(u64, Manifest)>,
-    ) {
-        let mut deadline = Instant::now();
-        for first in unannounced {
-            let later = iter::from_fn(|| unannounced.recv_deadline(deadline).ok());
-            let batch: Vec<_> = iter::once(first)
-                .chain(later)
-                .take(CHANGE_LIST_BATCH_SIZE)
-                .chain(unannounced.try_iter())
-                .collect();
-            let result = self.archive.put_change_list(
-                batch.iter().map(|(_, manifest)| manifest.call_id).collect(),
-                false,
-            );
-            for (id, manifest) in batch {
-                match &result {
-                    Ok(()) => _ = announced.send((id, manifest)),
-                    Err(error) => self.send_response(id, Err(error.clone())),
-                }
+    /// Returns `None` if the response follows an announcement.
+    fn execute(&self, request_id: u64, request: Request) -> Result<Option<Response>, Error> {
+        let archive = &self.archive;
+        let (call_id, response) = match request {
+            Request::PutPack { parts } => {
+                return Ok(Some(Response::PackStored(
+                    self.uploader.upload_pack(archive, parts)?,
+                )));
             }
-            deadline = Instant::now() + CHANGE_LIST_INTERVAL;
-        }
+            Request::PutManifest(manifest) => {
+                archive.put_unannounced_manifest(&manifest)?;
+                (manifest.call_id, Response::ManifestStored)
+            }
+            Request::HasManifest(call_id) if archive.has_manifest(call_id)? => {
+                (call_id, Response::ManifestExists(true))
+            }
+            Request::HasManifest(_) => return Ok(Some(Response::ManifestExists(false))),
+            request => return archive.execute(request).map(Some),
+        };
+        let _ = self.announcements.send(Announcement {
+            request_id,
+            call_id,
+            response,
+        });
+        self.uploader.cancel_failed_uploads(archive);
+        Ok(None)
     }
+}
 
-    fn send_response(&self, id: u64, result: Result<Response, Error>) {
-        if self.responses.send((id, result)).is_ok() {
-            (self.wake)();
+/// Appends a change list for each batch of `announcements`, then sends their responses.
+fn announce_manifests(
+    archive: &Archive,
+    stream: &str,
+    announcements: &Receiver<Announcement>,
+    responder: &Responder,
+) {
+    let mut deadline = Instant::now();
+    let mut length = None;
+    for first in announcements {
+        let later = iter::from_fn(|| announcements.recv_deadline(deadline).ok());
+        let batch: Vec<_> = iter::once(first)
+            .chain(later)
+            .take(CHANGE_LIST_BATCH_SIZE)
+            .chain(announcements.try_iter())
+            .collect();
+        let call_ids = batch.iter().map(|item| item.call_id).collect();
+        let result = archive.append_change_list(stream, length, call_ids);
+        length = result.clone().ok();
+        for item in batch {
+            responder.send_response(item.request_id, result.clone().map(|_| item.response));
         }
+        deadline = Instant::now() + CHANGE_LIST_INTERVAL;
     }
 }

@@ -3,14 +3,14 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use kiln_archive::ArchiveWorker;
+use kiln_archive::{Archive, ArchiveWorker};
 use kiln_net::{Event, Node, read_clock};
-use kiln_protocol::node::{Histogram, NodeStatus, Service};
+use kiln_protocol::node::{Histogram, Member, NodeStatus, Service};
 use kiln_protocol::{ConnectionId, Lane, Timestamp};
 use kiln_store::{JournalPair, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::archive_link::ArchiveLink;
+use crate::membership::{Identity, Membership};
 use crate::pacing::Pacing;
 use crate::{REPLICA_COUNT, Replay, Replica, ReplicaId, ReplicaSettings};
 
@@ -19,6 +19,7 @@ const BUSY_CPU_SHARE: f64 = 0.8;
 const LOAD_INTERVAL: Duration = Duration::from_secs(1);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// Long enough for two replicas that drain together to learn of each other.
 const MIN_DRAIN_DURATION: Duration = Duration::from_millis(300);
 /// Twice the writers' keepalive interval.
@@ -76,6 +77,19 @@ pub enum RunError {
         /// The file that stores `archive_id`.
         id_file: PathBuf,
     },
+    /// Another machine has taken the slot.
+    #[error(
+        "log replica {replica} is retired, because {successor:?} has replaced it; stop this host, or delete {} to make it the replacement",
+        directory.display()
+    )]
+    Retired {
+        /// The slot.
+        replica: ReplicaId,
+        /// The address and host name of its owner.
+        successor: String,
+        /// This replica's journal.
+        directory: PathBuf,
+    },
     /// The archive could not be opened, or is not the group's.
     #[error(transparent)]
     Archive(#[from] kiln_archive::Error),
@@ -84,13 +98,24 @@ pub enum RunError {
     Io(#[from] std::io::Error),
 }
 
+/// Fails if another machine has replaced `member`. Call it before the node joins the cluster, so
+/// that a retired replica does not take its successor's name.
+pub fn check_not_retired(
+    settings: &Settings,
+    archive: &kiln_archive::Settings,
+    member: &Member,
+) -> Result<(), RunError> {
+    Identity::load(&settings.store.directory, member)?.check_not_retired(Archive::open(archive)?)
+}
+
 /// Runs the replica that `node` names (its log group, and its zone as the slot) until it is drained.
 pub fn run(
     settings: Settings,
     archive: &kiln_archive::Settings,
     node: Node,
 ) -> Result<(), RunError> {
-    let id = ReplicaId::from_member(node.member()).ok_or(RunError::InvalidMember)?;
+    let identity = Identity::load(&settings.store.directory, node.member())?;
+    let id = identity.id;
     settings.validate()?;
     let handle = node.handle();
     let thread = std::thread::current();
@@ -98,7 +123,9 @@ pub fn run(
         handle.wake();
         thread.unpark();
     };
-    let archive = ArchiveWorker::spawn(archive, wake.clone())?;
+    let archive = Archive::open(archive)?;
+    let stream = format!("{}-{}", id.group, id.slot);
+    let worker = ArchiveWorker::spawn(archive.clone(), stream, wake.clone())?;
     let mut replay = Replay::default();
     let journals = JournalPair::open(&settings.store, wake, |kind, location, blob| {
         replay.apply_blob(kind, location, blob)
@@ -116,7 +143,10 @@ pub fn run(
     let driver = Driver {
         node,
         replica,
-        archive: ArchiveLink::new(archive, &settings.store.directory)?,
+        archive: worker,
+        membership: Membership::spawn(identity, archive)?,
+        held_requests: Vec::new(),
+        warning_deadline: Timestamp::ZERO,
         peers: peer_slots
             .map(|slot| PeerDialer {
                 id: ReplicaId { slot, ..id },
@@ -185,7 +215,11 @@ struct PeerDialer {
 struct Driver {
     node: Node,
     replica: Replica,
-    archive: ArchiveLink,
+    archive: ArchiveWorker,
+    membership: Membership,
+    /// Requests that wait until the archive is known to be the group's.
+    held_requests: Vec<(u64, kiln_archive::Request)>,
+    warning_deadline: Timestamp,
     peers: Vec<PeerDialer>,
     pacing: Pacing,
     status_deadline: Timestamp,
@@ -206,13 +240,14 @@ impl Driver {
             while let Some(event) = self.node.next_event() {
                 self.handle_event(event, now);
             }
-            self.archive.handle_responses(&mut self.replica, now)?;
+            self.membership.update(&mut self.replica, now)?;
+            self.handle_archive_responses(now);
             self.replica.handle_timeout(now)?;
             while let Some((connection, message)) = self.replica.poll_transmit() {
                 self.pacing.record_message(connection, message.len(), now);
                 self.node.send_parts(connection, Lane::Bulk, &[message]);
             }
-            self.archive.submit_requests(&mut self.replica, now);
+            self.submit_archive_requests();
             let position = self.replica.journals().entries.appended_position();
             self.pacing.finish_pass(position > previous_position, now);
             self.time_syncs(now);
@@ -220,7 +255,6 @@ impl Driver {
             if now >= self.status_deadline {
                 self.status_deadline = now + STATUS_INTERVAL;
                 self.measure_load(now);
-                self.archive.check_peers(&self.replica, now)?;
                 self.node.publish_status(self.build_status());
             }
             if self.node.is_draining() {
@@ -234,9 +268,35 @@ impl Driver {
                     || (will_return && drain_duration >= drain_timeout)
                 {
                     self.node.flush();
+                    if self.replica.call_count() == 0 && self.replica.is_ready() {
+                        self.membership.leave();
+                    }
                     return Ok(());
                 }
             }
+        }
+    }
+
+    fn submit_archive_requests(&mut self) {
+        self.held_requests
+            .extend(std::iter::from_fn(|| self.replica.poll_archive_request()));
+        if self.membership.has_joined() {
+            for (request_id, request) in self.held_requests.drain(..) {
+                self.archive.submit_request(request_id, request);
+            }
+        }
+    }
+
+    fn handle_archive_responses(&mut self, now: Timestamp) {
+        while let Some((request_id, result)) = self.archive.poll_response() {
+            if let Err(error) = &result
+                && now >= self.warning_deadline
+            {
+                self.warning_deadline = now + WARNING_INTERVAL;
+                tracing::warn!(%error, "an archive request failed");
+            }
+            self.replica
+                .handle_archive_response(request_id, result.ok(), now);
         }
     }
 
@@ -351,7 +411,7 @@ impl Driver {
             ("disk_full", usage.is_disk_full.into()),
         ];
         NodeStatus {
-            is_ready: self.replica.is_ready() && self.archive.is_verified(),
+            is_ready: self.replica.is_ready() && self.membership.has_joined(),
             histograms: [("log_sync".to_owned(), self.sync_durations.clone())].into(),
             counters: self
                 .replica

@@ -7,10 +7,10 @@
 //! The state machines do no I/O. They exchange encoded messages over connections that deliver in
 //! order or close.
 
-mod archive_link;
 mod driver;
 mod frame_buffer;
 mod incarnation;
+mod membership;
 mod pacing;
 mod reader;
 mod replica;
@@ -21,7 +21,7 @@ mod writer;
 
 use std::fmt;
 
-pub use driver::{RunError, Settings, run};
+pub use driver::{RunError, Settings, check_not_retired, run};
 pub use kiln_archive::LoggedRecord;
 use kiln_protocol::frame::CallerFrame;
 pub use reader::{CallLog, LiveCall, LiveCalls, LogReader, ReadError};

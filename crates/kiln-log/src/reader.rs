@@ -6,7 +6,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kiln_archive::{Archive, AudioPart, CallSummary, Manifest};
+use kiln_archive::{Archive, AudioPart, CallSummary, Manifest, Recording};
 use kiln_net::{BlockingConnection, ClusterAccess};
 use kiln_protocol::CallId;
 use kiln_protocol::node::Service;
@@ -49,6 +49,8 @@ pub struct CallLog {
     pub is_archived: bool,
     /// When the recording and the transcript were erased.
     pub erased_unix_ms: Option<u64>,
+    /// Acknowledged entries that were lost, because the disks of two replicas were damaged.
+    pub lost_entry_count: u32,
     /// The archived frames.
     pub parts: Vec<AudioPart>,
     /// The last frames, which need not be in `parts`.
@@ -67,6 +69,7 @@ impl From<Manifest> for CallLog {
             is_closed: true,
             is_archived: true,
             erased_unix_ms: manifest.erased_unix_ms,
+            lost_entry_count: manifest.lost_entry_count,
             parts: manifest.parts,
             recent_frames: Bytes::new(),
         }
@@ -84,11 +87,20 @@ impl CallLog {
             is_closed: log.is_close_committed(),
             is_archived: false,
             erased_unix_ms: None,
+            lost_entry_count: log.lost_entry_count,
             parts: log.parts.clone(),
             recent_frames: log
                 .frames
                 .copy_range(first_frame..length.frame_count.max(first_frame)),
         }
+    }
+
+    /// Returns every frame, with gaps where packs are damaged or missing.
+    pub fn read_recording(&self, archive: &Archive) -> Result<Recording, kiln_archive::Error> {
+        let first_recent_frame = self.length.frame_count - crate::count_frames(&self.recent_frames);
+        let mut recording = archive.read_recording(&self.parts, 0..first_recent_frame)?;
+        recording.push_frames(&self.recent_frames);
+        Ok(recording)
     }
 
     /// Returns the packed caller frames of the part of `range` that is in the log.
@@ -136,8 +148,19 @@ pub struct LiveCall {
 pub struct LiveCalls {
     /// The calls, ordered by id.
     pub calls: Vec<LiveCall>,
-    /// The groups without a reachable quorum, whose calls may be missing.
+    /// The groups whose calls may be missing: they have no reachable quorum or are not configured.
     pub unavailable_groups: Vec<u16>,
+}
+
+impl LiveCalls {
+    /// Whether the replicas may hold the call.
+    pub fn may_hold(&self, call_id: CallId) -> bool {
+        self.unavailable_groups.contains(&call_id.log_group())
+            || self
+                .calls
+                .binary_search_by_key(&call_id, |call| call.call_id)
+                .is_ok()
+    }
 }
 
 struct ReplicaClient {
@@ -206,6 +229,25 @@ impl LogReader {
     /// The archive.
     pub fn archive(&self) -> &Archive {
         &self.archive
+    }
+
+    /// Returns the log groups that stopped with calls and are not among the cluster's seeds.
+    pub fn list_unconfigured_groups(&self) -> Result<Vec<u16>, kiln_archive::Error> {
+        let mut groups = self.archive.list_active_groups()?;
+        groups.retain(|&group| {
+            self.replicas
+                .iter()
+                .all(|replica| replica.id.group != group)
+        });
+        Ok(groups)
+    }
+
+    /// Like [`Self::list_live_calls`], but also asks the archive for groups that are not configured.
+    pub fn list_all_live_calls(&self) -> Result<LiveCalls, ReadError> {
+        let mut live = self.list_live_calls()?;
+        live.unavailable_groups
+            .extend(self.list_unconfigured_groups()?);
+        Ok(live)
     }
 
     /// Lists the calls that are not yet archived.
@@ -280,12 +322,11 @@ impl LogReader {
         if let Some(manifest) = self.archive.read_manifest(call_id)? {
             return Ok(Some(manifest.into()));
         }
-        if !has_quorum
-            && self
-                .replicas
-                .iter()
-                .any(|replica| replica.id.group == group)
-        {
+        let is_configured = self
+            .replicas
+            .iter()
+            .any(|replica| replica.id.group == group);
+        if !has_quorum && (is_configured || self.list_unconfigured_groups()?.contains(&group)) {
             return Err(ReadError::Unavailable(group));
         }
         Ok(log.map(|log| CallLog::from_stored_log(call_id, &log)))

@@ -42,6 +42,10 @@ pub(crate) struct StoredLog {
     /// The end of the last part.
     archived_frame_count: u32,
     pub origin: Box<Origin>,
+    /// The highest committed count that any replica has found in its journal at start.
+    pub replayed_committed_count: u32,
+    /// Committed entries that a recovery found on no replica, because two disks were damaged.
+    pub lost_entry_count: u32,
 }
 
 impl StoredLog {
@@ -58,6 +62,8 @@ impl StoredLog {
             parts: Vec::new(),
             archived_frame_count: 0,
             origin: Box::new(origin),
+            replayed_committed_count: 0,
+            lost_entry_count: 0,
         }
     }
 
@@ -127,6 +133,10 @@ impl StoredLog {
     /// Takes from `state` whatever is newer.
     pub fn merge_state(&mut self, state: &CallState) {
         self.claim = self.claim.max(state.claim);
+        self.replayed_committed_count = self
+            .replayed_committed_count
+            .max(state.replayed_committed_count());
+        self.lost_entry_count = self.lost_entry_count.max(state.lost_entry_count());
         for part in &state.parts {
             self.add_part(part);
         }
@@ -167,13 +177,16 @@ impl StoredLog {
         self.frames.drop_blocks_before(first_frame);
     }
 
-    /// Builds the state that records only the promised term and the claim.
+    /// Builds the state that records the promised term and the claim, but no entries.
     pub fn build_promise(&self, call_id: CallId) -> CallState {
         CallState {
             call_id,
             origin: self.origin.encode(),
             promised_term: self.promised_term,
             claim: self.claim,
+            replayed_committed_count: Some(self.replayed_committed_count)
+                .filter(|&count| count > self.committed_count),
+            lost_entry_count: Some(self.lost_entry_count).filter(|&count| count > 0),
             ..Default::default()
         }
     }

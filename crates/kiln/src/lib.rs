@@ -52,6 +52,8 @@ enum Command {
     Calls(commands::calls::Arguments),
     /// List and resolve parked actions
     Actions(commands::actions::Arguments),
+    /// Verify the archive
+    Archive(commands::archive::Arguments),
     /// Play a workload, check every promise and report the figures
     Bench(commands::bench::Arguments),
     /// Run the deterministic cluster simulation with random faults
@@ -97,6 +99,7 @@ fn run_command(
         Command::Cluster(arguments) => return commands::cluster::run(arguments),
         Command::Call(arguments) => return commands::call::run(arguments),
         Command::Wav(arguments) => return commands::wav::run(arguments),
+        Command::Archive(arguments) => return commands::archive::run(arguments),
         Command::Calls(arguments) => return commands::calls::run(arguments),
         Command::Actions(arguments) => return commands::actions::run(arguments, build_toolbox),
         Command::Bench(arguments) => return commands::bench::run(arguments),

@@ -31,6 +31,8 @@ pub(crate) fn set_up_process() -> Result<()> {
         }
         default_hook(panic);
     }));
+    // Journals, the archive, the search index and exports hold what callers said.
+    rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
     rustix::process::setrlimit(
         Resource::Nofile,

@@ -1,16 +1,11 @@
-//! A stand-in for S3 in benchmarks on many machines. It is neither durable nor authenticated.
-//!
-//! Each server holds some objects in memory and an index of all of them, and redirects a read to
-//! the server that holds the object. So bandwidth grows with the number of servers.
-
-mod index;
-mod server;
-#[cfg(test)]
-mod tests;
+//! Runs one server of the stand-in for S3.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use axum::extract::Request;
+use axum::middleware::{Next, from_fn};
 use clap::Parser;
 use tokio::net::TcpListener;
 
@@ -26,6 +21,9 @@ struct Arguments {
     /// This server's index in --servers.
     #[arg(long, default_value_t = 0)]
     index: usize,
+    /// The latency to add to each request.
+    #[arg(long, default_value_t = 0)]
+    delay_ms: u64,
 }
 
 #[tokio::main]
@@ -34,11 +32,19 @@ async fn main() -> Result<()> {
         listen,
         servers,
         index,
+        delay_ms,
     } = Arguments::parse();
     ensure!(
         index < servers.len(),
         "--index {index}: --servers has {} URLs",
         servers.len()
     );
-    Ok(server::serve_objects(TcpListener::bind(listen).await?, servers, index).await?)
+    let mut router = kiln_memory_store::build_router(servers, index);
+    if delay_ms > 0 {
+        router = router.layer(from_fn(move |request: Request, next: Next| async move {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            next.run(request).await
+        }));
+    }
+    Ok(kiln_memory_store::serve_objects(TcpListener::bind(listen).await?, router).await?)
 }

@@ -33,11 +33,8 @@ type Reply = Result<Response, StatusCode>;
 /// Paths with their new metadata, or `None` for a deletion.
 type IndexUpdate = Vec<(String, Option<Metadata>)>;
 
-pub async fn serve_objects(
-    listener: TcpListener,
-    urls: Vec<String>,
-    own_index: usize,
-) -> std::io::Result<()> {
+/// Creates the server with the base URL `urls[own_index]`.
+pub fn build_router(urls: Vec<String>, own_index: usize) -> Router {
     let server = Server {
         urls,
         own_index,
@@ -45,12 +42,16 @@ pub async fn serve_objects(
         index: Mutex::default(),
         objects: Mutex::default(),
     };
-    let router = Router::new()
+    Router::new()
         .route("/", post(update_index))
         .route("/{bucket}", get(list_objects).post(delete_objects))
         .route("/{bucket}/{*key}", get(get_object).put(put_object))
         .layer(DefaultBodyLimit::max(1 << 30))
-        .with_state(Arc::new(server));
+        .with_state(Arc::new(server))
+}
+
+/// Serves `router` until an error.
+pub async fn serve_objects(listener: TcpListener, router: Router) -> std::io::Result<()> {
     axum::serve(
         listener.tap_io(|stream| drop(stream.set_nodelay(true))),
         router,
@@ -80,7 +81,12 @@ impl Server {
 
     /// Returns once every server has applied `update`, so a later read or listing sees it.
     async fn broadcast_update(&self, update: &IndexUpdate) -> Result<(), StatusCode> {
-        let requests = self.urls.iter().map(|url| {
+        self.apply_update(update);
+        let peer_urls = self
+            .urls
+            .iter()
+            .filter(|&url| *url != self.urls[self.own_index]);
+        let requests = peer_urls.map(|url| {
             self.client
                 .post(url)
                 .json(update)
@@ -94,17 +100,21 @@ impl Server {
         }
         Ok(())
     }
+
+    fn apply_update(&self, update: &IndexUpdate) {
+        for (path, metadata) in update {
+            if let Some(metadata) = metadata {
+                self.index.lock().insert(path.clone(), *metadata);
+            } else {
+                self.index.lock().remove(path);
+                self.objects.lock().remove(path);
+            }
+        }
+    }
 }
 
 async fn update_index(State(server): SharedServer, Json(update): Json<IndexUpdate>) {
-    for (path, metadata) in update {
-        if let Some(metadata) = metadata {
-            server.index.lock().insert(path, metadata);
-        } else {
-            server.index.lock().remove(&path);
-            server.objects.lock().remove(&path);
-        }
-    }
+    server.apply_update(&update);
 }
 
 async fn list_objects(

@@ -12,7 +12,10 @@ async fn start_two_servers() -> [AmazonS3; 2] {
         .each_ref()
         .map(|listener| format!("http://{}", listener.local_addr().unwrap()));
     for (index, listener) in listeners.into_iter().enumerate() {
-        tokio::spawn(crate::server::serve_objects(listener, urls.to_vec(), index));
+        tokio::spawn(crate::serve_objects(
+            listener,
+            crate::build_router(urls.to_vec(), index),
+        ));
     }
     urls.map(|url| {
         let builder = AmazonS3Builder::new()

@@ -62,7 +62,10 @@ impl Console {
             Ok(())
         })?;
         self.spawn_job("index", INDEX_INTERVAL, |console| {
-            console.admin.index.refresh()
+            console.admin.index.cover_archive()
+        })?;
+        self.spawn_job("erasure", RETENTION_INTERVAL, |console| {
+            console.admin.finish_erasures(kiln_net::read_unix_ms())
         })?;
         self.spawn_job("retention", RETENTION_INTERVAL, |console| {
             console.admin.enforce_retention().map(drop)

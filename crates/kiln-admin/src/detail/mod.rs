@@ -4,9 +4,9 @@ mod actions;
 mod playback;
 mod timeline;
 
-use kiln_archive::{CallSummary, LoggedRecord};
+use kiln_archive::{CallSummary, LoggedRecord, Recording};
 use kiln_log::CallLog;
-use kiln_protocol::frame::{CallerFrame, parse_packed};
+use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{Record, Word};
 use kiln_protocol::{CallId, Message};
@@ -29,6 +29,8 @@ pub struct CallDetail {
     /// Whether the audio is stored. Without it, what was played is unknown and `transcript` has
     /// only the caller's side.
     pub has_recording: bool,
+    /// A description of each damaged object of the call. The rest of the call is intact.
+    pub damaged_objects: Vec<String>,
     /// Both sides' speech as the caller heard it, by start time.
     pub transcript: Vec<Utterance>,
     /// Every committed or cancelled attempt at a reply.
@@ -45,8 +47,12 @@ impl Admin {
     /// Reads one call, live or archived.
     pub fn read_call(&self, call_id: CallId) -> Result<CallDetail, Error> {
         let log = self.read_log(call_id)?;
-        let frames = self.read_recorded_frames(&log)?;
+        let recording = self.read_recording(&log)?;
+        let mut damaged_objects = describe_damage(&log, &recording);
+        let frames = take_frames(&log, recording);
         let records = decode_records(&log.records)?;
+        let actions =
+            Error::collect_damage(self.read_actions(call_id, &records), &mut damaged_objects)?;
         let playback = Playback::new(frames.as_deref().unwrap_or_default());
         let state = match log.erased_unix_ms {
             Some(_) => CallState::Erased,
@@ -64,35 +70,49 @@ impl Admin {
             transcript: timeline::build_transcript(&records, &playback),
             attempts: list_attempts(&records),
             events: timeline::list_events(&records),
-            actions: self.read_actions(call_id, &records)?,
+            actions: actions.unwrap_or_else(|| list_actions(call_id, &records)),
+            damaged_objects,
             records,
         })
     }
 
-    /// Returns every logged frame of a call.
+    /// Returns every logged frame of a call. Those of a damaged pack are flagged as lost.
     pub fn read_frames(&self, call_id: CallId) -> Result<Vec<CallerFrame>, Error> {
         self.require_frames(&self.read_log(call_id)?)
     }
 
     pub(crate) fn require_frames(&self, log: &CallLog) -> Result<Vec<CallerFrame>, Error> {
-        self.read_recorded_frames(log)?
+        take_frames(log, self.read_recording(log)?)
             .ok_or_else(|| Error::NotFound(format!("the recording of call {}", log.call_id)))
     }
 
-    /// Returns `None` if the recording was erased or one of its packs was deleted.
-    fn read_recorded_frames(&self, log: &CallLog) -> Result<Option<Vec<CallerFrame>>, Error> {
-        if log.erased_unix_ms.is_some() {
-            return Ok(None);
-        }
-        match log.read_frames(self.reader.archive(), 0..log.length.frame_count) {
-            Err(kiln_archive::Error::NotFound(_)) => Ok(None),
-            result => Ok(Some(
-                parse_packed(&result?)
-                    .map_err(|error| Error::Decode(error.to_string()))?
-                    .to_vec(),
-            )),
+    fn read_recording(&self, log: &CallLog) -> Result<Recording, Error> {
+        match log.erased_unix_ms {
+            Some(_) => Ok(Recording::default()),
+            None => Ok(log.read_recording(self.reader.archive())?),
         }
     }
+}
+
+/// Returns `None` if the recording was erased or all of it is damaged.
+fn take_frames(log: &CallLog, recording: Recording) -> Option<Vec<CallerFrame>> {
+    let lost_count: usize = recording.gaps.iter().map(|(frames, _)| frames.len()).sum();
+    let has_audio = lost_count == 0 || lost_count < recording.frames.len();
+    (log.erased_unix_ms.is_none() && has_audio).then_some(recording.frames)
+}
+
+fn describe_damage(log: &CallLog, recording: &Recording) -> Vec<String> {
+    let gaps = recording.gaps.iter().map(|(frames, error)| {
+        let [start_ms, end_ms] = [frames.start, frames.end].map(to_milliseconds);
+        format!("no audio from {start_ms} to {end_ms} ms: {error}")
+    });
+    let lost_entries = (log.lost_entry_count > 0).then(|| {
+        format!(
+            "damaged journals lost at least {} acknowledged entries",
+            log.lost_entry_count
+        )
+    });
+    gaps.chain(lost_entries).collect()
 }
 
 /// Decodes `records`, omitting the carrier state.

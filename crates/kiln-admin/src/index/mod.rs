@@ -1,14 +1,16 @@
 //! A SQLite index of the archived calls. It is a cache of the manifests.
 
+mod coverage;
 mod refresh;
 
+use std::collections::BTreeMap;
 use std::fs::DirBuilder;
 use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use kiln_archive::{Archive, CallSummary, Manifest};
+use kiln_archive::{Archive, CallSummary, Manifest, Marker};
 use kiln_protocol::{CallId, Message};
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, Row, ToSql, TransactionBehavior, params};
@@ -16,17 +18,19 @@ use rusqlite::{Connection, OptionalExtension, Row, ToSql, TransactionBehavior, p
 use crate::{CallListing, CallState, Error};
 
 /// The name holds the schema version, so another version builds its own index.
-const FILE_NAME: &str = "calls-1.sqlite";
+const FILE_NAME: &str = "calls-2.sqlite";
+/// Deleted, because erasures no longer reach it.
+const PREVIOUS_FILE_NAME: &str = "calls-1.sqlite";
 const SCHEMA: &str = "
     PRAGMA secure_delete = ON;
     PRAGMA cache_size = -262144;
     CREATE TABLE IF NOT EXISTS calls (
-        sequence INTEGER PRIMARY KEY, id BLOB UNIQUE, frame_count INTEGER, is_erased INTEGER, summary BLOB);
+        sequence INTEGER PRIMARY KEY AUTOINCREMENT, id BLOB UNIQUE,
+        frame_count INTEGER, is_erased INTEGER, summary BLOB);
     CREATE TABLE IF NOT EXISTS terms (term TEXT, id BLOB, PRIMARY KEY (term, id)) WITHOUT ROWID;
-    CREATE TABLE IF NOT EXISTS pending_calls (
-        id BLOB PRIMARY KEY, is_erasure INTEGER, unix_ms INTEGER) WITHOUT ROWID;
-    CREATE TABLE IF NOT EXISTS change_lists (
-        unix_ms INTEGER, id TEXT, PRIMARY KEY (unix_ms, id)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS pending_calls (id BLOB PRIMARY KEY, problem TEXT) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS streams (name TEXT PRIMARY KEY, length INTEGER, nonce INTEGER);
+    CREATE TABLE IF NOT EXISTS covered_partitions (unix_ms INTEGER PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS cursors (name TEXT PRIMARY KEY, value INTEGER);
 ";
 /// The largest time that a call id can hold.
@@ -96,8 +100,7 @@ pub(crate) fn list_terms(summary: &CallSummary, is_erased: bool) -> impl Iterato
 pub(crate) struct SearchIndex {
     connection: Mutex<Connection>,
     archive: Archive,
-    /// Held during a refresh, so that threads do not fetch the same manifests.
-    refresh_lock: Mutex<()>,
+    directory: PathBuf,
 }
 
 impl SearchIndex {
@@ -106,6 +109,10 @@ impl SearchIndex {
             .recursive(true)
             .mode(0o700)
             .create(directory)?;
+        match std::fs::remove_file(directory.join(PREVIOUS_FILE_NAME)) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+            result => result?,
+        }
         let mut connection = Connection::open(directory.join(FILE_NAME))?;
         connection.busy_timeout(Duration::from_secs(60))?;
         connection.set_transaction_behavior(TransactionBehavior::Immediate);
@@ -113,13 +120,13 @@ impl SearchIndex {
         Ok(Self {
             connection: connection.into(),
             archive,
-            refresh_lock: Mutex::default(),
+            directory: directory.to_owned(),
         })
     }
 
     /// Returns the newest `limit` calls in `ids` that have all `terms`. The first term drives the
     /// query, so it should be the most selective.
-    pub fn find_calls(
+    fn find_calls(
         &self,
         terms: &[Term],
         ids: Range<CallId>,
@@ -166,10 +173,23 @@ impl SearchIndex {
             .collect::<Result<_, _>>()?)
     }
 
+    /// Describes each manifest in `ids` that is damaged or missing.
+    pub fn list_problems(&self, ids: Range<CallId>) -> Result<BTreeMap<CallId, String>, Error> {
+        Ok((self.connection.lock())
+            .prepare("SELECT id, problem FROM pending_calls WHERE id >= ? AND id < ? AND problem NOT NULL")?
+            .query_map([ids.start, ids.end].map(encode_id), |row| Ok((read_id(row)?, row.get(1)?)))?
+            .collect::<Result<_, _>>()?)
+    }
+
+    /// Records that closed calls need no operator.
     pub fn mark_resolved(&self, call_ids: &[CallId]) -> Result<(), Error> {
         if call_ids.is_empty() {
             return Ok(());
         }
+        let delete_marker =
+            |&call_id: &CallId| self.archive.delete_call_marker(Marker::Parked, call_id);
+        let results = self.archive.map_concurrently(call_ids, delete_marker);
+        results.into_iter().collect::<Result<(), _>>()?;
         self.run_transaction(|connection| {
             call_ids
                 .iter()

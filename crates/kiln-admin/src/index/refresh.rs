@@ -1,134 +1,198 @@
-//! Brings the index up to date with the archive's change lists.
+//! Follows the archive's change streams. Where one cannot be followed, the index forgets what it
+//! has covered, and later searches list the manifests instead.
 
-use std::collections::HashSet;
+use std::fs::File;
 
-use kiln_net::read_unix_ms;
+use kiln_archive::{ERASURE_STREAM, RETENTION_STREAM, build_manifest_path};
 use kiln_protocol::CallId;
-use rayon::prelude::*;
-use rusqlite::params;
+use rusqlite::{Connection, OptionalExtension, params};
 
 use super::{Entry, SearchIndex, encode_id, read_id, store_entry};
 use crate::Error;
 
-/// Every change list older than this cursor's time has been read.
-const CHANGE_CURSOR: &str = "changes";
-/// The cursor advances in steps, so that most refreshes of an idle archive write nothing.
-const CURSOR_STEP_MS: u64 = 60_000;
-const CHANGE_LISTS_PER_TRANSACTION: usize = 2000;
-const CALLS_PER_TRANSACTION: u32 = 20_000;
+/// 1 once the streams have cursors. A stream that appears later is read from its start.
+const IS_FOLLOWING: &str = "is_following";
+/// Rises whenever the index forgets its coverage.
+pub(super) const GENERATION: &str = "generation";
+/// With more unread lists, listing only what a search needs is faster.
+const MAX_UNREAD_LISTS: u64 = 5000;
+/// A new index starts this far before the end of each stream, and so has the latest calls at once.
+const INITIAL_LIST_COUNT: u64 = 4;
+pub(super) const CALLS_PER_TRANSACTION: usize = 2000;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Cursor {
+    length: u64,
+    /// The nonce of the last list, or 0 if that is unreadable.
+    nonce: u64,
+}
+
+enum Changes {
+    Calls(Vec<CallId>),
+    UnknownAdditions,
+    /// Unknown calls were erased, or the archive was restored from a backup.
+    UnknownRemovals,
+}
 
 impl SearchIndex {
-    /// Indexes every call that was archived or erased before this method was called.
+    /// Applies every change that was announced before this method was called.
     pub fn refresh(&self) -> Result<(), Error> {
-        let _guard = self.refresh_lock.lock();
-        let settled_unix_ms = read_unix_ms().saturating_sub(kiln_archive::MAX_CLOCK_SKEW_MS);
-        self.read_change_lists(settled_unix_ms)?;
-        let mut last_id = Some(CallId::default());
-        while let Some(after_id) = last_id {
-            last_id = self.index_pending_calls(after_id, settled_unix_ms)?;
-        }
-        Ok(())
-    }
-
-    /// Makes the next refresh read all change lists again.
-    pub fn rewind(&self) -> Result<(), Error> {
-        self.connection
-            .lock()
-            .execute("DELETE FROM change_lists", [])?;
-        self.set_cursor(CHANGE_CURSOR, 0)
-    }
-
-    /// Adds the calls of each unread change list to `pending_calls`.
-    fn read_change_lists(&self, settled_unix_ms: u64) -> Result<(), Error> {
-        let cursor = (self.get_cursor(CHANGE_CURSOR)? as u64).min(settled_unix_ms);
-        let mut list_ids = self.archive.list_change_lists(cursor..=u64::MAX)?;
-        let read_ids: HashSet<String> = self
-            .connection
-            .lock()
-            .prepare("SELECT id FROM change_lists")?
-            .query_map([], |row| row.get(0))?
+        // Excludes other threads and processes.
+        let lock = File::open(&self.directory)?;
+        lock.lock()?;
+        self.read_streams()?;
+        let call_ids: Vec<CallId> = (self.connection.lock())
+            .prepare("SELECT id FROM pending_calls")?
+            .query_map([], read_id)?
             .collect::<Result<_, _>>()?;
-        list_ids.retain(|id| !read_ids.contains(&id.to_string()));
+        self.index_calls(&call_ids)
+    }
 
-        for ids in list_ids.chunks(CHANGE_LISTS_PER_TRANSACTION) {
-            let lists = ids
-                .par_iter()
-                .map(|&id| skip_corrupt(self.archive.read_change_list(id)));
-            let lists: Vec<_> = lists.collect::<Result<_, _>>()?;
-            self.run_transaction(|connection| {
-                let mut insert_list = connection.prepare("REPLACE INTO change_lists VALUES (?, ?)")?;
-                let mut insert_call = connection.prepare(
-                    "INSERT INTO pending_calls VALUES (?1, ?2, ?3)
-                     ON CONFLICT DO UPDATE SET is_erasure = is_erasure OR ?2, unix_ms = max(unix_ms, ?3)",
-                )?;
-                for (id, list) in ids.iter().zip(lists) {
-                    let unix_ms = id.unix_ms() as i64;
-                    insert_list.execute(params![unix_ms, id.to_string()])?;
-                    for call_id in list.call_ids {
-                        insert_call.execute(params![encode_id(call_id), list.is_erasure, unix_ms])?;
+    /// Forgets every call.
+    pub fn clear(&self) -> Result<(), Error> {
+        self.run_transaction(|connection| apply_changes(connection, &Changes::UnknownRemovals))
+    }
+
+    /// Indexes calls whose manifests must exist. One that has a problem stays pending.
+    pub(super) fn index_calls(&self, call_ids: &[CallId]) -> Result<(), Error> {
+        for call_ids in call_ids.chunks(CALLS_PER_TRANSACTION) {
+            let results = self.archive.map_concurrently(call_ids, |&call_id| {
+                let missing =
+                    kiln_archive::Error::NotFound(build_manifest_path(call_id).to_string());
+                match self
+                    .archive
+                    .read_manifest(call_id)
+                    .and_then(|manifest| manifest.ok_or(missing))
+                {
+                    Ok(manifest) => {
+                        Ok((manifest.check_complete().err(), Some(Entry::from(manifest))))
                     }
+                    Err(error) if error.is_data_loss() => Ok((Some(error), None)),
+                    Err(error) => Err(error),
+                }
+            });
+            let results = results.into_iter().collect::<Result<Vec<_>, _>>()?;
+            self.run_transaction(|connection| {
+                let mut delete = connection.prepare("DELETE FROM pending_calls WHERE id = ?")?;
+                let mut insert = connection.prepare("REPLACE INTO pending_calls VALUES (?, ?)")?;
+                for (&call_id, (problem, entry)) in call_ids.iter().zip(results) {
+                    entry
+                        .iter()
+                        .try_for_each(|entry| store_entry(connection, entry))?;
+                    match problem {
+                        Some(error) => {
+                            insert.execute(params![encode_id(call_id), error.to_string()])?
+                        }
+                        None => delete.execute([encode_id(call_id)])?,
+                    };
                 }
                 Ok(())
             })?;
         }
-        if settled_unix_ms > cursor + CURSOR_STEP_MS {
-            self.set_cursor(CHANGE_CURSOR, settled_unix_ms as i64)?;
-            self.connection.lock().execute(
-                "DELETE FROM change_lists WHERE unix_ms < ?",
-                [settled_unix_ms as i64],
-            )?;
+        Ok(())
+    }
+
+    fn read_streams(&self) -> Result<(), Error> {
+        let is_following = self.get_cursor(IS_FOLLOWING)? == 1;
+        let mut streams: Vec<String> = (self.connection.lock())
+            .prepare("SELECT name FROM streams")?
+            .query_map([], |row| row.get(0))?
+            .collect::<Result<_, _>>()?;
+        streams.extend(self.archive.list_streams()?);
+        streams.sort_unstable();
+        streams.dedup();
+        let results = self.archive.map_concurrently(&streams, |stream| {
+            let cursor = self.get_stream_cursor(stream)?;
+            let length = self.archive.find_stream_length(stream, cursor.length)?;
+            let end = self.read_cursor(stream, length)?;
+            let changes = match is_following {
+                _ if end == cursor => return Ok(()),
+                true => self.read_changes(stream, cursor, length)?,
+                false => {
+                    let start =
+                        self.read_cursor(stream, length.saturating_sub(INITIAL_LIST_COUNT))?;
+                    self.read_changes(stream, start, length)?
+                }
+            };
+            self.run_transaction(|connection| {
+                let values = params![stream, end.length as i64, end.nonce as i64];
+                connection.execute("REPLACE INTO streams VALUES (?, ?, ?)", values)?;
+                apply_changes(connection, &changes)
+            })
+        });
+        results.into_iter().collect::<Result<(), Error>>()?;
+        if !is_following {
+            self.set_cursor(IS_FOLLOWING, 1)?;
         }
         Ok(())
     }
 
-    /// Indexes one batch of the pending calls after `after_id`, and returns the batch's last id.
-    /// A call stays pending until its manifest shows the change or the announcement has expired.
-    fn index_pending_calls(
-        &self,
-        after_id: CallId,
-        settled_unix_ms: u64,
-    ) -> Result<Option<CallId>, Error> {
-        let call_ids: Vec<CallId> = self
-            .connection
-            .lock()
-            .prepare("SELECT id FROM pending_calls WHERE id > ? ORDER BY id LIMIT ?")?
-            .query_map(params![encode_id(after_id), CALLS_PER_TRANSACTION], read_id)?
-            .collect::<Result<_, _>>()?;
-        let Some(&last_id) = call_ids.last() else {
-            return Ok(None);
+    fn get_stream_cursor(&self, stream: &str) -> Result<Cursor, Error> {
+        let sql = "SELECT length, nonce FROM streams WHERE name = ?";
+        let cursor = self.connection.lock().query_row(sql, [stream], |row| {
+            let (length, nonce): (i64, i64) = row.try_into()?;
+            Ok(Cursor {
+                length: length as u64,
+                nonce: nonce as u64,
+            })
+        });
+        Ok(cursor.optional()?.unwrap_or_default())
+    }
+
+    fn read_cursor(&self, stream: &str, length: u64) -> Result<Cursor, Error> {
+        let nonce = match length
+            .checked_sub(1)
+            .map(|index| self.archive.read_change_list(stream, index))
+        {
+            Some(Ok(list)) => list.nonce,
+            Some(Err(error)) if !error.is_data_loss() => return Err(error.into()),
+            _ => 0,
         };
-        let entries = call_ids
-            .par_iter()
-            .map(|&id| Ok(skip_corrupt(self.archive.read_manifest(id))?.map(Entry::from)));
-        let entries: Vec<Option<Entry>> = entries.collect::<Result<_, Error>>()?;
-        self.run_transaction(|connection| {
-            let mut delete = connection.prepare(
-                "DELETE FROM pending_calls WHERE id = ? AND (is_erasure <= ? OR unix_ms < ?)",
-            )?;
-            for (&call_id, entry) in call_ids.iter().zip(&entries) {
-                entry
-                    .iter()
-                    .try_for_each(|entry| store_entry(connection, entry))?;
-                let is_erased = entry.as_ref().map(|entry| entry.is_erased);
-                delete.execute(params![
-                    encode_id(call_id),
-                    is_erased,
-                    settled_unix_ms as i64
-                ])?;
+        Ok(Cursor { length, nonce })
+    }
+
+    fn read_changes(&self, stream: &str, cursor: Cursor, length: u64) -> Result<Changes, Error> {
+        if length < cursor.length || self.read_cursor(stream, cursor.length)? != cursor {
+            return Ok(Changes::UnknownRemovals);
+        }
+        let unknown_changes = match stream {
+            ERASURE_STREAM | RETENTION_STREAM => Changes::UnknownRemovals,
+            _ => Changes::UnknownAdditions,
+        };
+        if length - cursor.length > MAX_UNREAD_LISTS {
+            return Ok(unknown_changes);
+        }
+        let read_list = |&index: &u64| self.archive.read_change_list(stream, index);
+        let mut call_ids = Vec::new();
+        for list in self
+            .archive
+            .map_concurrently(&Vec::from_iter(cursor.length..length), read_list)
+        {
+            match list {
+                Err(error) if error.is_data_loss() => {
+                    tracing::warn!(%error, "the search index lists the manifests instead");
+                    return Ok(unknown_changes);
+                }
+                list => call_ids.extend(list?.call_ids),
             }
-            Ok(())
-        })?;
-        Ok(Some(last_id))
+        }
+        Ok(Changes::Calls(call_ids))
     }
 }
 
-/// One corrupt object must not make every other call unsearchable.
-fn skip_corrupt<T: Default>(result: Result<T, kiln_archive::Error>) -> Result<T, Error> {
-    match result {
-        Err(error @ kiln_archive::Error::Corrupt { .. }) => {
-            tracing::error!(%error, "omitting a corrupt object from the search index");
-            Ok(T::default())
+fn apply_changes(connection: &Connection, changes: &Changes) -> rusqlite::Result<()> {
+    match changes {
+        Changes::Calls(call_ids) => {
+            let mut insert = connection.prepare("REPLACE INTO pending_calls VALUES (?, NULL)")?;
+            return call_ids
+                .iter()
+                .try_for_each(|&id| insert.execute([encode_id(id)]).map(drop));
         }
-        result => Ok(result?),
+        Changes::UnknownRemovals => connection
+            .execute_batch("DELETE FROM calls; DELETE FROM terms; DELETE FROM pending_calls")?,
+        Changes::UnknownAdditions => {}
     }
+    connection.execute("DELETE FROM covered_partitions", [])?;
+    let sql = "INSERT INTO cursors VALUES (?, 1) ON CONFLICT DO UPDATE SET value = value + 1";
+    connection.execute(sql, [GENERATION]).map(drop)
 }

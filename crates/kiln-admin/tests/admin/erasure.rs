@@ -77,7 +77,7 @@ fn erasure_leaves_no_trace_of_the_caller_in_any_file() {
 fn retention_erases_only_expired_data_and_is_off_by_default() {
     let calls = [
         make_call(1, 47, ActionStatus::Succeeded),
-        make_call(2, 49, ActionStatus::Parked),
+        make_call(2, 49, ActionStatus::Succeeded),
     ];
     let (fixture, default_admin) = create_admin(&calls);
     let pack_name = calls[1].id.to_string();
@@ -111,10 +111,6 @@ fn retention_erases_only_expired_data_and_is_off_by_default() {
     assert_eq!(admin.enforce_retention().unwrap(), 0);
     assert!(admin.read_call(calls[0].id).unwrap().has_recording);
     assert_eq!(admin.read_call(calls[1].id).unwrap().transcript, []);
-    assert_eq!(
-        admin.list_parked_actions(false, 10).unwrap().actions.len(),
-        1
-    );
 }
 
 /// B-tree rebalancing can leave copies of a row in a page's free space, which needs many rows.
@@ -136,10 +132,14 @@ fn erasure_leaves_no_trace_in_a_large_index() {
 
     fixture
         .archive
-        .erase_manifests(&manifests[..2000], 1, |_| Vec::new())
+        .erase_manifests(
+            kiln_archive::RETENTION_STREAM,
+            &manifests[..2000],
+            1,
+            |_| Vec::new(),
+        )
         .unwrap();
-    // An in-memory archive's change lists have time 0, so only a rebuild reads a new one.
-    admin.rebuild_index().unwrap();
+    search_ids(&admin, CallQuery::default());
 
     let content = fs::read(&list_files(&fixture.root.path().join("index"))[0]).unwrap();
     let claims: std::collections::HashSet<_> = content
@@ -155,5 +155,84 @@ fn erasure_leaves_no_trace_in_a_large_index() {
     assert_eq!(
         (count_present(&calls[..2000]), count_present(&calls[2000..])),
         (0, 4000)
+    );
+}
+
+#[test]
+fn retention_spares_calls_that_are_unresolved_damaged_or_live() {
+    let statuses = [
+        ActionStatus::Succeeded,
+        ActionStatus::Parked,
+        ActionStatus::Succeeded,
+        ActionStatus::Succeeded,
+    ];
+    let [expired, parked, damaged, mut live] =
+        [0, 1, 2, 3].map(|index| make_call(index as u64, 1, statuses[index]));
+    live.id = CallId::new(live.id.unix_ms(), 1, 1);
+    let (fixture, admin) = create_admin(&[]);
+    let archive = &fixture.archive;
+    (0..3).for_each(|slot| archive.activate_slot(1, slot).unwrap());
+    let calls = [&expired, &parked, &damaged, &live];
+    let parts = archive
+        .put_pack(calls.map(SampleCall::build_audio).into())
+        .unwrap();
+    for (call, &part) in calls[..3].iter().zip(&parts) {
+        archive
+            .put_manifest(&Manifest {
+                parts: vec![part],
+                ..call.build_manifest()
+            })
+            .unwrap();
+    }
+    let manifest_path = kiln_archive::build_manifest_path(damaged.id).to_string();
+    fs::write(
+        fixture.root.path().join("archive").join(&manifest_path),
+        "damaged",
+    )
+    .unwrap();
+    let list_retained_parts = || {
+        let error = admin
+            .erase_before(kiln_net::read_unix_ms() + 1)
+            .unwrap_err();
+        assert!(error.to_string().contains(&manifest_path), "{error}");
+        [0, 1, 2, 3].map(|index| archive.read_frames(&parts[index..=index], 0..1).is_ok())
+    };
+    assert_eq!(list_retained_parts(), [false, true, true, true]);
+    assert_eq!(
+        admin.erase_call(parked.id).unwrap().unresolved_calls,
+        [parked.id]
+    );
+    assert_eq!(
+        admin.read_call(parked.id).unwrap().listing.state,
+        CallState::Archived
+    );
+    crate::damage::dismiss_actions(&admin, parked.id);
+    assert_eq!(list_retained_parts(), [false, false, true, true]);
+
+    assert_eq!(
+        admin.erase_call(damaged.id).unwrap().erased_calls,
+        [damaged.id]
+    );
+    assert_eq!(admin.erase_before(kiln_net::read_unix_ms()).unwrap(), 0);
+    assert_eq!(count_files_containing(&fixture, &damaged.caller), 0);
+}
+
+#[test]
+fn upload_of_a_killed_replica_that_lands_after_an_erasure_is_reported_and_erased() {
+    let calls = [make_call(1, 0, ActionStatus::Succeeded)];
+    let (fixture, admin) = create_admin(&calls);
+    admin.erase_call(calls[0].id).unwrap();
+    fixture
+        .archive
+        .put_pack(vec![calls[0].build_audio()])
+        .unwrap();
+    assert_eq!(admin.verify_archive(None, true).unwrap().problems.len(), 1);
+    admin.finish_erasures(u64::MAX).unwrap();
+    assert_eq!(count_files_containing(&fixture, &calls[0].caller), 0);
+    assert_eq!(
+        fixture
+            .archive
+            .list_marked_calls(kiln_archive::Marker::Erasing),
+        Ok(vec![])
     );
 }

@@ -1,6 +1,7 @@
 //! Administrative operations on a directory archive. `tests/console` covers a running cluster.
 
 mod calls;
+mod damage;
 mod erasure;
 mod http;
 mod resolution;
@@ -31,7 +32,7 @@ impl Fixture {
             ..Default::default()
         };
         Self {
-            archive: Archive::open(&settings).unwrap(),
+            archive: Archive::create(&settings).unwrap(),
             root,
         }
     }

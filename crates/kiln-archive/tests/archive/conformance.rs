@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 use std::thread;
 
-use kiln_archive::{Archive, ArchiveWorker, Error, ObjectId, Request, Response};
+use kiln_archive::{Archive, ArchiveWorker, ERASURE_STREAM, Error, ObjectId, Request, Response};
 use zerocopy::IntoBytes;
 
 use crate::*;
@@ -29,12 +29,10 @@ fn other_location_is_not_accepted_as_the_archive() {
     let other = Archive::open(&settings).unwrap();
     let message = other.verify_id(id).unwrap_err().to_string();
     assert!(message.contains("mistyped holds no archive"), "{message}");
-    if settings.s3.is_some() {
-        let result = other.has_manifest(make_call_id(1));
-        assert!(matches!(result, Err(Error::MissingMarker(_))));
-        let result = other.list_calls(0..=u64::MAX);
-        assert!(matches!(result, Err(Error::MissingMarker(_))));
-    }
+    let result = other.has_manifest(make_call_id(1));
+    assert!(matches!(result, Err(Error::MissingMarker { .. })));
+    let result = other.list_calls(0..=u64::MAX);
+    assert!(matches!(result, Err(Error::MissingMarker { .. })));
     let other_id = other.initialize().unwrap();
     assert!(matches!(
         other.verify_id(id),
@@ -147,19 +145,22 @@ fn concurrent_erasures_remove_only_their_calls() {
         for (&call_id, &part) in call_ids.iter().zip(&parts).take(4) {
             let archive = &archive;
             scope.spawn(move || {
-                let manifest = Manifest {
+                let mut manifest = Manifest {
                     parts: vec![part],
                     ..make_manifest(call_id, "transcript")
                 };
                 archive.put_manifest(&manifest).unwrap();
-                archive.erase_audio(&manifest).unwrap();
+                archive.erase_audio(&mut manifest).unwrap();
                 archive
-                    .erase_manifests(std::slice::from_ref(&manifest), 7, |_| Vec::new())
+                    .erase_manifests(ERASURE_STREAM, std::slice::from_ref(&manifest), 7, |_| {
+                        Vec::new()
+                    })
                     .unwrap();
                 archive.put_manifest(&manifest).unwrap();
                 let expected = Manifest {
                     call_id,
                     erased_unix_ms: Some(7),
+                    upload_unix_ms: manifest.upload_unix_ms,
                     ..Manifest::default()
                 };
                 assert_eq!(archive.read_manifest(call_id), Ok(Some(expected)));
@@ -183,9 +184,10 @@ fn concurrent_erasures_remove_only_their_calls() {
 
 #[test]
 fn worker_stores_and_announces_every_manifest() {
-    let (_root, settings, archive) = create_archive();
+    let (_root, _, archive) = create_archive();
     let thread = thread::current();
-    let worker = ArchiveWorker::spawn(&settings, move || thread.unpark()).unwrap();
+    let worker =
+        ArchiveWorker::spawn(archive.clone(), "test".to_owned(), move || thread.unpark()).unwrap();
     let call_ids: BTreeSet<_> = (0..100).map(make_call_id).collect();
     for (id, &call_id) in (0..).zip(&call_ids) {
         worker.submit_request(id, Request::PutManifest(make_manifest(call_id, "record")));
@@ -200,11 +202,10 @@ fn worker_stores_and_announces_every_manifest() {
             None => thread::park(),
         }
     }
-    let list_ids = archive.list_change_lists(0..=u64::MAX).unwrap();
-    assert!(list_ids.len() < 50, "manifests must share change lists");
-    let announced = list_ids
-        .iter()
-        .flat_map(|&id| archive.read_change_list(id).unwrap().call_ids);
+    let length = archive.find_stream_length("test", 0).unwrap();
+    assert!(length < 50, "manifests must share change lists");
+    let announced =
+        (0..length).flat_map(|index| archive.read_change_list("test", index).unwrap().call_ids);
     assert_eq!(announced.collect::<BTreeSet<_>>(), call_ids);
     assert!(
         archive
@@ -228,11 +229,11 @@ fn missing_store_is_unavailable_and_not_empty() {
     let call_id = make_call_id(1);
     assert!(matches!(
         archive.has_manifest(call_id),
-        Err(Error::MissingMarker(_))
+        Err(Error::MissingMarker { .. })
     ));
     assert!(matches!(
         archive.put_pack(vec![make_part(call_id, 0..1)]),
-        Err(Error::MissingMarker(_))
+        Err(Error::MissingMarker { .. })
     ));
 }
 

@@ -7,7 +7,7 @@ use crate::*;
 #[test]
 fn any_changed_or_missing_byte_of_a_pack_is_detected() {
     let (_root, settings) = create_directory_settings();
-    let archive = Archive::open(&settings).unwrap();
+    let archive = Archive::create(&settings).unwrap();
     let pack_id = archive
         .put_pack(vec![make_part(make_call_id(1), 0..1)])
         .unwrap()[0]
@@ -39,16 +39,16 @@ fn any_changed_or_missing_byte_of_a_pack_is_detected() {
 fn unmounted_directory_is_refused_until_it_has_the_marker() {
     let (_root, mut settings) = create_directory_settings();
     settings.must_exist = true;
-    assert!(Archive::open(&settings).is_err());
+    assert!(Archive::create(&settings).is_err());
     assert!(!settings.directory.exists());
 
     fs::create_dir(&settings.directory).unwrap();
-    let error = Archive::open(&settings).err().unwrap();
+    let error = Archive::create(&settings).err().unwrap();
     assert!(error.to_string().contains("mount"), "{error}");
     assert_eq!(fs::read_dir(&settings.directory).unwrap().count(), 0);
 
     fs::write(settings.directory.join("kiln-archive"), "").unwrap();
-    let archive = Archive::open(&settings).unwrap();
+    let archive = Archive::create(&settings).unwrap();
     let parts = archive.put_pack(vec![make_part(make_call_id(1), 0..1)]);
     assert_eq!(parts.unwrap().len(), 1);
 }
@@ -58,7 +58,7 @@ fn invalid_setting_is_named_and_the_secret_is_not_printed() {
     let (_root, mut settings) = create_directory_settings();
     fs::write(&settings.directory, "regular file").unwrap();
     assert!(matches!(
-        Archive::open(&settings),
+        Archive::create(&settings),
         Err(Error::InvalidSetting {
             key: "directory",
             ..
@@ -66,7 +66,7 @@ fn invalid_setting_is_named_and_the_secret_is_not_printed() {
     ));
     settings.s3 = Some(create_s3_settings("no-scheme".to_owned()));
     assert!(matches!(
-        Archive::open(&settings),
+        Archive::create(&settings),
         Err(Error::InvalidSetting { key: "s3", .. })
     ));
     assert!(!format!("{settings:?}").contains("kiln-test-secret"));
@@ -89,4 +89,29 @@ fn server_without_conditional_puts_is_refused() {
     .unwrap();
     let error = archive.initialize().unwrap_err();
     assert!(error.to_string().contains("If-None-Match"), "{error}");
+}
+
+#[test]
+fn directory_that_is_moved_away_is_neither_recreated_nor_replaced() {
+    let (root, settings) = create_directory_settings();
+    let archive = Archive::create(&settings).unwrap();
+    let moved_directory = root.path().join("moved");
+    fs::rename(&settings.directory, &moved_directory).unwrap();
+    let is_writable = || {
+        let call_id = make_call_id(1);
+        archive.put_pack(vec![make_part(call_id, 0..1)]).is_ok()
+            || archive.put_manifest(&make_manifest(call_id, "")).is_ok()
+    };
+    let list_calls = || Archive::open(&settings).unwrap().list_calls(0..=u64::MAX);
+    assert!(list_calls().is_err() && !is_writable() && !settings.directory.exists());
+
+    fs::create_dir(&settings.directory).unwrap();
+    fs::write(settings.directory.join("kiln-archive"), "").unwrap();
+    assert!(list_calls().is_err() && !is_writable());
+    Archive::create(&settings).unwrap();
+    assert!(!is_writable());
+
+    fs::remove_dir_all(&settings.directory).unwrap();
+    fs::rename(moved_directory, &settings.directory).unwrap();
+    assert!(is_writable());
 }

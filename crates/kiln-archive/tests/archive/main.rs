@@ -3,6 +3,7 @@
 
 mod conformance;
 mod failures;
+mod transit;
 
 use std::ops::Range;
 use std::time::SystemTime;
@@ -30,6 +31,7 @@ fn create_s3_settings(endpoint: String) -> S3Settings {
         endpoint: Some(endpoint),
         access_key_id: Some("kiln-test".to_owned()),
         secret_access_key: Some(Secret("kiln-test-secret".to_owned())),
+        ..Default::default()
     }
 }
 

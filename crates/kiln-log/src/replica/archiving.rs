@@ -157,6 +157,7 @@ impl Replica {
                         frame_count: frames.end,
                         parts: log.parts.clone(),
                         records: log.records.clone(),
+                        lost_entry_count: log.lost_entry_count,
                         ..Default::default()
                     };
                     self.archive.submit_request(

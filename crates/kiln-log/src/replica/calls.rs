@@ -118,6 +118,8 @@ impl Replay {
                         (Entry::Vacant(_), _) => continue,
                     };
                     let _ = log.apply_run(&run);
+                    log.replayed_committed_count =
+                        log.replayed_committed_count.max(run.committed_count);
                 }
             }
             Message::Control(Body::State(state)) if self.archived_calls.contains(state.call_id) => {
@@ -129,6 +131,8 @@ impl Replay {
                     .entry(state.call_id)
                     .or_insert_with(|| (StoredLog::new(origin), segment));
                 log.merge_state(&state);
+                log.replayed_committed_count =
+                    log.replayed_committed_count.max(state.committed_count);
             }
             Message::Control(Body::Archived(archived)) => {
                 for call_id in archived.call_ids {

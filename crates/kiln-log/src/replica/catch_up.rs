@@ -378,10 +378,28 @@ impl Replica {
             self.append_to_journal(&[&state]);
         }
         if was_unrecovered {
+            self.record_lost_entries(call_id);
             self.statistics.recovered_calls += 1;
             self.recovered_position = self.journals.entries.appended_position();
         }
         self.apply_buffered_runs(&job.buffered_runs, now);
+    }
+
+    /// Reports committed entries that none of the three replicas has. The call continues without them.
+    fn record_lost_entries(&mut self, call_id: CallId) {
+        let Some(log) = self.calls.get_mut(&call_id).map(|call| &mut call.log) else {
+            return;
+        };
+        let lost_entry_count = log
+            .replayed_committed_count
+            .saturating_sub(log.entry_count());
+        if lost_entry_count > log.lost_entry_count {
+            tracing::error!(%call_id, lost_entry_count, "acknowledged entries are lost, because the journals of two replicas are damaged");
+            log.lost_entry_count = lost_entry_count;
+            let state = encode_control(Body::State(log.build_promise(call_id)));
+            self.append_to_journal(&[&state]);
+            self.statistics.damaged_calls += 1;
+        }
     }
 
     /// Returns the runs that still do not fit the log.

@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use calls::Replay;
+use kiln_archive::SlotOwner;
 use kiln_protocol::{CallId, ConnectionId, Timestamp};
 use kiln_store::{JournalPair, Position};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -68,6 +69,7 @@ pub struct Replica {
     archive: ArchiveQueue,
     archive_throttle: ArchiveThrottle,
     archive_id: Option<u64>,
+    slot_owners: [SlotOwner; REPLICA_COUNT],
     outgoing: VecDeque<(ConnectionId, Bytes)>,
     /// Votes, each of which is sent once the journal is synced to its position.
     unsynced_votes: VecDeque<(Position, ConnectionId, Body)>,
@@ -127,6 +129,7 @@ impl Replica {
             archive: ArchiveQueue::default(),
             archive_throttle: ArchiveThrottle::default(),
             archive_id: None,
+            slot_owners: Default::default(),
             outgoing: VecDeque::new(),
             unsynced_votes: VecDeque::new(),
             pending_deletion: None,
@@ -175,7 +178,7 @@ impl Replica {
             Body::WriterHello(hello) => self.handle_writer_hello(connection, &hello, now),
             Body::Fence(fence) => self.handle_fence(connection, &fence, now)?,
             Body::Read(read) => self.handle_read(connection, read),
-            Body::Status(status) => self.handle_peer_status(&status, now)?,
+            Body::Status(status) => self.handle_peer_status(connection, &status, now)?,
             Body::Fetch(fetch) => self.handle_fetch(connection, &fetch),
             Body::FetchReply(reply) => {
                 self.handle_fetch_reply(connection, reply, byte_count, now)?

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kiln_archive::SlotOwner;
 use kiln_protocol::{ConnectionId, Timestamp};
 
 use super::Replica;
@@ -83,6 +84,22 @@ impl Replica {
         self.archive_id = archive_id;
     }
 
+    /// Records the owner of `slot`, unless a later one is known.
+    pub(crate) fn merge_slot_owner(&mut self, slot: usize, owner: &SlotOwner) {
+        if let Some(known) = self
+            .slot_owners
+            .get_mut(slot)
+            .filter(|known| known.generation < owner.generation)
+        {
+            known.clone_from(owner);
+        }
+    }
+
+    /// Returns the latest known owner of this replica's slot.
+    pub(crate) fn get_own_slot_owner(&self) -> &SlotOwner {
+        &self.slot_owners[usize::from(self.id.slot)]
+    }
+
     /// Returns the archive id of each reachable peer.
     pub(crate) fn list_peer_archive_ids(&self, now: Timestamp) -> Vec<Option<u64>> {
         let peers = self.peers.iter().filter(|peer| peer.is_reachable(now));
@@ -112,6 +129,7 @@ impl Replica {
 
     pub(super) fn handle_peer_status(
         &mut self,
+        connection: ConnectionId,
         status: &ReplicaStatus,
         now: Timestamp,
     ) -> Result<(), ProtocolError> {
@@ -133,7 +151,22 @@ impl Replica {
         peer.is_degraded = status.is_degraded;
         peer.is_busy = status.is_busy;
         peer.archive_id = status.archive_id;
+        let slot = usize::from(peer.slot);
         self.merge_incarnations(&status.incarnations);
+        // Generations of different archives are not comparable.
+        if status.archive_id == self.archive_id {
+            for (slot, owner) in status.slot_owners.iter().enumerate() {
+                self.merge_slot_owner(slot, owner);
+            }
+            // A replaced machine gets no heartbeats, because this replica dials its successor.
+            if status
+                .slot_owners
+                .get(slot)
+                .is_some_and(|owner| owner.generation < self.slot_owners[slot].generation)
+            {
+                self.send_control(connection, Body::Status(self.build_status()));
+            }
+        }
         Ok(())
     }
 
@@ -247,6 +280,7 @@ impl Replica {
             archived_count: self.archived_calls.total_count(),
             is_busy: self.is_busy,
             archive_id: self.archive_id,
+            slot_owners: self.slot_owners.to_vec(),
             has_capacity: !self.is_draining
                 && !self.is_busy
                 && !usage.is_over_limit()

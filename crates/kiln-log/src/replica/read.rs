@@ -1,8 +1,9 @@
 //! Answering reads from a new owner, a peer or a reader.
 
 use bytes::Bytes;
-use kiln_archive::CallSummary;
+use kiln_archive::{CallSummary, Recording};
 use kiln_protocol::{CallId, ConnectionId, Message};
+use zerocopy::IntoBytes;
 
 use super::Replica;
 use super::archiving::ArchiveJob;
@@ -101,10 +102,14 @@ impl Replica {
         &mut self,
         connection: ConnectionId,
         mut reply: ReadReply,
-        archived_frames: Bytes,
+        mut recording: Recording,
     ) {
-        reply.first_frame -= crate::count_frames(&archived_frames);
-        reply.frames = [archived_frames, reply.frames].concat().into();
+        for (frames, error) in &recording.gaps {
+            tracing::error!(call_id = %reply.request.call_id, ?frames, %error, "the call continues with a gap");
+        }
+        reply.first_frame -= recording.frames.len() as u32;
+        recording.push_frames(&reply.frames);
+        reply.frames = Bytes::copy_from_slice(recording.frames.as_bytes());
         self.send_control(connection, Body::ReadReply(reply));
     }
 

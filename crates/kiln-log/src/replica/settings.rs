@@ -59,11 +59,13 @@ pub struct ReplicaStatistics {
     pub tombstone_hits: u64,
     /// Failed archive requests.
     pub archive_errors: u64,
+    /// Calls found to have lost acknowledged entries.
+    pub damaged_calls: u64,
 }
 
 impl ReplicaStatistics {
     /// Returns each counter with its name.
-    pub fn list_counters(&self) -> [(&'static str, u64); 12] {
+    pub fn list_counters(&self) -> [(&'static str, u64); 13] {
         macro_rules! name_fields {
             ($($field:ident),*) => { [$((stringify!($field), self.$field)),*] };
         }
@@ -79,7 +81,8 @@ impl ReplicaStatistics {
             archived_frames,
             archived_calls,
             tombstone_hits,
-            archive_errors
+            archive_errors,
+            damaged_calls
         )
     }
 }

@@ -10,7 +10,7 @@ use kiln_agent::Toolbox;
 use super::ConfigArgument;
 use super::calls::output::{
     format_action, format_json, format_table, format_time, format_variant, print_output,
-    warn_of_unavailable_groups,
+    report_omissions,
 };
 use crate::ToolBackend;
 use crate::nodes::console::{load_settings, open_admin};
@@ -69,12 +69,15 @@ pub(crate) fn run(
     match arguments.command {
         Command::List { all, limit } => {
             let list = admin.list_parked_actions(all, limit)?;
-            warn_of_unavailable_groups(&list.unavailable_log_groups);
             print_output(&if arguments.json {
                 format_json(&list)?
             } else {
                 format_action_list(&list)
             })?;
+            return Ok(report_omissions(
+                &list.unavailable_log_groups,
+                &list.damaged_objects,
+            ));
         }
         Command::Resolve {
             id,

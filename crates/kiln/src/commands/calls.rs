@@ -13,9 +13,7 @@ use kiln_protocol::CallId;
 use kiln_protocol::frame::CallerFrame;
 use serde_json::json;
 
-use self::output::{
-    format_call, format_call_list, format_json, print_output, warn_of_unavailable_groups,
-};
+use self::output::{format_call, format_call_list, format_json, print_output, report_omissions};
 use super::ConfigArgument;
 use crate::nodes::console::{load_settings, open_admin};
 
@@ -97,19 +95,23 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
     let config = arguments.config.load_cluster()?.config;
     let admin = open_admin(&config, load_settings(&config)?)?;
     match arguments.command {
-        Command::List(arguments) => list_calls(&admin, arguments)?,
-        Command::Show { id, json: true } => print_output(&format_json(&admin.read_call(id)?)?)?,
-        Command::Show { id, json: false } => print_output(&format_call(&admin.read_call(id)?))?,
-        Command::Export { id, file } => export_call(&admin, id, &file)?,
-        Command::Erase { id, caller, .. } => {
-            return erase_calls(&admin, id, &caller.unwrap_or_default());
+        Command::List(arguments) => list_calls(&admin, arguments),
+        Command::Show { id, json } => {
+            let call = admin.read_call(id)?;
+            print_output(&if json {
+                format_json(&call)?
+            } else {
+                format_call(&call)
+            })?;
+            Ok(report_omissions(&[], &call.damaged_objects))
         }
-        Command::Reindex => admin.rebuild_index()?,
+        Command::Export { id, file } => export_call(&admin, id, &file),
+        Command::Erase { id, caller, .. } => erase_calls(&admin, id, &caller.unwrap_or_default()),
+        Command::Reindex => Ok(admin.rebuild_index().map(|()| ExitCode::SUCCESS)?),
     }
-    Ok(ExitCode::SUCCESS)
 }
 
-fn list_calls(admin: &Admin, arguments: ListArguments) -> Result<()> {
+fn list_calls(admin: &Admin, arguments: ListArguments) -> Result<ExitCode> {
     let ListArguments {
         caller,
         policy,
@@ -133,15 +135,19 @@ fn list_calls(admin: &Admin, arguments: ListArguments) -> Result<()> {
         before,
         limit,
     })?;
-    warn_of_unavailable_groups(&list.unavailable_log_groups);
     print_output(&if json {
         format_json(&list)?
     } else {
         format_call_list(&list)
-    })
+    })?;
+    Ok(report_omissions(
+        &list.unavailable_log_groups,
+        &list.damaged_objects,
+    ))
 }
 
-fn export_call(admin: &Admin, call_id: CallId, path: &Path) -> Result<()> {
+fn export_call(admin: &Admin, call_id: CallId, path: &Path) -> Result<ExitCode> {
+    let call = admin.read_call(call_id)?;
     let content = match path
         .extension()
         .unwrap_or_default()
@@ -149,7 +155,7 @@ fn export_call(admin: &Admin, call_id: CallId, path: &Path) -> Result<()> {
         .to_str()
     {
         Some("wav") => admin.export_recording(call_id)?,
-        Some("json") => format_json(&admin.read_call(call_id)?)?.into_bytes(),
+        Some("json") => format_json(&call)?.into_bytes(),
         Some("jsonl") => admin
             .read_frames(call_id)?
             .into_iter()
@@ -161,7 +167,8 @@ fn export_call(admin: &Admin, call_id: CallId, path: &Path) -> Result<()> {
             path.display()
         ),
     };
-    std::fs::write(path, content).with_context(|| format!("cannot write {}", path.display()))
+    std::fs::write(path, content).with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(report_omissions(&[], &call.damaged_objects))
 }
 
 fn format_frame(frame: CallerFrame) -> String {
@@ -194,13 +201,17 @@ fn erase_calls(admin: &Admin, call_id: Option<CallId>, caller: &str) -> Result<E
         || admin.erase_caller(caller),
         |call_id| admin.erase_call(call_id),
     )?;
-    warn_of_unavailable_groups(&report.unavailable_log_groups);
+    report_omissions(&report.unavailable_log_groups, &report.damaged_objects);
+    for call_id in &report.unresolved_calls {
+        eprintln!(
+            "warning: call {call_id} has a parked action; resolve it, then repeat the command"
+        );
+    }
     for call_id in &report.live_calls {
         eprintln!("warning: call {call_id} is not archived yet; repeat the command after it ends");
     }
     print_output(&format!("Calls erased: {}\n", report.erased_calls.len()))?;
-    let is_complete = report.live_calls.is_empty() && report.unavailable_log_groups.is_empty();
-    Ok(if is_complete {
+    Ok(if report.is_complete() {
         ExitCode::SUCCESS
     } else {
         ExitCode::FAILURE
@@ -212,7 +223,7 @@ fn parse_label(text: &str) -> Result<(String, String)> {
     Ok((key.to_owned(), value.to_owned()))
 }
 
-fn parse_time(text: &str) -> Result<Timestamp> {
+pub(super) fn parse_time(text: &str) -> Result<Timestamp> {
     let parse_local_time = |_| {
         text.parse::<civil::DateTime>()?
             .to_zoned(TimeZone::system())

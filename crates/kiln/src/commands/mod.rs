@@ -1,6 +1,7 @@
 //! The commands that people run, one module each.
 
 pub(crate) mod actions;
+pub(crate) mod archive;
 pub(crate) mod bench;
 pub(crate) mod call;
 pub(crate) mod calls;

@@ -29,5 +29,7 @@ pub(super) fn check_settings(context: &NodeContext) -> Result<()> {
 pub(crate) fn run(context: &NodeContext) -> Result<()> {
     let settings = load_settings(context)?;
     let archive = context.config.load_archive_settings()?;
+    let member = context.config.build_member(&context.spec);
+    kiln_log::check_not_retired(&settings, &archive, &member)?;
     Ok(kiln_log::run(settings, &archive, context.start_node()?)?)
 }

@@ -86,7 +86,7 @@ impl DirectoryArchive {
             ..Default::default()
         };
         Self {
-            archive: Archive::open(&settings).unwrap(),
+            archive: Archive::create(&settings).unwrap(),
             directory,
         }
     }

@@ -1,6 +1,7 @@
 //! Text output of `kiln calls` and `kiln actions`.
 
 use std::io::{ErrorKind, Write};
+use std::process::ExitCode;
 
 use anyhow::Result;
 use jiff::Timestamp;
@@ -17,12 +18,19 @@ pub(crate) fn print_output(text: &str) -> Result<()> {
     }
 }
 
-pub(crate) fn warn_of_unavailable_groups(groups: &[u16]) {
-    if !groups.is_empty() {
+/// Warns of what a result may lack, and returns the exit status: 1 if it may lack anything.
+pub(crate) fn report_omissions(unavailable_groups: &[u16], damaged_objects: &[String]) -> ExitCode {
+    if !unavailable_groups.is_empty() {
         eprintln!(
-            "warning: log groups {groups:?} have no reachable quorum, so live calls may be missing"
+            "warning: log groups {unavailable_groups:?} have no reachable quorum or are not in the cluster file, so live calls may be missing"
         );
     }
+    for description in damaged_objects {
+        eprintln!("warning: {description}");
+    }
+    ExitCode::from(u8::from(
+        !unavailable_groups.is_empty() || !damaged_objects.is_empty(),
+    ))
 }
 
 pub(crate) fn format_json(value: &impl Serialize) -> Result<String> {

@@ -1,0 +1,63 @@
+//! What remains of an erased call's records.
+
+use std::collections::BTreeSet;
+
+use kiln_archive::LoggedRecord;
+use kiln_protocol::Message;
+use kiln_protocol::dialogue::{Action, ActionId, Plan};
+use kiln_protocol::record::record::Kind;
+use kiln_protocol::record::{Record, StepCommitted};
+
+/// Keeps the close record, and the requests and outcomes of actions with a hold. This is an
+/// allow-list, so a new kind of record is erased by default.
+pub(crate) fn keep_payment_records(records: &[LoggedRecord]) -> Vec<LoggedRecord> {
+    let mut kept_ids = BTreeSet::new();
+    let to_key = |id: ActionId| (id.turn, id.step, id.index);
+    let redact_record = |logged: &LoggedRecord| {
+        let record = Record::decode(logged.body.clone()).ok()?;
+        let kind = match record.kind? {
+            Kind::StepCommitted(StepCommitted {
+                turn,
+                step,
+                epoch,
+                plan,
+                ..
+            }) if plan.actions.iter().any(|action| action.needs_hold) => {
+                let mut actions = plan.actions;
+                for (index, action) in (0..).zip(&mut actions) {
+                    if action.needs_hold {
+                        kept_ids.insert((turn, step, index));
+                    } else {
+                        *action = Action::default();
+                    }
+                }
+                Kind::StepCommitted(StepCommitted {
+                    turn,
+                    step,
+                    epoch,
+                    plan: Plan {
+                        actions,
+                        ..Default::default()
+                    },
+                    ..Default::default()
+                })
+            }
+            Kind::ActionReleased(released) if kept_ids.contains(&to_key(released.id)) => {
+                Kind::ActionReleased(released)
+            }
+            Kind::ActionFinished(result) if kept_ids.contains(&to_key(result.id)) => {
+                Kind::ActionFinished(result)
+            }
+            kind @ Kind::CallClosed(_) => kind,
+            _ => return None,
+        };
+        let body = Record {
+            kind: Some(kind),
+            ..record
+        }
+        .encode_to_vec()
+        .into();
+        Some(LoggedRecord { body, ..*logged })
+    };
+    records.iter().filter_map(redact_record).collect()
+}

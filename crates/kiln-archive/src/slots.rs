@@ -1,0 +1,81 @@
+//! Which machine owns each log slot, and which log groups may hold calls.
+
+use std::collections::BTreeMap;
+
+use kiln_protocol::ZONE_COUNT;
+use object_store::path::Path;
+
+use crate::envelope::encode_envelope;
+use crate::{Archive, Error};
+
+pub(crate) const SLOTS: &str = "slots";
+pub(crate) const ACTIVE_SLOTS: &str = "active";
+
+/// The machine that runs a log replica. It replaces the owners with lower generations.
+#[derive(Clone, PartialEq, Eq, Hash, prost::Message)]
+pub struct SlotOwner {
+    /// 1 for a slot's first machine; 0 if it has none.
+    #[prost(uint32, tag = 1)]
+    pub generation: u32,
+    /// Empty if the stored entry is damaged.
+    #[prost(string, tag = 2)]
+    pub machine: String,
+}
+
+impl Archive {
+    /// Returns the latest owner of a slot.
+    pub fn read_slot_owner(&self, group: u16, slot: u8) -> Result<SlotOwner, Error> {
+        let names = self.list_names(&format!("{SLOTS}/{group}-{slot}").into())?;
+        let Some(generation) = names.filter_map(|name| name.parse().ok()).max() else {
+            return Ok(SlotOwner::default());
+        };
+        match self.read_message(&build_owner_path(group, slot, generation)) {
+            Err(Error::Corrupt { .. }) => Ok(SlotOwner {
+                generation,
+                ..Default::default()
+            }),
+            result => result,
+        }
+    }
+
+    /// Stores `owner` unless its generation is taken.
+    pub fn put_slot_owner(&self, group: u16, slot: u8, owner: &SlotOwner) -> Result<(), Error> {
+        let path = build_owner_path(group, slot, owner.generation);
+        self.put_if_absent(&path, encode_envelope(owner).into())
+            .map(drop)
+    }
+
+    /// Records that a replica may hold calls. From then on this handle names packs by the store's
+    /// clock, so that erasure and retention find them whatever the local clock says.
+    pub fn activate_slot(&self, group: u16, slot: u8) -> Result<(), Error> {
+        let path = build_active_path(group, slot);
+        self.calibrate_clock(|| {
+            self.put_object(&path, encode_envelope(&()).into())?;
+            self.get_modified_unix_ms(&path)
+        })
+    }
+
+    /// Records that a replica has stopped without calls.
+    pub fn deactivate_slot(&self, group: u16, slot: u8) -> Result<(), Error> {
+        self.delete_object(&build_active_path(group, slot))
+    }
+
+    /// Returns the log groups that may hold acknowledged calls, which are on two replicas.
+    pub fn list_active_groups(&self) -> Result<Vec<u16>, Error> {
+        let mut slot_counts = BTreeMap::<u16, u32>::new();
+        let names = self.list_names(&ACTIVE_SLOTS.into())?;
+        for group in names.filter_map(|name| name.split_once('-')?.0.parse().ok()) {
+            *slot_counts.entry(group).or_default() += 1;
+        }
+        slot_counts.retain(|_, slot_count| *slot_count > ZONE_COUNT / 2);
+        Ok(slot_counts.into_keys().collect())
+    }
+}
+
+fn build_owner_path(group: u16, slot: u8, generation: u32) -> Path {
+    format!("{SLOTS}/{group}-{slot}/{generation}").into()
+}
+
+fn build_active_path(group: u16, slot: u8) -> Path {
+    format!("{ACTIVE_SLOTS}/{group}-{slot}").into()
+}

@@ -1,0 +1,293 @@
+//! Ties a replica's disk to one archive, and its slot to one machine.
+//!
+//! Manifests are tombstones, so an empty archive in place of the real one would revive closed
+//! calls. A replica stores the archive's id beside its journal. With an empty disk it takes the id
+//! from a peer, and only a group that has never had an archive initializes one.
+//!
+//! Two processes in one slot are safe, but keep invalidating each other's votes. So a new machine
+//! claims the slot's next generation in the archive, and one whose disk has an earlier generation
+//! is retired.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::thread;
+use std::time::Duration;
+
+use kiln_archive::{Archive, Error, SlotOwner};
+use kiln_protocol::Timestamp;
+use kiln_protocol::node::Member;
+
+use crate::{Replica, ReplicaId, RunError};
+
+const ARCHIVE_ID_FILE: &str = "archive-id";
+const GENERATION_FILE: &str = "generation";
+const RETIRED_FILE: &str = "retired";
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// How often the archive's entries for the slot are read and written again.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
+/// The longest delay of a start or an exit by an unavailable archive.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What a replica's disk and machine say about it.
+#[derive(Clone)]
+pub(crate) struct Identity {
+    pub id: ReplicaId,
+    directory: PathBuf,
+    machine: String,
+    archive_id: Option<u64>,
+    /// `None` for an empty disk.
+    generation: Option<u32>,
+}
+
+impl Identity {
+    pub fn load(directory: &Path, member: &Member) -> Result<Self, RunError> {
+        let archive_id = read_number(&directory.join(ARCHIVE_ID_FILE))?;
+        let generation_path = directory.join(GENERATION_FILE);
+        let generation = match read_number(&generation_path)? {
+            // Version 0.1 stored no generation.
+            None if archive_id.is_some() && !generation_path.exists() => Some(0),
+            number => number.map(|number| number as u32),
+        };
+        let host_name = rustix::system::uname()
+            .nodename()
+            .to_string_lossy()
+            .into_owned();
+        Ok(Self {
+            id: ReplicaId::from_member(member).ok_or(RunError::InvalidMember)?,
+            directory: directory.to_owned(),
+            machine: format!("{} on {host_name}", member.address),
+            archive_id,
+            generation,
+        })
+    }
+
+    /// Fails if this machine has been replaced, as far as its disk and a reachable archive show.
+    pub fn check_not_retired(&self, archive: Archive) -> Result<(), RunError> {
+        if let Ok(successor) = fs::read_to_string(self.directory.join(RETIRED_FILE)) {
+            return Err(self.build_retired_error(successor));
+        }
+        let Some(archive_id) = self.archive_id else {
+            return Ok(());
+        };
+        let (id, (sender, receiver)) = (self.id, channel());
+        thread::spawn(move || {
+            sender.send(
+                archive
+                    .verify_id(archive_id)
+                    .and_then(|()| archive.read_slot_owner(id.group, id.slot)),
+            )
+        });
+        match receiver.recv_timeout(ARCHIVE_TIMEOUT) {
+            Ok(Ok(owner)) => self.check_owner(&owner),
+            _ => Ok(()),
+        }
+    }
+
+    /// An old disk on the owner's own machine is only an old disk.
+    fn check_owner(&self, owner: &SlotOwner) -> Result<(), RunError> {
+        if owner.machine != self.machine
+            && self.generation.is_some_and(|own| own < owner.generation)
+        {
+            write_file(&self.directory, RETIRED_FILE, &owner.machine)?;
+            return Err(self.build_retired_error(owner.machine.clone()));
+        }
+        Ok(())
+    }
+
+    fn build_retired_error(&self, successor: String) -> RunError {
+        RunError::Retired {
+            replica: self.id,
+            successor,
+            directory: self.directory.clone(),
+        }
+    }
+
+    /// Verifies or initializes the archive, and makes this machine the slot's owner.
+    fn join_archive(
+        &mut self,
+        archive: &Archive,
+        expected_id: Option<u64>,
+    ) -> Result<SlotOwner, RunError> {
+        let archive_id = match expected_id.or(self.archive_id) {
+            Some(id) => archive.verify_id(id).map(|()| id)?,
+            None => archive.initialize()?,
+        };
+        let owner = self.claim_slot(archive)?;
+        if self.archive_id.replace(archive_id).is_none() {
+            write_file(&self.directory, ARCHIVE_ID_FILE, &format_number(archive_id))?;
+        }
+        Ok(owner)
+    }
+
+    fn claim_slot(&mut self, archive: &Archive) -> Result<SlotOwner, RunError> {
+        let ReplicaId { group, slot } = self.id;
+        loop {
+            let mut owner = archive.read_slot_owner(group, slot)?;
+            self.check_owner(&owner)?;
+            let own_generation = self.generation.unwrap_or(0);
+            if owner.machine == self.machine && owner.generation >= own_generation {
+                if self.generation.replace(owner.generation) != Some(owner.generation) {
+                    write_file(
+                        &self.directory,
+                        GENERATION_FILE,
+                        &format_number(owner.generation.into()),
+                    )?;
+                }
+                archive.activate_slot(group, slot)?;
+                return Ok(owner);
+            }
+            owner.generation = owner.generation.max(own_generation) + 1;
+            owner.machine.clone_from(&self.machine);
+            archive.put_slot_owner(group, slot, &owner)?;
+        }
+    }
+}
+
+enum Command {
+    /// Holds the id that the archive must have, unless the group is new.
+    Join(Option<u64>),
+    Leave,
+}
+
+/// Keeps the archive's entries for one replica, on a thread of its own.
+pub(crate) struct Membership {
+    identity: Identity,
+    commands: Sender<Command>,
+    results: Receiver<Result<(Identity, SlotOwner), RunError>>,
+    state: State,
+}
+
+#[derive(PartialEq, Eq)]
+enum State {
+    AwaitingPeers,
+    Joining,
+    Joined,
+}
+
+impl Membership {
+    pub fn spawn(identity: Identity, archive: Archive) -> io::Result<Self> {
+        let ((commands, command_receiver), (result_sender, results)) = (channel(), channel());
+        let mut own = identity.clone();
+        thread::Builder::new()
+            .name("membership".to_owned())
+            .spawn(move || {
+                let Ok(Command::Join(expected_id)) = command_receiver.recv() else {
+                    return;
+                };
+                let (mut has_joined, mut has_failed) = (false, false);
+                loop {
+                    let result = match has_joined {
+                        true => own.claim_slot(&archive),
+                        false => own.join_archive(&archive, expected_id),
+                    };
+                    match result {
+                        // After a start with the right settings, a wrong archive is an outage.
+                        Err(RunError::Archive(error))
+                            if has_joined
+                                || !matches!(
+                                    error,
+                                    Error::WrongArchive { .. } | Error::InvalidSetting { .. }
+                                ) =>
+                        {
+                            if !std::mem::replace(&mut has_failed, true) {
+                                tracing::warn!(%error, "cannot verify the archive");
+                            }
+                        }
+                        result => {
+                            (has_joined, has_failed) = (has_joined || result.is_ok(), false);
+                            let _ = result_sender.send(result.map(|owner| (own.clone(), owner)));
+                        }
+                    }
+                    match command_receiver.recv_timeout(if has_joined {
+                        RENEWAL_INTERVAL
+                    } else {
+                        RETRY_INTERVAL
+                    }) {
+                        Err(RecvTimeoutError::Timeout) => {}
+                        Ok(_) if has_joined => {
+                            return drop(archive.deactivate_slot(own.id.group, own.id.slot));
+                        }
+                        _ => return,
+                    }
+                }
+            })?;
+        Ok(Self {
+            identity,
+            commands,
+            results,
+            state: State::AwaitingPeers,
+        })
+    }
+
+    /// Whether the archive is known to be the group's.
+    pub fn has_joined(&self) -> bool {
+        self.state == State::Joined
+    }
+
+    /// Exchanges what the archive and the peers know. Fails if the replica must exit.
+    pub fn update(&mut self, replica: &mut Replica, now: Timestamp) -> Result<(), RunError> {
+        for result in self.results.try_iter() {
+            let (identity, owner) = result?;
+            (self.identity, self.state) = (identity, State::Joined);
+            replica.merge_slot_owner(self.identity.id.slot.into(), &owner);
+        }
+        let archive_id = self.identity.archive_id;
+        replica.set_archive_id(archive_id);
+        let peer_ids = replica.list_peer_archive_ids(now);
+        let expected_id = archive_id.or(peer_ids.iter().find_map(|id| *id));
+        // At most one replica loses its disk, so two without an id are a new group.
+        if self.state == State::AwaitingPeers && (expected_id.is_some() || !peer_ids.is_empty()) {
+            self.state = State::Joining;
+            let _ = self.commands.send(Command::Join(expected_id));
+        }
+        match (archive_id, &peer_ids[..]) {
+            (Some(id), &[Some(first), Some(second)]) if id != first && id != second => {
+                Err(RunError::ArchiveMismatch {
+                    archive_id: id,
+                    id_file: self.identity.directory.join(ARCHIVE_ID_FILE),
+                })
+            }
+            _ => self.identity.check_owner(replica.get_own_slot_owner()),
+        }
+    }
+
+    /// Records that the replica stops without calls.
+    pub fn leave(self) {
+        let _ = self.commands.send(Command::Leave);
+        while self.results.recv_timeout(ARCHIVE_TIMEOUT).is_ok() {}
+    }
+}
+
+/// A corrupt file counts as missing.
+fn read_number(path: &Path) -> io::Result<Option<u64>> {
+    let content = match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => String::from_utf8_lossy(&result?).into_owned(),
+    };
+    let number = content.split(' ').next().and_then(|text| text.parse().ok());
+    Ok(number.filter(|&number| content == format_number(number)))
+}
+
+/// The number and its checksum.
+fn format_number(number: u64) -> String {
+    format!(
+        "{number} {:x}\n",
+        xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes())
+    )
+}
+
+fn write_file(directory: &Path, name: &str, content: &str) -> io::Result<()> {
+    let mut options = File::options();
+    let mut file = options
+        .write(true)
+        .create(true)
+        .truncate(true)
+        .mode(0o600)
+        .open(directory.join(name))?;
+    file.write_all(content.as_bytes())?;
+    file.sync_all()?;
+    File::open(directory)?.sync_all()
+}
