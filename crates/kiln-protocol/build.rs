@@ -2,14 +2,20 @@
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo:rerun-if-changed=proto");
-    let files =
-        ["dialogue", "ingest", "node", "record", "worker"].map(|name| format!("{name}.proto"));
+    let files = ["dialogue", "ingest", "node", "record", "sequence", "worker"]
+        .map(|name| format!("{name}.proto"));
     let mut config = prost_build::Config::new();
     config
         .bytes(["."])
         .btree_map(["."])
+        .boxed(".kiln.dialogue.Plan.consent")
         .extern_path(".kiln.common", "crate");
-    for package in [".kiln.dialogue", ".kiln.node", ".kiln.record"] {
+    for package in [
+        ".kiln.dialogue",
+        ".kiln.node",
+        ".kiln.record",
+        ".kiln.sequence",
+    ] {
         config.type_attribute(
             package,
             "#[derive(serde::Serialize, serde::Deserialize)] #[serde(rename_all = \"snake_case\")]",

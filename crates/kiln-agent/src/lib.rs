@@ -33,6 +33,7 @@ mod reply;
 pub mod spoken;
 mod tool;
 
+pub use kiln_consent::Template;
 pub use kiln_protocol::dialogue::{
     ActionResult, ActionStatus, AnswerKind, Ending, Plan, StepInput, Trigger,
 };
@@ -40,7 +41,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use crate::heard::HeardHistory;
-pub use crate::reply::{Action, Reply};
+pub use crate::reply::{Action, Consent, Reply};
 pub use crate::tool::{Tool, ToolCall, ToolOutcome, Toolbox};
 
 /// A dialogue with typed state.

@@ -1,6 +1,9 @@
 //! Builds a step's reply and plan.
 
-use kiln_protocol::dialogue::{self, AnswerKind, Ending, Plan};
+use std::time::Duration;
+
+use kiln_consent::Template;
+use kiln_protocol::dialogue::{self, AnswerKind, ConsentRequest, Ending, Plan};
 
 /// What the agent says and does in one step.
 #[derive(Debug, Clone, Default)]
@@ -34,6 +37,31 @@ impl Reply {
     /// Runs `action` once the step is durable. A later step receives its result.
     pub fn with_action(mut self, action: Action) -> Self {
         self.plan.actions.push(action.0);
+        self
+    }
+
+    /// Asks the caller for consent after this reply's text, and runs `action` only if it is given.
+    ///
+    /// The platform conducts the exchange from the templates of `consent`. A later step receives
+    /// the result. `action` needs a business key, and the reply must not end the call.
+    pub fn request_consent(mut self, action: Action, consent: Consent) -> Self {
+        self.plan.consent = Some(Box::new(ConsentRequest {
+            action: action.0,
+            ..consent.0
+        }));
+        self
+    }
+
+    /// Stores the caller's refusal of `action` outside a request, which also stops an earlier
+    /// call's parked action. The platform says whether it was in time, so this reply must not.
+    pub fn cancel_action(self, action: Action, mut consent: Consent) -> Self {
+        consent.0.is_refused = Some(true);
+        self.request_consent(action, consent)
+    }
+
+    /// Lets the caller stay silent for `delay`, at most 10 minutes, before each prompt.
+    pub fn with_reprompt_delay(mut self, delay: Duration) -> Self {
+        self.plan.reprompt_delay_ms = Some(delay.as_millis().try_into().unwrap_or(u32::MAX));
         self
     }
 
@@ -73,15 +101,63 @@ impl Action {
     }
 
     /// Makes the action take effect once for `key`, across turns and calls. The arguments must
-    /// depend on `key` alone.
+    /// depend on the idempotency key alone, which is `key` by default.
     pub fn with_business_key(mut self, key: impl Into<String>) -> Self {
         self.0.business_key = Some(key.into());
         self
     }
 
-    /// Delays the action until 3 s of the caller's audio have passed without words or a gap.
+    /// Sets the key by which the external system deduplicates. With consent, several such keys can
+    /// share one business key, as the revised offers of one claim do.
+    pub fn with_idempotency_key(mut self, key: impl Into<String>) -> Self {
+        self.0.idempotency_key = Some(key.into());
+        self
+    }
+
+    /// Spares the caller the wait: the result starts no step and comes with the next one.
+    pub fn in_background(mut self) -> Self {
+        self.0.is_background = Some(true);
+        self
+    }
+
+    /// Delays the action until 3 s of the caller's audio have passed without words or loss. The
+    /// agent itself must have judged the approval, so prefer [`Reply::request_consent`].
     pub fn with_hold(mut self) -> Self {
         self.0.needs_hold = true;
+        self
+    }
+}
+
+/// What the platform says and accepts when it asks for consent.
+#[derive(Debug, Clone)]
+#[must_use]
+pub struct Consent(ConsentRequest);
+
+impl Consent {
+    /// Sets [`Template::Terms`] and [`Template::Announcement`]. The rest is generic English.
+    pub fn new(terms: impl Into<String>, announcement: impl Into<String>) -> Self {
+        Self(ConsentRequest::default())
+            .with_template(Template::Terms, terms)
+            .with_template(Template::Announcement, announcement)
+    }
+
+    /// Replaces the text of `template`.
+    pub fn with_template(mut self, template: Template, text: impl Into<String>) -> Self {
+        self.0
+            .templates
+            .insert(template.get_name().into(), text.into());
+        self
+    }
+
+    /// Replaces the English phrase grammar. `docs/actions.md` describes the notation.
+    pub fn with_grammar(mut self, grammar: impl Into<String>) -> Self {
+        self.0.grammar = Some(grammar.into());
+        self
+    }
+
+    /// Runs `notification` if the action is parked after the caller has left.
+    pub fn with_notification(mut self, notification: Action) -> Self {
+        self.0.notification = Some(notification.0);
         self
     }
 }

@@ -107,9 +107,7 @@ impl Actions {
                     _ if pending.id != result.id => {}
                     ActionStatus::Delayed => pending.is_reported_delayed = true,
                     ActionStatus::Withdrawn => pending.state = State::Withdrawn,
-                    ActionStatus::Succeeded | ActionStatus::Rejected | ActionStatus::Parked => {
-                        return false;
-                    }
+                    _ => return false,
                 }
                 true
             }),

@@ -1,12 +1,10 @@
-//! Call ids, epochs and idempotency keys. The protobuf encodings match `proto/common.proto`.
+//! Call ids and epochs. The protobuf encodings match `proto/common.proto`.
 
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
-
-use crate::dialogue::{Action, ActionId};
 
 /// A call's id: 32 hexadecimal digits that sort by admission time and name the log group.
 #[derive(
@@ -146,16 +144,6 @@ impl fmt::Display for Epoch {
 impl fmt::Debug for Epoch {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, formatter)
-    }
-}
-
-impl Action {
-    /// Builds the key that every retry of this action uses. It holds no term or epoch.
-    pub fn build_idempotency_key(&self, call_id: CallId, id: ActionId) -> String {
-        match &self.business_key {
-            Some(key) => key.clone(),
-            None => format!("{call_id}-{}-{}-{}", id.turn, id.step, id.index),
-        }
     }
 }
 

@@ -3,6 +3,7 @@
 //! Control messages are protobuf, defined in `proto/`. Audio travels inside them as packed arrays
 //! of the fixed-size structs in [`frame`].
 
+mod actions;
 mod connection;
 mod delay;
 pub mod frame;
@@ -32,7 +33,7 @@ macro_rules! include_packages {
         }
     )*};
 }
-include_packages!(dialogue, ingest, node, record, worker);
+include_packages!(dialogue, ingest, node, record, sequence, worker);
 
 /// The value of [`node::Hello::protocol_version`].
 pub const PROTOCOL_VERSION: u32 = 2;

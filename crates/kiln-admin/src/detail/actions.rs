@@ -201,7 +201,9 @@ impl ActionDetail {
             ActionStatus::Delayed => return,
             ActionStatus::Succeeded => ActionState::Succeeded,
             ActionStatus::Rejected => ActionState::Rejected,
-            ActionStatus::Withdrawn => ActionState::Withdrawn,
+            ActionStatus::Withdrawn | ActionStatus::Refused | ActionStatus::Duplicate => {
+                ActionState::Withdrawn
+            }
             ActionStatus::Parked => {
                 self.park_reason = Some(match self.state {
                     ActionState::Held => ParkReason::HoldIncomplete,

@@ -73,6 +73,9 @@ impl CallCheck<'_> {
                             ActionStatus::Succeeded | ActionStatus::Rejected => ActionState::Done,
                             ActionStatus::Withdrawn => ActionState::Interrupted,
                             ActionStatus::Parked => ActionState::Parked,
+                            ActionStatus::Refused | ActionStatus::Duplicate => {
+                                ActionState::Withdrawn
+                            }
                         };
                     }
                     Kind::CallClosed(_)

@@ -1,0 +1,210 @@
+//! The one decision on consent.
+
+use std::ops::Range;
+
+use kiln_protocol::dialogue::ActionId;
+use kiln_protocol::record::MissingCause;
+use serde::Serialize;
+
+use crate::evidence::Request;
+use crate::grammar::split_words;
+use crate::{Evidence, PhraseClass, Script, Turn, to_frame_count};
+
+const SECOND_FRAMES: u32 = to_frame_count(1_000);
+/// An earlier answer cannot be a reaction to the last word of the terms.
+const MIN_REACTION_FRAMES: u32 = to_frame_count(500);
+/// The frames that the line may lose in any second around a spoken approval. One more could hide
+/// most of an 80 ms word.
+pub const MAX_LOST_FRAMES: u32 = to_frame_count(60) - 1;
+/// The same around an approval by key, and while the terms play.
+const MAX_LOST_FRAMES_WITH_KEY: u32 = to_frame_count(400) - 1;
+
+/// What the evidence allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The caller has not answered the last question.
+    Unanswered,
+    /// The caller refused, in the answer or later.
+    Refused,
+    /// The caller said something else, which the agent must answer.
+    Other,
+    /// The caller may have approved, but the evidence has a defect. The request must be repeated.
+    Unclear(Defect),
+    /// The caller approved, and can still withdraw.
+    Holding {
+        /// The caller frame at which the hold ends, once the announcement has played.
+        end_frame: Option<u32>,
+    },
+    /// The caller approved, and the only defect is that the call ended in the hold.
+    Ended,
+    /// The action may be released.
+    Approved,
+}
+
+/// Why words that sound like an approval are no evidence of consent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Defect {
+    /// The answer began less than 500 ms after the complete terms.
+    EarlyAnswer,
+    /// Something else played between the request and the answer.
+    OtherAudio,
+    /// The answer repeats words that had just been played.
+    Echo,
+    /// Speech has no transcript.
+    UntranscribedSpeech,
+    /// Enough of the caller's audio is missing to hide a word.
+    MissingAudio,
+}
+
+/// Decides whether `evidence` shows consent.
+///
+/// The hold lasts at least `hold_frame_count` after the answer. `evidence` must have every sound
+/// and every loss below `confirmed_end_frame`. Only frames end a hold, never a clock, so a stall
+/// cannot hide a withdrawal. A reader of a log passes 0 and relies on its `HoldCompleted` record.
+pub fn decide(evidence: &Evidence, hold_frame_count: u32, confirmed_end_frame: u32) -> Verdict {
+    let turns = &evidence.turns;
+    let has_class = |class| turns.iter().any(|turn| turn.class == class);
+    if evidence.is_released {
+        return Verdict::Approved;
+    } else if has_class(PhraseClass::Refusal) {
+        return Verdict::Refused;
+    } else if evidence.is_hold_complete {
+        return Verdict::Approved;
+    } else if has_class(PhraseClass::Other) {
+        return Verdict::Other;
+    }
+    let Some(answer) = turns.first() else {
+        return Verdict::Unanswered;
+    };
+    if turns.iter().any(|turn| turn.has_unknown_word) {
+        return Verdict::Unclear(Defect::UntranscribedSpeech);
+    } else if answer.class != PhraseClass::Approval {
+        return Verdict::Other;
+    }
+    let request = evidence.request.as_ref();
+    if let Some(defect) = request
+        .and_then(|request| find_timing_defect(request, answer))
+        .or(evidence.is_answer_echo.then_some(Defect::Echo))
+        .or_else(|| find_audio_defect(evidence, answer))
+    {
+        return Verdict::Unclear(defect);
+    } else if evidence.is_line_closed && evidence.key_request_turn_count.is_none() {
+        return Verdict::Ended;
+    }
+
+    let min_end_frame = answer.frames.end + hold_frame_count;
+    let end_frame = match (evidence.key_request_turn_count, request) {
+        (Some(turn_count), _) => {
+            let mut later_turns = turns[turn_count..].iter();
+            match later_turns.rfind(|turn| turn.class == PhraseClass::Approval) {
+                Some(_) if evidence.is_line_closed => return Verdict::Ended,
+                Some(confirmation) => Some(confirmation.frames.start),
+                None if turn_count == turns.len() => return Verdict::Unanswered,
+                None => return Verdict::Unclear(Defect::MissingAudio),
+            }
+        }
+        (None, Some(request)) => {
+            (request.announcement_end_frame).map(|frame| min_end_frame.max(frame + SECOND_FRAMES))
+        }
+        (None, None) => Some(min_end_frame),
+    };
+    if !evidence.is_turn_open && end_frame.is_some_and(|frame| frame < confirmed_end_frame) {
+        Verdict::Approved
+    } else {
+        Verdict::Holding { end_frame }
+    }
+}
+
+/// Decides a conversation in text, where every sentence is heard in full and nothing is lost.
+/// `turns` are the answer and then the turns in the hold.
+pub fn decide_text(script: &Script, turns: &[&str]) -> Verdict {
+    let mut evidence = Evidence::for_request(ActionId::default(), script);
+    evidence.request = Some(Request {
+        terms_end_frame: Some(0),
+        end_frame: Some(0),
+        announcement_end_frame: Some(0),
+        ..Default::default()
+    });
+    for text in turns {
+        evidence.add_words(text.split_whitespace(), false, SECOND_FRAMES..SECOND_FRAMES);
+        evidence.is_turn_open = false;
+    }
+    decide(&evidence, 0, u32::MAX)
+}
+
+fn find_timing_defect(request: &Request, answer: &Turn) -> Option<Defect> {
+    let first_frame = answer.frames.start;
+    let is_echo = || {
+        let words = split_words(&answer.text);
+        answer.keys.is_empty()
+            && request
+                .last_words
+                .windows(words.len().max(1))
+                .any(|run| run == words)
+    };
+    if request
+        .terms_end_frame
+        .is_none_or(|frame| first_frame < frame + MIN_REACTION_FRAMES)
+    {
+        Some(Defect::EarlyAnswer)
+    } else if request
+        .other_audio_frame
+        .is_some_and(|frame| frame <= first_frame)
+    {
+        Some(Defect::OtherAudio)
+    } else if request
+        .end_frame
+        .is_none_or(|frame| first_frame < frame + SECOND_FRAMES)
+        && is_echo()
+    {
+        Some(Defect::Echo)
+    } else {
+        None
+    }
+}
+
+fn find_audio_defect(evidence: &Evidence, answer: &Turn) -> Option<Defect> {
+    let lead_frame = answer.frames.start.saturating_sub(SECOND_FRAMES);
+    let request = evidence.request.as_ref();
+    let first_frame = (request.and_then(|request| request.terms_end_frame))
+        .map_or(lead_frame, |frame| frame.min(lead_frame));
+    let request_frame = request.map_or(first_frame, |request| request.start_frame);
+    let iter_missing = |cause: MissingCause, first_frame: u32| {
+        (evidence.missing.iter())
+            .filter(move |missing| missing.0 == cause && missing.1.end >= first_frame)
+            .map(move |(_, frames)| frames.start.max(first_frame)..frames.end)
+    };
+    let iter_lost = |first_frame| {
+        iter_missing(MissingCause::Line, first_frame)
+            .chain(iter_missing(MissingCause::Unconfirmed, first_frame))
+    };
+    if iter_missing(MissingCause::Untranscribed, first_frame)
+        .next()
+        .is_some()
+    {
+        return Some(Defect::UntranscribedSpeech);
+    }
+    // A line that loses much of the caller's audio has probably lost some of the terms too.
+    let is_audio_missing = iter_missing(MissingCause::Platform, request_frame)
+        .next()
+        .is_some()
+        || exceeds_loss_limit(iter_lost(request_frame), MAX_LOST_FRAMES_WITH_KEY)
+        || (answer.keys.is_empty() && exceeds_loss_limit(iter_lost(first_frame), MAX_LOST_FRAMES));
+    is_audio_missing.then_some(Defect::MissingAudio)
+}
+
+/// Returns whether `losses`, which may overlap, cover over `max_frame_count` frames of any second.
+pub fn exceeds_loss_limit(
+    losses: impl Iterator<Item = Range<u32>> + Clone,
+    max_frame_count: u32,
+) -> bool {
+    losses.clone().any(|first| {
+        let to_mask =
+            |frame: u32| (1u64 << frame.saturating_sub(first.start).min(SECOND_FRAMES)) - 1;
+        let mask = (losses.clone()).fold(0, |mask, loss| {
+            mask | to_mask(loss.end) & !to_mask(loss.start)
+        });
+        mask.count_ones() > max_frame_count
+    })
+}

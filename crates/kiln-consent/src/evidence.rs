@@ -1,0 +1,265 @@
+//! What a call's log shows about one action since its latest request for consent.
+
+use std::ops::Range;
+
+use kiln_protocol::UNKNOWN_WORD;
+use kiln_protocol::dialogue::ActionId;
+use kiln_protocol::record::{
+    ConsentMark, ConsentStepKind, MissingCause, Record, StepCommitted, UtteranceFinalized,
+    record::Kind,
+};
+
+use crate::grammar::split_words;
+use crate::{Grammar, PhraseClass, Script, Template, to_frame_count};
+
+/// The key that [`Template::KeyQuestion`] invites.
+const APPROVAL_KEY: char = '1';
+/// A gateway times suppressed silence itself, so delayed speech may be logged this much too late.
+const MAX_TIMING_ERROR_FRAMES: u32 = to_frame_count(200);
+/// A shorter sound, such as the start of a key's tone, cannot be a word.
+const MIN_WORD_FRAMES: u32 = to_frame_count(60);
+/// Words of the terms that may have played in the second before a timely answer.
+const ECHOED_TERMS_WORD_COUNT: usize = 2;
+
+/// One turn of the caller, without its backchannels.
+#[derive(Clone, Debug)]
+pub struct Turn {
+    /// The recognized words.
+    pub text: String,
+    /// The keys pressed.
+    pub keys: String,
+    /// The caller's frames from the first sound to the end of the last utterance.
+    pub frames: Range<u32>,
+    /// The class of `text` and `keys` together.
+    pub class: PhraseClass,
+    /// `text` omits an unrecognized word.
+    pub has_unknown_word: bool,
+}
+
+/// The playout of a request. Each frame is an index in the caller's frames.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Request {
+    pub start_frame: u32,
+    pub terms_end_frame: Option<u32>,
+    pub end_frame: Option<u32>,
+    /// When other audio first started after the terms.
+    pub other_audio_frame: Option<u32>,
+    pub last_words: Vec<String>,
+    pub invites_key: bool,
+    pub announcement_end_frame: Option<u32>,
+}
+
+/// The input of [`crate::decide`]. A live call, a new owner and a reader of the log all build it
+/// with [`Self::apply_record`].
+#[derive(Clone, Debug)]
+pub struct Evidence {
+    id: ActionId,
+    grammar: Grammar,
+    terms: String,
+    /// `None` if the agent asked in its own words and judged the answer itself.
+    pub(crate) request: Option<Request>,
+    /// The answer, then the turns in the hold.
+    pub(crate) turns: Vec<Turn>,
+    /// No step has committed the last of `turns`.
+    pub(crate) is_turn_open: bool,
+    pub(crate) is_answer_echo: bool,
+    /// The length of `turns` when the caller was asked to confirm silence with the key.
+    pub(crate) key_request_turn_count: Option<usize>,
+    pub(crate) missing: Vec<(MissingCause, Range<u32>)>,
+    pub(crate) is_hold_complete: bool,
+    pub(crate) is_released: bool,
+    pub(crate) is_line_closed: bool,
+}
+
+impl Evidence {
+    fn new(id: ActionId, grammar: &Grammar, terms: String, request: Option<Request>) -> Self {
+        Self {
+            id,
+            grammar: grammar.clone(),
+            terms,
+            request,
+            turns: Vec::new(),
+            is_turn_open: false,
+            is_answer_echo: false,
+            key_request_turn_count: None,
+            missing: Vec::new(),
+            is_hold_complete: false,
+            is_released: false,
+            is_line_closed: false,
+        }
+    }
+
+    /// Starts the evidence of action `id`. Apply the record that planned it, and all later ones.
+    pub fn for_request(id: ActionId, script: &Script) -> Self {
+        Self::new(
+            id,
+            script.get_grammar(),
+            script.render(Template::Terms),
+            Some(Request::default()),
+        )
+    }
+
+    /// The same for an action with `needs_hold`, whose agent took the turn of `step` for approval.
+    /// `sound_end_frame` is the end of the last utterance before `step`.
+    pub fn for_hold(id: ActionId, step: &StepCommitted, sound_end_frame: u32) -> Self {
+        let mut evidence = Self::new(id, Grammar::get_english(), String::new(), None);
+        let first_frame = step
+            .words
+            .first()
+            .map_or(sound_end_frame, |word| word.first_frame);
+        evidence.turns.push(Turn {
+            text: step.input.transcript.clone(),
+            keys: String::new(),
+            frames: first_frame..sound_end_frame,
+            class: PhraseClass::Approval,
+            has_unknown_word: false,
+        });
+        evidence
+    }
+
+    /// Returns the caller's turns since the request.
+    pub fn get_turns(&self) -> &[Turn] {
+        &self.turns
+    }
+
+    /// Returns the turn that no step has committed.
+    pub fn get_open_turn(&self) -> Option<&Turn> {
+        self.turns.last().filter(|_| self.is_turn_open)
+    }
+
+    /// Returns whether the caller was invited to approve with the key.
+    pub fn invites_key(&self) -> bool {
+        self.request
+            .as_ref()
+            .is_some_and(|request| request.invites_key)
+    }
+
+    /// Applies the next record of the call.
+    pub fn apply_record(&mut self, record: &Record) {
+        let frame = record.frame_count;
+        match (&record.kind, &mut self.request) {
+            (Some(Kind::StepCommitted(step)), _) => self.add_step(step, frame),
+            (Some(Kind::UtteranceFinalized(utterance)), _) => self.add_utterance(utterance),
+            (Some(Kind::ConsentPlayed(played)), Some(request)) if played.id == self.id => {
+                *match played.mark() {
+                    ConsentMark::Terms => &mut request.terms_end_frame,
+                    ConsentMark::Question => &mut request.end_frame,
+                    ConsentMark::Announcement => &mut request.announcement_end_frame,
+                } = Some(frame);
+            }
+            (Some(Kind::SegmentStarted(segment)), Some(request))
+                if segment.is_fixed_prompt && request.terms_end_frame.is_some() =>
+            {
+                request.other_audio_frame.get_or_insert(frame);
+            }
+            (Some(Kind::AudioMissing(missing)), _) => self
+                .missing
+                .push((missing.cause(), missing.first_frame..missing.end_frame)),
+            // The only sign of loss in a log that predates `AudioMissing`.
+            (Some(Kind::GapDetected(gap)), None) => self
+                .missing
+                .push((MissingCause::Line, gap.first_frame..gap.end_frame)),
+            (Some(Kind::LegStarted(_)), _) => {
+                self.missing.push((MissingCause::Platform, frame..frame))
+            }
+            (Some(Kind::HoldCompleted(completed)), _) => {
+                self.is_hold_complete |= completed.id == self.id
+            }
+            (Some(Kind::ActionReleased(released)), _) => self.is_released |= released.id == self.id,
+            (Some(Kind::LineClosed(_)), _) => self.is_line_closed = true,
+            _ => {}
+        }
+    }
+
+    fn add_step(&mut self, step: &StepCommitted, frame: u32) {
+        self.is_turn_open &= step.step != 0;
+        let Some(request) = &mut self.request else {
+            return;
+        };
+        let Some(consent) = step.consent.filter(|consent| consent.id == self.id) else {
+            request.other_audio_frame.get_or_insert(frame);
+            return;
+        };
+        match consent.kind() {
+            ConsentStepKind::Request => {
+                let words: Vec<_> = step.reply.split(' ').collect();
+                let first_index = (words.len())
+                    .saturating_sub(consent.question_word_count as usize + ECHOED_TERMS_WORD_COUNT);
+                *request = Request {
+                    start_frame: frame,
+                    last_words: split_words(&words[first_index..].join(" ")),
+                    invites_key: consent.invites_key,
+                    ..Default::default()
+                };
+                self.turns.clear();
+                (self.is_turn_open, self.is_answer_echo) = (false, false);
+                self.missing.clear();
+                self.key_request_turn_count = None;
+            }
+            ConsentStepKind::KeyRequest => {
+                request.invites_key = true;
+                self.key_request_turn_count = Some(self.turns.len());
+            }
+            ConsentStepKind::Announcement => request.announcement_end_frame = None,
+            ConsentStepKind::Acknowledgement | ConsentStepKind::Transfer => {}
+        }
+    }
+
+    fn add_utterance(&mut self, utterance: &UtteranceFinalized) {
+        let end_frame = (utterance.sound_end_frame)
+            .map_or(utterance.end_frame, |frame| frame + MAX_TIMING_ERROR_FRAMES);
+        let frames = utterance.first_frame..end_frame;
+        if utterance.may_be_speech()
+            && utterance.sound_end_frame() >= frames.start + MIN_WORD_FRAMES
+        {
+            self.missing
+                .push((MissingCause::Untranscribed, frames.clone()));
+        }
+        if utterance.words.is_empty() {
+            return;
+        }
+        if !utterance.is_backchannel {
+            let words = utterance.words.iter().map(|word| word.text.as_str());
+            self.add_words(words, utterance.is_keypad, frames);
+            self.is_answer_echo |= utterance.may_be_echo() && self.turns.len() == 1;
+        } else if self.is_turn_open {
+            self.add_words(std::iter::empty(), false, frames);
+        }
+    }
+
+    /// Extends the open turn and classifies it again, whole.
+    pub(crate) fn add_words<'a>(
+        &mut self,
+        words: impl Iterator<Item = &'a str>,
+        is_keypad: bool,
+        frames: Range<u32>,
+    ) {
+        let mut turn = self.turns.pop_if(|_| self.is_turn_open).unwrap_or(Turn {
+            text: String::new(),
+            keys: String::new(),
+            frames: frames.clone(),
+            class: PhraseClass::Other,
+            has_unknown_word: false,
+        });
+        turn.frames = turn.frames.start.min(frames.start)..turn.frames.end.max(frames.end);
+        for word in words {
+            match word {
+                _ if is_keypad => turn.keys += word,
+                UNKNOWN_WORD => turn.has_unknown_word = true,
+                _ if turn.text.is_empty() => turn.text += word,
+                _ => turn.text.extend([" ", word]),
+            }
+        }
+        let is_invited_key =
+            self.invites_key() && turn.keys.trim_end_matches('#').chars().eq([APPROVAL_KEY]);
+        turn.class = match self.grammar.classify(&turn.text, &self.terms) {
+            class if turn.keys.is_empty() || class == PhraseClass::Refusal => class,
+            PhraseClass::Approval | PhraseClass::Courtesy if is_invited_key => {
+                PhraseClass::Approval
+            }
+            _ => PhraseClass::Other,
+        };
+        self.turns.push(turn);
+        self.is_turn_open = true;
+    }
+}

@@ -1,0 +1,138 @@
+//! Classifies a caller's whole answer by the phrases that it consists of.
+
+mod pattern;
+mod words;
+
+use std::sync::{Arc, LazyLock};
+
+use serde::Serialize;
+
+use self::pattern::{Input, MAX_WORD_COUNT, Offsets, Pattern, iter_offsets, parse_rules};
+pub(crate) use self::words::split_words;
+
+/// What an answer means for a request for consent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PhraseClass {
+    /// At least one approval phrase, and otherwise only courtesies and fillers.
+    Approval,
+    /// A refusal phrase, whatever follows it.
+    Refusal,
+    /// Only courtesies and fillers. It neither approves nor withdraws.
+    Courtesy,
+    /// Anything else, such as a question or a condition.
+    Other,
+}
+
+/// A grammar's text is invalid.
+#[derive(Debug, thiserror::Error)]
+#[error("grammar rule {rule:?} is invalid: {cause}")]
+pub struct GrammarError {
+    rule: String,
+    cause: String,
+}
+
+/// The phrases of one language. A clone shares them.
+#[derive(Clone)]
+pub struct Grammar {
+    approval: Option<Arc<Pattern>>,
+    refusal: Option<Arc<Pattern>>,
+    courtesy: Option<Arc<Pattern>>,
+    filler: Option<Arc<Pattern>>,
+    other: Option<Arc<Pattern>>,
+}
+
+impl std::fmt::Debug for Grammar {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.debug_struct("Grammar").finish_non_exhaustive()
+    }
+}
+
+impl Grammar {
+    /// The text of the default grammar.
+    pub const ENGLISH: &str = include_str!("english.grammar");
+
+    /// Returns the default grammar.
+    pub fn get_english() -> &'static Self {
+        static GRAMMAR: LazyLock<Grammar> =
+            LazyLock::new(|| Grammar::parse(Grammar::ENGLISH).expect("english.grammar is valid"));
+        &GRAMMAR
+    }
+
+    /// Parses the notation that `docs/actions.md` describes.
+    pub fn parse(text: &str) -> Result<Self, GrammarError> {
+        let mut rules = parse_rules(text)?;
+        if let Some(name) = ["approval", "refusal"]
+            .into_iter()
+            .find(|name| !rules.contains_key(name))
+        {
+            return Err(GrammarError {
+                rule: name.into(),
+                cause: "it is missing".into(),
+            });
+        }
+        Ok(Self {
+            approval: rules.remove("approval"),
+            refusal: rules.remove("refusal"),
+            courtesy: rules.remove("courtesy"),
+            filler: rules.remove("filler"),
+            other: rules.remove("other"),
+        })
+    }
+
+    /// Classifies `answer`. An approval may repeat a number of `terms`, and no other number.
+    pub fn classify(&self, answer: &str, terms: &str) -> PhraseClass {
+        let (mut words, terms) = (split_words(answer), split_words(terms));
+        let is_truncated = words.len() > MAX_WORD_COUNT;
+        words.truncate(MAX_WORD_COUNT);
+        words::replace_spelled_numbers(&mut words, &terms);
+        let input = Input {
+            words: &words,
+            terms: &terms,
+        };
+        let find_ends = |rule: &Option<Arc<Pattern>>, starts: Offsets| {
+            rule.as_ref()
+                .map_or(0, |pattern| pattern.find_ends(&input, starts))
+        };
+        let find_accepted_ends = |starts| {
+            find_ends(&self.approval, starts)
+                | find_ends(&self.courtesy, starts)
+                | find_ends(&self.filler, starts)
+        };
+        // Returns the offsets that any number of accepted phrases reach from `starts`.
+        let find_boundaries = |starts: Offsets| {
+            let (mut reached, mut frontier) = (starts, starts);
+            while frontier != 0 {
+                frontier = find_accepted_ends(frontier) & !reached;
+                reached |= frontier;
+            }
+            reached
+        };
+
+        let boundaries = find_boundaries(1);
+        // The longest phrase at an offset wins, so "no problem" is not "no".
+        let begins_refusal = |offset: usize| {
+            let start = 1 << offset;
+            let refusal_ends = find_ends(&self.refusal, start);
+            refusal_ends != 0
+                && refusal_ends.leading_zeros()
+                    <= (find_accepted_ends(start) | find_ends(&self.other, start)).leading_zeros()
+        };
+        let end: Offsets = 1 << words.len();
+        if iter_offsets(boundaries).any(begins_refusal) {
+            PhraseClass::Refusal
+        } else if boundaries & end == 0
+            || is_truncated
+            || answer.contains(['?', '¿', '？', '؟'])
+            || find_ends(&self.other, end - 1) != 0
+        {
+            PhraseClass::Other
+        } else if !words.is_empty()
+            && find_boundaries(find_ends(&self.approval, boundaries)) & end != 0
+        {
+            PhraseClass::Approval
+        } else {
+            PhraseClass::Courtesy
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! The rules of consent, without I/O or clocks.
+//!
+//! An agent asks for consent with an action. The call, the console, the commands and text
+//! conversations all collect [`Evidence`] and pass it to [`decide`], so they cannot disagree.
+//!
+//! | Item | Job |
+//! |---|---|
+//! | [`Script`] | Validates an agent's request and renders its templates |
+//! | [`Grammar`] | Classifies a whole answer |
+//! | [`Evidence`] | What the log shows since the request |
+//! | [`decide`] | Whether that evidence releases the action |
+//! | [`sequence`] | Orders refusals, releases and results across calls and operators |
+
+mod decision;
+mod evidence;
+mod grammar;
+mod script;
+pub mod sequence;
+
+pub use decision::{Defect, MAX_LOST_FRAMES, Verdict, decide, decide_text, exceeds_loss_limit};
+pub use evidence::{Evidence, Turn};
+pub use grammar::{Grammar, GrammarError, PhraseClass};
+pub use script::{RenderedRequest, Script, ScriptError, Template};
+
+/// Requests for one business key without an outcome, after which the caller is transferred.
+pub const MAX_REQUEST_COUNT: u32 = 8;
+
+const fn to_frame_count(milliseconds: u32) -> u32 {
+    milliseconds.div_ceil(kiln_protocol::FRAME_DURATION.as_millis() as u32)
+}

@@ -1,0 +1,129 @@
+//! The rules of a business key's sequence, which orders what all calls and operators do with it.
+//!
+//! A writer reads the entries, applies [`check_append`] and stores its entry at the next index
+//! unless that index is taken. No request is sent before its release is stored.
+
+use kiln_protocol::CallId;
+use kiln_protocol::dialogue::{Action, ActionId};
+use kiln_protocol::sequence::{Append, Entry, EntryKind};
+
+/// Why an entry cannot be appended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Obstacle {
+    /// The caller refused after the request began.
+    #[error("the caller has refused it")]
+    Refused,
+    /// An operator closed this action.
+    #[error("it was already dismissed")]
+    Dismissed,
+    /// Another action with this key may have taken effect.
+    #[error("another action with its business key was already sent")]
+    OtherRelease,
+    /// This action may have taken effect.
+    #[error("it was already sent")]
+    OwnRelease,
+    /// A later request had other arguments.
+    #[error("the caller has since been offered other terms")]
+    TermsChanged,
+}
+
+/// What a writer does with an entry that no rule forbids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// Store it at the next index.
+    Store,
+    /// An earlier attempt has stored it at this index.
+    Stored(usize),
+}
+
+/// Builds an entry about `action`.
+pub fn build_entry(
+    kind: EntryKind,
+    call_id: CallId,
+    action_id: ActionId,
+    action: &Action,
+) -> Entry {
+    let terms = format!("{} {}", action.tool, action.arguments);
+    Entry {
+        kind: kind.into(),
+        call_id,
+        action_id,
+        terms_hash: xxhash_rust::xxh3::xxh3_64(terms.as_bytes()),
+        ..Default::default()
+    }
+}
+
+/// Returns whether two entries are about the same action.
+pub fn is_same_action(first: &Entry, second: &Entry) -> bool {
+    (first.call_id, first.action_id) == (second.call_id, second.action_id)
+}
+
+fn find_index(entries: &[Entry], kind: EntryKind, action: &Entry) -> Option<usize> {
+    (entries.iter()).position(|entry| entry.kind() == kind && is_same_action(entry, action))
+}
+
+/// Returns the release that has taken effect or still may. A sequence has at most one.
+pub fn find_effective_release(entries: &[Entry]) -> Option<&Entry> {
+    entries.iter().find(|entry| {
+        let has_entry = |kind| find_index(entries, kind, entry).is_some();
+        entry.kind() == EntryKind::Release
+            && (has_entry(EntryKind::Success)
+                || !(has_entry(EntryKind::Rejection) || has_entry(EntryKind::Dismissal)))
+    })
+}
+
+/// Decides whether `append` may follow `entries`.
+pub fn check_append(entries: &[Entry], append: &Append) -> Result<Admission, Obstacle> {
+    let entry = &append.entry;
+    let has_own = |kind| find_index(entries, kind, entry).is_some();
+    let unseen = entries
+        .get(append.known_length as usize..)
+        .unwrap_or_default();
+    let stored_index = match entry.kind() {
+        EntryKind::Resend | EntryKind::Conflict => {
+            entries.iter().position(|stored| stored == entry)
+        }
+        kind => find_index(entries, kind, entry),
+    };
+    let obstacle = match (entry.kind(), stored_index) {
+        (EntryKind::Release | EntryKind::Resend, _) if has_own(EntryKind::Dismissal) => {
+            Some(Obstacle::Dismissed)
+        }
+        (_, Some(index)) => return Ok(Admission::Stored(index)),
+        (EntryKind::Release, None) => find_release_obstacle(entries, unseen, entry),
+        (EntryKind::Dismissal, None) => {
+            let is_verified = entry
+                .operator
+                .as_ref()
+                .is_some_and(|operator| operator.is_verified_unapplied);
+            // The operator cannot have verified a request that was sent after the verification.
+            let unverified = if is_verified { unseen } else { entries };
+            let is_sent = [EntryKind::Release, EntryKind::Resend]
+                .into_iter()
+                .any(|kind| find_index(unverified, kind, entry).is_some());
+            (is_sent || has_own(EntryKind::Success)).then_some(Obstacle::OwnRelease)
+        }
+        _ => None,
+    };
+    obstacle.map_or(Ok(Admission::Store), Err)
+}
+
+fn find_release_obstacle(entries: &[Entry], unseen: &[Entry], release: &Entry) -> Option<Obstacle> {
+    let last_request = unseen
+        .iter()
+        .rfind(|entry| entry.kind() == EntryKind::Request);
+    if find_effective_release(entries).is_some() {
+        Some(Obstacle::OtherRelease)
+    } else if unseen
+        .iter()
+        .any(|entry| entry.kind() == EntryKind::Refusal)
+    {
+        Some(Obstacle::Refused)
+    } else if release.operator.is_some()
+        && last_request.is_some_and(|request| request.terms_hash != release.terms_hash)
+    {
+        Some(Obstacle::TermsChanged)
+    } else {
+        None
+    }
+}

@@ -1,0 +1,112 @@
+//! The phrase grammar.
+
+use kiln_consent::{Grammar, PhraseClass};
+
+const TERMS: &str = "Our settlement offer is 2400 pounds.";
+const APPROVALS: &str = "yes|yeah|sure|okay|yep|Yeah, that's fine, thanks.|yes thank you|yes no problem|\
+    yes please|i approve|i do|go ahead|yes i approve the payout|yes please pay it into my account|\
+    um yes that sounds good to me|oh that would be lovely|aye go on then|sure why not|i'll take it|\
+    yes 2,400 is fine|yes pay the twenty four hundred pounds|two thousand four hundred is fine|\
+    I’m happy with that|that works for me|yes thanks bye|absolutely|let's do it|okay no worries|\
+    i'd like to accept the offer|yes i'm happy for you to go ahead|please do|yes ma'am|that'll do nicely";
+
+fn classify_answer(text: &str) -> PhraseClass {
+    Grammar::get_english().classify(text, TERMS)
+}
+
+#[track_caller]
+fn assert_class(answers: &str, expected: PhraseClass) {
+    let mismatches: Vec<_> = (answers.split('|').map(|text| (text, classify_answer(text))))
+        .filter(|(_, class)| *class != expected)
+        .collect();
+    assert!(
+        mismatches.is_empty(),
+        "expected {expected:?}: {mismatches:?}"
+    );
+}
+
+#[test]
+fn whole_answers_get_their_class() {
+    assert_class(APPROVALS, PhraseClass::Approval);
+    assert_class(
+        "no|no thanks|nope|i do not approve|please don't pay it|yes no|yes thank you no don't pay|\
+         no wait stop do not pay that i|no that's too low|actually cancel that|wait don't pay it|\
+         i've changed my mind|absolutely not|not yet|i don't|yes but don't send it yet|hang on no",
+        PhraseClass::Refusal,
+    );
+    assert_class(
+        "thank you|no problem|no rush|no worries|cheers bye|goodbye|please|right|uh-huh|thanks for your help",
+        PhraseClass::Courtesy,
+    );
+    assert_class(
+        "please confirm the amount|please confirm|yes if you make it three thousand|is that okay|okay?|\
+         yes pay 3000 pounds|yes two thousand is fine|do you approve|do i accept|yes but|yes and|wait|\
+         i'm not sure|are you sure|i'm fine thanks|yeah right|okay bye|no that's fine go ahead|\
+         my husband said yes|i would approve|maybe|i guess|yes i'm still here|what if i say yes|\
+         pay it to my other account|okay let me think|good morning|sure about that",
+        PhraseClass::Other,
+    );
+}
+
+#[test]
+fn negation_condition_or_question_anywhere_in_an_approval_never_approves() {
+    for approval in APPROVALS.split('|') {
+        let words: Vec<_> = approval.split(' ').collect();
+        for insertion in [
+            "not", "don't", "never", "if", "unless", "but", "what", "can i", "wait", "later", "?",
+        ] {
+            for index in 0..=words.len() {
+                let text = [&words[..index], &[insertion], &words[index..]]
+                    .concat()
+                    .join(" ");
+                assert!(
+                    matches!(
+                        classify_answer(&text),
+                        PhraseClass::Refusal | PhraseClass::Other
+                    ),
+                    "{text}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn words_beyond_the_length_limit_are_not_ignored() {
+    assert_eq!(
+        classify_answer(&("yes ".repeat(500) + "no")),
+        PhraseClass::Other
+    );
+}
+
+#[test]
+fn replacement_grammar_has_only_its_own_phrases() {
+    let text = "\u{feff}// Spanish\r\nsi = Sí | vale\r\napproval = <si> [claro]\r\n  | de acuerdo\r\nrefusal = no\r\ncourtesy = gracias | no hay problema";
+    let grammar = Grammar::parse(text).unwrap();
+    for (answer, expected) in [
+        ("sí claro gracias", PhraseClass::Approval),
+        ("de acuerdo no hay problema", PhraseClass::Approval),
+        ("sí no", PhraseClass::Refusal),
+        ("yes", PhraseClass::Other),
+    ] {
+        assert_eq!(grammar.classify(answer, ""), expected, "{answer}");
+    }
+}
+
+#[test]
+fn invalid_grammar_names_its_rule_and_cause() {
+    let doubling: String = (0..40)
+        .map(|index| format!("r{} = <r{index}> <r{index}>\n", index + 1))
+        .collect();
+    for (text, expected) in [
+        ("approval = yes", "\"refusal\" is invalid: it is missing"),
+        ("approval = (yes", "brackets do not match"),
+        ("approval = yes |", "empty alternative"),
+        ("approval = <approval>", "not defined before"),
+        (&format!("approval = {}", "(".repeat(10_000)), "nest"),
+        (&format!("r0 = a\n{doubling}"), "expands"),
+    ] {
+        let error = Grammar::parse(text).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
