@@ -55,12 +55,15 @@ def expect_message(status_or_method: int | str, pattern: str = "Via") -> str:
     return f'<recv {kind}="{status_or_method}"><action>{check}</action></recv>'
 
 
+EXPECT_PROGRESS = [expect_message(100), '<recv response="180" optional="true"/>']
+
+
 def start_call(
     direction: str = "sendrecv", headers: str = "", pattern: str = "X-Kiln-Call-Id"
 ) -> list[str]:
     return [
         send_request("INVITE", 1, build_sdp(direction), headers, has_tag=False),
-        expect_message(100),
+        *EXPECT_PROGRESS,
         expect_message(200, pattern),
         send_request("ACK", 1, branch="a"),
     ]
@@ -78,7 +81,7 @@ HANG_UP = [send_request("BYE", 9), expect_message(200)]
 EXPECT_HANG_UP = [expect_message("BYE"), send_ok()]
 UNANSWERED_INVITE = [
     send_request("INVITE", 1, build_sdp("sendrecv"), has_tag=False),
-    expect_message(100),
+    *EXPECT_PROGRESS,
 ]
 
 SCENARIOS = {
@@ -93,7 +96,7 @@ SCENARIOS = {
     ],
     "offer_in_response": [
         send_request("INVITE", 1, has_tag=False),
-        expect_message(100),
+        *EXPECT_PROGRESS,
         expect_message(200, "RTP/AVP 0 8"),
         send_request("ACK", 1, build_sdp("sendrecv"), branch="a"),
         *HANG_UP,

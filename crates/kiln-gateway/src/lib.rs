@@ -10,9 +10,11 @@ mod call;
 mod fuzz;
 mod gateway;
 mod leg;
+mod listener;
 mod media;
 mod metrics;
 mod pacing;
+mod refusals;
 mod rtp;
 mod settings;
 mod signalling;
@@ -24,7 +26,7 @@ mod twilio;
 use kiln_net::Node;
 use kiln_protocol::Audio;
 
-pub use settings::{Listeners, Settings, SipSettings, TlsSettings, TwilioSettings};
+pub use settings::{Listeners, Settings, SipCredentials, SipSettings, TlsSettings, TwilioSettings};
 pub use twilio::signature::sign_request;
 
 /// What the gateway says before it ends or transfers a call that no controller can continue.

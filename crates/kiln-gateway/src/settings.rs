@@ -1,7 +1,7 @@
 //! The gateway's settings.
 
 use std::net::{IpAddr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use ipnet::IpNet;
@@ -26,6 +26,8 @@ pub struct Settings {
     pub max_calls: usize,
     /// The number of new calls in one second above which one gateway refuses them.
     pub max_calls_per_second: u32,
+    /// The limit on open signalling connections for each listener. Media streams do not count.
+    pub max_connections: usize,
     /// An 8 kHz WAV file to play when no controller can continue a call. Default: scripted audio.
     pub apology_file: Option<PathBuf>,
     /// Twilio Media Streams.
@@ -39,6 +41,7 @@ impl Default for Settings {
         Self {
             max_calls: 10_000,
             max_calls_per_second: 1000,
+            max_connections: 4096,
             apology_file: None,
             twilio: TwilioSettings::default(),
             sip: SipSettings::default(),
@@ -52,7 +55,7 @@ impl Default for Settings {
 pub struct TwilioSettings {
     /// A file with the account's auth token. With it, every request must be signed.
     pub auth_token_file: Option<PathBuf>,
-    /// The scheme and host at which Twilio reaches the webhooks. Default: the request's `Host`.
+    /// The scheme, host and any path prefix at which Twilio reaches the webhooks. Default: the request's `Host`.
     pub public_url: Option<String>,
     /// The stream URL given to Twilio; `{gateway}` is replaced with the gateway's name.
     /// Default: `/twilio/stream` on the webhooks' host.
@@ -88,6 +91,20 @@ pub struct SipSettings {
     pub tls: Option<TlsSettings>,
     /// The authorities that sign the carrier's certificate, for TLS connections to the carrier.
     pub carrier_ca_file: PathBuf,
+    /// The name in that certificate, for a carrier whose SIP headers name only IP addresses.
+    pub carrier_tls_name: Option<String>,
+    /// Answers the carrier's digest challenges.
+    pub credentials: Option<SipCredentials>,
+}
+
+/// A trunk's digest credentials.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct SipCredentials {
+    /// The user name.
+    pub username: String,
+    /// A file with the password.
+    pub password_file: PathBuf,
 }
 
 impl Default for SipSettings {
@@ -102,11 +119,41 @@ impl Default for SipSettings {
             transfer_to: None,
             tls: None,
             carrier_ca_file: "/etc/ssl/certs/ca-certificates.crt".into(),
+            carrier_tls_name: None,
+            credentials: None,
         }
     }
 }
 
+impl TwilioSettings {
+    pub(crate) fn read_auth_token(&self) -> anyhow::Result<Option<String>> {
+        (self.auth_token_file.as_deref())
+            .map(|path| read_secret("gateway.twilio.auth_token_file", path))
+            .transpose()
+    }
+}
+
+/// Reads the file of the setting `key`, without a byte order mark or surrounding white space.
+fn read_secret(key: &str, path: &Path) -> anyhow::Result<String> {
+    let text = std::fs::read_to_string(path)
+        .with_context(|| format!("{key}: cannot read {}", path.display()))?;
+    let secret = text.trim_start_matches('\u{feff}').trim();
+    ensure!(!secret.is_empty(), "{key}: {} is empty", path.display());
+    Ok(secret.to_owned())
+}
+
 impl SipSettings {
+    pub(crate) fn read_password(&self) -> anyhow::Result<Option<String>> {
+        (self.credentials.as_ref())
+            .map(|credentials| {
+                read_secret(
+                    "gateway.sip.credentials.password_file",
+                    &credentials.password_file,
+                )
+            })
+            .transpose()
+    }
+
     pub(crate) fn is_allowed(&self, address: IpAddr) -> bool {
         let address = address.to_canonical();
         if self.allowed_networks.is_empty() {
@@ -136,10 +183,16 @@ impl Settings {
             .flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file])
             .chain(&mut self.apology_file)
             .chain(&mut self.twilio.auth_token_file)
+            .chain(
+                self.sip
+                    .credentials
+                    .iter_mut()
+                    .map(|credentials| &mut credentials.password_file),
+            )
             .chain([&mut self.sip.carrier_ca_file])
     }
 
-    /// Checks the values, and that each listener beyond loopback has a carrier check.
+    /// Checks the values and the files, and that each listener beyond loopback has a carrier check.
     pub fn validate(&self, listeners: &Listeners) -> anyhow::Result<()> {
         if let Some(address) = listeners.twilio {
             ensure!(
@@ -172,6 +225,25 @@ impl Settings {
                 "gateway.twilio.{key} is {url:?}: expected a URL with a scheme in {schemes:?} and no query"
             );
         }
+        self.twilio.read_auth_token()?;
+        self.sip.read_password()?;
+        if let Some(tls) = &self.twilio.tls {
+            crate::tls::load_acceptor(tls).context("gateway.twilio.tls")?;
+        }
+        if let Some(tls) = &self.sip.tls {
+            crate::tls::load_connector(tls, &self.sip.carrier_ca_file)
+                .context("gateway.sip.tls")?;
+        }
+        if let Some(target) = &self.twilio.transfer_to {
+            let is_number = target.contains(|character: char| character.is_ascii_digit())
+                && target
+                    .chars()
+                    .all(|character| character.is_ascii_digit() || "+-(). ".contains(character));
+            ensure!(
+                is_number || (target.starts_with("sip:") && !target.contains(' ')),
+                "gateway.twilio.transfer_to is {target:?}: expected a phone number or a sip URI"
+            );
+        }
         let [first_port, last_port] = self.sip.rtp_ports;
         ensure!(
             first_port > 0 && first_port % 2 == 0 && first_port < last_port,
@@ -181,7 +253,8 @@ impl Settings {
             ensure!(
                 ["sip:", "sips:", "tel:"]
                     .iter()
-                    .any(|scheme| uri.starts_with(scheme)),
+                    .any(|scheme| uri.starts_with(scheme))
+                    && uri.bytes().all(|byte| byte.is_ascii_graphic()),
                 "gateway.sip.transfer_to is {uri:?}: expected a sip, sips or tel URI"
             );
             rsipstack::sip::parse_uri(uri)

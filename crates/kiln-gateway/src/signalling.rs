@@ -1,26 +1,19 @@
 //! The Tokio thread that serves HTTP and SIP.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
 use kiln_client::CallCredentials;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::Semaphore;
 
 use crate::leg::MediaLink;
 use crate::sip::{SessionState, SipServer};
 use crate::{Listeners, Settings, twilio};
 
-/// The limit on open signalling connections for each listener. Media streams do not count.
-const MAX_CONNECTION_COUNT: usize = 4096;
 /// The time allowed for each of a connect, a TLS handshake, a request and a stream's `start`.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The limit on a caller's number, in bytes.
 pub(crate) const MAX_CALLER_NUMBER_LENGTH: usize = 128;
-const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The time that tasks get at exit to send their last responses and BYE requests.
 const SHUTDOWN_DELAY: Duration = Duration::from_millis(50);
 
@@ -45,10 +38,10 @@ impl Signalling {
             .build()?;
         let sip_server = runtime.block_on(async {
             if let Some(address) = listeners.twilio {
-                twilio::start_server(address, &settings.twilio, gateway_name, link.clone())?;
+                twilio::start_server(address, settings, gateway_name, link.clone())?;
             }
             match listeners.sip {
-                Some(address) => SipServer::start(address, listeners, &settings.sip, link.clone())
+                Some(address) => SipServer::start(address, listeners, settings, link.clone())
                     .await
                     .map(Some),
                 None => Ok(None),
@@ -80,53 +73,4 @@ impl Signalling {
         std::thread::sleep(SHUTDOWN_DELAY);
         self.runtime.shutdown_timeout(SHUTDOWN_DELAY);
     }
-}
-
-/// Binds `address` and runs `serve` in a task for each connection, up to the connection limit.
-pub(crate) fn start_tcp_listener<F>(
-    address: SocketAddr,
-    serve: impl Fn(TcpStream, SocketAddr) -> F + Send + 'static,
-) -> anyhow::Result<()>
-where
-    F: Future<Output = anyhow::Result<()>> + Send + 'static,
-{
-    let listener =
-        bind_listener(address).with_context(|| format!("cannot listen on TCP {address}"))?;
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
-    tokio::spawn(async move {
-        loop {
-            let (stream, peer) = match listener.accept().await {
-                Ok(accepted) => accepted,
-                Err(error) => {
-                    tracing::warn!(%address, %error, "cannot accept a carrier connection");
-                    tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
-                    continue;
-                }
-            };
-            if let (Ok(permit), Ok(())) = (
-                permits.clone().try_acquire_owned(),
-                stream.set_nodelay(true),
-            ) {
-                let connection = serve(stream, peer);
-                tokio::spawn(async move {
-                    if let Err(error) = connection.await {
-                        tracing::debug!(%peer, %error, "carrier connection failed");
-                    }
-                    drop(permit);
-                });
-            }
-        }
-    });
-    Ok(())
-}
-
-fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
-    let socket = if address.is_ipv4() {
-        TcpSocket::new_v4()
-    } else {
-        TcpSocket::new_v6()
-    }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(MAX_CONNECTION_COUNT as u32)
 }

@@ -3,9 +3,12 @@
 //! The dialog is a plain struct, because it goes through the call log to a replacement gateway.
 
 mod address;
+mod client;
 mod dialog;
 mod framing;
+mod hosts;
 mod info;
+mod limits;
 mod sdp;
 mod server;
 mod session;
@@ -17,7 +20,8 @@ pub(crate) use session::SessionState;
 
 use rsipstack::sip::Header;
 
-const ALLOWED_METHODS: &str = "INVITE, ACK, CANCEL, BYE, OPTIONS, UPDATE, NOTIFY, INFO";
+const ALLOWED_METHODS: &str = "INVITE, ACK, CANCEL, BYE, OPTIONS, UPDATE, NOTIFY, INFO, PRACK";
+const SUPPORTED_EXTENSIONS: [&str; 2] = ["timer", "100rel"];
 /// Names the call's record in the answer and in a transfer.
 const CALL_ID_HEADER: &str = "X-Kiln-Call-Id";
 

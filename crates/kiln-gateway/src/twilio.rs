@@ -8,6 +8,7 @@ pub(crate) mod signature;
 mod socket;
 mod stream;
 mod twiml;
+mod urls;
 mod webhook;
 
 pub(crate) use http::start_server;

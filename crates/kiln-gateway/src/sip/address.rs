@@ -3,10 +3,12 @@
 //! rsipstack splits a URI at its first semicolon, so it misreads the user parameters that carriers
 //! send, as in `sip:+15550100;npdi@host`. It also escapes a `%` again. So dialogs keep URIs as text.
 
+use std::net::SocketAddr;
+
 use rsipstack::sip::prelude::*;
-use rsipstack::sip::{Host, HostWithPort, Request, Uri, parse_uri};
+use rsipstack::sip::{Host, HostWithPort, Param, Request, Transport, Uri, parse_uri};
 use rsipstack::transaction::endpoint::TargetLocator;
-use rsipstack::transport::SipAddr;
+use rsipstack::transport::{SipAddr, SipConnection};
 
 use crate::signalling::MAX_CALLER_NUMBER_LENGTH;
 
@@ -40,9 +42,62 @@ pub(super) fn build_verbatim_uri(text: &str) -> Uri {
     }
 }
 
-/// Returns the user in `From`, or `None` if the header is malformed or the number is too long.
+/// Returns the caller's number, or `None` if `From` is malformed or its number is too long. A
+/// withheld number is in `P-Asserted-Identity` (RFC 3325).
 pub(super) fn parse_caller_number(invite: &Request) -> Option<String> {
-    let uri = extract_uri(invite, "From")?;
+    let [from, asserted] =
+        ["From", "P-Asserted-Identity"].map(|name| parse_user(&extract_uri(invite, name)?));
+    let from = from?;
+    Some(
+        asserted
+            .filter(|number| is_phone_number(number) && !is_phone_number(&from))
+            .unwrap_or(from),
+    )
+}
+
+fn is_phone_number(user: &str) -> bool {
+    user.contains(|character| matches!(character, '1'..='9'))
+        && !user.contains(|character: char| character.is_ascii_alphabetic())
+}
+
+/// Records `source` in the top `Via`. A response over UDP goes to the source port only if the carrier
+/// asked for that (RFC 3261, section 18.2.2, and RFC 3581).
+pub(super) fn record_source(
+    request: &mut Request,
+    source: SocketAddr,
+    transport: Transport,
+) -> anyhow::Result<()> {
+    Ok(request.via_header_mut()?.update_first_value(|via| {
+        let mut via = via.typed()?;
+        let has_rport = via
+            .params
+            .iter()
+            .any(|parameter| matches!(parameter, Param::Rport(_)));
+        via.params
+            .retain(|parameter| !matches!(parameter, Param::Rport(_) | Param::Received(_)));
+        if has_rport || via.uri.host_with_port.host != source.ip().into() {
+            via.params
+                .push(Param::Received(rsipstack::sip::param::Received::new(
+                    source.ip().to_string(),
+                )));
+        }
+        if has_rport || transport != Transport::Udp {
+            via.params.push(Param::Rport(Some(source.port())));
+        }
+        Ok(via.into())
+    })?)
+}
+
+/// Returns the address that responses to `request` go to.
+pub(super) fn parse_peer_address(request: &Request) -> Option<SocketAddr> {
+    SipConnection::parse_target_from_via(request.via_header().ok()?)
+        .ok()?
+        .1
+        .try_into()
+        .ok()
+}
+
+fn parse_user(uri: &str) -> Option<String> {
     let user = match uri.split_once(':')? {
         ("tel", number) => number,
         (_, address) => address

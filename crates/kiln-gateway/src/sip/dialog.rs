@@ -79,6 +79,11 @@ impl Dialog {
         self.local_sequence
     }
 
+    /// Leaves the next CSeq for a repeat of our latest request with credentials.
+    pub fn skip_sequence(&mut self) {
+        self.local_sequence += 1;
+    }
+
     /// Records the CSeq of `request`. Returns false if the request is out of order.
     pub fn accept_sequence(&mut self, request: &Request) -> bool {
         let sequence = request

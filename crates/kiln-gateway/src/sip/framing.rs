@@ -1,4 +1,4 @@
-//! Splits a TCP or TLS stream into SIP messages.
+//! Reads SIP messages from datagrams and from a TCP or TLS stream.
 //!
 //! rsipstack's own codec overflows on a very large `Content-Length`.
 
@@ -7,7 +7,7 @@ use rsipstack::sip::SipMessage;
 use rsipstack::sip::prelude::*;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
 
-const MAX_MESSAGE_BYTES: u64 = 32 * 1024;
+pub(super) const MAX_MESSAGE_BYTES: u64 = 32 * 1024;
 
 /// Reads one message, or `None` for a keep-alive (RFC 5626, section 3.5.1).
 pub(super) async fn read_message(
@@ -24,7 +24,7 @@ pub(super) async fn read_message(
     if head.trim_ascii_start().is_empty() {
         return Ok(None);
     }
-    let mut message = SipMessage::try_from(head.trim_ascii_start())?;
+    let mut message = parse_head(&head)?;
     let body_length: u64 = message
         .header_value("Content-Length")
         .context("Content-Length is missing")?
@@ -33,13 +33,40 @@ pub(super) async fn read_message(
         body_length <= reader.limit(),
         "the message is over {MAX_MESSAGE_BYTES} bytes"
     );
-    let body = match &mut message {
-        SipMessage::Request(request) => &mut request.body,
-        SipMessage::Response(response) => &mut response.body,
-    };
+    let body = get_body(&mut message);
     body.resize(body_length as usize, 0);
     reader.read_exact(body).await?;
     Ok(Some(message))
+}
+
+/// Without `Content-Length`, the body is the rest of the datagram (RFC 3261, section 18.3).
+pub(super) fn parse_datagram(datagram: &[u8]) -> anyhow::Result<SipMessage> {
+    let datagram = datagram.trim_ascii_start();
+    let separator_index = datagram.windows(4).position(|bytes| bytes == b"\r\n\r\n");
+    let (head, mut body) = datagram.split_at(separator_index.context("the header has no end")? + 4);
+    let mut message = parse_head(head)?;
+    if let Some(length) = message.header_value("Content-Length") {
+        body = &body[..body.len().min(length.parse()?)];
+    }
+    *get_body(&mut message) = body.to_vec();
+    Ok(message)
+}
+
+/// A byte that is not UTF-8 is read as Latin-1, which carriers use in display names.
+fn parse_head(head: &[u8]) -> anyhow::Result<SipMessage> {
+    let mut text = String::with_capacity(head.len());
+    for chunk in head.trim_ascii_start().utf8_chunks() {
+        text.push_str(chunk.valid());
+        text.extend(chunk.invalid().iter().copied().map(char::from));
+    }
+    Ok(SipMessage::try_from(text.as_bytes())?)
+}
+
+fn get_body(message: &mut SipMessage) -> &mut Vec<u8> {
+    match message {
+        SipMessage::Request(request) => &mut request.body,
+        SipMessage::Response(response) => &mut response.body,
+    }
 }
 
 #[cfg(test)]

@@ -15,7 +15,7 @@ pub(super) enum SdpError {
     #[error("the body is not SDP")]
     Malformed,
     #[error(
-        "no audio stream has PCMU or PCMA at an IP address, over RTP/AVP or RTP/SAVP with a supported key"
+        "no audio stream has PCMU or PCMA at a known address, over RTP/AVP or RTP/SAVP with a supported key"
     )]
     NoUsableStream,
     #[error("SRTP is required")]
@@ -26,6 +26,8 @@ pub(super) enum SdpError {
 #[derive(Clone, Deserialize, Serialize)]
 pub(super) struct Negotiation {
     pub remote: Option<RemoteMedia>,
+    /// The source of the first INVITE.
+    pub signalling_ip: Option<IpAddr>,
     #[serde(skip)]
     pub local_key: Option<SrtpKey>,
     #[serde(skip)]
@@ -52,6 +54,7 @@ impl Negotiation {
     pub fn new(origin_ip: IpAddr, requires_srtp: bool) -> Self {
         let mut negotiation = Self {
             remote: None,
+            signalling_ip: None,
             local_key: None,
             remote_key: None,
             crypto: requires_srtp.then_some((1, CryptoSuite::Tag80)),
@@ -97,8 +100,11 @@ impl Negotiation {
         self.audio_index = audio_index;
         self.crypto = stream.crypto.as_ref().map(|(tag, key)| (*tag, key.suite));
         self.remote_key = stream.crypto.map(|(_, key)| key);
+        let is_private =
+            matches!(stream.remote.rtp_address.ip(), IpAddr::V4(ip) if ip.is_private());
         self.remote = Some(RemoteMedia {
             offered_event_payload_type: self.offered_event_payload_type,
+            nat_ip: self.signalling_ip.filter(|_| is_private),
             ..stream.remote
         });
         self.has_comfort_noise = stream.has_comfort_noise;

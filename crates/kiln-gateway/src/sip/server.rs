@@ -1,21 +1,25 @@
 //! Routes SIP requests to their dialogs, and answers those outside a dialog.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use kiln_client::CallCredentials;
+use rsipstack::dialog::authenticate::Credential;
+use rsipstack::sip::prelude::*;
 use rsipstack::sip::{Header, Method, Request, SipMessage, StatusCode};
 use rsipstack::transaction::Transaction;
 use tokio::sync::mpsc;
 
+use super::address::parse_peer_address;
 use super::dialog::{DialogKey, parse_dialog_key};
+use super::limits::ACK_DELAY;
 use super::session::{self, Input, SessionState};
 use super::transport::SipTransport;
-use super::{ALLOWED_METHODS, build_header};
+use super::{ALLOWED_METHODS, SUPPORTED_EXTENSIONS, build_header};
 use crate::leg::MediaLink;
-use crate::{Listeners, SipSettings};
+use crate::{Listeners, Settings, SipSettings};
 
 const DIALOG_QUEUE_LENGTH: usize = 16;
 /// `Retry-After` stops all of a carrier's requests to this gateway, so only a drain sends it.
@@ -25,7 +29,25 @@ pub(crate) struct SipServer {
     pub(super) transport: Arc<SipTransport>,
     pub(super) link: MediaLink,
     pub(super) settings: Arc<SipSettings>,
+    pub(super) credential: Option<Credential>,
     dialogs: Mutex<HashMap<DialogKey, mpsc::Sender<Input>>>,
+    invites: Mutex<HashSet<InviteKey>>,
+}
+
+/// Identifies a call's first INVITE, whatever its branch: its dialog key without our tag, and its CSeq.
+type InviteKey = (Option<DialogKey>, Option<String>);
+
+/// Dropping it lets an identical INVITE start a call again.
+pub(super) struct InviteRegistration(Arc<SipServer>, InviteKey);
+
+impl Drop for InviteRegistration {
+    fn drop(&mut self) {
+        self.0
+            .invites
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .remove(&self.1);
+    }
 }
 
 /// A dialog's queue of inputs. Dropping it removes the dialog from the server.
@@ -46,17 +68,27 @@ impl SipServer {
     pub async fn start(
         address: SocketAddr,
         listeners: &Listeners,
-        settings: &SipSettings,
+        settings: &Settings,
         link: MediaLink,
     ) -> anyhow::Result<Arc<Self>> {
-        let settings = Arc::new(settings.clone());
+        let (max_connections, settings) =
+            (settings.max_connections, Arc::new(settings.sip.clone()));
+        let credential = (settings.credentials.as_ref().zip(settings.read_password()?)).map(
+            |(credentials, password)| Credential {
+                username: credentials.username.clone(),
+                password,
+                ..Default::default()
+            },
+        );
         let (transport, mut transactions) =
-            SipTransport::start(address, listeners, &settings).await?;
+            SipTransport::start(address, listeners, &settings, max_connections).await?;
         let server = Arc::new(Self {
             transport,
             link,
             settings,
+            credential,
             dialogs: Mutex::default(),
+            invites: Mutex::default(),
         });
         let dispatcher = server.clone();
         tokio::spawn(async move {
@@ -99,18 +131,33 @@ impl SipServer {
         })
     }
 
-    /// Answers 503, so that the carrier tries another server.
-    pub(super) fn refuse_request(&self, transaction: Box<Transaction>) {
-        let headers = self
+    /// Returns `None` if `invite` has already arrived by another path (RFC 3261, section 8.2.2.2).
+    pub(super) fn register_invite(
+        self: &Arc<Self>,
+        invite: &Request,
+    ) -> Option<InviteRegistration> {
+        let key = (parse_dialog_key(invite), invite.header_value("CSeq"));
+        let is_new = self
+            .invites
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .insert(key.clone());
+        is_new.then(|| InviteRegistration(self.clone(), key))
+    }
+
+    /// Builds the 503 that makes the carrier try another server.
+    pub(super) fn build_refusal(&self) -> (StatusCode, Option<Header>) {
+        let header = self
             .link
             .is_draining()
             .then(|| build_header("Retry-After", DRAIN_RETRY_AFTER_SECONDS));
-        send_reply(transaction, StatusCode::ServiceUnavailable, headers);
+        (StatusCode::ServiceUnavailable, header)
     }
 
     fn dispatch_request(self: &Arc<Self>, transaction: Box<Transaction>) {
         let request = &transaction.original;
-        let Some(key) = parse_dialog_key(request) else {
+        let (Some(key), Some(peer)) = (parse_dialog_key(request), parse_peer_address(request))
+        else {
             return send_reply(transaction, StatusCode::BadRequest, None);
         };
         if let Some(extensions) = list_unsupported_extensions(request) {
@@ -131,15 +178,21 @@ impl SipServer {
                     [build_header("Retry-After", 1)],
                 ),
             },
-            (None, Method::Invite) if is_outside_dialog => drop(tokio::spawn(
-                session::answer_call(self.clone(), transaction),
-            )),
+            (None, Method::Invite) if is_outside_dialog => {
+                drop(tokio::spawn(session::answer_call(
+                    self.clone(),
+                    transaction,
+                    self.transport.limits.start_invite(peer),
+                )))
+            }
             (None, Method::Options) if is_outside_dialog && !self.link.has_capacity() => {
-                self.refuse_request(transaction)
+                let (status, header) = self.build_refusal();
+                send_reply(transaction, status, header)
             }
-            (None, Method::Bye | Method::Update | Method::Notify | Method::Info) => {
-                send_reply(transaction, StatusCode::CallTransactionDoesNotExist, None)
-            }
+            (
+                None,
+                Method::Bye | Method::Update | Method::Notify | Method::Info | Method::PRack,
+            ) => send_reply(transaction, StatusCode::CallTransactionDoesNotExist, None),
             (None, _) if is_outside_dialog => send_capabilities(transaction),
             (None, _) => send_reply(transaction, StatusCode::CallTransactionDoesNotExist, None),
         }
@@ -152,18 +205,32 @@ impl SipServer {
 
 /// Sends a final response with no body, and completes the transaction in the background.
 pub(super) fn send_reply(
-    mut transaction: Box<Transaction>,
+    transaction: Box<Transaction>,
     status: StatusCode,
     headers: impl IntoIterator<Item = Header>,
 ) {
-    let headers = headers.into_iter().collect();
-    tokio::spawn(async move {
-        if transaction.reply_with(status, headers, None).await.is_ok()
-            && transaction.original.method == Method::Invite
-        {
-            wait_for_request(&mut transaction, Method::Ack).await;
-        }
-    });
+    tokio::spawn(complete_transaction(
+        transaction,
+        status,
+        Vec::from_iter(headers),
+    ));
+}
+
+/// Sends a final response with no body. One to an INVITE is retransmitted briefly, and later on request.
+pub(super) async fn complete_transaction(
+    mut transaction: Box<Transaction>,
+    status: StatusCode,
+    headers: Vec<Header>,
+) {
+    if transaction.reply_with(status, headers, None).await.is_ok()
+        && transaction.original.method == Method::Invite
+    {
+        let _ = tokio::time::timeout(
+            2 * ACK_DELAY,
+            wait_for_request(&mut transaction, Method::Ack),
+        )
+        .await;
+    }
 }
 
 /// Answers OPTIONS with 200, and any other request with 405.
@@ -176,7 +243,7 @@ pub(super) fn send_capabilities(transaction: Box<Transaction>) {
     let headers = [
         build_header("Allow", ALLOWED_METHODS),
         build_header("Accept", "application/sdp"),
-        build_header("Supported", "timer"),
+        build_header("Supported", SUPPORTED_EXTENSIONS.join(", ")),
     ];
     send_reply(transaction, status, headers);
 }
@@ -198,7 +265,10 @@ fn list_unsupported_extensions(request: &Request) -> Option<String> {
     let extensions: Vec<&str> = (request.headers.iter())
         .filter(|header| matches!(header, Header::Require(_)))
         .flat_map(|header| header.value().split(',').map(str::trim))
-        .filter(|extension| !extension.is_empty() && !extension.eq_ignore_ascii_case("timer"))
+        .filter(|extension| {
+            !extension.is_empty()
+                && !SUPPORTED_EXTENSIONS.contains(&extension.to_ascii_lowercase().as_str())
+        })
         .collect();
     (!extensions.is_empty()).then(|| extensions.join(", "))
 }

@@ -2,10 +2,10 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
-use rsipstack::sip::{Header, Request, SipMessage, Transport};
+use anyhow::{Context, bail};
+use rsipstack::sip::{Header, Method, Request, SipMessage, StatusCode, Transport};
 use rsipstack::transaction::endpoint::EndpointInnerRef;
 use rsipstack::transaction::key::{TransactionKey, TransactionRole};
 use rsipstack::transaction::{EndpointBuilder, Transaction, TransactionReceiver};
@@ -21,17 +21,24 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::sync::CancellationToken;
 
-use super::address::{NextHopLocator, parse_next_hop};
+use super::address::{
+    NextHopLocator, build_verbatim_uri, extract_uri, parse_next_hop, parse_peer_address,
+    record_source,
+};
 use super::build_header;
-use super::framing::read_message;
-use crate::signalling::{HANDSHAKE_TIMEOUT, start_tcp_listener};
+use super::dialog::parse_dialog_key;
+use super::framing::{MAX_MESSAGE_BYTES, parse_datagram, read_message};
+use super::limits::PeerLimits;
+use crate::listener::{Activity, start_tcp_listener};
+use crate::refusals::RefusalLog;
+use crate::signalling::HANDSHAKE_TIMEOUT;
 use crate::{Listeners, SipSettings, tls};
 
 /// Holds the responses when a failed gateway's calls are all adopted at once.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 const SEND_QUEUE_LENGTH: usize = 4096;
 /// A connection with no message for this long is closed. A later request opens a new one.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Deserialize, Serialize)]
 pub(super) enum Protocol {
@@ -66,6 +73,9 @@ type ConnectionSlot = Arc<tokio::sync::Mutex<Option<SipConnection>>>;
 
 pub(super) struct SipTransport {
     pub public_ip: IpAddr,
+    pub limits: PeerLimits,
+    settings: Arc<SipSettings>,
+    refusals: RefusalLog,
     endpoint: EndpointInnerRef,
     port: u16,
     tls_port: u16,
@@ -79,6 +89,7 @@ impl SipTransport {
         address: SocketAddr,
         listeners: &Listeners,
         settings: &Arc<SipSettings>,
+        max_connections: usize,
     ) -> anyhow::Result<(Arc<Self>, TransactionReceiver)> {
         let socket = UdpSocket::bind(address)
             .await
@@ -86,13 +97,11 @@ impl SipTransport {
         socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
         let address = socket.local_addr()?;
         let layer = TransportLayer::new(CancellationToken::new());
-        layer.add_transport(
-            UdpConnection::from_socket(Arc::new(socket), None, None)
-                .await?
-                .into(),
-        );
-        let udp_settings = settings.clone();
-        layer.set_whitelist(move |ip| std::future::ready(udp_settings.is_allowed(ip)));
+        // The cancelled token stops the library's own receive loop, which `serve_datagrams` replaces.
+        let token = CancellationToken::new();
+        token.cancel();
+        let udp = UdpConnection::from_socket(Arc::new(socket), None, Some(token)).await?;
+        layer.add_transport(udp.clone().into());
         let endpoint = EndpointBuilder::new()
             .with_user_agent("Kiln")
             .with_target_locator(Box::new(NextHopLocator))
@@ -103,6 +112,9 @@ impl SipTransport {
         let tls = settings.tls.as_ref().zip(listeners.sip_tls);
         let transport = Arc::new(Self {
             public_ip: settings.public_ip.unwrap_or(address.ip()),
+            limits: PeerLimits::default(),
+            settings: settings.clone(),
+            refusals: RefusalLog::default(),
             endpoint: endpoint.inner.clone(),
             port: address.port(),
             tls_port: tls.map_or(0, |(_, address)| address.port()),
@@ -112,15 +124,16 @@ impl SipTransport {
                 .context("gateway.sip.tls")?,
             outbound_connections: Mutex::default(),
         });
-        transport.start_listener(address, None, settings.clone())?;
+        transport.start_listener(address, None, max_connections)?;
         if let Some((tls, address)) = tls {
             transport.start_listener(
                 address,
                 Some(tls::load_acceptor(tls).context("gateway.sip.tls")?),
-                settings.clone(),
+                max_connections,
             )?;
         }
         tokio::spawn(async move { endpoint.serve().await });
+        tokio::spawn(transport.clone().serve_datagrams(udp));
         Ok((transport, transactions))
     }
 
@@ -180,31 +193,31 @@ impl SipTransport {
         self: &Arc<Self>,
         address: SocketAddr,
         acceptor: Option<TlsAcceptor>,
-        settings: Arc<SipSettings>,
+        max_connections: usize,
     ) -> anyhow::Result<()> {
-        let transport = self.clone();
-        start_tcp_listener(address, move |stream, peer| {
-            let (transport, acceptor, is_allowed) = (
-                transport.clone(),
-                acceptor.clone(),
-                settings.is_allowed(peer.ip()),
-            );
-            async move {
-                ensure!(
-                    is_allowed,
-                    "the address is not in gateway.sip.allowed_networks"
-                );
-                let (stream, protocol): (Box<dyn ByteStream>, _) = match acceptor {
-                    Some(acceptor) => (
-                        Box::new(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??),
-                        Protocol::Tls,
-                    ),
-                    None => (Box::new(stream), Protocol::Tcp),
-                };
-                let (connection, outgoing) = create_connection(protocol, peer).await?;
-                transport.serve_stream(stream, connection, outgoing).await
-            }
-        })
+        let (transport, settings) = (self.clone(), self.settings.clone());
+        let is_allowed = move |ip| settings.is_allowed(ip);
+        start_tcp_listener(
+            address,
+            max_connections,
+            is_allowed,
+            move |stream, peer, activity| {
+                let (transport, acceptor) = (transport.clone(), acceptor.clone());
+                async move {
+                    let (stream, protocol): (Box<dyn ByteStream>, _) = match acceptor {
+                        Some(acceptor) => (
+                            Box::new(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??),
+                            Protocol::Tls,
+                        ),
+                        None => (Box::new(stream), Protocol::Tcp),
+                    };
+                    let (connection, outgoing) = create_connection(protocol, peer).await?;
+                    transport
+                        .serve_stream(stream, connection, outgoing, activity)
+                        .await
+                }
+            },
+        )
     }
 
     /// Returns a connection to the next hop of `request`.
@@ -243,21 +256,143 @@ impl SipTransport {
         if let Some(connection) = slot.clone().filter(is_open) {
             return Ok(connection);
         }
-        let stream = TcpStream::connect((host.as_str(), port)).await?;
-        stream.set_nodelay(true)?;
+        let stream = connect_tcp((host.as_str(), port)).await?;
         let (connection, outgoing) = create_connection(protocol, stream.peer_addr()?).await?;
-        let stream: Box<dyn ByteStream> = match (protocol, &self.tls_connector) {
-            (Protocol::Tls, Some(connector)) => {
-                Box::new(connector.connect(host.try_into()?, stream).await?)
+        let stream: Box<dyn ByteStream> = match protocol {
+            Protocol::Tls => {
+                self.start_tls(stream, self.list_server_names(host, request))
+                    .await?
             }
-            (Protocol::Tls, None) => bail!("gateway.sip.tls is not set"),
             _ => Box::new(stream),
         };
-        tokio::spawn(
-            self.clone()
-                .serve_stream(stream, connection.clone(), outgoing),
-        );
+        tokio::spawn(self.clone().serve_stream(
+            stream,
+            connection.clone(),
+            outgoing,
+            Activity::default(),
+        ));
         Ok(slot.insert(connection).clone())
+    }
+
+    /// Returns the names that the certificate of `host` may have. A carrier that routes by IP address
+    /// has a certificate for the domain in its other headers, which reached us over TLS.
+    fn list_server_names(&self, host: String, request: &Request) -> Vec<String> {
+        let mut names = Vec::from_iter(self.settings.carrier_tls_name.clone());
+        if host.parse::<IpAddr>().is_ok() {
+            let remote_party = extract_uri(request, "To").map(|uri| build_verbatim_uri(&uri));
+            for uri in remote_party.iter().chain([&request.uri]) {
+                if let Ok(rsipstack::sip::Host::Domain(name)) =
+                    parse_next_hop(uri).map(|hop| hop.addr.host)
+                {
+                    names.push(name.to_string());
+                }
+            }
+        }
+        names.push(host);
+        names.dedup();
+        names
+    }
+
+    /// Verifies the carrier's certificate for the first of `names` that it is valid for.
+    async fn start_tls(
+        &self,
+        mut stream: TcpStream,
+        names: Vec<String>,
+    ) -> anyhow::Result<Box<dyn ByteStream>> {
+        let connector = self
+            .tls_connector
+            .as_ref()
+            .context("gateway.sip.tls is not set")?;
+        let (peer, mut errors) = (stream.peer_addr()?, Vec::new());
+        for name in &names {
+            match connector.connect(name.clone().try_into()?, stream).await {
+                Ok(stream) => return Ok(Box::new(stream)),
+                Err(error) => errors.push(error.to_string()),
+            }
+            if errors.len() == names.len() {
+                break;
+            }
+            stream = connect_tcp(peer).await?;
+        }
+        bail!(
+            "TLS to {peer} failed; check gateway.sip.carrier_ca_file and carrier_tls_name: {}",
+            errors.join("; ")
+        )
+    }
+
+    async fn serve_datagrams(self: Arc<Self>, udp: UdpConnection) {
+        let (connection, mut buffer) = (udp.clone().into(), vec![0; MAX_MESSAGE_BYTES as usize]);
+        loop {
+            let Ok((length, peer)) = udp.recv_raw(&mut buffer).await else {
+                continue;
+            };
+            let result = match &buffer[..length] {
+                _ if !peer
+                    .get_socketaddr()
+                    .is_ok_and(|address| self.settings.is_allowed(address.ip())) =>
+                {
+                    self.refusals.record_refusal(
+                        &peer,
+                        "the address is not in gateway.sip.allowed_networks",
+                    );
+                    continue;
+                }
+                b"\r\n\r\n" => udp.send_raw(b"\r\n", &peer).await.map_err(Into::into),
+                datagram if datagram.trim_ascii().is_empty() => continue,
+                datagram => {
+                    async {
+                        self.handle_message(parse_datagram(datagram)?, &connection, &peer)
+                            .await
+                    }
+                    .await
+                }
+            };
+            if let Err(error) = result {
+                tracing::debug!(%peer, %error, "cannot handle a SIP datagram");
+                self.refusals.record_refusal(&peer, "malformed SIP message");
+            }
+        }
+    }
+
+    /// Passes `message` to the transaction layer, or refuses a request over a limit without keeping state.
+    async fn handle_message(
+        &self,
+        mut message: SipMessage,
+        connection: &SipConnection,
+        source: &SipAddr,
+    ) -> anyhow::Result<()> {
+        if let SipMessage::Request(request) = &mut message {
+            record_source(
+                request,
+                source.get_socketaddr()?,
+                source.r#type.unwrap_or_default(),
+            )?;
+            let peer = parse_peer_address(request).context("Via is malformed")?;
+            let key = TransactionKey::from_request(request, TransactionRole::Server)?;
+            let is_new = request.method != Method::Ack
+                && !self.endpoint.transactions.contains_key(&key)
+                && !self.endpoint.finished_transactions.contains_key(&key);
+            let starts_call = request.method == Method::Invite
+                && parse_dialog_key(request).is_some_and(|(_, local_tag, _)| local_tag.is_empty());
+            if is_new
+                && let Err(reason) = self.limits.admit_request(Instant::now(), peer, starts_call)
+            {
+                self.refusals.record_refusal(peer, reason);
+                let mut response =
+                    self.endpoint
+                        .make_response(request, StatusCode::ServiceUnavailable, None);
+                response
+                    .headers
+                    .push(build_header("Warning", format!("399 kiln \"{reason}\"")));
+                return Ok(connection.send(response.into(), None).await?);
+            }
+        }
+        self.endpoint
+            .on_received_message(message, connection.clone(), source)
+            .await?;
+        // The dispatcher runs before the next message, which bounds its queue.
+        tokio::task::yield_now().await;
+        Ok(())
     }
 
     /// Moves messages between `stream` and the transaction layer until either direction fails.
@@ -266,6 +401,7 @@ impl SipTransport {
         stream: Box<dyn ByteStream>,
         connection: SipConnection,
         mut outgoing: mpsc::Receiver<TransportEvent>,
+        activity: Activity,
     ) -> anyhow::Result<()> {
         let _close_guard = connection.cancel_token().map(CancellationToken::drop_guard);
         let (reader, mut writer) = tokio::io::split(stream);
@@ -276,19 +412,11 @@ impl SipTransport {
             loop {
                 match timeout(IDLE_TIMEOUT, read_message(&mut reader)).await?? {
                     Some(message) => {
-                        let message = SipConnection::update_msg_received(
-                            message,
-                            peer.get_socketaddr()?,
-                            peer.r#type.unwrap_or_default(),
-                        )?;
-                        self.endpoint
-                            .on_received_message(message, connection.clone(), peer)
-                            .await?;
+                        activity.record_request();
+                        self.handle_message(message, &connection, peer).await?;
                     }
                     None => keep_alive.notify_one(),
                 }
-                // The dispatcher runs before the next message, which bounds its queue.
-                tokio::task::yield_now().await;
             }
         };
         let write = async {
@@ -336,4 +464,10 @@ fn is_open(connection: &SipConnection) -> bool {
     connection
         .cancel_token()
         .is_some_and(|token| !token.is_cancelled())
+}
+
+async fn connect_tcp(address: impl tokio::net::ToSocketAddrs) -> std::io::Result<TcpStream> {
+    let stream = TcpStream::connect(address).await?;
+    stream.set_nodelay(true)?;
+    Ok(stream)
 }

@@ -7,13 +7,15 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, ensure};
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
-use hyper::header::{CONTENT_TYPE, HOST, HeaderValue};
+use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::http::request::Parts;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::upgrade::OnUpgrade;
-use hyper::{HeaderMap, Method, Request, Response, StatusCode};
+use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
@@ -22,11 +24,14 @@ use tungstenite::handshake::server::create_response_with_body;
 
 use super::signature::verify_signature;
 use super::socket::Socket;
+use super::urls::UrlSettings;
 use super::webhook::{Form, Webhooks};
 use super::{TwilioStream, twiml};
 use crate::leg::MediaLink;
-use crate::signalling::{HANDSHAKE_TIMEOUT, start_tcp_listener};
-use crate::{TwilioSettings, tls};
+use crate::listener::{Activity, start_tcp_listener};
+use crate::refusals::RefusalLog;
+use crate::signalling::HANDSHAKE_TIMEOUT;
+use crate::{Settings, tls};
 
 /// The limit on a request's header and on its body.
 const MAX_REQUEST_BYTES: usize = 32 * 1024;
@@ -37,33 +42,27 @@ struct Server {
     webhooks: Arc<Webhooks>,
     link: MediaLink,
     auth_token: Option<String>,
-    public_url: Option<String>,
-    stream_url: Option<String>,
+    urls: UrlSettings,
+    refusals: RefusalLog,
+    /// Limits the streams that have not yet sent `start`.
+    upgrade_permits: Arc<Semaphore>,
     acceptor: Option<TlsAcceptor>,
 }
 
 pub(crate) fn start_server(
     address: SocketAddr,
-    settings: &TwilioSettings,
+    settings: &Settings,
     gateway_name: &str,
     link: MediaLink,
 ) -> anyhow::Result<()> {
+    let (max_connections, settings) = (settings.max_connections, &settings.twilio);
     let server = Arc::new(Server {
         webhooks: Arc::new(Webhooks::new(link.clone(), settings.transfer_to.clone())),
         link,
-        auth_token: settings
-            .auth_token_file
-            .as_deref()
-            .map(read_auth_token)
-            .transpose()?,
-        public_url: settings
-            .public_url
-            .as_ref()
-            .map(|url| url.trim_end_matches('/').to_owned()),
-        stream_url: settings
-            .stream_url
-            .as_ref()
-            .map(|url| url.replace("{gateway}", gateway_name)),
+        auth_token: settings.read_auth_token()?,
+        urls: UrlSettings::new(settings, gateway_name),
+        refusals: RefusalLog::default(),
+        upgrade_permits: Arc::new(Semaphore::new(max_connections)),
         acceptor: settings
             .tls
             .as_ref()
@@ -71,29 +70,21 @@ pub(crate) fn start_server(
             .transpose()
             .context("gateway.twilio.tls")?,
     });
-    start_tcp_listener(address, move |stream, _| {
-        server.clone().serve_connection(stream)
-    })
-}
-
-fn read_auth_token(path: &std::path::Path) -> anyhow::Result<String> {
-    let text = std::fs::read_to_string(path).with_context(|| {
-        format!(
-            "gateway.twilio.auth_token_file: cannot read {}",
-            path.display()
-        )
-    })?;
-    let token = text.trim_start_matches('\u{feff}').trim();
-    ensure!(
-        !token.is_empty(),
-        "gateway.twilio.auth_token_file: {} is empty",
-        path.display()
-    );
-    Ok(token.to_owned())
+    start_tcp_listener(
+        address,
+        max_connections,
+        |_| true,
+        move |stream, peer, activity| server.clone().serve_connection(stream, peer, activity),
+    )
 }
 
 impl Server {
-    async fn serve_connection(self: Arc<Self>, stream: TcpStream) -> anyhow::Result<()> {
+    async fn serve_connection(
+        self: Arc<Self>,
+        stream: TcpStream,
+        peer: SocketAddr,
+        activity: Activity,
+    ) -> anyhow::Result<()> {
         let transport: Transport = TokioIo::new(match &self.acceptor {
             Some(acceptor) => {
                 Either::Right(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??)
@@ -101,11 +92,15 @@ impl Server {
             None => Either::Left(stream),
         });
         let service = service_fn(|request| async {
-            Ok::<_, Infallible>(
-                self.route_request(request)
-                    .await
-                    .unwrap_or_else(build_status_response),
-            )
+            activity.record_request();
+            let result = self.route_request(request).await;
+            if matches!(result, Err(StatusCode::FORBIDDEN)) {
+                self.refusals.record_refusal(
+                    peer,
+                    "X-Twilio-Signature does not match the auth token and public URL",
+                );
+            }
+            Ok::<_, Infallible>(result.unwrap_or_else(build_status_response))
         });
         http1::Builder::new()
             .timer(TokioTimer::new())
@@ -158,26 +153,33 @@ impl Server {
                 .into_owned()
                 .collect(),
         );
-        let path_and_query = head.uri.path_and_query().ok_or(StatusCode::BAD_REQUEST)?;
-        self.check_signature(
-            &head.headers,
-            &format!("{}{path_and_query}", self.get_base_url(&head.headers)?),
-            &form.0,
-        )?;
+        let url = self
+            .urls
+            .build_webhook_url(&head)
+            .ok_or(StatusCode::BAD_REQUEST)?;
+        self.check_signature(&head, &[url], &form.0)?;
         if self.link.is_unavailable() {
             return Err(StatusCode::SERVICE_UNAVAILABLE);
         }
-        let (webhooks, stream_url) = (self.webhooks.clone(), self.get_stream_url(&head.headers)?);
-
+        let urls = self
+            .urls
+            .build_public_urls(&head)
+            .ok_or(StatusCode::BAD_REQUEST)?;
+        let webhooks = self.webhooks.clone();
         let parse =
             |call_id, token| twiml::parse_credentials(call_id, token).ok_or(StatusCode::NOT_FOUND);
-        let document = match head.uri.path().split('/').collect::<Vec<_>>()[..] {
-            ["", "twilio", "voice"] => webhooks.answer_call(&form, &stream_url).await,
+        let document = match self
+            .urls
+            .strip_prefix(head.uri.path())
+            .split('/')
+            .collect::<Vec<_>>()[..]
+        {
+            ["", "twilio", "voice"] => webhooks.answer_call(&form, &urls).await,
             ["", "twilio", "reconnect", call_id, token] => Ok(webhooks
-                .reconnect_call(parse(call_id, token)?, &form, &stream_url)
+                .reconnect_call(parse(call_id, token)?, &form, &urls)
                 .await),
             ["", "twilio", "transferred", call_id, token] => Ok(webhooks
-                .finish_transfer(parse(call_id, token)?, &form, &stream_url)
+                .finish_transfer(parse(call_id, token)?, &form, &urls)
                 .await),
             _ => Err(StatusCode::NOT_FOUND),
         }?;
@@ -192,16 +194,28 @@ impl Server {
         &self,
         request: Request<Incoming>,
     ) -> Result<Response<String>, StatusCode> {
-        self.check_signature(
-            request.headers(),
-            &self.get_stream_url(request.headers())?,
-            &[],
-        )?;
+        let (head, body) = request.into_parts();
+        self.check_signature(&head, &self.urls.list_stream_urls(&head), &[])?;
+        let request = Request::from_parts(head, body);
+        let permit = self
+            .upgrade_permits
+            .clone()
+            .try_acquire_owned()
+            .map_err(|_| {
+                self.refusals.record_refusal(
+                    "Twilio",
+                    "gateway.max_connections streams have not sent start",
+                );
+                StatusCode::SERVICE_UNAVAILABLE
+            })?;
         let response = create_response_with_body(&request, String::new)
             .map_err(|_| StatusCode::BAD_REQUEST)?;
         let (upgrade, webhooks) = (hyper::upgrade::on(request), self.webhooks.clone());
         tokio::spawn(async move {
-            let accept = async { TwilioStream::accept(take_socket(upgrade).await?).await };
+            let accept = async {
+                let _permit = permit;
+                TwilioStream::accept(take_socket(upgrade).await?).await
+            };
             match timeout(HANDSHAKE_TIMEOUT, accept)
                 .await
                 .unwrap_or_else(|elapsed| Err(elapsed.into()))
@@ -215,47 +229,21 @@ impl Server {
 
     fn check_signature(
         &self,
-        headers: &HeaderMap,
-        url: &str,
+        request: &Parts,
+        urls: &[String],
         fields: &[(String, String)],
     ) -> Result<(), StatusCode> {
         let Some(auth_token) = &self.auth_token else {
             return Ok(());
         };
-        match headers.get("x-twilio-signature") {
-            Some(signature) if verify_signature(auth_token, url, fields, signature.as_bytes()) => {
-                Ok(())
-            }
-            _ => Err(StatusCode::FORBIDDEN),
-        }
-    }
-
-    fn get_base_url(&self, headers: &HeaderMap) -> Result<String, StatusCode> {
-        if let Some(url) = &self.public_url {
-            return Ok(url.clone());
-        }
-        let host = headers
-            .get(HOST)
-            .and_then(|host| host.to_str().ok())
-            .ok_or(StatusCode::BAD_REQUEST)?;
-        Ok(format!(
-            "{}://{host}",
-            if self.acceptor.is_some() {
-                "https"
-            } else {
-                "http"
-            }
-        ))
-    }
-
-    fn get_stream_url(&self, headers: &HeaderMap) -> Result<String, StatusCode> {
-        match &self.stream_url {
-            Some(url) => Ok(url.clone()),
-            None => Ok(format!(
-                "{}/twilio/stream",
-                self.get_base_url(headers)?.replacen("http", "ws", 1)
-            )),
-        }
+        let signature = request
+            .headers
+            .get("x-twilio-signature")
+            .ok_or(StatusCode::FORBIDDEN)?;
+        let is_valid = urls
+            .iter()
+            .any(|url| verify_signature(auth_token, url, fields, signature.as_bytes()));
+        is_valid.then_some(()).ok_or(StatusCode::FORBIDDEN)
     }
 }
 

@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::message::CustomParameters;
+use super::urls::PublicUrls;
 use super::{TwilioStream, twiml};
 use crate::leg::{CallSource, CarrierState, Command, Leg, LegEvent, LegOutcome, MediaLink};
 use crate::signalling::MAX_CALLER_NUMBER_LENGTH;
@@ -62,7 +63,7 @@ impl Webhooks {
     pub async fn answer_call(
         self: Arc<Self>,
         form: &Form,
-        stream_url: &str,
+        urls: &PublicUrls,
     ) -> Result<String, StatusCode> {
         let source = form
             .get_field("From")
@@ -70,7 +71,7 @@ impl Webhooks {
             .ok_or(StatusCode::BAD_REQUEST)?;
         let mut leg = self.link.start_leg(source).await;
         match leg.wait_until_started().await {
-            Ok(call) => Ok(self.connect_stream(leg, call.credentials, stream_url)),
+            Ok(call) => Ok(self.connect_stream(leg, call.credentials, urls)),
             Err(LegOutcome::GatewayFull) => Err(StatusCode::SERVICE_UNAVAILABLE),
             Err(_) => Ok(twiml::REJECT.to_owned()),
         }
@@ -81,7 +82,7 @@ impl Webhooks {
         self: Arc<Self>,
         credentials: CallCredentials,
         form: &Form,
-        stream_url: &str,
+        urls: &PublicUrls,
     ) -> String {
         let mut leg = self.adopt_call(&credentials).await;
         if form.has_caller_hung_up() {
@@ -96,10 +97,12 @@ impl Webhooks {
         match (state, &self.transfer_to) {
             (Ok(Some(CarrierState::TwilioTransfer(reason))), Some(number)) => {
                 tokio::spawn(hold_during_dial(leg, reason));
-                twiml::build_dial(number, &credentials)
+                twiml::build_dial(urls, number, &credentials)
             }
-            (Ok(_), _) => self.connect_stream(leg, credentials, stream_url),
-            (Err(LegOutcome::Failed), Some(number)) => twiml::build_dial(number, &credentials),
+            (Ok(_), _) => self.connect_stream(leg, credentials, urls),
+            (Err(LegOutcome::Failed), Some(number)) => {
+                twiml::build_dial(urls, number, &credentials)
+            }
             (Err(_), _) => twiml::HANG_UP.to_owned(),
         }
     }
@@ -109,7 +112,7 @@ impl Webhooks {
         self: Arc<Self>,
         credentials: CallCredentials,
         form: &Form,
-        stream_url: &str,
+        urls: &PublicUrls,
     ) -> String {
         let mut leg = self.adopt_call(&credentials).await;
         if matches!(
@@ -125,7 +128,7 @@ impl Webhooks {
             leg.send_command(Command::FailTransfer).await;
             leg.save_state(&CarrierState::TwilioStream).await;
             if leg.wait_until_started().await.is_ok() {
-                return self.connect_stream(leg, credentials, stream_url);
+                return self.connect_stream(leg, credentials, urls);
             }
         }
         twiml::HANG_UP.to_owned()
@@ -163,11 +166,11 @@ impl Webhooks {
         self: Arc<Self>,
         mut leg: Leg,
         credentials: CallCredentials,
-        stream_url: &str,
+        urls: &PublicUrls,
     ) -> String {
         let (call_id, twiml) = (
             credentials.call_id,
-            twiml::build_connect(stream_url, &credentials),
+            twiml::build_connect(urls, &credentials),
         );
         let (stream_sender, stream_receiver) = oneshot::channel();
         self.lock_pending_calls().insert(

@@ -19,6 +19,9 @@ const TOKEN: Bytes = Bytes::from_static(b"secret");
 #[derive(Default)]
 pub struct ControllerState {
     pub is_full: bool,
+    /// An open is answered only after this is cleared.
+    pub is_open_delayed: bool,
+    delayed_open: Option<((ConnectionId, u32), Request)>,
     pub free_call_count: Option<u32>,
     /// Frames are recorded but not acknowledged.
     pub is_log_stalled: bool,
@@ -190,6 +193,7 @@ impl ControllerState {
     ) -> Result<(), RefusalReason> {
         match request {
             Request::Open(_) if self.is_full => return Err(RefusalReason::Overloaded),
+            Request::Open(_) if self.is_open_delayed => self.delayed_open = Some((route, request)),
             Request::Open(open) => {
                 (self.owner, self.caller_number) = (Some(route), open.caller_number);
                 self.leg_holder = Some(route.0);
@@ -293,6 +297,9 @@ pub fn run_controller(mut node: Node, state: Arc<Mutex<ControllerState>>) {
             }
         }
         let state = &mut *state;
+        if let Some((route, open)) = state.delayed_open.take_if(|_| !state.is_open_delayed) {
+            state.handle_request(route, open).unwrap();
+        }
         for (connection, name, downlink) in &mut state.gateways {
             downlink.live_gateways = Some(LiveGateways {
                 names: Vec::from_iter((*name != state.unheard_gateway).then(|| name.clone())),

@@ -5,4 +5,5 @@ mod controller;
 mod isolation;
 mod sip;
 mod sip_carrier;
+mod sip_peers;
 mod twilio;

@@ -19,7 +19,7 @@ use crate::sip_carrier::{
 };
 
 /// Starts a call over UDP and logs one frame of the sample 1. Also returns the answer.
-fn start_call(cluster: &Cluster, gateway: &Gateway) -> (Carrier, String) {
+pub fn start_call(cluster: &Cluster, gateway: &Gateway) -> (Carrier, String) {
     let mut carrier = Carrier::new(gateway.sip_address);
     let answer = carrier.send_invite("sendrecv");
     carrier.send_audio(parse_media_address(&answer), 0, 1);
@@ -219,7 +219,7 @@ fn unacceptable_requests_get_their_status() {
         ("INVITE", "", sdp.as_str(), "503"),
         ("INVITE", "", "not SDP", "488"),
         ("INVITE", "Session-Expires: 30\r\n", &sdp, "422"),
-        ("INVITE", "Require: 100rel\r\n", &sdp, "420"),
+        ("INVITE", "Require: precondition\r\n", &sdp, "420"),
         ("BYE", "", "", "481"),
         ("REGISTER", "", "", "405"),
     ];
@@ -329,7 +329,8 @@ fn secure_call_is_adopted_over_a_new_tls_connection_with_a_new_key() {
     let gateways = [(); 2].map(|()| cluster.start_gateway());
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut carrier = Carrier::new(gateways[0].sip_address);
-    carrier.contact = format!("localhost:{}", listener.local_addr().unwrap().port());
+    // The certificate has only the name in `From`.
+    carrier.contact = listener.local_addr().unwrap().to_string();
     carrier.stream = Some(BufReader::new(connect_stream(
         gateways[0].sip_tls_address,
         Some(&certificate),

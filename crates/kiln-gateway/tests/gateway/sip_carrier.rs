@@ -12,8 +12,10 @@ pub struct Carrier {
     pub stream: Option<BufReader<Box<dyn ByteStream>>>,
     pub gateway_address: SocketAddr,
     pub contact: String,
-    to_header: String,
+    pub to_header: String,
     pub sequence: u32,
+    /// Changes each message before it is sent.
+    pub rewrite_message: fn(String) -> Vec<u8>,
     received_messages: Vec<String>,
 }
 
@@ -66,6 +68,7 @@ impl Carrier {
             gateway_address,
             to_header: "<sip:claims@localhost>".to_owned(),
             sequence: 0,
+            rewrite_message: String::into_bytes,
             received_messages: Vec::new(),
         }
     }
@@ -160,11 +163,12 @@ impl Carrier {
             self.contact,
             body.len()
         );
+        let message = (self.rewrite_message)(message);
         match &mut self.stream {
-            Some(stream) => stream.get_mut().write_all(message.as_bytes()).unwrap(),
+            Some(stream) => stream.get_mut().write_all(&message).unwrap(),
             None => drop(
                 self.signalling_socket
-                    .send_to(message.as_bytes(), self.gateway_address)
+                    .send_to(&message, self.gateway_address)
                     .unwrap(),
             ),
         }

@@ -73,7 +73,7 @@ impl Twilio<'_> {
         let mut stream = self.open_stream(gateway, &twiml).unwrap();
         stream.send_audio(0, &[1; 160]);
         cluster.wait_for_controller(|state| state.frames.len() == 1);
-        (stream, extract_text(&twiml, "<Redirect>", '<').to_owned())
+        (stream, extract_text(&twiml, "<Redirect>", '#').to_owned())
     }
 }
 
@@ -298,7 +298,7 @@ fn transfer_dials_from_any_gateway_and_a_failure_returns_to_the_agent() {
         assert!(dial.contains("<Number>+15550142</Number>"), "{dial}");
         let twiml = twilio.post_form(
             &gateways[0],
-            extract_text(&dial, "action=\"", '"'),
+            extract_text(&dial, "action=\"", '#'),
             &format!("DialCallStatus={dial_status}"),
         );
         assert_eq!(twiml.contains("<Connect>"), !is_successful);
@@ -539,4 +539,51 @@ fn agent_audio_during_the_apology_does_not_count_as_heard() {
         .unwrap()
         .played_frame_count;
     assert!(played_count <= 1, "{played_count}");
+}
+
+#[test]
+fn signed_requests_work_behind_a_path_prefix_and_at_another_gateway() {
+    let token_file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&token_file, "token").unwrap();
+    let mut cluster = Cluster::start();
+    cluster.settings.twilio.auth_token_file = Some(token_file.path().into());
+    cluster.settings.twilio.public_url = Some("https://localhost/claims/".to_owned());
+    cluster.settings.twilio.stream_url =
+        Some("wss://localhost/claims/{gateway}/twilio/stream".to_owned());
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let [twilio, wrong_account] = ["token", "other"].map(|auth_token| Twilio {
+        certificate: None,
+        auth_token,
+    });
+    let twiml = twilio.post_form(&gateways[0], "/claims/twilio/voice", VOICE_FORM);
+    assert!(wrong_account.open_stream(&gateways[1], &twiml).is_none());
+    let mut stream = twilio.open_stream(&gateways[1], &twiml).unwrap();
+    stream.send_audio(0, &[1; 160]);
+    cluster.wait_for_controller(|state| state.frames.len() == 1);
+    drop(stream);
+
+    let (path, overrides) = extract_text(&twiml, "<Redirect>", '<')
+        .split_once('#')
+        .unwrap();
+    assert!(path.starts_with("/claims/twilio/reconnect/"), "{path}");
+    assert!(
+        overrides.starts_with("rc=5&amp;rp=ct,rt,5xx"),
+        "{overrides}"
+    );
+    assert!(
+        twilio
+            .post_form(&gateways[0], path, VOICE_FORM)
+            .contains("<Connect>")
+    );
+}
+
+#[test]
+fn unpaced_stream_ends_its_call() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (mut stream, _) = Twilio::default().start_call(&cluster, &gateway);
+    let media = json!({"timestamp": "0", "payload": STANDARD.encode_to_string([1; 160])});
+    let message = json!({"event": "media", "media": media}).to_string();
+    wait_until(|| (0..100).any(|_| stream.0.send(message.as_str().into()).is_err()));
+    cluster.wait_for_controller(|state| state.close_reason == Some(CloseReason::Lost));
 }

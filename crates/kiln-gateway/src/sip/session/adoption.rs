@@ -125,7 +125,7 @@ impl Session {
     pub(super) async fn fence_earlier_legs(&mut self, leg_number: u16) {
         let has_skipped_leg = self.state.dialog.has_skipped_leg(leg_number);
         self.state.dialog.start_leg(leg_number);
-        if has_skipped_leg && !self.is_terminated {
+        if has_skipped_leg && !self.phase.is_terminated() {
             // OPTIONS moves no audio, so an adopter that already has some can still log it in order.
             self.send_request(Method::Options, Vec::new(), Vec::new());
             self.state.negotiation.skip_versions(leg_number.into());

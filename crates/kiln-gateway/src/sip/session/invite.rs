@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::{Input, Session, SessionState, is_success};
 use crate::leg::CarrierState;
 use crate::rtp::RtpParameters;
+use crate::sip::hosts::resolve_hosts;
 use crate::sip::sdp::extract_description;
 use crate::sip::server::{send_reply, wait_for_request};
 use crate::sip::session_timer::{MIN_INTERVAL_SECONDS, SessionTimer};
@@ -55,13 +56,14 @@ impl SessionState {
 }
 
 impl Session {
-    pub(super) async fn handle_session_update(&mut self, transaction: Box<Transaction>) {
+    pub(super) async fn handle_session_update(&mut self, mut transaction: Box<Transaction>) {
+        resolve_hosts(&mut transaction.original.body).await;
         let request = &transaction.original;
         if self.is_offer_pending && (request.method == Method::Invite || !request.body.is_empty()) {
             send_reply(transaction, StatusCode::RequestPending, None);
         } else if let Err((status, header)) = self.state.apply_request(request) {
             send_reply(transaction, status, [header]);
-        } else if self.has_leg_ended || self.configure_media().await {
+        } else if !self.phase.has_leg() || self.configure_media().await {
             self.accept_request(transaction).await;
         } else {
             send_reply(transaction, StatusCode::ServerInternalError, None);
@@ -121,6 +123,7 @@ impl Session {
     }
 
     pub(super) async fn handle_ack(&mut self, ack: &Request, carries_answer: bool) {
+        self.pending_invite = None;
         if carries_answer {
             self.is_offer_pending = false;
             self.apply_answer(&ack.body).await;
@@ -132,7 +135,7 @@ impl Session {
     /// Offers the current session. This refreshes it, and moves the carrier to this gateway.
     pub(super) async fn send_reinvite(&mut self) {
         self.reinvite_at = None;
-        if self.is_terminated {
+        if self.phase.is_terminated() {
             return;
         }
         if self.is_offer_pending {
@@ -182,6 +185,8 @@ impl Session {
     }
 
     async fn apply_answer(&mut self, body: &[u8]) {
+        let body = &mut body.to_vec();
+        resolve_hosts(body).await;
         if self
             .state
             .negotiation

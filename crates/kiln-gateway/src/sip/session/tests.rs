@@ -4,8 +4,8 @@ use rsipstack::transaction::key::{TransactionKey, TransactionRole};
 
 use super::*;
 use crate::fuzz::generate_mutations;
-use crate::sip::address::parse_next_hop;
-use crate::sip::framing::read_message;
+use crate::sip::address::{parse_caller_number, parse_next_hop, record_source};
+use crate::sip::framing::{parse_datagram, read_message};
 
 const INVITE: &str = "INVITE sip:claims@192.0.2.1:5060;user=phone SIP/2.0
 Via: SIP/2.0/UDP [2001:db8::1]:5060;branch=z9hG4bK1;rport, SIP/2.0/TCP carrier.example;branch=z9hG4bK2
@@ -35,9 +35,8 @@ a=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:AAECAwQFBgcICQoLDA0ODxAREhMUFRYXGBkaGx
 /// Applies every parser that an INVITE reaches. Returns the caller, target and next hop if all accept it.
 fn parse_invite(bytes: &[u8]) -> Option<String> {
     let address = ([192, 0, 2, 1], 5060).into();
-    let message =
-        SipConnection::update_msg_received(bytes.try_into().ok()?, address, Transport::Udp).ok()?;
-    let invite = Request::try_from(message).ok()?;
+    let mut invite = Request::try_from(parse_datagram(bytes).ok()?).ok()?;
+    record_source(&mut invite, address, Transport::Udp).ok()?;
     TransactionKey::from_request(&invite, TransactionRole::Server).ok()?;
     SipConnection::parse_target_from_via(invite.via_header().ok()?).ok();
     let caller_number = parse_caller_number(&invite);

@@ -8,14 +8,17 @@ use rsipstack::sip::{Method, StatusCode};
 use rsipstack::transaction::Transaction;
 use tokio::time::Instant;
 
-use super::Session;
+use super::{Phase, Session};
 use crate::leg::Command;
 use crate::sip::server::send_reply;
 use crate::sip::{CALL_ID_HEADER, build_header};
 
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+/// The wait for the first NOTIFY (timer N of RFC 6665).
+const NOTIFY_TIMEOUT: Duration = Duration::from_secs(32);
+/// The limit on the target's ringing (timer C of RFC 3261), unless the subscription expires sooner.
+const RINGING_TIMEOUT: Duration = Duration::from_secs(180);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) struct Transfer {
     pub reason: CloseReason,
     pub expires_at: Instant,
@@ -23,16 +26,31 @@ pub(super) struct Transfer {
 
 impl Session {
     pub(super) async fn start_transfer(&mut self, reason: CloseReason) {
-        if self.is_terminated || self.transfer.is_some() {
+        if self.phase != Phase::Active {
             return;
         }
-        self.transfer = Some(Transfer {
-            reason,
-            expires_at: Instant::now() + TRANSFER_TIMEOUT,
-        });
-        let Some(target) = &self.server.settings.transfer_to else {
-            return self.finish_transfer(false).await;
+        let transfer = self.send_refer(reason);
+        self.phase = transfer.map_or(Phase::Active, Phase::Transferring);
+        self.leg
+            .send_command(transfer.map_or(Command::FailTransfer, |_| Command::StartTransfer))
+            .await;
+    }
+
+    /// Tries to transfer a call that has left the event loop, and then hangs up.
+    pub(super) fn rescue_call(&mut self) {
+        let transfer = match self.phase {
+            Phase::Active => self.send_refer(CloseReason::PlatformFailure),
+            phase => phase.get_transfer(),
         };
+        match transfer {
+            Some(transfer) => self.phase = Phase::Rescuing(transfer),
+            None => self.send_bye(true),
+        }
+    }
+
+    /// Returns `None` if no target is configured.
+    fn send_refer(&mut self, reason: CloseReason) -> Option<Transfer> {
+        let target = self.server.settings.transfer_to.as_ref()?;
         // The carrier copies a header in the target's URI into its INVITE to the target.
         let separator = if target.contains('?') { '&' } else { '?' };
         let uri_header = if target.starts_with("tel:") {
@@ -45,8 +63,11 @@ impl Session {
             build_header("Refer-To", format!("<{target}{uri_header}>")),
             build_header(CALL_ID_HEADER, self.call_id),
         ];
-        self.leg.send_command(Command::StartTransfer).await;
         self.send_request(Method::Refer, headers, Vec::new());
+        Some(Transfer {
+            reason,
+            expires_at: Instant::now() + NOTIFY_TIMEOUT,
+        })
     }
 
     pub(super) async fn handle_notify(&mut self, mut transaction: Box<Transaction>) {
@@ -63,25 +84,48 @@ impl Session {
             parse_fragment_status(&request.body),
             has_prefix("Subscription-State", "terminated"),
         );
+        let timeout = parse_ringing_timeout(
+            &request
+                .header_value("Subscription-State")
+                .unwrap_or_default(),
+        );
         // The reply precedes our BYE. If it cannot be sent, the outcome still holds.
         let _ = transaction.reply(StatusCode::OK).await;
-        if status >= Some(200) || is_last {
-            self.finish_transfer(matches!(status, Some(200..300))).await;
+        let is_successful = matches!(status, Some(200..300));
+        match &mut self.phase {
+            // The caller has left, although the transfer had timed out.
+            Phase::Active if is_successful => self.close_call(CloseReason::Transferred).await,
+            _ if status >= Some(200) || is_last => self.finish_transfer(is_successful).await,
+            Phase::Transferring(transfer) | Phase::Rescuing(transfer) => {
+                transfer.expires_at = Instant::now() + timeout
+            }
+            _ => {}
         }
     }
 
     pub(super) async fn finish_transfer(&mut self, is_successful: bool) {
-        let Some(transfer) = self.transfer.take() else {
-            return;
-        };
-        if self.has_leg_ended {
-            self.send_bye(true);
-        } else if is_successful {
-            self.close_call(transfer.reason).await;
-        } else {
-            self.leg.send_command(Command::FailTransfer).await;
+        match self.phase {
+            Phase::Rescuing(_) => self.send_bye(true),
+            Phase::Transferring(transfer) => {
+                self.phase = Phase::Active;
+                if is_successful {
+                    self.close_call(transfer.reason).await;
+                } else {
+                    self.leg.send_command(Command::FailTransfer).await;
+                }
+            }
+            _ => {}
         }
     }
+}
+
+fn parse_ringing_timeout(subscription_state: &str) -> Duration {
+    let seconds = subscription_state
+        .split(';')
+        .find_map(|parameter| parameter.trim().strip_prefix("expires=")?.parse().ok());
+    seconds
+        .map_or(RINGING_TIMEOUT, Duration::from_secs)
+        .min(RINGING_TIMEOUT)
 }
 
 /// Returns the status code in a `message/sipfrag` body.
@@ -94,4 +138,20 @@ fn parse_fragment_status(body: &[u8]) -> Option<u16> {
         .next()?
         .parse()
         .ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn target_may_ring_until_the_subscription_expires() {
+        for (state, expected_seconds) in [
+            ("active; expires=60", 60),
+            ("active", 180),
+            ("active;expires=3600", 180),
+        ] {
+            assert_eq!(parse_ringing_timeout(state).as_secs(), expected_seconds);
+        }
+    }
 }

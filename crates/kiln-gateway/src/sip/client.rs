@@ -1,0 +1,87 @@
+//! Runs the gateway's own requests, and answers a carrier's digest challenge.
+
+use std::sync::Arc;
+
+use rsipstack::dialog::authenticate::{Credential, handle_client_authenticate};
+use rsipstack::sip::prelude::*;
+use rsipstack::sip::{Header, Headers, Request, Response, SipMessage, StatusCodeKind};
+use rsipstack::transaction::Transaction;
+use rsipstack::transport::SipConnection;
+
+use super::build_header;
+use super::transport::{Protocol, SipTransport};
+
+/// Returns the final response to `request`. After a challenge, the request is repeated once with
+/// `credential` and the next CSeq, which the dialog must leave unused.
+pub(super) async fn exchange_request(
+    transport: &Arc<SipTransport>,
+    request: Request,
+    protocol: Protocol,
+    connection: Option<SipConnection>,
+    credential: Option<&Credential>,
+) -> anyhow::Result<Response> {
+    let sequence = request.cseq_header()?.seq()?;
+    let mut transaction = transport
+        .send_request(request, protocol, connection)
+        .await?;
+    let mut response = receive_final_response(&mut transaction).await?;
+    if let Some(credential) = credential.filter(|_| is_challenge(&response)) {
+        select_auth_quality(&mut response);
+        rename_algorithm(&mut response.headers, "=SHA-256", "=SHA256");
+        transaction =
+            handle_client_authenticate(sequence + 1, &transaction, response, credential).await?;
+        rename_algorithm(&mut transaction.original.headers, "=SHA256", "=SHA-256");
+        transaction.send().await?;
+        response = receive_final_response(&mut transaction).await?;
+    }
+    if is_challenge(&response) {
+        tracing::warn!(
+            "the carrier requires authentication, and gateway.sip.credentials is missing or wrong"
+        );
+    }
+    // An INVITE transaction acknowledges retransmitted responses until its timeout.
+    if !transaction.is_terminated() {
+        tokio::spawn(async move { while transaction.receive().await.is_some() {} });
+    }
+    Ok(response)
+}
+
+async fn receive_final_response(transaction: &mut Transaction) -> anyhow::Result<Response> {
+    while let Some(message) = transaction.receive().await {
+        if let SipMessage::Response(response) = message
+            && response.status_code.kind() != StatusCodeKind::Provisional
+        {
+            return Ok(response);
+        }
+    }
+    anyhow::bail!("the transaction ended without a response")
+}
+
+fn is_challenge(response: &Response) -> bool {
+    matches!(response.status_code.code(), 401 | 407)
+}
+
+/// rsipstack cannot parse a challenge that offers both values of `qop`.
+fn select_auth_quality(response: &mut Response) {
+    for header in response.headers.iter_mut() {
+        if matches!(
+            header,
+            Header::WwwAuthenticate(_) | Header::ProxyAuthenticate(_)
+        ) && let Some((head, tail)) = header.value().split_once("qop=\"")
+            && let Some((values, tail)) = tail.split_once('"')
+            && values.contains(',')
+        {
+            *header = build_header(header.name(), format!("{head}qop=\"auth\"{tail}"));
+        }
+    }
+}
+
+/// rsipstack spells the algorithm of RFC 8760 without its hyphen.
+fn rename_algorithm(headers: &mut Headers, old_name: &str, new_name: &str) {
+    for header in headers
+        .iter_mut()
+        .filter(|header| header.value().starts_with("Digest "))
+    {
+        *header = build_header(header.name(), header.value().replace(old_name, new_name));
+    }
+}

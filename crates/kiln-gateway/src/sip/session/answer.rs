@@ -1,0 +1,144 @@
+//! A new call, from its INVITE through ringing to its answer or refusal.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kiln_protocol::record::CloseReason;
+use rsipstack::sip::prelude::*;
+use rsipstack::sip::{Header, Method, StatusCode};
+use rsipstack::transaction::Transaction;
+use tokio::time::Instant;
+
+use super::{Input, Session, SessionState, wait_until};
+use crate::leg::{CallSource, CarrierState, Command};
+use crate::sip::address::{parse_caller_number, parse_peer_address};
+use crate::sip::build_header;
+use crate::sip::dialog::Dialog;
+use crate::sip::hosts::resolve_hosts;
+use crate::sip::limits::PendingInvite;
+use crate::sip::sdp::Negotiation;
+use crate::sip::server::{
+    DialogQueue, SipServer, complete_transaction, send_reply, wait_for_request,
+};
+use crate::sip::transport::Protocol;
+
+/// A call that is admitted sooner than this gets no 180.
+const RINGING_DELAY: Duration = Duration::from_millis(250);
+/// T1 of RFC 3261.
+const FIRST_RETRANSMISSION_DELAY: Duration = Duration::from_millis(500);
+
+pub(super) type Rejection = (StatusCode, Option<Header>);
+
+/// Serves a new call from its INVITE to its end.
+pub(in crate::sip) async fn answer_call(
+    server: Arc<SipServer>,
+    mut transaction: Box<Transaction>,
+    pending_invite: PendingInvite,
+) {
+    let Some(registration) = server.register_invite(&transaction.original) else {
+        return complete_transaction(transaction, StatusCode::LoopDetected, Vec::new()).await;
+    };
+    match admit_call(server, &mut transaction).await {
+        Ok(mut session) => {
+            pending_invite.record_answer(Instant::now().into_std());
+            session.pending_invite = Some(pending_invite);
+            session.connection = transaction.connection.clone();
+            session.accept_request(transaction).await;
+            session.run().await;
+        }
+        Err((status, header)) => {
+            drop(registration);
+            complete_transaction(transaction, status, Vec::from_iter(header)).await
+        }
+    }
+}
+
+async fn admit_call(
+    server: Arc<SipServer>,
+    transaction: &mut Transaction,
+) -> Result<Session, Rejection> {
+    const MALFORMED: Rejection = (StatusCode::BadRequest, None);
+    resolve_hosts(&mut transaction.original.body).await;
+    let invite = &transaction.original;
+    let caller_number = parse_caller_number(invite).ok_or(MALFORMED)?;
+    let mut state = SessionState {
+        dialog: Dialog::accept(invite).ok_or(MALFORMED)?,
+        negotiation: Negotiation::new(server.transport.public_ip, server.settings.require_srtp),
+        protocol: Protocol::from_connection(transaction.connection.as_ref()),
+        timer: None,
+    };
+    state.negotiation.signalling_ip = parse_peer_address(invite).map(|address| address.ip());
+    (state.apply_request(invite)).map_err(|(status, header)| (status, Some(header)))?;
+    let mut queue =
+        (server.register_dialog(&state.dialog.key)).ok_or_else(|| server.build_refusal())?;
+    // If the connection has failed, sending the answer reports it.
+    let _ = transaction.send_trying().await;
+    let to_header = build_header("To", &state.dialog.local_party);
+    transaction.original.headers.unique_push(to_header);
+    // The RTP port is not known yet, but a re-INVITE must have a higher SDP version than the answer.
+    let mut answered_state = Box::new(state.clone());
+    answered_state
+        .negotiation
+        .build_description((server.transport.public_ip, 0).into(), false);
+    let source = CallSource::New {
+        caller_number,
+        carrier_state: Some(CarrierState::Sip(answered_state).encode()),
+    };
+    let mut leg = server.link.start_leg(source).await;
+    let contact = server.transport.build_contact(state.protocol);
+    let call = tokio::select! {
+        biased;
+        () = ring_until_cancelled(transaction, &mut queue, contact) => {
+            leg.send_command(Command::Close(CloseReason::CallerHungUp)).await;
+            return Err((StatusCode::RequestTerminated, None));
+        }
+        result = leg.wait_until_started() => result.map_err(|_| server.build_refusal())?,
+    };
+    let mut session = Session::new(server, queue, leg, call.credentials.call_id, state);
+    if !session.configure_media().await {
+        return Err(session.server.build_refusal());
+    }
+    Ok(session)
+}
+
+/// Sends 180, reliably if the carrier requires that (RFC 3262). Returns when the caller hangs up.
+async fn ring_until_cancelled(
+    transaction: &mut Transaction,
+    queue: &mut DialogQueue,
+    contact: Header,
+) {
+    let invite = &transaction.original;
+    let is_reliable = invite.header_contains_token("Require", "100rel");
+    let mut headers = vec![contact];
+    headers.extend(
+        invite
+            .record_route_headers()
+            .into_iter()
+            .cloned()
+            .map(Header::RecordRoute),
+    );
+    if is_reliable {
+        headers.extend([build_header("Require", "100rel"), build_header("RSeq", 1)]);
+    }
+    let mut send_at = Some(Instant::now() + RINGING_DELAY);
+    let mut retransmission_delay = FIRST_RETRANSMISSION_DELAY;
+    loop {
+        tokio::select! {
+            _ = wait_for_request(transaction, Method::Cancel) => return,
+            () = wait_until(send_at) => {
+                // A lost 180 costs the caller only the ringing tone.
+                let _ = transaction.reply_with(StatusCode::Ringing, headers.clone(), None).await;
+                send_at = is_reliable.then(|| Instant::now() + retransmission_delay);
+                retransmission_delay *= 2;
+            }
+            Some(Input::Request(request)) = queue.receiver.recv() => match request.original.method {
+                Method::Bye => return send_reply(request, StatusCode::OK, None),
+                Method::PRack => {
+                    send_at = None;
+                    send_reply(request, StatusCode::OK, None);
+                }
+                _ => send_reply(request, StatusCode::ServerInternalError, [build_header("Retry-After", 1)]),
+            },
+        }
+    }
+}
