@@ -33,7 +33,7 @@ mod reply;
 pub mod spoken;
 mod tool;
 
-pub use kiln_consent::Template;
+pub use kiln_consent::{Template, pattern};
 pub use kiln_protocol::dialogue::{
     ActionResult, ActionStatus, AnswerKind, Ending, Plan, StepInput, Trigger,
 };

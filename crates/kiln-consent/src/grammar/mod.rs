@@ -1,14 +1,15 @@
 //! Classifies a caller's whole answer by the phrases that it consists of.
 
-mod pattern;
 mod words;
 
 use std::sync::{Arc, LazyLock};
 
 use serde::Serialize;
 
-use self::pattern::{Input, MAX_WORD_COUNT, Offsets, Pattern, iter_offsets, parse_rules};
 pub(crate) use self::words::split_words;
+use crate::pattern::{
+    Input, MAX_WORD_COUNT, Offsets, Pattern, filter_offsets, iter_offsets, parse_rules,
+};
 
 /// What an answer means for a request for consent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -28,8 +29,8 @@ pub enum PhraseClass {
 #[derive(Debug, thiserror::Error)]
 #[error("grammar rule {rule:?} is invalid: {cause}")]
 pub struct GrammarError {
-    rule: String,
-    cause: String,
+    pub(crate) rule: String,
+    pub(crate) cause: String,
 }
 
 /// The phrases of one language. A clone shares them.
@@ -61,7 +62,7 @@ impl Grammar {
 
     /// Parses the notation that `docs/actions.md` describes.
     pub fn parse(text: &str) -> Result<Self, GrammarError> {
-        let mut rules = parse_rules(text)?;
+        let mut rules = parse_rules(text, split_words)?;
         if let Some(name) = ["approval", "refusal"]
             .into_iter()
             .find(|name| !rules.contains_key(name))
@@ -86,10 +87,10 @@ impl Grammar {
         let is_truncated = words.len() > MAX_WORD_COUNT;
         words.truncate(MAX_WORD_COUNT);
         words::replace_spelled_numbers(&mut words, &terms);
-        let input = Input {
-            words: &words,
-            terms: &terms,
-        };
+        let mut input = Input::new(words.iter().map(String::as_str));
+        input.number_offsets = filter_offsets((1 << words.len()) - 1, |offset| {
+            words[offset].starts_with(char::is_numeric) && terms.contains(&words[offset])
+        });
         let find_ends = |rule: &Option<Arc<Pattern>>, starts: Offsets| {
             rule.as_ref()
                 .map_or(0, |pattern| pattern.find_ends(&input, starts))

@@ -1,0 +1,388 @@
+//! The notation of phrase grammars, and a matcher that tracks every parse at once.
+//!
+//! A grammar is a list of `name = pattern` rules, with `//` comments.
+//!
+//! | Pattern | Matches |
+//! |---|---|
+//! | `a b`, `a \| b`, `(a)` | A sequence, a choice, a group |
+//! | `[a]`, `{a}` | `a` at most once; any number of times |
+//! | `<name>` | An earlier rule |
+//! | `_`, `*` | Any word; any number of words |
+//! | `^`, `$` | The start and the end of the input |
+//! | `~a`, `!a` | No word, where `a` does not follow; where `a` does not precede |
+//! | `#` | In a grammar of consent, a number of the terms |
+
+use std::collections::BTreeMap;
+use std::iter::Peekable;
+use std::ops::Range;
+use std::sync::Arc;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::GrammarError;
+
+/// Bounds the time of a match. A rule counts once for each reference to it.
+const MAX_NODE_COUNT: usize = 100_000;
+/// Bounds the recursion of the parser and the matcher.
+const MAX_DEPTH: usize = 64;
+/// Bounds the nesting of `{}` and `~`, each of which may match its operand once for each word.
+const MAX_LOOP_DEPTH: usize = 4;
+
+/// A set of offsets in an input. Bit `n` is the offset before word `n`.
+pub(crate) type Offsets = u128;
+/// The words of an [`Input`] past this count are ignored.
+pub const MAX_WORD_COUNT: usize = Offsets::BITS as usize - 2;
+
+/// A Bloom filter of words, with one bit for each.
+#[derive(Clone, Copy, Debug, Default)]
+struct WordFilter([u64; 4]);
+
+impl WordFilter {
+    fn new(word_hashes: &[u64]) -> Self {
+        let mut filter = Self::default();
+        for hash in word_hashes {
+            filter.0[(hash >> 6) as usize % 4] |= 1 << (hash % 64);
+        }
+        filter
+    }
+
+    fn merge_with(self, other: Self) -> Self {
+        Self(std::array::from_fn(|index| self.0[index] | other.0[index]))
+    }
+
+    fn intersects(&self, other: &Self) -> bool {
+        std::iter::zip(self.0, other.0).fold(0, |bits, (left, right)| bits | left & right) != 0
+    }
+
+    fn count_bits(&self) -> u32 {
+        self.0.iter().map(|bits| bits.count_ones()).sum()
+    }
+}
+
+/// Normalized words, prepared for matching.
+pub struct Input {
+    word_hashes: Vec<u64>,
+    filter: WordFilter,
+    /// The words that `#` matches.
+    pub(crate) number_offsets: Offsets,
+}
+
+impl Input {
+    /// Prepares `words`, which must be normalized as the grammar's words are.
+    pub fn new<'a>(words: impl Iterator<Item = &'a str>) -> Self {
+        let word_hashes: Vec<u64> = words
+            .take(MAX_WORD_COUNT)
+            .map(|word| xxh3_64(word.as_bytes()))
+            .collect();
+        Self {
+            filter: WordFilter::new(&word_hashes),
+            word_hashes,
+            number_offsets: 0,
+        }
+    }
+
+    fn get_all_offsets(&self) -> Offsets {
+        (2 << self.word_hashes.len()) - 1
+    }
+}
+
+/// A rule of a grammar, or a part of one.
+#[derive(Debug)]
+pub struct Pattern {
+    node: Node,
+    /// Every match contains one of these words, which rules out most patterns at once.
+    required_words: Option<WordFilter>,
+    node_count: u32,
+    depth: u8,
+    loop_depth: u8,
+}
+
+#[derive(Debug)]
+enum Node {
+    /// The sorted hashes of the accepted words.
+    Word(Vec<u64>),
+    AnyWord,
+    AnyWords,
+    NumberInTerms,
+    Start,
+    End,
+    Sequence(Vec<Arc<Pattern>>),
+    Choice(Vec<Arc<Pattern>>),
+    Repetition(Arc<Pattern>),
+    NotBefore(Arc<Pattern>),
+    NotAfter(Arc<Pattern>),
+}
+
+impl Pattern {
+    fn new(node: Node) -> Result<Arc<Self>, String> {
+        let children = match &node {
+            Node::Sequence(children) | Node::Choice(children) => &children[..],
+            Node::Repetition(child) | Node::NotBefore(child) | Node::NotAfter(child) => {
+                std::slice::from_ref(child)
+            }
+            _ => &[],
+        };
+        let node_count = 1 + children
+            .iter()
+            .map(|child| child.node_count as usize)
+            .sum::<usize>();
+        let depth = 1 + children.iter().map(|child| child.depth).max().unwrap_or(0);
+        let loop_depth = u8::from(matches!(node, Node::Repetition(_) | Node::NotBefore(_)))
+            + children
+                .iter()
+                .map(|child| child.loop_depth)
+                .max()
+                .unwrap_or(0);
+        if node_count > MAX_NODE_COUNT
+            || usize::from(depth) > MAX_DEPTH
+            || usize::from(loop_depth) > MAX_LOOP_DEPTH
+        {
+            return Err(format!(
+                "it expands to over {MAX_NODE_COUNT} elements, {MAX_DEPTH} levels or {MAX_LOOP_DEPTH} levels of `{{}}` and `~`"
+            ));
+        }
+        let mut filters = children.iter().map(|child| child.required_words);
+        let required_words = match &node {
+            Node::Word(hashes) => Some(WordFilter::new(hashes)),
+            Node::Sequence(_) => filters.flatten().min_by_key(WordFilter::count_bits),
+            Node::Choice(_) => filters.try_fold(WordFilter::default(), |all, filter| {
+                Some(all.merge_with(filter?))
+            }),
+            _ => None,
+        };
+        Ok(Arc::new(Self {
+            node,
+            required_words,
+            node_count: node_count as u32,
+            depth,
+            loop_depth,
+        }))
+    }
+
+    /// Returns whether the pattern matches anywhere in `input`.
+    pub fn is_match(&self, input: &Input) -> bool {
+        self.find_ends(input, input.get_all_offsets()) != 0
+    }
+
+    /// Returns the word indexes of the longest match from each start, in order.
+    pub fn iter_matches(&self, input: &Input) -> impl Iterator<Item = Range<usize>> {
+        let starts = if self.is_match(input) {
+            input.get_all_offsets()
+        } else {
+            0
+        };
+        iter_offsets(starts).filter_map(|start| {
+            Some(start..self.find_ends(input, 1 << start).checked_ilog2()? as usize)
+        })
+    }
+
+    /// Returns the end offsets of the matches that begin at any of `starts`.
+    #[inline]
+    pub(crate) fn find_ends(&self, input: &Input, starts: Offsets) -> Offsets {
+        let may_match = starts != 0
+            && self
+                .required_words
+                .as_ref()
+                .is_none_or(|words| words.intersects(&input.filter));
+        if may_match {
+            self.match_node(input, starts)
+        } else {
+            0
+        }
+    }
+
+    fn match_node(&self, input: &Input, starts: Offsets) -> Offsets {
+        let end: Offsets = 1 << input.word_hashes.len();
+        match &self.node {
+            Node::Word(hashes) => {
+                filter_offsets(starts & !end, |offset| {
+                    hashes.binary_search(&input.word_hashes[offset]).is_ok()
+                }) << 1
+            }
+            Node::AnyWord => (starts & !end) << 1,
+            Node::NumberInTerms => (starts & input.number_offsets) << 1,
+            Node::AnyWords => (end << 1) - (1 << starts.trailing_zeros()),
+            Node::Start => starts & 1,
+            Node::End => starts & end,
+            Node::Sequence(parts) => parts
+                .iter()
+                .fold(starts, |ends, part| part.find_ends(input, ends)),
+            Node::Choice(options) => options
+                .iter()
+                .fold(0, |ends, option| ends | option.find_ends(input, starts)),
+            Node::Repetition(part) => {
+                let (mut reached, mut frontier) = (starts, starts);
+                while frontier != 0 {
+                    frontier = part.find_ends(input, frontier) & !reached;
+                    reached |= frontier;
+                }
+                reached
+            }
+            Node::NotBefore(part) if part.find_ends(input, starts) == 0 => starts,
+            Node::NotBefore(_) if starts.is_power_of_two() => 0,
+            Node::NotBefore(part) => {
+                filter_offsets(starts, |offset| part.find_ends(input, 1 << offset) == 0)
+            }
+            Node::NotAfter(part) => starts & !part.find_ends(input, input.get_all_offsets()),
+        }
+    }
+}
+
+pub(crate) fn filter_offsets(offsets: Offsets, predicate: impl Fn(usize) -> bool) -> Offsets {
+    iter_offsets(offsets)
+        .filter(|&offset| predicate(offset))
+        .fold(0, |kept, offset| kept | 1 << offset)
+}
+
+pub(crate) fn iter_offsets(mut offsets: Offsets) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let offset = offsets.trailing_zeros();
+        offsets &= offsets.checked_sub(1)?;
+        Some(offset as usize)
+    })
+}
+
+/// Normalizes one word of a grammar, which may become several.
+pub type WordSplitter = fn(&str) -> Vec<String>;
+/// A grammar's rules by name.
+pub type Rules<'a> = BTreeMap<&'a str, Arc<Pattern>>;
+
+/// Parses the rules of `text`. Each begins at a line with `=` and may refer to earlier rules.
+pub fn parse_rules(text: &str, split_words: WordSplitter) -> Result<Rules<'_>, GrammarError> {
+    let build_error = |rule: &str, cause| GrammarError {
+        rule: rule.into(),
+        cause,
+    };
+    let mut definitions: Vec<(&str, String)> = Vec::new();
+    for line in text.trim_start_matches('\u{feff}').lines() {
+        let line = line.split_once("//").map_or(line, |(code, _)| code).trim();
+        match (line.split_once('='), definitions.last_mut()) {
+            (Some((name, body)), _) => definitions.push((name.trim(), body.into())),
+            (None, Some((_, body))) => *body += &format!(" {line}"),
+            (None, None) if line.is_empty() => {}
+            (None, None) => return Err(build_error(line, "expected `NAME = PATTERN`".into())),
+        }
+    }
+    let mut rules = Rules::new();
+    for (name, mut body) in definitions {
+        for operator in ["(", ")", "[", "]", "{", "}", "|", "~", "!"] {
+            body = body.replace(operator, &format!(" {operator} "));
+        }
+        let pattern = parse_choice(
+            &mut body.split_whitespace().peekable(),
+            None,
+            (&rules, split_words),
+            0,
+        )
+        .map_err(|cause| build_error(name, cause))?;
+        if rules.insert(name, pattern).is_some() {
+            return Err(build_error(name, "it is defined twice".into()));
+        }
+    }
+    Ok(rules)
+}
+
+/// Parses alternatives up to and including the token `closer`.
+fn parse_choice<'a>(
+    tokens: &mut Peekable<impl Iterator<Item = &'a str>>,
+    closer: Option<&str>,
+    context: (&Rules, WordSplitter),
+    depth: usize,
+) -> Result<Arc<Pattern>, String> {
+    let (mut options, mut word_hashes) = (Vec::new(), Vec::new());
+    if closer == Some("]") {
+        options.push(Pattern::new(Node::Sequence(Vec::new()))?);
+    }
+    loop {
+        let mut parts = Vec::new();
+        while let Some(part) = parse_element(tokens, context, depth)? {
+            parts.push(part);
+        }
+        if parts.is_empty() {
+            return Err("it has an empty alternative".into());
+        }
+        let option = build_sequence(parts)?;
+        match &option.node {
+            Node::Word(hashes) => word_hashes.extend(hashes),
+            _ => options.push(option),
+        }
+        match tokens.next() {
+            Some("|") => {}
+            token if token == closer => break,
+            _ => return Err("its brackets do not match".into()),
+        }
+    }
+    if !word_hashes.is_empty() {
+        word_hashes.sort_unstable();
+        options.push(Pattern::new(Node::Word(word_hashes))?);
+    }
+    match &options[..] {
+        [option] => Ok(option.clone()),
+        _ => Pattern::new(Node::Choice(options)),
+    }
+}
+
+/// Parses the next element of an alternative, if it has one.
+fn parse_element<'a>(
+    tokens: &mut Peekable<impl Iterator<Item = &'a str>>,
+    context @ (rules, split_words): (&Rules, WordSplitter),
+    depth: usize,
+) -> Result<Option<Arc<Pattern>>, String> {
+    if depth > MAX_DEPTH {
+        return Err(format!("brackets nest over {MAX_DEPTH} levels"));
+    }
+    let Some(token) = tokens.next_if(|token| !["|", ")", "]", "}"].contains(token)) else {
+        return Ok(None);
+    };
+    let reference = token
+        .strip_prefix('<')
+        .and_then(|name| name.strip_suffix('>'));
+    match (token, reference) {
+        ("(", _) => parse_choice(tokens, Some(")"), context, depth + 1),
+        ("[", _) => parse_choice(tokens, Some("]"), context, depth + 1),
+        ("{", _) => Pattern::new(Node::Repetition(parse_choice(
+            tokens,
+            Some("}"),
+            context,
+            depth + 1,
+        )?)),
+        ("~" | "!", _) => {
+            let operand = parse_element(tokens, context, depth + 1)?
+                .ok_or(format!("{token} has no operand"))?;
+            Pattern::new(if token == "~" {
+                Node::NotBefore(operand)
+            } else {
+                Node::NotAfter(operand)
+            })
+        }
+        ("_", _) => Pattern::new(Node::AnyWord),
+        ("*", _) => Pattern::new(Node::AnyWords),
+        ("#", _) => Pattern::new(Node::NumberInTerms),
+        ("^", _) => Pattern::new(Node::Start),
+        ("$", _) => Pattern::new(Node::End),
+        (_, Some(name)) => rules
+            .get(name)
+            .cloned()
+            .ok_or_else(|| format!("{token} is not defined before it")),
+        _ => parse_words(token, split_words),
+    }
+    .map(Some)
+}
+
+fn parse_words(token: &str, split_words: WordSplitter) -> Result<Arc<Pattern>, String> {
+    let words = split_words(token);
+    if words.is_empty() {
+        return Err(format!("{token:?} is not a word"));
+    }
+    let parts = words
+        .iter()
+        .map(|word| Pattern::new(Node::Word(vec![xxh3_64(word.as_bytes())])));
+    build_sequence(parts.collect::<Result<_, _>>()?)
+}
+
+fn build_sequence(parts: Vec<Arc<Pattern>>) -> Result<Arc<Pattern>, String> {
+    match &parts[..] {
+        [part] => Ok(part.clone()),
+        _ => Pattern::new(Node::Sequence(parts)),
+    }
+}
