@@ -31,6 +31,7 @@
 mod heard;
 mod reply;
 pub mod spoken;
+mod streaming;
 mod tool;
 
 pub use kiln_consent::{Template, pattern};
@@ -42,6 +43,7 @@ use serde::de::DeserializeOwned;
 
 pub use crate::heard::HeardHistory;
 pub use crate::reply::{Action, Consent, Reply};
+pub use crate::streaming::{AgentError, AnyAgent, Speech, StreamingAgent};
 pub use crate::tool::{Tool, ToolCall, ToolOutcome, Toolbox};
 
 /// A dialogue with typed state.
@@ -111,12 +113,23 @@ pub struct StepOutput {
     pub plan: Plan,
 }
 
-/// The agent's state does not convert to or from JSON.
-///
-/// The message omits the JSON error's text, which may quote what the caller said.
+/// Why a step has no output. The platform runs it again.
 #[derive(Debug, thiserror::Error)]
-#[error("agent state does not match its type: {:?} error at column {}", .0.classify(), .0.column())]
-pub struct StepError(serde_json::Error);
+pub enum StepError {
+    /// The state does not convert to or from JSON. The message omits the JSON error's text, which
+    /// may quote what the caller said.
+    #[error("agent state does not match its type: {:?} error at column {}", .0.classify(), .0.column())]
+    State(serde_json::Error),
+    /// A [`StreamingAgent`] returned an error.
+    #[error("the agent failed: {0}")]
+    Agent(AgentError),
+    /// The agent panicked.
+    #[error("the agent panicked")]
+    Panic,
+    /// Part of the reply is logged, and the agent cannot continue from it.
+    #[error("the agent cannot continue a reply")]
+    CannotContinue,
+}
 
 impl<A: Agent> Dialogue for A {
     fn prompts(&self) -> Prompts {
@@ -124,12 +137,24 @@ impl<A: Agent> Dialogue for A {
     }
 
     fn run_step(&self, input: &StepInput) -> Result<StepOutput, StepError> {
-        let mut state = match input.state.as_str() {
-            "" => A::State::default(),
-            json => serde_json::from_str(json).map_err(StepError)?,
-        };
-        let Reply { text, mut plan } = self.build_reply(&mut state, input);
-        plan.next_state = serde_json::to_string(&state).map_err(StepError)?;
-        Ok(StepOutput { reply: text, plan })
+        let step = std::panic::AssertUnwindSafe(|| {
+            let mut state: A::State = parse_state(input)?;
+            let reply = self.build_reply(&mut state, input);
+            finish_step(&state, reply)
+        });
+        std::panic::catch_unwind(step).unwrap_or(Err(StepError::Panic))
     }
+}
+
+fn parse_state<S: Default + DeserializeOwned>(input: &StepInput) -> Result<S, StepError> {
+    match input.state.as_str() {
+        "" => Ok(S::default()),
+        json => serde_json::from_str(json).map_err(StepError::State),
+    }
+}
+
+fn finish_step(state: &impl Serialize, reply: Reply) -> Result<StepOutput, StepError> {
+    let Reply { text, mut plan } = reply;
+    plan.next_state = serde_json::to_string(state).map_err(StepError::State)?;
+    Ok(StepOutput { reply: text, plan })
 }

@@ -1,9 +1,11 @@
 //! Tools: the agent's side effects.
 
 use std::collections::BTreeMap;
+use std::panic::AssertUnwindSafe;
 use std::pin::Pin;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use kiln_protocol::worker::{ToolResponse, ToolStatus};
 
 /// One attempt at a committed action.
@@ -78,10 +80,23 @@ impl Toolbox {
         self
     }
 
+    /// Returns the names of the tools.
+    pub fn iter_names(&self) -> impl Iterator<Item = &str> {
+        self.tools.keys().map(String::as_str)
+    }
+
     /// Invokes the tool that `call` names.
     pub async fn invoke(&self, call: ToolCall) -> ToolResponse {
         match self.tools.get(&call.tool) {
-            Some(tool) => tool.invoke(call).await.into(),
+            Some(tool) => {
+                let attempt = AssertUnwindSafe(async { tool.invoke(call).await });
+                // The tool may have sent its request before it panicked.
+                attempt
+                    .catch_unwind()
+                    .await
+                    .unwrap_or(ToolOutcome::NeedsOperator)
+                    .into()
+            }
             // Not a rejection: during an upgrade, another worker may have applied an earlier attempt.
             None => ToolOutcome::NeedsOperator.into(),
         }
@@ -95,10 +110,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn dispatches_by_name_and_parks_unknown_tools() {
+    fn dispatches_by_name_and_parks_unknown_and_panicking_tools() {
         let toolbox = Toolbox::default().with_tool("echo", async |call: ToolCall| {
             ToolOutcome::Succeeded(call.arguments)
         });
+        let toolbox = toolbox.with_tool("broken", async |_: ToolCall| panic!("a bug"));
         let invoke_tool = |name: &str| {
             block_on(toolbox.invoke(ToolCall {
                 tool: name.into(),
@@ -110,6 +126,7 @@ mod tests {
             invoke_tool("echo"),
             ToolOutcome::Succeeded("7".into()).into()
         );
+        assert_eq!(invoke_tool("broken").status(), ToolStatus::NeedsOperator);
         assert_eq!(invoke_tool("other").status(), ToolStatus::NeedsOperator);
     }
 }

@@ -1,0 +1,262 @@
+//! Agents that await and stream their replies, such as those built on a language model.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{Dialogue, Plan, Prompts, Reply, StepError, StepInput, finish_step, parse_state};
+
+/// Why a [`StreamingAgent`] has no reply. The message is logged, so it must not quote the caller.
+pub type AgentError = Box<dyn std::error::Error + Send + Sync>;
+
+/// An asynchronous [`Agent`](crate::Agent), whose first words are synthesized while it writes the rest.
+///
+/// When a guess is cancelled, its future is dropped, which closes its requests.
+///
+/// ```
+/// use kiln_agent::{AgentError, Prompts, Reply, Speech, StepInput, StreamingAgent};
+///
+/// struct Echo;
+///
+/// impl StreamingAgent for Echo {
+///     type State = ();
+///
+///     fn prompts(&self) -> Prompts {
+///         Prompts::with_greeting("Hello.")
+///     }
+///
+///     async fn stream_reply(&self, _: &mut (), input: &StepInput, speech: &mut Speech) -> Result<Reply, AgentError> {
+///         speech.say_text("You said: ");
+///         Ok(Reply::new(&input.transcript))
+///     }
+/// }
+/// ```
+pub trait StreamingAgent: Send + Sync + 'static {
+    /// See [`Agent::State`](crate::Agent::State).
+    type State: Default + Serialize + DeserializeOwned + Send;
+
+    /// Whether the agent continues from [`Speech::get_text`] instead of starting its reply again.
+    /// Only then may the first clause play before the reply is complete.
+    const CAN_CONTINUE: bool = false;
+
+    /// The texts that the platform plays without running a step.
+    fn prompts(&self) -> Prompts;
+
+    /// Runs one step. The text of the returned reply follows what was passed to `speech`.
+    /// After an error, the platform runs the step again.
+    fn stream_reply(
+        &self,
+        state: &mut Self::State,
+        input: &StepInput,
+        speech: &mut Speech,
+    ) -> impl Future<Output = Result<Reply, AgentError>> + Send;
+}
+
+/// The text of a reply in progress.
+pub struct Speech {
+    text: String,
+    /// The bytes of `text` that the platform has.
+    sent_length: usize,
+    send_words: Box<dyn FnMut(String) + Send>,
+}
+
+impl Speech {
+    /// Starts after `prefix`, and passes each run of complete words to `send_words`.
+    pub fn new(prefix: &str, send_words: impl FnMut(String) + Send + 'static) -> Self {
+        let text = if prefix.is_empty() {
+            String::new()
+        } else {
+            format!("{prefix} ")
+        };
+        Self {
+            sent_length: text.len(),
+            text,
+            send_words: Box::new(send_words),
+        }
+    }
+
+    /// Returns the reply so far. After a failover, it starts with the words that are already logged.
+    pub fn get_text(&self) -> &str {
+        &self.text
+    }
+
+    /// Appends `fragment`, which may end inside a word.
+    pub fn say_text(&mut self, fragment: &str) {
+        self.text.push_str(fragment);
+        if let Some(length) = self.text[self.sent_length..].rfind(char::is_whitespace) {
+            let words = join_words(&self.text[self.sent_length..][..length]);
+            self.sent_length += length;
+            if !words.is_empty() {
+                (self.send_words)(words);
+            }
+        }
+    }
+}
+
+fn join_words(text: &str) -> String {
+    text.split_whitespace().collect::<Vec<_>>().join(" ")
+}
+
+/// The object-safe form of a [`StreamingAgent`].
+trait StreamingDialogue: Send + Sync {
+    fn run_step<'a>(
+        &'a self,
+        input: &'a StepInput,
+        speech: &'a mut Speech,
+    ) -> BoxFuture<'a, Result<(String, Plan), StepError>>;
+}
+
+impl<A: StreamingAgent> StreamingDialogue for A {
+    fn run_step<'a>(
+        &'a self,
+        input: &'a StepInput,
+        speech: &'a mut Speech,
+    ) -> BoxFuture<'a, Result<(String, Plan), StepError>> {
+        Box::pin(async move {
+            let mut state: A::State = parse_state(input)?;
+            let reply = self
+                .stream_reply(&mut state, input, speech)
+                .await
+                .map_err(StepError::Agent)?;
+            let output = finish_step(&state, reply)?;
+            let last_words = format!("{} {}", &speech.text[speech.sent_length..], output.reply);
+            Ok((join_words(&last_words), output.plan))
+        })
+    }
+}
+
+/// An agent of either kind. A clone shares it.
+#[derive(Clone)]
+pub struct AnyAgent {
+    prompts: Arc<Prompts>,
+    kind: AgentKind,
+}
+
+#[derive(Clone)]
+enum AgentKind {
+    Synchronous(Arc<dyn Dialogue>),
+    Streaming {
+        dialogue: Arc<dyn StreamingDialogue>,
+        can_continue: bool,
+    },
+}
+
+impl AnyAgent {
+    /// Wraps an [`Agent`](crate::Agent).
+    pub fn from_synchronous(agent: impl Dialogue) -> Self {
+        Self {
+            prompts: Arc::new(agent.prompts()),
+            kind: AgentKind::Synchronous(Arc::new(agent)),
+        }
+    }
+
+    /// Wraps a [`StreamingAgent`].
+    pub fn from_streaming<A: StreamingAgent>(agent: A) -> Self {
+        Self {
+            prompts: Arc::new(agent.prompts()),
+            kind: AgentKind::Streaming {
+                dialogue: Arc::new(agent),
+                can_continue: A::CAN_CONTINUE,
+            },
+        }
+    }
+
+    /// Returns the agent's fixed texts.
+    pub fn get_prompts(&self) -> &Prompts {
+        &self.prompts
+    }
+
+    /// Returns the agent if it needs no runtime.
+    pub fn get_synchronous(&self) -> Option<Arc<dyn Dialogue>> {
+        match &self.kind {
+            AgentKind::Synchronous(dialogue) => Some(Arc::clone(dialogue)),
+            AgentKind::Streaming { .. } => None,
+        }
+    }
+
+    /// See [`StreamingAgent::CAN_CONTINUE`].
+    pub fn can_continue(&self) -> bool {
+        matches!(
+            self.kind,
+            AgentKind::Streaming {
+                can_continue: true,
+                ..
+            }
+        )
+    }
+
+    /// Runs one step, and returns the words that `speech` has not sent, and the plan.
+    pub async fn run_step(
+        &self,
+        input: &StepInput,
+        speech: &mut Speech,
+    ) -> Result<(String, Plan), StepError> {
+        match &self.kind {
+            _ if !speech.text.is_empty() && !self.can_continue() => Err(StepError::CannotContinue),
+            AgentKind::Synchronous(dialogue) => dialogue
+                .run_step(input)
+                .map(|output| (join_words(&output.reply), output.plan)),
+            AgentKind::Streaming { dialogue, .. } => {
+                let step = std::panic::AssertUnwindSafe(dialogue.run_step(input, speech));
+                futures::FutureExt::catch_unwind(step)
+                    .await
+                    .unwrap_or(Err(StepError::Panic))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Spelling;
+
+    impl StreamingAgent for Spelling {
+        type State = u32;
+        const CAN_CONTINUE: bool = true;
+
+        fn prompts(&self) -> Prompts {
+            Prompts::with_greeting("")
+        }
+
+        async fn stream_reply(
+            &self,
+            state: &mut u32,
+            input: &StepInput,
+            speech: &mut Speech,
+        ) -> Result<Reply, AgentError> {
+            assert!(!input.has_gap);
+            for fragment in ["He", "llo  the", "re,\nKi", "ara."] {
+                speech.say_text(fragment);
+            }
+            *state += 1;
+            Ok(Reply::new("Goodbye."))
+        }
+    }
+
+    #[test]
+    fn sends_whole_new_words_and_contains_a_panic() {
+        let agent = AnyAgent::from_streaming(Spelling);
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let mut speech = Speech::new("Well.", move |words| sender.send(words).unwrap());
+        let mut run_step = |has_gap| {
+            futures::executor::block_on(agent.run_step(
+                &StepInput {
+                    has_gap,
+                    ..Default::default()
+                },
+                &mut speech,
+            ))
+        };
+        let (last_words, plan) = run_step(false).unwrap();
+        assert_eq!(receiver.try_iter().collect::<Vec<_>>(), ["Hello", "there,"]);
+        assert_eq!(
+            (last_words.as_str(), plan.next_state.as_str()),
+            ("Kiara. Goodbye.", "1")
+        );
+        assert!(matches!(run_step(true), Err(StepError::Panic)));
+    }
+}
