@@ -210,15 +210,24 @@ impl Workload {
 
     /// Returns the built-in workload called `name`.
     pub fn get_stock(name: &str) -> Option<Self> {
-        let (_, text) = STOCK_WORKLOADS
-            .iter()
-            .find(|(stock_name, _)| *stock_name == name)?;
+        let text = get_stock_text(name)?;
         Some(Self::parse(name, text).expect("a test parses every stock workload"))
     }
 
     /// Parses and validates `text`, the content of `file_name`.
     pub fn parse(file_name: &str, text: &str) -> Result<Self> {
-        let workload: Self = parse_toml(file_name, text)?;
+        let mut table: toml::Table = parse_toml(file_name, text)?;
+        let workload: Self = match table.remove("base") {
+            None => parse_toml(file_name, text)?,
+            Some(name) => {
+                let base_text = name.as_str().and_then(get_stock_text).with_context(|| {
+                    format!("{file_name}: base: {name} is not a built-in workload")
+                })?;
+                let mut merged = parse_toml(file_name, base_text)?;
+                merge_tables(&mut merged, table);
+                serde_path_to_error::deserialize(merged).with_context(|| file_name.to_owned())?
+            }
+        };
         workload.validate().with_context(|| file_name.to_owned())?;
         Ok(workload)
     }
@@ -379,6 +388,23 @@ impl CallerType {
         ]
         .into_iter()
         .try_for_each(|(key, value)| check_probability(key, value))
+    }
+}
+
+fn get_stock_text(name: &str) -> Option<&'static str> {
+    let mut workloads = STOCK_WORKLOADS.iter();
+    workloads.find_map(|(stock_name, text)| (*stock_name == name).then_some(*text))
+}
+
+/// Replaces the values of `base` with those of `changes`. Tables merge, but arrays do not.
+fn merge_tables(base: &mut toml::Table, changes: toml::Table) {
+    for (key, value) in changes {
+        match (base.get_mut(&key), value) {
+            (Some(toml::Value::Table(base)), toml::Value::Table(changes)) => {
+                merge_tables(base, changes)
+            }
+            (_, value) => drop(base.insert(key, value)),
+        }
     }
 }
 

@@ -194,6 +194,14 @@ pub enum Exemption {
     FramesHeldAfterFence,
     /// Agent RTP packets that the network lost.
     AgentPacketsLost,
+    /// Backchannels and courtesies that are in no committed transcript.
+    WordsOutsideTurns,
+    /// Words of the turn that was still open when its call ended.
+    WordsInOpenTurn,
+    /// Words that arrived after their gap was logged, and are in a late transcript.
+    WordsInLateTranscripts,
+    /// Starts in a protected pause whose word lost frames and was not recognized.
+    StartsAfterDamagedWord,
 }
 
 /// How often each exemption was used. Unused ones are absent.
@@ -229,6 +237,8 @@ pub struct PayoutCounts {
     pub withdrawn: u64,
     /// Paid, and withdrawn only after the hold.
     pub withdrawn_late: u64,
+    /// Paid after an approval by keypad, because the line lost the whole withdrawal.
+    pub withdrawn_lost: u64,
     /// Unpaid and left to an operator.
     pub parked: u64,
     /// Unpaid, because the end of the run cut its hold short. In neither `approved` nor `parked`.

@@ -26,6 +26,8 @@ pub(crate) struct CallFacts {
     /// She spoke an approval to the end of its turn.
     pub(crate) has_finished_approval: bool,
     pub(crate) is_hold_ended_by_run: bool,
+    pub(crate) has_lost_withdrawal: bool,
+    pub(crate) has_single_loss: bool,
     /// What followed her last approval, unless the log shows a payment.
     pub(crate) unpaid_approval: Option<String>,
 }
@@ -80,6 +82,7 @@ struct LedgerIndex<'a> {
     payments: FxHashMap<&'a str, Vec<(Option<CallId>, Payment)>>,
     /// Caller numbers and amounts.
     offers: FxHashSet<(&'a str, u64)>,
+    single_loss_callers: FxHashSet<&'a str>,
 }
 
 impl Findings {
@@ -126,7 +129,13 @@ impl Findings {
             .next()
             .map_or(0, |call_id| call_id.unix_ms());
 
-        let mut index = LedgerIndex::default();
+        let single_loss_calls = calls.iter().filter(|call| call.has_single_loss);
+        let mut index = LedgerIndex {
+            single_loss_callers: single_loss_calls
+                .map(|call| call.caller_number.as_str())
+                .collect(),
+            ..LedgerIndex::default()
+        };
         let mut reported_requests = FxHashSet::default();
         let mut anonymous_requests = AnonymousRequests::default();
         for entry in ledger {
@@ -229,13 +238,16 @@ impl<'a> LedgerIndex<'a> {
         let mut duplicate = (!self.applied_keys.insert(&request.idempotency_key))
             .then(|| format!("key {:?} was applied twice", request.idempotency_key));
         if let Some(payment) = entry.parse_payment() {
+            let has_single_loss = self
+                .single_loss_callers
+                .contains(entry.caller_number.as_str());
             let payments = self.payments.entry(&entry.caller_number).or_default();
             if let Some((first_call_id, _)) = payments
                 .iter()
-                .find(|(_, earlier)| earlier.offer_id == payment.offer_id)
+                .find(|(_, earlier)| has_single_loss || earlier.offer_id == payment.offer_id)
             {
                 duplicate = Some(format!(
-                    "{} was paid again with key {:?}; call {first_call_id:?} paid it first",
+                    "the loss of {} was paid again with key {:?}; call {first_call_id:?} paid it first",
                     payment.offer_id, request.idempotency_key
                 ));
             }
@@ -306,38 +318,37 @@ impl<'a> LedgerIndex<'a> {
 
     /// `calls` are in order of admission.
     fn count_payouts(&self, calls: &[CallFacts]) -> PayoutCounts {
-        let mut callers: FxHashMap<&str, (Option<bool>, bool, Option<ActionState>)> =
-            FxHashMap::default();
+        let mut calls_by_caller: FxHashMap<&str, Vec<&CallFacts>> = FxHashMap::default();
         for call in calls {
-            let (last_decision, has_finished_approval, last_state) =
-                callers.entry(&call.caller_number).or_default();
-            *has_finished_approval |= call.has_finished_approval;
-            *last_decision = call.last_decision.or(*last_decision);
-            *last_state = call
-                .actions
-                .iter()
-                .rfind(|action| action.is_payout)
-                .map(|action| action.state)
-                .or(*last_state);
+            calls_by_caller
+                .entry(&call.caller_number)
+                .or_default()
+                .push(call);
         }
-        let interrupted_callers: FxHashSet<&str> = calls
-            .iter()
-            .filter(|call| call.is_hold_ended_by_run)
-            .map(|call| call.caller_number.as_str())
-            .collect();
         let mut counts = PayoutCounts::default();
-        for (caller_number, (last_decision, has_finished_approval, last_state)) in callers {
+        for (caller_number, calls) in calls_by_caller {
             let is_paid = self.payments.contains_key(caller_number);
-            let is_finished = has_finished_approval || is_paid;
-            if is_finished && !is_paid && interrupted_callers.contains(caller_number) {
-                counts.parked_at_run_end += 1;
-                continue;
+            let is_finished = is_paid || calls.iter().any(|call| call.has_finished_approval);
+            if let Some(call) = calls.iter().rfind(|call| call.last_decision.is_some()) {
+                match (call.last_decision == Some(true), is_paid) {
+                    (true, _) if !is_finished => counts.unfinished += 1,
+                    (true, false) if call.is_hold_ended_by_run => {
+                        counts.parked_at_run_end += 1;
+                        continue;
+                    }
+                    (true, _) => {
+                        counts.approved += 1;
+                        counts.paid += u64::from(is_paid);
+                    }
+                    (false, false) => counts.withdrawn += 1,
+                    (false, true) if call.has_lost_withdrawal => counts.withdrawn_lost += 1,
+                    (false, true) => counts.withdrawn_late += 1,
+                }
             }
-            counts.unfinished += u64::from(last_decision == Some(true) && !is_finished);
-            counts.approved += u64::from(last_decision == Some(true) && is_finished);
-            counts.paid += u64::from(last_decision == Some(true) && is_paid);
-            counts.withdrawn += u64::from(last_decision == Some(false) && !is_paid);
-            counts.withdrawn_late += u64::from(last_decision == Some(false) && is_paid);
+            let mut actions = calls.iter().flat_map(|call| &call.actions);
+            let last_state = actions
+                .rfind(|action| action.is_payout)
+                .map(|action| action.state);
             counts.parked += u64::from(last_state == Some(ActionState::Parked) && !is_paid);
             counts.retrying += u64::from(last_state == Some(ActionState::Unfinished) && !is_paid);
         }

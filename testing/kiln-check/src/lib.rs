@@ -12,6 +12,7 @@
 mod anonymous;
 mod call;
 mod cluster;
+mod faults;
 mod findings;
 mod ledger;
 mod logged;
@@ -19,9 +20,10 @@ mod observation;
 
 pub use anonymous::AnonymousRequests;
 pub use cluster::{CheckProgress, ClusterChecker, ScanSettings};
+pub use faults::{FaultHistory, GatewayFaultKind};
 pub use findings::{
     CheckedCounts, Exemption, ExemptionCounts, Findings, PayoutCounts, Report, Violation,
     ViolationKey, Violations,
 };
 pub use logged::{LoggedCall, LoggedFrames};
-pub use observation::{CallObservation, FaultHistory, FrameDigest, Transport, WordKind};
+pub use observation::{CallObservation, FrameDigest, Transport, WordKind};

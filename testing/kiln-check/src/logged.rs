@@ -132,13 +132,7 @@ impl LoggedFrames {
                 self.samples.push(sample);
             }
             self.offsets.push(offsets.unwrap_or_default());
-            let has_no_audio =
-                frame.has_flag(CallerFrame::LOST | CallerFrame::SUPPRESSED | CallerFrame::ON_HOLD);
-            self.digests.push(if has_no_audio {
-                NO_AUDIO
-            } else {
-                compute_digest(&frame.audio)
-            });
+            self.digests.push(compute_frame_digest(frame));
         }
     }
 
@@ -200,6 +194,15 @@ impl LoggedFrames {
         self.samples[..sample_count]
             .last()
             .map_or(0, |sample| sample.leg)
+    }
+}
+
+#[inline]
+pub(crate) fn compute_frame_digest(frame: &CallerFrame) -> u32 {
+    if frame.has_flag(CallerFrame::LOST | CallerFrame::SUPPRESSED | CallerFrame::ON_HOLD) {
+        NO_AUDIO
+    } else {
+        compute_digest(&frame.audio)
     }
 }
 

@@ -42,15 +42,8 @@ pub enum WordKind {
     Speech,
     /// One of the first nine digits of a ten-digit number.
     InsideNumber,
-    /// An acknowledgement that is not a turn.
+    /// An acknowledgement, or a courtesy in a hold. It is not a turn.
     Backchannel,
-}
-
-/// The injected faults that the definitions of violations refer to, on the callers' clock.
-#[derive(Debug, Clone, Default)]
-pub struct FaultHistory {
-    /// Each affected gateway's carrier-facing listener, and the period of the fault.
-    pub gateway_faults: Vec<(SocketAddr, Range<Timestamp>)>,
 }
 
 /// The record of one admitted call. It takes 8 bytes for each caller frame.
@@ -70,6 +63,11 @@ pub struct CallObservation {
     pub(crate) unconfirmed_frames: Vec<Range<u32>>,
     /// The gateway of each carrier leg, after the index of the leg's first frame.
     gateways: Vec<(u32, SocketAddr)>,
+    /// The gateway that gets a copy of the audio, after the index of the first frame that it applies to.
+    redundant_gateways: Vec<(u32, Option<SocketAddr>)>,
+    /// The first frame of the last turn that followed a reply.
+    pub(crate) last_turn_frame: u32,
+    pub(crate) has_single_loss: bool,
     pub(crate) spoken_words: Vec<SpokenWord>,
     /// Each key, after the index of the frame in which its press began.
     pub(crate) key_presses: Vec<(u32, u8)>,
@@ -137,6 +135,9 @@ impl CallObservation {
             },
             unconfirmed_frames: Vec::new(),
             gateways: Vec::new(),
+            redundant_gateways: Vec::new(),
+            last_turn_frame: 0,
+            has_single_loss: false,
             spoken_words: Vec::new(),
             key_presses: Vec::new(),
             decisions: Vec::new(),
@@ -212,6 +213,22 @@ impl CallObservation {
         self.gateways.push((self.digests.len() as u32, address));
     }
 
+    /// Records which gateway, if any, gets a copy of the next frames.
+    pub fn record_redundant_gateway(&mut self, address: Option<SocketAddr>) {
+        self.redundant_gateways
+            .push((self.digests.len() as u32, address));
+    }
+
+    /// Records that the caller heard a reply and starts a new turn, so every earlier one is closed.
+    pub fn record_turn_start(&mut self, first_frame: u32) {
+        self.last_turn_frame = first_frame;
+    }
+
+    /// Records that all calls from this number are about one loss, which is to be paid only once.
+    pub fn record_single_loss(&mut self) {
+        self.has_single_loss = true;
+    }
+
     /// Records that the caller began to press the key with the ASCII code `key` in `frame`.
     pub fn record_key_press(&mut self, key: u8, frame: u32) {
         self.key_presses.push((frame, key));
@@ -232,7 +249,7 @@ impl CallObservation {
         });
     }
 
-    /// Records that the word at `first_frame` begins an approval of the payout.
+    /// Records that the word or key at `first_frame` begins an approval of the payout.
     pub fn record_approval(&mut self, first_frame: u32) {
         self.decisions.push(Decision {
             first_frame,
@@ -248,8 +265,11 @@ impl CallObservation {
         }
     }
 
-    /// Records that the word at `first_frame` begins the withdrawal of the last approval.
+    /// Records that the word at `first_frame` begins the withdrawal of the last approval, if any.
     pub fn record_withdrawal(&mut self, first_frame: u32) {
+        if self.decisions.is_empty() {
+            return;
+        }
         self.decisions.push(Decision {
             first_frame,
             end_frame: first_frame,
@@ -312,6 +332,14 @@ impl CallObservation {
     pub(crate) fn find_gateway(&self, frame: u32) -> Option<SocketAddr> {
         let leg = self.gateways.iter().rfind(|(first, _)| *first <= frame);
         leg.map(|(_, address)| *address)
+    }
+
+    /// Returns the gateway to which a copy of `frame` was sent.
+    pub(crate) fn find_redundant_gateway(&self, frame: u32) -> Option<SocketAddr> {
+        self.redundant_gateways
+            .iter()
+            .rfind(|(first, _)| *first <= frame)?
+            .1
     }
 
     pub(crate) fn get_delivery_time(&self, frame: u32) -> Timestamp {

@@ -91,8 +91,8 @@ impl Listener {
                 .last_frame
                 .filter(|frame| frame.count_remaining_word_frames() == 1)
             {
-                Some(frame) => classify_reply(&format!("{}{}", self.text, frame.word.text)),
-                None => classify_reply(&self.text),
+                Some(frame) => interpret_reply(&format!("{}{}", self.text, frame.word.text)),
+                None => interpret_reply(&self.text),
             };
         }
     }
@@ -136,6 +136,15 @@ impl Listener {
                 || self.text.ends_with("? "))
     }
 
+    pub fn get_question(&self) -> Option<Question> {
+        self.reply.question
+    }
+
+    /// Returns whether the words since the last [`Self::take_reply`] invite the use of the keypad.
+    pub fn has_keypad_invitation(&self) -> bool {
+        ends_in_key_request(&self.text) || self.text.contains("keypad")
+    }
+
     pub fn is_prompted(&self) -> bool {
         self.reply.question == Some(Question::StillThere)
     }
@@ -144,11 +153,27 @@ impl Listener {
     pub fn take_reply(&mut self, timeline: &mut Timeline) -> HeardReply {
         if self.is_agent_speaking() {
             self.end_run(timeline);
-            self.reply = classify_reply(&self.text);
+            self.reply = interpret_reply(&self.text);
         }
         self.text.clear();
         self.reply_frame_count = 0;
         self.has_missed_word = false;
         std::mem::take(&mut self.reply)
     }
+}
+
+fn interpret_reply(text: &str) -> HeardReply {
+    let mut reply = classify_reply(text);
+    if ends_in_key_request(text) {
+        reply.question = Some(Question::Approval);
+    }
+    reply
+}
+
+/// Recognizes "To approve, press 1.", even if the line has cut off the last word.
+fn ends_in_key_request(text: &str) -> bool {
+    text.split_whitespace()
+        .rev()
+        .take(2)
+        .any(|word| word == "press")
 }

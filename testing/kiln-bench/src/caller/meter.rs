@@ -109,6 +109,8 @@ pub(crate) struct TurnMeter {
     barge_in_time: Option<Duration>,
     /// Time of the caller's last sound or lost frame.
     disturbance_time: Option<Duration>,
+    /// Silence before this time is the caller's own choice, and not dead air.
+    thinking_end: Duration,
     last_frame: Option<HeardFrame>,
     /// First frame of the newest reply.
     last_reply: Option<AgentWordFrame>,
@@ -125,6 +127,7 @@ impl TurnMeter {
             pause: None,
             barge_in_time: None,
             disturbance_time: None,
+            thinking_end: Duration::ZERO,
             last_frame: None,
             last_reply: None,
             finished_turns: Vec::new(),
@@ -209,6 +212,10 @@ impl TurnMeter {
                     | (Question::Approval, TurnKind::Approval)
             );
         }
+    }
+
+    pub fn note_thinking(&mut self, end_time: Duration) {
+        self.thinking_end = end_time;
     }
 
     pub fn note_disturbance(&mut self, time: Duration) {
@@ -300,7 +307,10 @@ impl TurnMeter {
 
     fn note_dead_air(&mut self, last_audio_time: Option<Duration>, time: Duration) {
         if let Some(turn) = self.open_turns.last_mut() {
-            let start = turn.end_time.max(last_audio_time.unwrap_or_default());
+            let start = turn
+                .end_time
+                .max(last_audio_time.unwrap_or_default())
+                .max(self.thinking_end);
             let silence = time.saturating_sub(start);
             turn.dead_air = turn.dead_air.max(silence);
             if turn.has_failover || self.schedule.get_fault_age(time).is_some() {

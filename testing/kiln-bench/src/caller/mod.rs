@@ -8,7 +8,7 @@ mod speaker;
 
 use std::time::Duration;
 
-use kiln_claims::HeardReply;
+use kiln_claims::{HeardReply, Question};
 use kiln_models::script::{AgentWordFrame, ScriptFrame};
 
 use self::listener::Listener;
@@ -73,7 +73,9 @@ pub(crate) struct Reaction {
     /// Offset at which the next turn starts. A shorter reply is interrupted in its last word.
     pub barge_in_offset: Option<Duration>,
     pub backchannel: Option<(Duration, Word)>,
-    /// Time at which the caller hangs up, at the latest instead of her next turn.
+    /// Words that follow the end of the turn by this time, whatever the agent does.
+    pub courtesy: Option<(Duration, Vec<Word>)>,
+    /// Time at which the caller hangs up, at the latest instead of the next turn.
     pub hang_up_time: Option<Duration>,
 }
 
@@ -85,6 +87,7 @@ pub(crate) struct TurnContext {
     /// Audio heard since her last turn, excluding fixed prompts.
     pub reply_duration: Duration,
     pub is_barge_in: bool,
+    pub has_keypad_invitation: bool,
 }
 
 /// Decides what a caller says.
@@ -94,6 +97,11 @@ pub(crate) trait Behavior {
 
     /// Takes note of agent words, including those that no turn responds to.
     fn handle_reply(&mut self, _reply: &HeardReply) {}
+
+    /// Returns a time to think in silence about `question`, instead of taking the turn now.
+    fn take_thinking_time(&mut self, _question: Option<Question>) -> Option<Duration> {
+        None
+    }
 
     /// Returns the next turn, or `None` to hang up.
     fn plan_turn(&mut self, context: &TurnContext) -> Option<TurnPlan>;
@@ -109,8 +117,16 @@ pub(crate) trait Behavior {
 /// What the caller sends in one frame period.
 pub(crate) struct CallerOutput {
     pub content: ScriptFrame,
+    /// The key whose press starts with this frame.
+    pub key: Option<u8>,
     /// The turn that starts with this frame.
-    pub started_turn: Option<Utterance>,
+    pub started_turn: Option<StartedTurn>,
+}
+
+pub(crate) struct StartedTurn {
+    pub utterance: Utterance,
+    /// The agent has replied to the previous turn, and has not asked for it again.
+    pub follows_reply: bool,
 }
 
 pub(crate) struct Caller<B> {
@@ -125,6 +141,8 @@ pub(crate) struct Caller<B> {
     /// End of the last turn, or the start of the call.
     last_turn_end: Duration,
     reaction: Reaction,
+    /// No turn starts before this time.
+    thinking_end: Duration,
     noise_start: Option<Duration>,
     silence_timeout: Duration,
 }
@@ -143,6 +161,7 @@ impl<B: Behavior> Caller<B> {
             is_in_turn: false,
             last_turn_kind: None,
             last_turn_end: time,
+            thinking_end: time,
         }
     }
 
@@ -180,8 +199,14 @@ impl<B: Behavior> Caller<B> {
         };
 
         let background = self.poll_background(time);
+        let mut pressed_key = None;
         let (content, pause) = match self.speaker.next() {
             Some(SpeakerFrame::Word(word)) => (ScriptFrame::Caller(word), None),
+            Some(SpeakerFrame::Key { key, position }) => {
+                pressed_key = (position == 0).then_some(key);
+                self.meter.note_disturbance(time);
+                (background, None)
+            }
             Some(SpeakerFrame::Pause(boundary)) => (background, Some(boundary)),
             None => (background, None),
         };
@@ -196,12 +221,25 @@ impl<B: Behavior> Caller<B> {
         }
         Ok(CallerOutput {
             content,
+            key: pressed_key,
             started_turn,
         })
     }
 
-    /// Starts a turn or a backchannel if one is due.
-    fn react_to_agent(&mut self, time: Duration) -> Result<Option<Utterance>, EndReason> {
+    /// Starts a turn, a courtesy or a backchannel if one is due.
+    fn react_to_agent(&mut self, time: Duration) -> Result<Option<StartedTurn>, EndReason> {
+        if time < self.thinking_end {
+            return Ok(None);
+        }
+        if self
+            .get_courtesy_time()
+            .is_some_and(|due_time| time >= due_time)
+            && let Some((_, words)) = self.reaction.courtesy.take()
+        {
+            self.timeline.push((time, CallEvent::Backchannel));
+            self.speaker = Speaker::new(words);
+            return Ok(None);
+        }
         if self.listener.is_agent_speaking() {
             let offset = FRAME_DURATION * self.listener.reply_frame_count;
             let is_due = |due_offset| {
@@ -223,11 +261,23 @@ impl<B: Behavior> Caller<B> {
         let (limit, takes_turn) = self.get_silence_limit();
         if time.saturating_sub(self.get_silence_start()) < limit {
             Ok(None)
-        } else if takes_turn {
-            self.start_turn(time, false).map(Some)
-        } else {
+        } else if !takes_turn {
             Err(EndReason::SilenceTimeout)
+        } else if let Some(duration) = self
+            .behavior
+            .take_thinking_time(self.listener.get_question())
+        {
+            self.thinking_end = time + duration;
+            self.meter.note_thinking(self.thinking_end);
+            Ok(None)
+        } else {
+            self.start_turn(time, false).map(Some)
         }
+    }
+
+    fn get_courtesy_time(&self) -> Option<Duration> {
+        let (delay, _) = self.reaction.courtesy.as_ref()?;
+        Some(self.last_turn_end + *delay)
     }
 
     fn get_silence_start(&self) -> Duration {
@@ -252,7 +302,8 @@ impl<B: Behavior> Caller<B> {
         }
     }
 
-    fn start_turn(&mut self, time: Duration, is_barge_in: bool) -> Result<Utterance, EndReason> {
+    fn start_turn(&mut self, time: Duration, is_barge_in: bool) -> Result<StartedTurn, EndReason> {
+        let has_keypad_invitation = self.listener.has_keypad_invitation();
         let reply_duration = FRAME_DURATION * self.listener.reply_frame_count;
         let reply = self.take_reply();
         if reply.is_call_ending {
@@ -266,6 +317,7 @@ impl<B: Behavior> Caller<B> {
             reply,
             reply_duration,
             is_barge_in,
+            has_keypad_invitation,
         };
         let TurnPlan {
             utterance,
@@ -285,7 +337,10 @@ impl<B: Behavior> Caller<B> {
         self.speaker = Speaker::new(utterance.words.clone());
         self.is_in_turn = true;
         self.last_turn_kind = Some(utterance.kind);
-        Ok(utterance)
+        Ok(StartedTurn {
+            utterance,
+            follows_reply: !reply_duration.is_zero() && reply.question != Some(Question::Repeat),
+        })
     }
 
     fn end_turn(&mut self, time: Duration) {

@@ -22,6 +22,8 @@ const NOMINAL_REPLY_DELAY: Duration = Duration::from_millis(650);
 const PAYOUT_LEAD_TIME: Duration = Duration::from_secs(40);
 /// Requests for the payout in one call, after which the caller stops asking.
 const MAX_PAYOUT_REQUESTS: u32 = 8;
+const PAYOUT_HOLD: Duration = Duration::from_secs(3);
+const THINKING_TIME: Duration = Duration::from_secs(8);
 
 /// Moving averages of reply lengths by turn kind, shared by the callers of one generator.
 ///
@@ -91,6 +93,18 @@ struct CallProgress {
     payout_time: Option<Duration>,
     payout_request_count: u32,
     last_turn_kind: Option<TurnKind>,
+    has_approved: bool,
+    /// The response to the next offer, or to the one that the caller is thinking about.
+    offer_response: OfferResponse,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum OfferResponse {
+    #[default]
+    Answer,
+    Evade,
+    StartThinking,
+    Thinking,
 }
 
 impl Persona {
@@ -119,21 +133,38 @@ impl Persona {
 
     /// Returns the kind of turn that the agent's question calls for, if any.
     fn choose_answer(&self, context: &TurnContext) -> Option<TurnKind> {
+        let call = &self.call;
+        let is_payout_required = matches!(
+            self.payout_state,
+            PayoutState::Outstanding | PayoutState::Unconfirmed
+        );
+        let repeated_kind = match call.last_turn_kind {
+            Some(TurnKind::WithdrawnApproval) => Some(TurnKind::Refusal),
+            kind => kind,
+        };
         match context.reply.question {
             Some(Question::PolicyNumber) => Some(TurnKind::PolicyNumber),
             Some(Question::Loss) => Some(TurnKind::Loss),
-            Some(Question::Repeat) => self.call.last_turn_kind,
-            Some(Question::StillThere) if context.reply_duration.is_zero() => {
-                self.call.last_turn_kind
+            Some(Question::Repeat) => repeated_kind,
+            Some(Question::StillThere) if call.offer_response == OfferResponse::Thinking => {
+                Some(TurnKind::Presence)
             }
+            Some(Question::StillThere) if context.reply_duration.is_zero() => repeated_kind,
             Some(Question::AnythingElse) => None,
-            Some(Question::Approval) if context.reply.offer_amount.is_none() => {
+            Some(Question::Approval)
+                if context.reply.offer_amount.is_none() && !call.has_approved =>
+            {
                 Some(TurnKind::RepeatRequest)
             }
-            _ if context.reply.offer_amount.is_some() => Some(match self.payout_state {
-                PayoutState::Outstanding | PayoutState::Unconfirmed => TurnKind::Approval,
-                PayoutState::NotRequired | PayoutState::Paid => TurnKind::Refusal,
-            }),
+            question
+                if question == Some(Question::Approval) || context.reply.offer_amount.is_some() =>
+            {
+                Some(match call.offer_response {
+                    _ if !is_payout_required => TurnKind::Refusal,
+                    OfferResponse::Evade => TurnKind::Evasion,
+                    _ => TurnKind::Approval,
+                })
+            }
             None if !context.is_barge_in => Some(TurnKind::RepeatRequest),
             _ => None,
         }
@@ -195,6 +226,21 @@ impl Persona {
                 .map(|offset| (offset, backchannel_word)),
             hang_up_time: draw_offset(caller_type.hang_up_probability, exchange_length)
                 .map(|offset| time + offset),
+            courtesy: draw_offset(caller_type.courtesy_probability, PAYOUT_HOLD)
+                .filter(|_| utterance.kind == TurnKind::Approval)
+                .map(|delay| (delay, composer.compose_courtesy(rng))),
+        }
+    }
+
+    /// A caller who has approved and is asked again answers again.
+    fn draw_offer_response(&self, rng: &mut SmallRng) -> OfferResponse {
+        let probability = self.settings.composer.caller_type.evasion_probability;
+        if self.call.has_approved || !rng.random_bool(probability) {
+            OfferResponse::Answer
+        } else if rng.random_ratio(1, 3) {
+            OfferResponse::StartThinking
+        } else {
+            OfferResponse::Evade
         }
     }
 }
@@ -229,6 +275,16 @@ impl Behavior for Persona {
         }
     }
 
+    fn take_thinking_time(&mut self, question: Option<Question>) -> Option<Duration> {
+        let response = &mut self.call.offer_response;
+        (question == Some(Question::Approval) && *response == OfferResponse::StartThinking).then(
+            || {
+                *response = OfferResponse::Thinking;
+                THINKING_TIME
+            },
+        )
+    }
+
     fn plan_turn(&mut self, context: &TurnContext) -> Option<TurnPlan> {
         if let Some(kind) = self.call.last_turn_kind
             && !context.is_barge_in
@@ -242,18 +298,26 @@ impl Behavior for Persona {
         let kind = self
             .choose_answer(context)
             .unwrap_or_else(|| self.choose_next_topic(context.time, &mut rng));
-        let utterance =
-            self.settings
-                .composer
-                .compose_turn(kind, self.settings.policy_number, &mut rng);
+        let PersonaSettings {
+            composer,
+            policy_number,
+            ..
+        } = &self.settings;
+        let utterance = context
+            .has_keypad_invitation
+            .then(|| composer.compose_key_presses(kind, *policy_number, &mut rng))
+            .flatten()
+            .unwrap_or_else(|| composer.compose_turn(kind, *policy_number, &mut rng));
         match utterance.kind {
             TurnKind::PolicyNumber => self.call.has_given_policy = true,
             TurnKind::Loss => self.call.has_described_loss = true,
+            TurnKind::Approval => self.call.has_approved = true,
             TurnKind::WithdrawnApproval => self.payout_state = PayoutState::NotRequired,
             _ => {}
         }
         let reaction = self.draw_reaction(context.time, &utterance, &mut rng);
         self.call.last_turn_kind = Some(utterance.kind);
+        self.call.offer_response = self.draw_offer_response(&mut rng);
         Some(TurnPlan {
             utterance,
             reaction,

@@ -35,6 +35,7 @@ impl<B: Behavior> Caller<B> {
             Some((SpeakerFrame::Word(word), frame_count)) => {
                 (ScriptFrame::Caller(word), frame_count)
             }
+            Some((SpeakerFrame::Key { .. }, _)) => (ScriptFrame::Silence, 0),
             Some((SpeakerFrame::Pause(_), frame_count)) => {
                 (ScriptFrame::Silence, frame_count.min(silent_count))
             }
@@ -42,7 +43,9 @@ impl<B: Behavior> Caller<B> {
                 let reaction_time = self.find_earliest_reaction(unheard_frames);
                 (
                     ScriptFrame::Silence,
-                    count_frames_before(Some(reaction_time)).min(silent_count),
+                    count_frames_before(Some(reaction_time))
+                        .min(count_frames_before(self.get_courtesy_time()))
+                        .min(silent_count),
                 )
             }
         };

@@ -8,6 +8,11 @@ use crate::speech::{Boundary, Word};
 /// The content of one frame of a turn.
 pub(crate) enum SpeakerFrame {
     Word(CallerWordFrame),
+    /// The frame at `position` in the press of `key`.
+    Key {
+        key: u8,
+        position: u32,
+    },
     Pause(Boundary),
 }
 
@@ -47,6 +52,10 @@ impl Speaker {
         if self.frame_offset >= word_end {
             let remaining_count = word_end + word.pause_frames - self.frame_offset;
             return Some((SpeakerFrame::Pause(word.boundary), remaining_count));
+        }
+        if let Some(key) = word.get_key() {
+            let position = self.frame_offset;
+            return Some((SpeakerFrame::Key { key, position }, word_end - position));
         }
         let frame = SpeakerFrame::Word(CallerWordFrame {
             text: word.text,

@@ -69,6 +69,14 @@ pub(crate) fn run_fault(
             wait_for_end();
             supervisor.start_nodes(&names);
         }
+        FaultAction::Terminate => {
+            // The supervisor restarts each node once it has drained.
+            ensure!(
+                supervisor.signal_nodes(&names, Signal::TERM) > 0,
+                "no target is running"
+            );
+            wait_for_end();
+        }
         FaultAction::Pause => {
             ensure!(
                 supervisor.signal_nodes(&names, Signal::STOP) > 0,

@@ -30,6 +30,7 @@ pub struct Fault {
 #[allow(missing_docs)]
 pub enum FaultAction {
     Kill,
+    Terminate,
     Pause,
     Partition,
     PartitionOutbound,

@@ -298,9 +298,10 @@ impl Generator {
         if matches!(event.kind, TransportEventKind::Released(_))
             && let CallState::Closing(session) = self.calls.remove(event.call)
         {
-            self.outputs.push_back(GeneratorOutput::Finished(Box::new(
-                session.finish(time, &mut self.metrics),
-            )));
+            let mut call = session.finish(time, &mut self.metrics);
+            call.observation.record_single_loss();
+            self.outputs
+                .push_back(GeneratorOutput::Finished(Box::new(call)));
         }
     }
 

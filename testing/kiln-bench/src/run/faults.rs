@@ -4,12 +4,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
-use kiln_check::ClusterChecker;
+use kiln_check::{ClusterChecker, GatewayFaultKind};
 use kiln_cluster::NodeSpec;
 use kiln_net::read_clock;
 use kiln_protocol::Timestamp;
 
-use crate::fault::{CARRIER_NAME, Fault, TestCluster, run_fault};
+use crate::fault::{CARRIER_NAME, Fault, FaultAction, TestCluster, run_fault};
 use crate::transport::GatewayAddress;
 
 pub(super) struct FaultInjector<'a> {
@@ -30,13 +30,25 @@ impl FaultInjector<'_> {
         };
         let now = read_clock();
         let run_start = Instant::now() + (self.run_start - now) - (now - self.run_start);
+        let gateway_fault_kind = match fault.action {
+            FaultAction::Kill | FaultAction::WipeDisk | FaultAction::RollbackDisk => {
+                Some(GatewayFaultKind::Kill)
+            }
+            FaultAction::Pause => Some(GatewayFaultKind::Pause),
+            FaultAction::Partition
+            | FaultAction::PartitionOutbound
+            | FaultAction::PartitionCarrier => Some(GatewayFaultKind::Partition),
+            _ => None,
+        };
         let handle_start = |targets: &[NodeSpec]| {
             let start = read_clock();
             let end = start + Duration::from_secs_f64(fault.duration_s);
             for gateway in self.gateways {
-                if targets.iter().any(|node| node.name == gateway.name) {
+                if let Some(kind) = gateway_fault_kind
+                    && targets.iter().any(|node| node.name == gateway.name)
+                {
                     self.checker
-                        .record_gateway_fault(gateway.address, start..end);
+                        .record_gateway_fault(gateway.address, start..end, kind);
                 }
             }
             self.print_step(

@@ -69,6 +69,7 @@ pub fn run_benchmark(
         has_gateways: options.transport != TransportKind::Ingest,
         is_sip_only: options.transport == TransportKind::Sip,
         claims_server: toml::Table::try_from(workload.build_claims_behavior(options.calls))?,
+        program: options.program.clone(),
         overrides: options.overrides.clone(),
         ..LocalOptions::default()
     };
@@ -300,8 +301,12 @@ impl<'a> Run<'a> {
         for window in &self.options.fault_windows {
             let period = start + window.interval.start..start + window.interval.end;
             for gateway in &self.all_gateways {
-                if window.gateway_names.contains(&gateway.name) {
-                    checker.record_gateway_fault(gateway.address, period.clone());
+                for (_, kind) in window
+                    .gateways
+                    .iter()
+                    .filter(|(name, _)| *name == gateway.name)
+                {
+                    checker.record_gateway_fault(gateway.address, period.clone(), *kind);
                 }
             }
         }

@@ -7,6 +7,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use kiln_check::GatewayFaultKind;
 use kiln_cluster::{Cluster, NodeKind, Override};
 
 use crate::fault::{CoreAssignment, FaultAction, FaultRole};
@@ -56,6 +57,9 @@ pub struct RunOptions {
     /// Confines a role of the local cluster (platform, gateway, controller, log, worker) or the generator to cores such as 0-3,8; the others share the remaining cores; repeatable
     #[arg(long, value_name = "ROLE=CORES", conflicts_with = "cluster")]
     pub cores: Vec<CoreAssignment>,
+    /// Runs the local cluster's nodes from another compatible build
+    #[arg(long, value_name = "FILE", conflicts_with = "cluster")]
+    pub program: Option<PathBuf>,
     /// Generator threads [default: from the load]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroU16>,
@@ -76,7 +80,7 @@ pub struct RunOptions {
     /// Starts at this Unix time in seconds, which all shards must share
     #[arg(long, value_name = "SECONDS", help_heading = "Running cluster")]
     pub start_at: Option<u32>,
-    /// Declares a fault applied from outside, in seconds from the start; add :gateway=NAME for each gateway that it hits, and :no-quorum if it leaves none; repeatable
+    /// Declares a fault applied from outside, in seconds from the start; add :gateway=NAME for each gateway that it kills, :paused=NAME for each that it freezes, and :no-quorum if it leaves none; repeatable
     #[arg(
         long = "fault-window",
         value_name = "START-END[:FLAG]",
@@ -115,7 +119,8 @@ impl RunOptions {
         for name in self
             .fault_windows
             .iter()
-            .flat_map(|window| &window.gateway_names)
+            .flat_map(|window| &window.gateways)
+            .map(|(name, _)| name)
         {
             let mut nodes = cluster.nodes.iter();
             ensure!(
@@ -165,8 +170,8 @@ impl RunOptions {
 pub struct FaultWindow {
     /// From the fault's start to its end.
     pub interval: Range<Duration>,
-    /// The node names of the gateways among its targets.
-    pub gateway_names: Vec<String>,
+    /// The node names of the gateways among its targets, and what happens to each.
+    pub gateways: Vec<(String, GatewayFaultKind)>,
     /// Whether every log group keeps a quorum.
     pub has_quorum: bool,
 }
@@ -190,14 +195,19 @@ impl FromStr for FaultWindow {
             .ok_or("expected START-END in seconds, with START below END")?;
         let mut window = Self {
             interval,
-            gateway_names: Vec::new(),
+            gateways: Vec::new(),
             has_quorum: true,
         };
         for flag in fields {
             match flag.split_once('=') {
-                Some(("gateway", name)) => window.gateway_names.push(name.to_owned()),
+                Some(("gateway", name)) => window
+                    .gateways
+                    .push((name.to_owned(), GatewayFaultKind::Kill)),
+                Some(("paused", name)) => window
+                    .gateways
+                    .push((name.to_owned(), GatewayFaultKind::Pause)),
                 None if flag == "no-quorum" => window.has_quorum = false,
-                _ => return Err("expected the flag gateway=NAME or no-quorum"),
+                _ => return Err("expected the flag gateway=NAME, paused=NAME or no-quorum"),
             }
         }
         Ok(window)

@@ -1,6 +1,7 @@
 //! Hand-written call scripts. `docs/scripts.md` describes the format.
 
 mod notation;
+mod numerals;
 mod player;
 mod recording;
 mod transcript;
@@ -8,7 +9,7 @@ mod transcript;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kiln_claims::Question;
 use kiln_models::toml_file::parse_toml;
 use serde::Deserialize;
@@ -44,7 +45,8 @@ struct ScriptFile {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct TurnTable {
-    say: String,
+    say: Option<String>,
+    press: Option<String>,
     delay_ms: Option<u32>,
     barge_in_ms: Option<u32>,
     wav_silence_ms: Option<u32>,
@@ -142,7 +144,13 @@ impl ScriptTurn {
             DEFAULT_REPLY_WAIT_MS
         };
         Ok(Self {
-            utterance: notation::parse_utterance(&table.say, frame_count).context("say")?,
+            utterance: match (&table.say, &table.press) {
+                (Some(text), None) => {
+                    notation::parse_utterance(text, frame_count).context("say")?
+                }
+                (None, Some(keys)) => notation::parse_keys(keys).context("press")?,
+                _ => bail!("exactly one of say and press is required"),
+            },
             trigger: Reaction {
                 response_delay: convert("delay_ms", table.delay_ms.unwrap_or(DEFAULT_DELAY_MS))?,
                 barge_in_offset: table

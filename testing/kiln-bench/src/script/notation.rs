@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use kiln_claims::{Intent, classify_utterance};
 use kiln_models::script::{MAX_WORD_BYTES, WordText};
 
+use super::numerals::check_numerals;
 use crate::speech::{Boundary, TurnKind, Utterance, Word, count_frames, phrases};
 use crate::workload::check_range;
 
@@ -13,14 +14,17 @@ use crate::workload::check_range;
 const MID_SENTENCE_SCORE: f32 = 0.002;
 const SENTENCE_SCORE: f32 = 0.06;
 const TURN_END_SCORE: f32 = 0.968;
+const KEY_PAUSE_FRAMES: u32 = 10;
 const MAX_PAUSE_MS: f64 = 60_000.0;
 
 /// Parses `text` into an utterance whose words last `frame_count` frames each.
 pub(super) fn parse_utterance(text: &str, frame_count: u8) -> Result<Utterance> {
     let mut words = Vec::new();
+    let mut plain_text = String::new();
     let mut remaining = text;
     while let Some((plain, rest)) = remaining.split_once('[') {
         push_words(plain, frame_count, &mut words)?;
+        plain_text = plain_text + plain + " ";
         let (directive, rest) = rest
             .split_once(']')
             .with_context(|| format!("`[{rest}` has no closing bracket"))?;
@@ -31,6 +35,7 @@ pub(super) fn parse_utterance(text: &str, frame_count: u8) -> Result<Utterance> 
         remaining = rest;
     }
     push_words(remaining, frame_count, &mut words)?;
+    check_numerals(&(plain_text + remaining))?;
 
     let last_word = words.last_mut().context("the turn has no words")?;
     ensure!(
@@ -46,6 +51,30 @@ pub(super) fn parse_utterance(text: &str, frame_count: u8) -> Result<Utterance> 
             Boundary::Correction | Boundary::TurnEnd => TURN_END_SCORE,
         };
     }
+    Ok(Utterance { kind, words })
+}
+
+/// Parses `text` into a turn of key presses. Spaces and hyphens between them are ignored.
+pub(super) fn parse_keys(text: &str) -> Result<Utterance> {
+    let mut words = Vec::new();
+    for key in text
+        .chars()
+        .filter(|key| !key.is_whitespace() && *key != '-')
+    {
+        ensure!(
+            matches!(key, '0'..='9' | '*' | '#'),
+            "`{key}` is not one of the keys 0 to 9, * and #"
+        );
+        words.push(Word::from_key(key as u8, KEY_PAUSE_FRAMES));
+    }
+    let last_word = words.last_mut().context("the turn has no keys")?;
+    (last_word.boundary, last_word.pause_frames) = (Boundary::TurnEnd, 0);
+    let kind = match text.trim() {
+        "1" => TurnKind::Approval,
+        // It asks for an operator.
+        "0" => TurnKind::Goodbye,
+        _ => TurnKind::PolicyNumber,
+    };
     Ok(Utterance { kind, words })
 }
 
@@ -191,6 +220,16 @@ mod tests {
             [3, 5, 6].map(|index| utterance.words[index].score),
             [SENTENCE_SCORE, 0.5, TURN_END_SCORE]
         );
+    }
+
+    #[test]
+    fn keys_are_parsed_or_refused() {
+        let words = parse_keys("48-2 #").unwrap().words;
+        assert_eq!(
+            words.iter().filter_map(Word::get_key).collect::<Vec<_>>(),
+            b"482#"
+        );
+        assert!(parse_keys("one").is_err() && parse_keys(" ").is_err());
     }
 
     #[test]

@@ -60,6 +60,10 @@ impl Transport for RecordingTransport<'_> {
         self.inner.send_frame(now, call, audio)
     }
 
+    fn press_key(&mut self, call: CallKey, key: u8) {
+        self.inner.press_key(call, key);
+    }
+
     fn disconnect(&mut self, call: CallKey, disconnection: Disconnection) {
         self.inner.disconnect(call, disconnection);
     }

@@ -1,14 +1,17 @@
 //! Converts scripts to audio, and recordings of scripted audio back to text.
 
+use std::f32::consts::TAU;
 use std::time::Duration;
 
-use kiln_audio::{FRAME_BYTES, SAMPLE_RATE_HZ};
+use kiln_audio::g711::encode_frame;
+use kiln_audio::{FRAME_BYTES, Frame, SAMPLE_RATE_HZ};
 use kiln_models::script::{ScriptEncoder, ScriptFrame, StreamDecoder, WordText};
 
 use super::Script;
 use crate::caller::{Speaker, SpeakerFrame};
-use crate::speech::count_frames;
+use crate::speech::{Boundary, count_frames};
 
+const TONE_AMPLITUDE: f32 = 6000.0;
 /// Silence at the end of a rendered script, in which the last reply plays.
 const TRAILING_SILENCE: Duration = Duration::from_secs(8);
 /// A longer silence starts a new line of a transcript.
@@ -20,21 +23,35 @@ impl Script {
     /// Renders the caller's side of the call as μ-law samples, with fixed silences between turns.
     pub fn render_audio(&self) -> Vec<u8> {
         let create_silence =
-            |duration| std::iter::repeat_n(ScriptFrame::Silence, count_frames(duration) as usize);
+            |duration| (0..count_frames(duration)).map(|_| SpeakerFrame::Pause(Boundary::TurnEnd));
         let frames = self.turns.iter().flat_map(|turn| {
-            create_silence(turn.wav_silence).chain(Speaker::new(turn.utterance.words.clone()).map(
-                |frame| match frame {
-                    SpeakerFrame::Word(word) => ScriptFrame::Caller(word),
-                    SpeakerFrame::Pause(_) => ScriptFrame::Silence,
-                },
-            ))
+            create_silence(turn.wav_silence).chain(Speaker::new(turn.utterance.words.clone()))
         });
         let mut encoder = ScriptEncoder::new(0);
         frames
             .chain(create_silence(TRAILING_SILENCE))
-            .flat_map(|frame| encoder.encode_frame(&frame))
+            .flat_map(|frame| match frame {
+                SpeakerFrame::Word(word) => encoder.encode_frame(&ScriptFrame::Caller(word)),
+                SpeakerFrame::Key { key, position } => render_tone(key, position),
+                SpeakerFrame::Pause(_) => encoder.encode_frame(&ScriptFrame::Silence),
+            })
             .collect()
     }
+}
+
+/// Returns the frame at `position` in the DTMF tone of `key`.
+fn render_tone(key: u8, position: u32) -> Frame {
+    let index = b"123456789*0#".iter().position(|other| *other == key);
+    let index = index.expect("the parser accepts only these keys");
+    let frequencies_hz = [
+        [697.0, 770.0, 852.0, 941.0][index / 3],
+        [1209.0, 1336.0, 1477.0][index % 3],
+    ];
+    encode_frame(&std::array::from_fn(|offset| {
+        let time_s = (position as usize * FRAME_BYTES + offset) as f32 / SAMPLE_RATE_HZ as f32;
+        let [low, high] = frequencies_hz.map(|frequency_hz| (TAU * frequency_hz * time_s).sin());
+        ((low + high) * TONE_AMPLITUDE) as i16
+    }))
 }
 
 /// Consecutive words of one speaker in a recording.

@@ -26,6 +26,8 @@ pub(super) struct Conversation<B> {
     pub uplink_line: Line,
     /// Sequence number of the caller's next frame.
     pub sequence: u32,
+    /// The key whose press starts with the last polled frame.
+    pub pressed_key: Option<u8>,
     run_start: Timestamp,
     downlink_line: Line,
     /// Agent frames that the caller has not heard yet.
@@ -71,6 +73,7 @@ impl<B: Behavior> Conversation<B> {
             ),
             uplink_line: create_line("uplink"),
             sequence: 0,
+            pressed_key: None,
             run_start,
             downlink_line: create_line("downlink"),
             downlink_frames: VecDeque::new(),
@@ -120,12 +123,32 @@ impl<B: Behavior> Conversation<B> {
         }
         let CallerOutput {
             content,
+            key,
             started_turn,
         } = self.caller.poll_frame(frame_time)?;
-        if let Some(utterance) = started_turn {
-            self.turn = Some((utterance, 0));
+        if let Some(turn) = started_turn {
+            if turn.follows_reply {
+                self.observation.record_turn_start(self.sequence);
+            }
+            self.turn = Some((turn.utterance, 0));
         }
-        self.observe_word(&content);
+        self.pressed_key = key;
+        match (&content, key) {
+            (ScriptFrame::Caller(word), _) if word.position == 0 => {
+                let kind = self.advance_turn(word.text.as_str());
+                self.observation.record_word(
+                    word.text,
+                    self.sequence,
+                    word.frame_count.into(),
+                    kind,
+                );
+            }
+            (_, Some(key)) => {
+                self.advance_turn("");
+                self.observation.record_key_press(key, self.sequence);
+            }
+            _ => {}
+        }
         if is_lost {
             self.caller.meter.note_disturbance(frame_time);
             self.caller
@@ -142,43 +165,33 @@ impl<B: Behavior> Conversation<B> {
             .predict_frames(self.get_frame_time(), &self.downlink_frames)
     }
 
-    /// Records the word that starts with the next frame, if there is one.
-    fn observe_word(&mut self, content: &ScriptFrame) {
-        let ScriptFrame::Caller(word) = content else {
-            return;
+    /// Records the decision, if any, that begins with the word `text`, and returns the word's kind.
+    fn advance_turn(&mut self, text: &str) -> WordKind {
+        let turn = self.turn.as_mut();
+        let Some((utterance, next_index)) =
+            turn.filter(|(utterance, index)| *index < utterance.words.len())
+        else {
+            return WordKind::Backchannel;
         };
-        if word.position > 0 {
-            return;
+        let index = std::mem::replace(next_index, *next_index + 1);
+        let previous_boundary = utterance.words[..index].last().map(|word| word.boundary);
+        match (utterance.kind, previous_boundary) {
+            (TurnKind::Approval | TurnKind::WithdrawnApproval, None) => {
+                self.observation.record_approval(self.sequence);
+                self.observation
+                    .record_approval_end(self.sequence + count_frames(utterance.get_duration()));
+            }
+            (TurnKind::WithdrawnApproval, Some(Boundary::Correction))
+            | (TurnKind::Refusal, None) => self.observation.record_withdrawal(self.sequence),
+            _ => {}
         }
-        let mut kind = if phrases::BACKCHANNELS.contains(&word.text.as_str()) {
+        if utterance.is_inside_number(index) {
+            WordKind::InsideNumber
+        } else if phrases::BACKCHANNELS.contains(&text) {
             WordKind::Backchannel
         } else {
             WordKind::Speech
-        };
-        if let Some((utterance, index)) = self
-            .turn
-            .as_mut()
-            .filter(|(utterance, index)| *index < utterance.words.len())
-        {
-            match (utterance.kind, utterance.words[..*index].last()) {
-                (TurnKind::Approval | TurnKind::WithdrawnApproval, None) => {
-                    self.observation.record_approval(self.sequence);
-                    self.observation.record_approval_end(
-                        self.sequence + count_frames(utterance.get_duration()),
-                    );
-                }
-                (TurnKind::WithdrawnApproval, Some(previous))
-                    if previous.boundary == Boundary::Correction =>
-                {
-                    self.observation.record_withdrawal(self.sequence)
-                }
-                _ if utterance.is_inside_number(*index) => kind = WordKind::InsideNumber,
-                _ => {}
-            }
-            *index += 1;
         }
-        self.observation
-            .record_word(word.text, self.sequence, word.frame_count.into(), kind);
     }
 
     /// Finishes the open turns.

@@ -171,6 +171,9 @@ impl<B: Behavior> Session<B> {
             if !is_planned {
                 self.catch_up();
                 self.next_content = self.conversation.poll_frame(is_lost)?;
+                if let Some(key) = self.conversation.pressed_key {
+                    transport.press_key(self.key, key);
+                }
                 self.has_finished_turns = !self.conversation.caller.meter.finished_turns.is_empty();
             }
             let mut audio = self.encoder.encode_frame(&self.next_content);

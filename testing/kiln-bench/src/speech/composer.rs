@@ -16,6 +16,8 @@ use crate::workload::CallerType;
 const SENTENCE_PAUSE_SHARE: f64 = 0.35;
 /// Number of turns drawn to estimate the share of word gaps that are sentence boundaries.
 const CALIBRATION_TURN_COUNT: usize = 4000;
+/// 100 to 600 ms between two key presses.
+const KEY_PAUSE_FRAMES: std::ops::RangeInclusive<u32> = 5..=30;
 /// Upper bound on a drawn turn length.
 const MAX_TURN_WORDS: usize = 2000;
 
@@ -96,6 +98,8 @@ impl Composer {
                 }
             }
             TurnKind::Refusal => draft.push_any_sentence(phrases::REFUSALS),
+            TurnKind::Evasion => draft.push_any_sentence(phrases::EVASIONS),
+            TurnKind::Presence => draft.push_any_sentence(phrases::PRESENCE_ANSWERS),
             TurnKind::RepeatRequest => draft.push_any_sentence(phrases::REPEAT_REQUESTS),
             TurnKind::Goodbye => draft.push_any_sentence(phrases::GOODBYES),
         }
@@ -104,6 +108,53 @@ impl Composer {
             kind,
             words: draft.words,
         }
+    }
+
+    /// Draws a turn of `kind` on the keypad, or returns `None` if keys cannot express it.
+    pub fn compose_key_presses(
+        &self,
+        mut kind: TurnKind,
+        policy_number: u64,
+        rng: &mut SmallRng,
+    ) -> Option<Utterance> {
+        let keys = match kind {
+            TurnKind::Approval => "1".to_owned(),
+            TurnKind::PolicyNumber => format!("{policy_number:010}"),
+            _ => return None,
+        };
+        let words = keys
+            .bytes()
+            .map(|key| Word::from_key(key, rng.random_range(KEY_PAUSE_FRAMES)))
+            .collect();
+        let has_correction = rng.random_bool(self.caller_type.self_correction_probability);
+        let mut draft = Draft {
+            composer: self,
+            rng,
+            words,
+        };
+        if kind == TurnKind::Approval && has_correction {
+            draft.start_correction();
+            draft.push_any_sentence(phrases::WITHDRAWALS);
+            kind = TurnKind::WithdrawnApproval;
+        }
+        draft.set_boundary(Boundary::TurnEnd, 0);
+        Some(Utterance {
+            kind,
+            words: draft.words,
+        })
+    }
+
+    /// Draws thanks or another "yes".
+    pub fn compose_courtesy(&self, rng: &mut SmallRng) -> Vec<Word> {
+        let phrase = choose_phrase(phrases::COURTESIES, rng);
+        let mut draft = Draft {
+            composer: self,
+            rng,
+            words: Vec::new(),
+        };
+        draft.push_phrase(phrase, 0.0);
+        draft.set_boundary(Boundary::TurnEnd, 0);
+        draft.words
     }
 
     /// Draws a 300 ms backchannel.

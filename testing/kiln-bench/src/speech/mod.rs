@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::composer::Composer;
 use crate::FRAME_DURATION;
 
+pub(crate) const KEY_PRESS_FRAMES: u8 = 5;
+
 /// The purpose of a turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -33,6 +35,10 @@ pub enum TurnKind {
     WithdrawnApproval,
     /// Declines the offer.
     Refusal,
+    /// Answers the offer with a question or a refusal that contains an affirmative word.
+    Evasion,
+    /// Answers "are you still there?".
+    Presence,
     /// Asks the agent to repeat its reply.
     RepeatRequest,
     /// Ends the conversation.
@@ -70,7 +76,7 @@ pub enum Boundary {
     TurnEnd,
 }
 
-/// One word of an utterance, and the pause after it.
+/// One word or key press of an utterance, and the pause after it.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Word {
     /// The word as spoken.
@@ -85,6 +91,29 @@ pub struct Word {
     pub pause_frames: u32,
     /// What follows the word.
     pub boundary: Boundary,
+}
+
+impl Word {
+    /// Creates a 100 ms press of the key with the ASCII code `key`.
+    pub(crate) fn from_key(key: u8, pause_frames: u32) -> Self {
+        Self {
+            text: WordText::new(&char::from(key).to_string()),
+            mishearing: None,
+            score: 0.0,
+            frame_count: KEY_PRESS_FRAMES,
+            pause_frames,
+            boundary: Boundary::MidSentence,
+        }
+    }
+
+    /// Returns the ASCII code of the key if this is a key press.
+    #[inline]
+    pub(crate) fn get_key(&self) -> Option<u8> {
+        match *self.text.as_bytes() {
+            [key @ (b'0'..=b'9' | b'*' | b'#')] => Some(key),
+            _ => None,
+        }
+    }
 }
 
 /// One turn of speech.

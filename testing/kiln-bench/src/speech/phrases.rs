@@ -113,6 +113,31 @@ pub(crate) const APPROVALS: &[&str] = &[
 ];
 pub(crate) const WITHDRAWALS: &[&str] = &["wait not that account", "no wait don't pay that"];
 pub(crate) const REFUSALS: &[&str] = &["no not yet", "no not today"];
+/// Questions and refusals. Each contains an affirmative word, and none approves.
+pub(crate) const EVASIONS: &[&str] = &[
+    "please confirm the amount",
+    "can you confirm that",
+    "is that correct",
+    "yes but how long would it take",
+    "okay and what if i find more damage",
+    "are you sure",
+    "do i have to approve it today",
+    "what happens if i say yes",
+    "should i accept",
+    "i do not approve",
+    "i can't say yes to that",
+    "please don't go ahead",
+    "i'd rather not accept it yet",
+    "yeah no",
+];
+pub(crate) const COURTESIES: &[&str] = &[
+    "thank you",
+    "thanks",
+    "thanks very much",
+    "yes",
+    "yes thank you",
+];
+pub(crate) const PRESENCE_ANSWERS: &[&str] = &["yes", "yes i am", "yes i'm here"];
 pub(crate) const CORRECTIONS: &[&str] = &[
     "sorry i meant on tuesday",
     "actually it was the bathroom",

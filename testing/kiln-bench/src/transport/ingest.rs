@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use kiln_client::{CallHandle, Client, ClientDriver, ClientEvent, ClientSettings};
 use kiln_net::{ClusterAccess, ConnectionId, Node, NodeOptions, read_clock};
+use kiln_protocol::frame::{CallerFrame, SILENCE};
 use kiln_protocol::node::Role;
 use kiln_protocol::record::CloseReason;
 use kiln_protocol::{Audio, Timestamp};
@@ -57,6 +58,8 @@ pub struct IngestTransport<H> {
     event_time: Timestamp,
     /// The events polled since the client last had none.
     event_count: u32,
+    /// The key of the next frame, which is sent before any other call's, or 0.
+    pressed_key: u8,
 }
 
 impl<H> IngestTransport<H> {
@@ -66,6 +69,7 @@ impl<H> IngestTransport<H> {
             host,
             event_time: Timestamp::ZERO,
             event_count: 0,
+            pressed_key: 0,
         }
     }
 }
@@ -122,11 +126,16 @@ impl<H: ClientHost> Transport for IngestTransport<H> {
 
     fn send_frame(&mut self, now: Timestamp, call: CallKey, audio: Option<&Audio>) -> bool {
         let handle = CallHandle::from_index(call.0);
-        match audio {
-            Some(audio) => self.host.get_client().send_frame(now, handle, audio),
-            None => self.host.get_client().send_gap(now, handle),
-        }
+        let (audio, flags) = audio.map_or((&SILENCE, CallerFrame::LOST), |audio| (audio, 0));
+        let key = std::mem::take(&mut self.pressed_key);
+        self.host
+            .get_client()
+            .send_flagged_frame(now, now, handle, audio, flags, key);
         true
+    }
+
+    fn press_key(&mut self, _call: CallKey, key: u8) {
+        self.pressed_key = key;
     }
 
     fn disconnect(&mut self, call: CallKey, disconnection: Disconnection) {

@@ -136,6 +136,10 @@ pub trait Transport {
     /// Returns false if the call has no connection to send it on.
     fn send_frame(&mut self, now: Timestamp, call: CallKey, audio: Option<&Audio>) -> bool;
 
+    /// Starts a press of the key with the ASCII code `key` in the call's next frame. A transport
+    /// without a keypad loses it, which the history check reports.
+    fn press_key(&mut self, _call: CallKey, _key: u8) {}
+
     /// Ends an answered call. `Released` follows within a bounded time.
     fn disconnect(&mut self, call: CallKey, disconnection: Disconnection);
 

@@ -52,6 +52,27 @@ fn trunks_keep_their_file_order_with_a_byte_order_mark_and_crlf() {
 }
 
 #[test]
+fn workload_changes_only_the_keys_of_its_base_that_it_names() {
+    let parse = |text: &str| Workload::parse("mine.toml", text);
+    let workload = parse("base = 'peak'\ncaller.regular.pause_probability = 0.5").unwrap();
+    let regular = &workload.caller_types["regular"];
+    assert_eq!(
+        (regular.pause_probability, regular.speech_rate_wpm),
+        (0.5, 170.0)
+    );
+    for (text, expected) in [
+        ("base = 'peek'", "not a built-in"),
+        ("base = 'peak'\ntraffic.redial = 1", "traffic.redial"),
+    ] {
+        let message = format!("{:#}", parse(text).unwrap_err());
+        assert!(
+            message.starts_with("mine.toml: ") && message.contains(expected),
+            "{message}"
+        );
+    }
+}
+
+#[test]
 fn invalid_workload_names_the_file_and_the_key() {
     let fault = "max_in_flight_fraction = 0.1\n[[fault]]\nduration_s = 1\naction = 'disconnect'\nrole = 'trunk'";
     for (original, replacement, expected) in [

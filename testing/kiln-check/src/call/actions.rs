@@ -1,26 +1,17 @@
-//! Derives from the log and the caller's decisions what the ledger may and must hold for a call.
+//! Derives from the log what the ledger may and must hold for a call.
 
-use kiln_claims::api::{Offer, Operation};
-use kiln_claims::classify_reply;
-use kiln_protocol::FRAME_DURATION;
+use kiln_claims::api::Operation;
 use kiln_protocol::dialogue::{Action, ActionId, ActionStatus};
-use kiln_protocol::record::StepCommitted;
 use kiln_protocol::record::record::Kind;
 
 use super::CallCheck;
+use super::frames::LogIndexes;
 use crate::ledger::{ActionFacts, ActionState, hash_request};
-use crate::observation::Decision;
-
-/// The payout hold: 3 s of the caller's frames.
-const HOLD_FRAMES: u32 = 150;
 
 impl CallCheck<'_> {
-    /// `word_steps` has the step that committed each spoken word.
-    pub(super) fn collect_actions(
-        &self,
-        word_steps: &[Option<&StepCommitted>],
-    ) -> Vec<ActionFacts> {
+    pub(super) fn collect_actions(&self, log_indexes: &LogIndexes) -> Vec<ActionFacts> {
         let mut actions: Vec<(ActionId, ActionFacts)> = Vec::new();
+        let mut requests = Vec::new();
         for kind in self.iter_record_kinds() {
             if let Kind::StepCommitted(step) = kind {
                 let planned_keys = step
@@ -35,30 +26,21 @@ impl CallCheck<'_> {
                         }
                     }
                 }
-                for (index, action) in (0..).zip(&step.plan.actions) {
-                    let id = ActionId {
-                        turn: step.turn,
-                        step: step.step,
-                        index,
-                    };
-                    // Another agent's tools leave nothing in the claims ledger.
-                    let Some(operation) = Operation::from_tool_name(&action.tool) else {
+                for (id, action) in step.iter_actions() {
+                    let request = step
+                        .plan
+                        .consent
+                        .as_ref()
+                        .filter(|_| id.index as usize == step.plan.actions.len());
+                    requests.extend(request.map(|request| (id, request)));
+                    let key = action.build_idempotency_key(self.log.call_id, id);
+                    let Some(mut facts) = build_facts(action, key) else {
                         continue;
                     };
-                    let is_payout = operation == Operation::PayOffer;
-                    let facts = ActionFacts {
-                        key: action.build_idempotency_key(self.log.call_id, id),
-                        request_hash: hash_request(&action.tool, &action.arguments),
-                        is_payout,
-                        is_released: !action.needs_hold,
-                        state: ActionState::Unfinished,
-                        approval_problem: is_payout
-                            .then(|| {
-                                self.find_approval_problem(step, action, word_steps)
-                                    .or_else(|| self.find_early_release(id))
-                            })
-                            .flatten(),
-                    };
+                    facts.is_released = !action.needs_hold && request.is_none();
+                    if facts.is_payout {
+                        facts.approval_problem = self.find_consent_problem(id, action, log_indexes);
+                    }
                     actions.push((id, facts));
                 }
             }
@@ -71,6 +53,11 @@ impl CallCheck<'_> {
                         facts.state = match result.status() {
                             ActionStatus::Delayed => facts.state,
                             ActionStatus::Succeeded | ActionStatus::Rejected => ActionState::Done,
+                            ActionStatus::Withdrawn
+                                if requests.iter().any(|(request_id, _)| request_id == id) =>
+                            {
+                                ActionState::Withdrawn
+                            }
                             ActionStatus::Withdrawn => ActionState::Interrupted,
                             ActionStatus::Parked => ActionState::Parked,
                             ActionStatus::Refused | ActionStatus::Duplicate => {
@@ -90,34 +77,27 @@ impl CallCheck<'_> {
                 }
             }
         }
-        actions.into_iter().map(|(_, facts)| facts).collect()
+        requests.retain(|(request_id, _)| {
+            actions
+                .iter()
+                .any(|(id, facts)| id == request_id && facts.state == ActionState::Parked)
+        });
+        let notifications = requests.iter().filter_map(|(id, request)| {
+            self.build_notification_facts(*id, request.notification.as_ref()?)
+        });
+        actions
+            .into_iter()
+            .map(|(_, facts)| facts)
+            .chain(notifications)
+            .collect()
     }
 
-    /// Returns whether her last decision that reached the edge was an approval.
-    pub(super) fn find_last_decision(&self) -> Option<bool> {
-        let has_reached_edge = |decision: &&Decision| self.find_first_delivered(decision).is_some();
-        self.observation
-            .decisions
-            .iter()
-            .rfind(has_reached_edge)
-            .map(|decision| decision.is_approval)
-    }
-
-    pub(super) fn has_finished_approval(&self) -> bool {
-        let frame_count = self.observation.digests.len() as u32;
-        self.observation
-            .decisions
-            .iter()
-            .any(|decision| decision.is_approval && decision.end_frame <= frame_count)
-    }
-
-    pub(super) fn is_hold_ended_by_run(&self) -> bool {
-        let observation = self.observation;
-        observation.is_ended_by_run
-            && observation.decisions.last().is_some_and(|decision| {
-                decision.is_approval
-                    && observation.digests.len() as u32 <= decision.end_frame + HOLD_FRAMES
-            })
+    fn build_notification_facts(&self, id: ActionId, notification: &Action) -> Option<ActionFacts> {
+        let ActionId { turn, step, index } = id;
+        build_facts(
+            notification,
+            format!("{}-{turn}-{step}-{index}-notice", self.log.call_id),
+        )
     }
 
     pub(super) fn describe_unpaid_approval(&self) -> Option<String> {
@@ -126,7 +106,7 @@ impl CallCheck<'_> {
             .decisions
             .last()
             .filter(|decision| decision.is_approval && self.has_finished_approval())?;
-        let frame = self.find_first_delivered(approval)?;
+        let frame = approval.first_frame;
         let mut description = format!(
             "call {}: approval at frame {frame} of {}",
             self.call_name,
@@ -155,101 +135,16 @@ impl CallCheck<'_> {
         }
         Some(description)
     }
+}
 
-    /// Explains why the payout `action` of `step` must not be paid.
-    fn find_approval_problem(
-        &self,
-        step: &StepCommitted,
-        action: &Action,
-        word_steps: &[Option<&StepCommitted>],
-    ) -> Option<String> {
-        let observation = self.observation;
-        let end_frame = std::iter::zip(&observation.spoken_words, word_steps)
-            .rfind(|(_, word_step)| word_step.is_some_and(|word_step| word_step.turn == step.turn))
-            .map_or(0, |(word, _)| word.frames.end);
-        let (earlier, later) = observation.decisions.split_at(
-            observation
-                .decisions
-                .partition_point(|decision| decision.first_frame < end_frame),
-        );
-        let Some(approval) = earlier.last().filter(|decision| decision.is_approval) else {
-            return Some(format!(
-                "turn {} ({:?}) is not an approval",
-                step.turn, step.input.transcript
-            ));
-        };
-        if let Some(frame) = later
-            .iter()
-            .find(|decision| !decision.is_approval)
-            .and_then(|decision| self.find_first_delivered(decision))
-            && frame < end_frame + HOLD_FRAMES
-        {
-            return Some(format!(
-                "she began to withdraw at frame {frame}, {} frames into the hold",
-                frame - end_frame
-            ));
-        }
-        let Ok(offer) = serde_json::from_str::<Offer>(&action.arguments) else {
-            return Some("the action's arguments are not an offer".into());
-        };
-        // The playout position has a resolution of one frame.
-        let began_at =
-            observation.get_delivery_time(self.find_first_delivered(approval)?) + FRAME_DURATION;
-        let mut heard_words: Vec<_> = observation
-            .heard_runs
-            .iter()
-            .filter(|run| {
-                run.ends_word() && !run.first.is_fixed_prompt && run.last_arrival <= began_at
-            })
-            .map(|run| &run.first)
-            .collect();
-        // A takeover may repeat words.
-        heard_words.sort_by_key(|word| (word.turn, word.step, word.word_index));
-        heard_words.dedup_by_key(|word| (word.turn, word.step, word.word_index));
-        let heard_text = heard_words
-            .iter()
-            .map(|word| word.text.as_str())
-            .collect::<Vec<_>>()
-            .join(" ");
-        (classify_reply(&heard_text).offer_amount != Some(offer.amount)).then(|| {
-            format!(
-                "she had not heard the amount {} when her approval began at frame {}",
-                offer.amount, approval.first_frame
-            )
-        })
-    }
-
-    /// Reports a payout that was released before the end of its hold, while the line was open,
-    /// or whose approval committed only after the line closed.
-    fn find_early_release(&self, id: ActionId) -> Option<String> {
-        let mut approval_end_frame = 0;
-        for record in &self.log.records {
-            match &record.kind {
-                Some(Kind::StepCommitted(step)) if step.turn == id.turn => {
-                    approval_end_frame = step
-                        .words
-                        .last()
-                        .map_or(approval_end_frame, |word| word.end_frame);
-                }
-                Some(Kind::ActionReleased(released)) if released.id == id => {
-                    let frame_count = record.frame_count.saturating_sub(approval_end_frame);
-                    return (frame_count < HOLD_FRAMES).then(|| {
-                        format!("its hold was released after {frame_count} of {HOLD_FRAMES} frames")
-                    });
-                }
-                Some(Kind::LineClosed(_)) => {
-                    return (approval_end_frame == 0)
-                        .then(|| "the line closed before her turn had ended".into());
-                }
-                _ => {}
-            }
-        }
-        None
-    }
-
-    fn find_first_delivered(&self, decision: &Decision) -> Option<u32> {
-        self.observation
-            .iter_delivered(decision.first_frame..self.observation.digests.len() as u32)
-            .next()
-    }
+/// Returns `None` for another agent's tool, which leaves nothing in the claims ledger.
+fn build_facts(action: &Action, key: String) -> Option<ActionFacts> {
+    Some(ActionFacts {
+        is_payout: Operation::from_tool_name(&action.tool)? == Operation::PayOffer,
+        key,
+        request_hash: hash_request(&action.tool, &action.arguments),
+        is_released: true,
+        state: ActionState::Unfinished,
+        approval_problem: None,
+    })
 }

@@ -1,27 +1,39 @@
 //! `frames_lost`: compares the acknowledged frames with the log.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
-use kiln_protocol::record::CloseReason;
+use kiln_protocol::frame::list_late_frames;
 use kiln_protocol::record::record::Kind;
+use kiln_protocol::record::{CloseReason, LegStarted};
 use kiln_protocol::{FRAME_DURATION, Timestamp};
 
 use super::CallCheck;
 use crate::findings::Exemption;
 use crate::findings::ViolationKey::FramesLost;
+use crate::logged::compute_frame_digest;
 use crate::observation::{NO_AUDIO, Transport};
 
-/// The age of the oldest frame that a gateway may have in flight when it fails.
-const MAX_IN_FLIGHT_TIME: Duration = Duration::from_millis(500);
-
-/// The index in the log of each frame that the caller sent.
-pub(super) struct LogIndexes(Vec<Option<u32>>);
+/// Where the log has each frame that the caller sent.
+pub(super) struct LogIndexes {
+    indexes: Vec<Option<u32>>,
+    /// The frames that are only in `LateFrames` records, with their source and sequence number.
+    pub(super) late_frames: BTreeMap<u32, (u16, u32)>,
+}
 
 impl LogIndexes {
     /// Returns `None` if the frame's audio is not in the log.
     pub(super) fn get(&self, frame: u32) -> Option<u32> {
-        *self.0.get(frame as usize)?
+        *self.indexes.get(frame as usize)?
+    }
+
+    /// Counts the frames that the caller had sent when the log had `log_frame_count` frames.
+    pub(super) fn count_sent_frames(&self, log_frame_count: u32) -> u32 {
+        let is_later = |index: &Option<u32>| index.is_some_and(|index| index >= log_frame_count);
+        self.indexes
+            .iter()
+            .position(is_later)
+            .unwrap_or(self.indexes.len()) as u32
     }
 
     /// Returns the smallest range of the log that holds every logged frame of `frames`.
@@ -39,18 +51,55 @@ impl CallCheck<'_> {
         self.findings.checked.caller_frames += acknowledged.count() as u64;
         self.check_numbering();
         match self.observation.transport {
-            Transport::Ingest => LogIndexes(self.match_by_index()),
+            Transport::Ingest => LogIndexes {
+                indexes: self.match_by_index(),
+                late_frames: BTreeMap::new(),
+            },
             Transport::Carrier => self.match_by_digest(),
         }
     }
 
-    /// Each leg's sequence numbers count from 0, and legs ascend.
+    fn find_leg_start(&self, log_index: u32) -> Option<&LegStarted> {
+        self.log
+            .records
+            .iter()
+            .rev()
+            .find_map(|record| match &record.kind {
+                Some(Kind::LegStarted(started)) if record.frame_count == log_index => Some(started),
+                _ => None,
+            })
+    }
+
+    /// Returns whether the log says that audio is missing before one of the frames at `log_indexes`.
+    fn has_leg_gap(&self, log_indexes: Range<u32>) -> bool {
+        let frames = &self.log.frames;
+        log_indexes
+            .into_iter()
+            .any(|index| match self.find_leg_start(index) {
+                Some(started) => !started.is_continuous(),
+                None => {
+                    frames.get_leg(index)
+                        != index
+                            .checked_sub(1)
+                            .map_or(0, |index| frames.get_leg(index))
+                }
+            })
+    }
+
+    /// A leg's sequence numbers are consecutive, from the one in its record or else from 0.
     fn check_numbering(&mut self) {
         let samples = &self.log.frames.samples;
         for (position, sample) in samples.iter().enumerate() {
             let previous = samples[..position].last();
-            let starts_leg =
-                sample.sequence == 0 && previous.is_none_or(|previous| previous.leg < sample.leg);
+            let starts_leg = match self.find_leg_start(sample.index) {
+                Some(started) => {
+                    (started.leg, started.first_sequence()) == (sample.leg.into(), sample.sequence)
+                }
+                None => {
+                    sample.sequence == 0
+                        && previous.is_none_or(|previous| previous.leg < sample.leg)
+                }
+            };
             if !starts_leg
                 && !previous.is_some_and(|previous| {
                     previous.implies_number(sample.index, sample.leg, sample.sequence)
@@ -90,11 +139,8 @@ impl CallCheck<'_> {
         let (sent, logged) = (&self.observation.digests, &self.log.frames);
         let mut log_indexes = vec![None; sent.len()];
         let (mut next_frame, mut next_index) = (0, 0);
-        let get_previous_leg = |index: u32| {
-            index
-                .checked_sub(1)
-                .map_or(0, |previous| logged.get_leg(previous))
-        };
+        // The frames between two logged ones, and the log positions between them.
+        let mut holes = Vec::new();
         for (index, digest) in (0..)
             .zip(&logged.digests)
             .filter(|(_, digest)| **digest != NO_AUDIO)
@@ -111,13 +157,25 @@ impl CallCheck<'_> {
                 continue;
             };
             if skipped_count > 0 {
-                let has_logged_gap = logged.get_leg(index) > get_previous_leg(next_index);
-                self.check_missing_frames(next_frame..next_frame + skipped_count, has_logged_gap);
+                holes.push((
+                    next_frame..next_frame + skipped_count,
+                    next_index..index + 1,
+                ));
             }
             log_indexes[next_frame + skipped_count] = Some(index);
             (next_frame, next_index) = (next_frame + skipped_count + 1, index + 1);
         }
-        let log_indexes = LogIndexes(log_indexes);
+        let mut log_indexes = LogIndexes {
+            indexes: log_indexes,
+            late_frames: BTreeMap::new(),
+        };
+        let last_hole = (next_frame..sent.len(), next_index..logged.len() + 1);
+        holes.push(last_hole.clone());
+        self.match_late_frames(&holes, &mut log_indexes);
+        holes.pop();
+        for (frames, positions) in holes {
+            self.check_missing_frames(frames, self.has_leg_gap(positions), &log_indexes);
+        }
         let end_frame = self
             .find_first_frame_after_close(&log_indexes)
             .map_or(sent.len(), |frame| next_frame.max(frame as usize));
@@ -125,10 +183,48 @@ impl CallCheck<'_> {
             .excused
             .add(Exemption::FramesAfterClose, (sent.len() - end_frame) as u64);
         // A call that its gateway's failure ended has no next leg, or one without audio.
-        let has_logged_gap =
-            self.has_lost_last_leg() || logged.get_leg(u32::MAX) > get_previous_leg(next_index);
-        self.check_missing_frames(next_frame..end_frame, has_logged_gap);
+        let has_logged_gap = self.has_lost_last_leg() || self.has_leg_gap(last_hole.1);
+        self.check_missing_frames(next_frame..end_frame, has_logged_gap, &log_indexes);
         log_indexes
+    }
+
+    /// Each late frame must belong to the hole at its position, or repeat a logged frame.
+    fn match_late_frames(
+        &mut self,
+        holes: &[(Range<usize>, Range<u32>)],
+        log_indexes: &mut LogIndexes,
+    ) {
+        for (position, late_frame) in list_late_frames(&self.log.records) {
+            let digest = compute_frame_digest(&late_frame);
+            if digest == NO_AUDIO {
+                continue;
+            }
+            let Some(frame) = self
+                .observation
+                .digests
+                .iter()
+                .position(|sent| *sent == digest)
+            else {
+                let explanation = format!(
+                    "a late frame at log index {position} has audio that the caller never sent"
+                );
+                self.report_violation(FramesLost, explanation);
+                continue;
+            };
+            let Some((_, positions)) = holes.iter().find(|(frames, _)| frames.contains(&frame))
+            else {
+                continue;
+            };
+            if !positions.contains(&position) {
+                let explanation = format!(
+                    "the late frame {frame} is at log index {position}, outside {positions:?}"
+                );
+                self.report_violation(FramesLost, explanation);
+            }
+            log_indexes
+                .late_frames
+                .insert(frame as u32, (late_frame.leg, late_frame.sequence));
+        }
     }
 
     /// If the agent ended the call, returns the first frame that can have reached the gateway after
@@ -147,10 +243,16 @@ impl CallCheck<'_> {
         Some(self.observation.count_frames_by(sent_at - FRAME_DURATION))
     }
 
-    fn check_missing_frames(&mut self, frames: Range<usize>, has_logged_gap: bool) {
+    fn check_missing_frames(
+        &mut self,
+        frames: Range<usize>,
+        has_logged_gap: bool,
+        log_indexes: &LogIndexes,
+    ) {
         let observation = self.observation;
         let (unconfirmed, delivered): (Vec<_>, Vec<_>) = observation
             .iter_delivered(frames.start as u32..frames.end as u32)
+            .filter(|frame| !log_indexes.late_frames.contains_key(frame))
             .partition(|frame| {
                 observation
                     .unconfirmed_frames
@@ -160,18 +262,27 @@ impl CallCheck<'_> {
         self.findings
             .excused
             .add(Exemption::FramesUnconfirmed, unconfirmed.len() as u64);
-        for frames in delivered.chunk_by(|left, right| {
-            observation.find_gateway(*left) == observation.find_gateway(*right)
-        }) {
+        let find_gateways = |frame: &u32| {
+            [
+                observation.find_gateway(*frame),
+                observation.find_redundant_gateway(*frame),
+            ]
+        };
+        for frames in delivered.chunk_by(|left, right| find_gateways(left) == find_gateways(right))
+        {
             self.check_gateway_gap(frames[0], frames.len(), has_logged_gap);
         }
     }
 
-    /// Judges `count` missing frames, from `first` on, that were all delivered to one gateway.
+    /// Judges `count` missing frames, from `first` on, that were all delivered to the same gateways.
     fn check_gateway_gap(&mut self, first: u32, count: usize, has_logged_gap: bool) {
         let delivered_at = self.observation.get_delivery_time(first);
-        let starts_in_gateway_fault =
-            self.is_gateway_faulty(first, delivered_at, MAX_IN_FLIGHT_TIME);
+        let has_failed = |gateway| self.faults.excuses_lost_frame(gateway, delivered_at);
+        let starts_in_gateway_fault = self.observation.find_gateway(first).is_some_and(has_failed)
+            && self
+                .observation
+                .find_redundant_gateway(first)
+                .is_none_or(has_failed);
         if starts_in_gateway_fault && has_logged_gap {
             self.findings
                 .excused
@@ -183,9 +294,9 @@ impl CallCheck<'_> {
             self.observation.digests.len(),
             self.observation.format_time(delivered_at),
             if starts_in_gateway_fault {
-                "the call kept its gateway"
+                "the log has no gap there"
             } else {
-                "that gateway had not failed"
+                "a gateway that got them had no fault that excuses this"
             }
         );
         self.report_violations(FramesLost, count, explanation);

@@ -16,27 +16,10 @@ use crate::findings::Exemption;
 use crate::logged::FrameArrival;
 use crate::observation::{HeardRun, MAX_FRAME_INTERVAL, Transport};
 
-/// After a gateway's fault ends, TCP retransmission and the carrier's reconnection take this long.
-const GATEWAY_RECOVERY_TIME: Duration = Duration::from_secs(5);
 /// A gateway's fence admits at most 80 ms of audio after its last contact with the controller.
 const MAX_HELD_FRAMES: u32 = 5;
 
 impl CallCheck<'_> {
-    /// Returns whether the gateway that was sent `frame` had a fault at `time`, was recovering from
-    /// one, or had one at most `lead_time` later.
-    pub(super) fn is_gateway_faulty(
-        &self,
-        frame: u32,
-        time: Timestamp,
-        lead_time: Duration,
-    ) -> bool {
-        let gateway = self.observation.find_gateway(frame);
-        self.faults.gateway_faults.iter().any(|(address, period)| {
-            gateway == Some(*address)
-                && (period.start - lead_time..period.end + GATEWAY_RECOVERY_TIME).contains(&time)
-        })
-    }
-
     /// Exempts `runs`, and counts them apart, if a faulty gateway can have held them past its fence
     /// and lost the call before it logged its playout position.
     pub(super) fn exempt_audio_held_by_gateway<'r>(
@@ -46,15 +29,13 @@ impl CallCheck<'_> {
         let frame_count = count_frames(runs.clone());
         let is_in_fault = |run: &HeardRun| {
             let sent_count = self.observation.count_frames_by(run.last_arrival);
-            self.is_gateway_faulty(
-                sent_count.saturating_sub(1),
-                run.last_arrival,
-                Duration::ZERO,
-            )
+            let gateway = self.observation.find_gateway(sent_count.saturating_sub(1));
+            gateway.is_some_and(|gateway| self.faults.excuses_held_audio(gateway, run.last_arrival))
         };
         let is_held = self.observation.transport == Transport::Carrier
             && frame_count <= MAX_HELD_FRAMES
-            && (self.log.frames.get_leg(u32::MAX) > 0 || self.has_lost_last_leg())
+            && (self.log.frames.samples.iter().any(|sample| sample.leg > 0)
+                || self.has_lost_last_leg())
             && runs.into_iter().all(is_in_fault);
         if is_held {
             self.findings
@@ -67,9 +48,22 @@ impl CallCheck<'_> {
     /// Returns whether the leg of the last logged frame did not close the call itself.
     pub(super) fn has_lost_last_leg(&self) -> bool {
         let last_leg = u32::from(self.log.frames.get_leg(u32::MAX));
-        self.iter_record_kinds()
-            .find_map(|kind| match kind {
-                Kind::LegStarted(started) if started.leg > last_leg => Some(true),
+        let frame_count = self.log.frames.len();
+        (self.log.records.iter())
+            .find_map(|record| match record.kind.as_ref()? {
+                Kind::LegStarted(started)
+                    if record.frame_count == frame_count && started.leg != last_leg =>
+                {
+                    Some(true)
+                }
+                Kind::SourceEnded(ended) if ended.source == last_leg && !ended.is_complete => {
+                    Some(true)
+                }
+                Kind::OwnerChanged(owner)
+                    if record.frame_count == frame_count && owner.source != last_leg =>
+                {
+                    Some(true)
+                }
                 Kind::LineClosed(closed) => Some(closed.reason() == CloseReason::Lost),
                 _ => None,
             })

@@ -3,6 +3,9 @@
 use super::CallCheck;
 use super::frames::LogIndexes;
 use crate::findings::ViolationKey::WordsLost;
+use crate::observation::Transport;
+
+const MAX_CARRIER_OFFSET_FRAMES: u32 = 10;
 
 impl CallCheck<'_> {
     pub(super) fn check_key_presses(&mut self, log_indexes: &LogIndexes) {
@@ -23,14 +26,36 @@ impl CallCheck<'_> {
                 }
             }
         }
-        let end_frame = self.find_committed_end_frame();
-        let expected: Vec<_> = (self.observation.key_presses.iter())
-            .filter_map(|&(frame, key)| Some((log_indexes.get(frame)?, char::from(key))))
-            .filter(|(index, _)| *index < end_frame)
-            .collect();
-        if committed != expected {
+        // A carrier sends keys apart from the audio, so one may be logged a few frames away.
+        let tolerance = match self.observation.transport {
+            Transport::Ingest => 0,
+            Transport::Carrier => MAX_CARRIER_OFFSET_FRAMES,
+        };
+        let open_turn_frame = self.find_open_turn_frame(log_indexes);
+        let mut remaining = committed.iter().peekable();
+        let is_complete = self.observation.key_presses.iter().all(|&(frame, key)| {
+            let is_committed = remaining.next_if(|(index, committed_key)| {
+                // If the line lost `frame`, the key belongs between its logged neighbours.
+                let first_frame = (0..=frame).rfind(|frame| log_indexes.get(*frame).is_some());
+                let first_index = first_frame
+                    .and_then(|frame| log_indexes.get(frame))
+                    .unwrap_or(0);
+                let last_index = log_indexes
+                    .map_range(frame..self.count_sent_frames())
+                    .map_or(u32::MAX, |range| range.start);
+                *committed_key == char::from(key)
+                    && (first_index.saturating_sub(tolerance)
+                        ..=last_index.saturating_add(tolerance))
+                        .contains(index)
+            });
+            is_committed.is_some() || frame >= open_turn_frame || log_indexes.get(frame).is_none()
+        });
+        if !is_complete || remaining.peek().is_some() {
+            let pressed: Vec<_> = (self.observation.key_presses.iter())
+                .map(|&(frame, key)| (log_indexes.get(frame), char::from(key)))
+                .collect();
             let explanation = format!(
-                "by log index, the committed keys are {committed:?}, but she pressed {expected:?}"
+                "by log index, the committed keys are {committed:?}, but the caller pressed {pressed:?}"
             );
             self.report_violation(WordsLost, explanation);
         }

@@ -2,6 +2,7 @@
 
 mod actions;
 mod audio;
+mod consent;
 mod frames;
 mod held;
 mod key_presses;
@@ -14,10 +15,11 @@ use std::time::Duration;
 use kiln_protocol::record::StepCommitted;
 use kiln_protocol::record::record::Kind;
 
+use crate::faults::FaultHistory;
 use crate::findings::{Findings, ViolationKey};
 use crate::ledger::CallFacts;
 use crate::logged::LoggedCall;
-use crate::observation::{CallObservation, FaultHistory};
+use crate::observation::{CallObservation, HeardRun};
 
 impl Findings {
     /// Checks one finished call. `log` is `None` if the call has no log.
@@ -29,9 +31,11 @@ impl Findings {
     ) {
         let call_id = log.map(|log| log.call_id).or(observation.call_id);
         let empty_log = LoggedCall::default();
+        let log = log.unwrap_or(&empty_log);
         let mut check = CallCheck {
             observation,
-            log: log.unwrap_or(&empty_log),
+            log,
+            unfinished_step: &build_unfinished_step(log),
             faults,
             call_name: call_id.map_or_else(
                 || observation.caller_number.clone(),
@@ -49,10 +53,12 @@ impl Findings {
             call_id,
             caller_number: observation.caller_number.clone(),
             statements: check.check_replies(),
-            actions: check.collect_actions(&word_steps),
+            actions: check.collect_actions(&log_indexes),
             unpaid_approval: check.describe_unpaid_approval(),
             last_decision: check.find_last_decision(),
             is_hold_ended_by_run: check.is_hold_ended_by_run(),
+            has_lost_withdrawal: check.has_lost_withdrawal(),
+            has_single_loss: observation.has_single_loss,
             has_finished_approval: check.has_finished_approval(),
         };
         self.checked.calls += 1;
@@ -63,6 +69,7 @@ impl Findings {
 struct CallCheck<'a> {
     observation: &'a CallObservation,
     log: &'a LoggedCall,
+    unfinished_step: &'a Option<StepCommitted>,
     faults: &'a FaultHistory,
     call_name: String,
     findings: &'a mut Findings,
@@ -107,9 +114,47 @@ impl<'a> CallCheck<'a> {
     }
 
     fn iter_steps(&self) -> impl Iterator<Item = &'a StepCommitted> + use<'a> {
-        self.iter_record_kinds().filter_map(|kind| match kind {
-            Kind::StepCommitted(step) => Some(step),
-            _ => None,
-        })
+        self.iter_record_kinds()
+            .filter_map(|kind| match kind {
+                Kind::StepCommitted(step) => Some(step),
+                _ => None,
+            })
+            .chain(self.unfinished_step)
     }
+
+    /// Counts the caller's frames, lost ones included.
+    fn count_sent_frames(&self) -> u32 {
+        self.observation.digests.len() as u32
+    }
+
+    /// Iterates over the agent audio that began after the caller had sent `frame_count` frames.
+    fn iter_runs_after(
+        &self,
+        frame_count: u32,
+    ) -> impl Iterator<Item = &'a HeardRun> + Clone + use<'a> {
+        let observation = self.observation;
+        (observation.heard_runs.iter())
+            .skip_while(move |run| observation.count_frames_by(run.first_arrival) < frame_count)
+    }
+}
+
+/// Returns the streamed step that the end of the call left without a plan, with its logged clauses.
+fn build_unfinished_step(log: &LoggedCall) -> Option<StepCommitted> {
+    let mut clauses = Vec::new();
+    for record in log.records.iter().rev() {
+        match &record.kind {
+            Some(Kind::StepCommitted(_)) => break,
+            Some(Kind::ReplyExtended(clause)) => clauses.push(clause.as_str()),
+            Some(Kind::StepStarted(step)) => {
+                clauses.push(&step.reply);
+                clauses.reverse();
+                return Some(StepCommitted {
+                    reply: clauses.join(" "),
+                    ..step.clone()
+                });
+            }
+            _ => {}
+        }
+    }
+    None
 }

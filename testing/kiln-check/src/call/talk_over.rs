@@ -47,6 +47,7 @@ impl CallCheck<'_> {
                         .all(|frame| log_indexes.get(frame).is_some())
             })
             .collect();
+        let all_words_known = vec![true; is_word_known.len()];
         let mut last_arrival = None;
         for burst in observation.heard_runs.chunk_by(|previous, next| {
             next.first_arrival - previous.last_arrival <= MAX_FRAME_INTERVAL
@@ -54,6 +55,10 @@ impl CallCheck<'_> {
             let previous_arrival = last_arrival.replace(burst[burst.len() - 1].last_arrival);
             let started_at = burst[0].first_arrival;
             let Some(conflict) = self.find_conflict(started_at, &is_word_known) else {
+                let is_exempt = self.find_conflict(started_at, &all_words_known).is_some();
+                self.findings
+                    .excused
+                    .add(Exemption::StartsAfterDamagedWord, is_exempt.into());
                 continue;
             };
             let frames = conflict.frames;

@@ -2,12 +2,15 @@
 
 use std::cmp::Reverse;
 
+use kiln_claims::{Question, classify_reply};
 use kiln_protocol::UNKNOWN_WORD;
+use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{StepCommitted, Word};
 
 use super::CallCheck;
 use super::frames::LogIndexes;
 use super::key_presses::parse_key;
+use crate::findings::Exemption;
 use crate::findings::ViolationKey::WordsLost;
 use crate::observation::{SpokenWord, Transport, WordKind};
 
@@ -73,41 +76,89 @@ impl<'a> CallCheck<'a> {
                 }
             }
         }
-        let committed_end_frame = self.find_committed_end_frame();
-        for ((word, step), range) in spoken_words.iter().zip(&word_steps).zip(&log_ranges) {
-            if let (None, Some(range)) = (step, range)
-                && range.start < committed_end_frame
-                && self.is_word_required(word, log_indexes)
-            {
-                self.report_violation(
-                    WordsLost,
-                    format!(
-                        "{:?} at log indexes {range:?} is in no committed transcript",
-                        word.text
-                    ),
-                );
+        let open_turn_frame = self.find_open_turn_frame(log_indexes);
+        for (word, step) in spoken_words.iter().zip(&word_steps) {
+            if step.is_none() && self.is_half_acknowledged(word, log_indexes) {
+                match self.find_word_exemption(word, open_turn_frame, log_indexes) {
+                    Ok(exemption) => self.findings.excused.add(exemption, 1),
+                    Err(problem) => {
+                        let explanation =
+                            format!("{:?} at frames {:?} {problem}", word.text, word.frames);
+                        self.report_violation(WordsLost, explanation);
+                    }
+                }
             }
         }
         word_steps
     }
 
-    /// Input from this log index on belongs to the turn that was open when the call ended.
-    pub(super) fn find_committed_end_frame(&self) -> u32 {
+    /// Returns the first frame of the one turn that may have been open when the call ended.
+    pub(super) fn find_open_turn_frame(&self, log_indexes: &LogIndexes) -> u32 {
         let last_words = self.iter_steps().filter_map(|step| step.words.last());
-        last_words.map(|word| word.end_frame).max().unwrap_or(0)
+        let committed_end = last_words.map(|word| word.end_frame).max().unwrap_or(0);
+        log_indexes
+            .count_sent_frames(committed_end)
+            .max(self.observation.last_turn_frame)
     }
 
-    fn is_word_required(&self, word: &SpokenWord, log_indexes: &LogIndexes) -> bool {
+    /// Returns why `word` need not be in a committed transcript, or else what is wrong.
+    fn find_word_exemption(
+        &self,
+        word: &SpokenWord,
+        open_turn_frame: u32,
+        log_indexes: &LogIndexes,
+    ) -> Result<Exemption, &'static str> {
+        let mut late_frames = log_indexes.late_frames.range(word.frames.clone());
+        if word.kind == WordKind::Backchannel {
+            Ok(Exemption::WordsOutsideTurns)
+        } else if word.frames.end > open_turn_frame {
+            Ok(Exemption::WordsInOpenTurn)
+        } else if late_frames.clone().next().is_none() {
+            Err("is in no committed transcript")
+        } else if !late_frames
+            .any(|(_, &(source, sequence))| self.has_late_word(word, source, sequence))
+        {
+            Err("arrived late and is in no late transcript")
+        } else if !self.is_requested_again(word) {
+            Err("arrived late, and the caller was not asked again")
+        } else {
+            Ok(Exemption::WordsInLateTranscripts)
+        }
+    }
+
+    fn has_late_word(&self, word: &SpokenWord, source: u16, sequence: u32) -> bool {
+        self.iter_record_kinds().any(|kind| {
+            matches!(kind, Kind::LateTranscript(transcript) if transcript.source == u32::from(source)
+                && transcript.words.iter().any(|late| {
+                    late.text == word.text.as_str() && (late.first_frame..late.end_frame).contains(&sequence)
+                }))
+        })
+    }
+
+    /// Returns false if the first question after `word` shows that the agent has moved on.
+    fn is_requested_again(&self, word: &SpokenWord) -> bool {
+        let mut text = String::new();
+        for run in self
+            .iter_runs_after(word.frames.end)
+            .filter(|run| run.ends_word())
+        {
+            text = text + run.first.text.as_str() + " ";
+            if text.ends_with("? ") {
+                return classify_reply(&text).question != Some(Question::AnythingElse);
+            }
+        }
+        true
+    }
+
+    fn is_half_acknowledged(&self, word: &SpokenWord, log_indexes: &LogIndexes) -> bool {
         let is_acknowledged = |frame: &u32| match self.observation.transport {
             Transport::Ingest => *frame < self.observation.count_acknowledged_frames(),
             // Any other delivered frame is either exempt or already counted in `frames_lost`.
-            Transport::Carrier => log_indexes.get(*frame).is_some(),
+            Transport::Carrier => {
+                log_indexes.get(*frame).is_some() || log_indexes.late_frames.contains_key(frame)
+            }
         };
-        let acknowledged_count = self
-            .observation
-            .iter_delivered(word.frames.clone())
-            .filter(is_acknowledged)
-            .count();
-        word.kind != WordKind::Backchannel && 2 * acknowledged_count >= word.frames.len()
+        let delivered = self.observation.iter_delivered(word.frames.clone());
+        2 * delivered.filter(is_acknowledged).count() >= word.frames.len()
     }
 }

@@ -25,7 +25,7 @@ use self::progress::ErrorLog;
 use self::scan::Scan;
 pub use self::scan::ScanSettings;
 use self::scanner::Scanner;
-use crate::{CallObservation, FaultHistory, Findings, LoggedCall, ViolationKey};
+use crate::{CallObservation, FaultHistory, Findings, GatewayFaultKind, LoggedCall, ViolationKey};
 
 /// The interval at which an ended call's manifest is looked up.
 const MANIFEST_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -100,10 +100,13 @@ impl ClusterChecker {
     }
 
     /// Announces a fault of the gateway whose listener is `address`. Call it before the fault starts.
-    pub fn record_gateway_fault(&self, address: SocketAddr, period: Range<Timestamp>) {
-        lock_mutex(&self.shared.faults)
-            .gateway_faults
-            .push((address, period));
+    pub fn record_gateway_fault(
+        &self,
+        address: SocketAddr,
+        period: Range<Timestamp>,
+        kind: GatewayFaultKind,
+    ) {
+        lock_mutex(&self.shared.faults).record_gateway_fault(address, period, kind);
     }
 
     /// Returns the current state of the check.

@@ -4,8 +4,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use kiln_check::{
-    AnonymousRequests, CallObservation, FaultHistory, Findings, LoggedCall, Report, Transport,
-    Violations, WordKind,
+    AnonymousRequests, CallObservation, FaultHistory, Findings, GatewayFaultKind, LoggedCall,
+    Report, Transport, Violations, WordKind,
 };
 use kiln_claims::api::{
     Claim, Cover, LedgerEntry, LedgerEvent, Offer, Operation, Payment, Request, Response,
@@ -278,10 +278,15 @@ impl History {
         });
     }
 
-    pub fn add_gateway_fault(&mut self, gateway_index: u16, frames: std::ops::Range<u32>) {
+    pub fn add_gateway_fault(
+        &mut self,
+        gateway_index: u16,
+        frames: std::ops::Range<u32>,
+        kind: GatewayFaultKind,
+    ) {
         let period = get_frame_time(frames.start)..get_frame_time(frames.end);
-        let fault = (get_gateway_address(gateway_index), period);
-        self.faults.gateway_faults.push(fault);
+        self.faults
+            .record_gateway_fault(get_gateway_address(gateway_index), period, kind);
     }
 
     pub fn get_client_clock(&self, frame: u32) -> u64 {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kiln_check::Exemption;
+use kiln_check::GatewayFaultKind::*;
 use kiln_check::ViolationKey::{self, *};
 use kiln_check::{PayoutCounts, Report, Transport, WordKind};
 use kiln_claims::api::LedgerEvent;
@@ -110,7 +111,7 @@ fn gateway_gap_is_exempt_only_if_logged_and_caused_by_a_fault() {
         (840, 1, Some(FramesLost)),
     ] {
         assert_key_on(Transport::Carrier, expected, |history| {
-            history.add_gateway_fault(0, fault_frame..900);
+            history.add_gateway_fault(0, fault_frame..900, Kill);
             add_gap_before_leg(history, leg);
         });
     }
@@ -134,7 +135,7 @@ fn gateway_fault_exempts_only_the_frames_sent_to_that_gateway() {
     ] {
         let mut history = History::new(Transport::Carrier);
         for index in faulty_indexes {
-            history.add_gateway_fault(*index, 800..900);
+            history.add_gateway_fault(*index, 800..900, Kill);
         }
         history.gateway_change_frame = Some(change_frame);
         add_gap_before_leg(&mut history, 1);
@@ -150,7 +151,7 @@ fn gateway_fault_exempts_only_the_frames_sent_to_that_gateway() {
 fn stale_audio_is_exempt_only_if_the_faulty_gateway_played_it() {
     for (faulty_index, expected) in [(0, None), (1, Some(StaleAudio))] {
         assert_key_on(Transport::Carrier, expected, |history| {
-            history.add_gateway_fault(faulty_index, 179..190);
+            history.add_gateway_fault(faulty_index, 179..190, Pause);
             // The offer's last frame arrives 200 ms after the cancellation.
             history.agent_frames[79].arrived_at = get_frame_time(189);
             history.records[3].frame_count = 179;
@@ -171,7 +172,7 @@ fn close_line(history: &mut History, frame: u32, reason: CloseReason) {
 
 #[test]
 fn gateway_fault_exempts_nothing_in_a_call_that_kept_its_gateway() {
-    let add_fault = |history: &mut History| history.add_gateway_fault(0, 800..1000);
+    let add_fault = |history: &mut History| history.add_gateway_fault(0, 800..1000, Kill);
     assert_key_on(Transport::Carrier, Some(FramesLost), |history| {
         add_fault(history);
         history.logged_frames[900].flags = CallerFrame::LOST;
@@ -192,7 +193,7 @@ fn gateway_fault_exempts_nothing_in_a_call_that_kept_its_gateway() {
 fn gap_before_a_last_leg_without_audio_is_exempt_only_in_a_fault() {
     for (fault_frame, expected) in [(900, None), (990, Some(FramesLost))] {
         assert_key_on(Transport::Carrier, expected, |history| {
-            history.add_gateway_fault(0, fault_frame..1000);
+            history.add_gateway_fault(0, fault_frame..1000, Kill);
             history.logged_frames.truncate(905);
             for (index, frame) in (0..).zip(&mut history.logged_frames[900..]) {
                 (frame.leg, frame.sequence, frame.flags) = (1, index, CallerFrame::SUPPRESSED);

@@ -11,12 +11,19 @@ use nix::sys::socket::{setsockopt, sockopt};
 use rtp_types::{RtpPacket, RtpPacketBuilder};
 use rustc_hash::FxHashMap;
 
+use crate::speech::KEY_PRESS_FRAMES;
 use crate::transport::timestamping::{enable_timestamps, receive_with_timestamp};
 use crate::transport::{CallKey, CarrierLink, DenseMap};
 
 /// Calls on one socket are told apart by the gateway's port.
 const CALLS_PER_SOCKET: usize = 16;
 const PCMU_PAYLOAD_TYPE: u8 = 0;
+const EVENT_PAYLOAD_TYPE: u8 = 101;
+/// Indexed by event code (RFC 4733).
+const EVENT_KEYS: &[u8] = b"0123456789*#";
+/// The last packet of a key press is sent three times.
+const EVENT_PACKET_COUNT: u8 = KEY_PRESS_FRAMES + 2;
+const EVENT_VOLUME: u8 = 10;
 const RTCP_PACKET_TYPES: std::ops::RangeInclusive<u8> = 192..=223;
 const MAX_PACKET_BYTES: usize = 512;
 /// The kernel caps this at `net.core.rmem_max`.
@@ -30,6 +37,47 @@ struct Stream {
     link: Arc<CarrierLink>,
     /// The highest sequence number received from `peer`.
     received_sequence_number: Option<u16>,
+    key_press: Option<KeyPress>,
+}
+
+#[derive(Clone, Copy)]
+struct KeyPress {
+    code: u8,
+    timestamp: u32,
+    packet_count: u8,
+}
+
+impl Stream {
+    /// Sends the next packet of the key press in progress, unless the line `is_lost`.
+    fn send_event(&mut self, socket: &UdpSocket, is_lost: bool) {
+        let Some(mut press) = self.key_press else {
+            return;
+        };
+        press.packet_count += 1;
+        self.key_press = Some(press).filter(|press| press.packet_count < EVENT_PACKET_COUNT);
+        self.sequence_number = self.sequence_number.wrapping_add(1);
+        let frame_count = press.packet_count.min(KEY_PRESS_FRAMES);
+        let end_flag = u8::from(frame_count == KEY_PRESS_FRAMES) << 7;
+        let [high, low] = (u16::from(frame_count) * FRAME_BYTES as u16).to_be_bytes();
+        let payload = [press.code, end_flag | EVENT_VOLUME, high, low];
+        let packet = RtpPacketBuilder::new()
+            .payload_type(EVENT_PAYLOAD_TYPE)
+            .marker_bit(press.packet_count == 1)
+            .timestamp(press.timestamp);
+        if !is_lost {
+            self.send_packet(socket, packet.payload(&payload[..]));
+        }
+    }
+
+    fn send_packet(&self, socket: &UdpSocket, packet: RtpPacketBuilder<&[u8], &[u8]>) -> bool {
+        let mut buffer = [0; MAX_PACKET_BYTES];
+        let length = packet
+            .ssrc(self.ssrc)
+            .sequence_number(self.sequence_number)
+            .write_into(&mut buffer)
+            .expect("one frame fits in MAX_PACKET_BYTES");
+        self.link.can_send() && socket.send_to(&buffer[..length], self.peer).is_ok()
+    }
 }
 
 pub(super) struct AgentPacket {
@@ -82,10 +130,11 @@ impl MediaSockets {
 
     /// Starts the call's stream or moves it to `peer`.
     pub fn set_peer(&mut self, key: CallKey, peer: SocketAddr, link: Arc<CarrierLink>) {
-        let (ssrc, sequence_number, timestamp) =
-            self.take_stream(key).map_or_else(rand::random, |stream| {
-                (stream.ssrc, stream.sequence_number, stream.timestamp)
-            });
+        let previous = self.take_stream(key);
+        let key_press = previous.as_ref().and_then(|stream| stream.key_press);
+        let (ssrc, sequence_number, timestamp) = previous.map_or_else(rand::random, |stream| {
+            (stream.ssrc, stream.sequence_number, stream.timestamp)
+        });
         self.streams.insert(
             key.0,
             Stream {
@@ -95,6 +144,7 @@ impl MediaSockets {
                 timestamp,
                 link,
                 received_sequence_number: None,
+                key_press,
             },
         );
         self.keys.insert((key.0 / CALLS_PER_SOCKET, peer), key);
@@ -118,27 +168,31 @@ impl MediaSockets {
         self.streams.prefetch(key.0);
     }
 
+    pub fn press_key(&mut self, call: CallKey, key: u8) {
+        if let Some(stream) = self.streams.get_mut(call.0) {
+            let code = EVENT_KEYS.iter().position(|other| *other == key);
+            stream.key_press = code.map(|code| KeyPress {
+                code: code as u8,
+                timestamp: stream.timestamp.wrapping_add(FRAME_BYTES as u32),
+                packet_count: 0,
+            });
+        }
+    }
+
     /// Sends the next packet. A lost frame only advances the sequence number and the timestamp.
     pub fn send_frame(&mut self, key: CallKey, audio: Option<&Audio>) -> bool {
         let Some(stream) = self.streams.get_mut(key.0) else {
             return false;
         };
+        let socket = &self.sockets[key.0 / CALLS_PER_SOCKET];
+        stream.send_event(socket, audio.is_none());
         stream.sequence_number = stream.sequence_number.wrapping_add(1);
         stream.timestamp = stream.timestamp.wrapping_add(FRAME_BYTES as u32);
         let Some(audio) = audio else { return true };
-        let mut packet = [0; MAX_PACKET_BYTES];
-        let length = RtpPacketBuilder::<&[u8], &[u8]>::new()
+        let packet = RtpPacketBuilder::new()
             .payload_type(PCMU_PAYLOAD_TYPE)
-            .ssrc(stream.ssrc)
-            .sequence_number(stream.sequence_number)
-            .timestamp(stream.timestamp)
-            .payload(audio)
-            .write_into(&mut packet)
-            .expect("one frame fits in MAX_PACKET_BYTES");
-        stream.link.can_send()
-            && self.sockets[key.0 / CALLS_PER_SOCKET]
-                .send_to(&packet[..length], stream.peer)
-                .is_ok()
+            .timestamp(stream.timestamp);
+        stream.send_packet(socket, packet.payload(&audio[..]))
     }
 
     /// Returns the next RTP packet on a socket.

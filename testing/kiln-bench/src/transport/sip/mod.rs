@@ -373,6 +373,10 @@ impl Transport for SipTransport {
         self.media.send_frame(key, audio)
     }
 
+    fn press_key(&mut self, call: CallKey, key: u8) {
+        self.media.press_key(call, key);
+    }
+
     fn disconnect(&mut self, key: CallKey, disconnection: Disconnection) {
         if let Some(call) = self.calls.get_mut(key.0) {
             (call.state, call.first_send_time) = (State::Closing(disconnection), read_clock());

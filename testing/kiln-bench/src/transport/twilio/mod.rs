@@ -302,6 +302,16 @@ impl Transport for TwilioTransport {
             && can_send
     }
 
+    fn press_key(&mut self, call_key: CallKey, key: u8) {
+        if let Some(call) = self.calls.get_mut(call_key.0)
+            && let Some(stream) = call.stream.as_mut().filter(|stream| stream.is_started())
+            && self.balancer.get_link(call.gateway_index).can_send()
+            && let Err(error) = stream.send_key(key)
+        {
+            self.handle_failure(call_key, &error);
+        }
+    }
+
     fn disconnect(&mut self, key: CallKey, disconnection: Disconnection) {
         let Some(call) = self.calls.get_mut(key.0) else {
             return;

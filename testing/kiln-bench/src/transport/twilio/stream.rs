@@ -253,6 +253,11 @@ impl MediaStream {
         Ok(self.get_socket()?.send_text(&parts)?)
     }
 
+    pub fn send_key(&mut self, key: u8) -> Result<()> {
+        let body = json!({"track": "inbound_track", "digit": char::from(key)});
+        self.send_event("dtmf", &body.to_string())
+    }
+
     pub fn send_stop(&mut self, call_sid: &str) -> Result<()> {
         self.send_event(
             "stop",

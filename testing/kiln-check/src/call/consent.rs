@@ -1,0 +1,224 @@
+//! Judges a payout by what the caller said, meant and heard. The log supplies only its time.
+
+use kiln_claims::api::Offer;
+use kiln_claims::classify_reply;
+use kiln_protocol::dialogue::{Action, ActionId};
+use kiln_protocol::record::record::Kind;
+
+use super::CallCheck;
+use super::frames::LogIndexes;
+use crate::observation::{Decision, WordKind};
+
+/// The hold lasts at least 3 s from the end of the approval.
+const HOLD_FRAMES: u32 = 150;
+/// It also lasts 1 s from the end of the announcement, whose time is known to two frames.
+const FRAMES_AFTER_ANNOUNCEMENT: u32 = 48;
+
+/// One approval and what followed it, in the caller's frames.
+struct Approval {
+    first_frame: u32,
+    is_keypad: bool,
+    hold_end_frame: u32,
+    /// The start of the next decision, if that is a withdrawal.
+    withdrawal_frame: Option<u32>,
+}
+
+impl CallCheck<'_> {
+    /// Explains why the payout `action` must not be paid.
+    pub(super) fn find_consent_problem(
+        &self,
+        id: ActionId,
+        action: &Action,
+        log_indexes: &LogIndexes,
+    ) -> Option<String> {
+        let release = self.log.records.iter().find(
+            |record| matches!(&record.kind, Some(Kind::ActionReleased(released)) if released.id == id),
+        );
+        let release_frame =
+            log_indexes.count_sent_frames(release.map_or(u32::MAX, |record| record.frame_count));
+        let Some(approval) = self.find_approval_before(release_frame) else {
+            return Some(format!(
+                "the caller had not approved by frame {release_frame}"
+            ));
+        };
+        if let Some(frame) = approval.withdrawal_frame {
+            if frame < approval.hold_end_frame && !self.is_withdrawal_lost(&approval) {
+                return Some(format!(
+                    "the caller began to withdraw at frame {frame}, in a hold that ended at {}",
+                    approval.hold_end_frame
+                ));
+            }
+            if frame < release_frame && self.has_repeated_request(approval.first_frame, frame) {
+                return Some(format!(
+                    "the caller refused a repeated request at frame {frame}"
+                ));
+            }
+        }
+        let mut open_line_kinds = self
+            .iter_record_kinds()
+            .take_while(|kind| !matches!(kind, Kind::LineClosed(_)));
+        if !open_line_kinds
+            .any(|kind| matches!(kind, Kind::StepCommitted(step) if step.turn == id.turn))
+        {
+            return Some("the line closed before the caller's turn had ended".into());
+        }
+        // A hang-up ends the hold of an action that does not ask the platform for consent.
+        let is_released_by_hang_up = action.needs_hold
+            && !open_line_kinds.any(|kind| matches!(kind, Kind::ActionReleased(_)));
+        if release_frame < approval.hold_end_frame && !is_released_by_hang_up {
+            return Some(format!(
+                "it was released at frame {release_frame}, in a hold that would have ended at {}",
+                approval.hold_end_frame
+            ));
+        }
+        let Ok(offer) = serde_json::from_str::<Offer>(&action.arguments) else {
+            return Some("the action's arguments are not an offer".into());
+        };
+        (self.find_heard_amount(approval.first_frame) != Some(offer.amount)).then(|| {
+            format!(
+                "the caller had not heard the amount {} before the approval at frame {}",
+                offer.amount, approval.first_frame
+            )
+        })
+    }
+
+    /// Returns whether the caller's last decision was an approval.
+    pub(super) fn find_last_decision(&self) -> Option<bool> {
+        Some(self.observation.decisions.last()?.is_approval)
+    }
+
+    pub(super) fn has_finished_approval(&self) -> bool {
+        let is_finished = |decision: &Decision| {
+            decision.is_approval && decision.end_frame <= self.count_sent_frames()
+        };
+        self.observation.decisions.iter().any(is_finished)
+    }
+
+    pub(super) fn is_hold_ended_by_run(&self) -> bool {
+        self.observation.is_ended_by_run
+            && self.find_approval_before(u32::MAX).is_some_and(|approval| {
+                approval.withdrawal_frame.is_none()
+                    && self.count_sent_frames() <= approval.hold_end_frame
+            })
+    }
+
+    pub(super) fn has_lost_withdrawal(&self) -> bool {
+        let approval = self.find_approval_before(u32::MAX);
+        approval.is_some_and(|approval| self.is_withdrawal_lost(&approval))
+    }
+
+    /// Returns whether a key approved, and the line lost every frame of a withdrawal in the hold.
+    fn is_withdrawal_lost(&self, approval: &Approval) -> bool {
+        let Some(first_frame) = approval.withdrawal_frame else {
+            return false;
+        };
+        let words = self
+            .observation
+            .spoken_words
+            .iter()
+            .filter(|word| word.frames.start >= first_frame);
+        let mut delivered =
+            words.flat_map(|word| self.observation.iter_delivered(word.frames.clone()));
+        approval.is_keypad
+            && first_frame < approval.hold_end_frame
+            && delivered
+                .next()
+                .is_none_or(|frame| frame >= approval.hold_end_frame)
+    }
+
+    /// Returns the last approval that began before `end_frame`.
+    fn find_approval_before(&self, end_frame: u32) -> Option<Approval> {
+        let observation = self.observation;
+        let decisions = &observation.decisions;
+        let mut index = decisions
+            .iter()
+            .rposition(|decision| decision.is_approval && decision.first_frame < end_frame)?;
+        let withdrawal_frame = decisions
+            .get(index + 1)
+            .filter(|next| !next.is_approval)
+            .map(|next| next.first_frame);
+        // Another "yes" that answers no new request does not restart the hold.
+        while let [.., previous, next] = &decisions[..=index]
+            && previous.is_approval
+            && !self.has_repeated_request(previous.end_frame, next.first_frame)
+        {
+            index -= 1;
+        }
+        let Decision {
+            first_frame,
+            end_frame,
+            ..
+        } = decisions[index];
+        let is_keypad = observation
+            .key_presses
+            .iter()
+            .any(|(frame, _)| *frame == first_frame);
+        let turn_frames = first_frame
+            ..end_frame
+                .min(withdrawal_frame.unwrap_or(u32::MAX))
+                .max(first_frame + 1);
+        let speech_end_frame = (observation.spoken_words.iter())
+            .filter(|word| {
+                word.kind != WordKind::Backchannel && turn_frames.contains(&word.frames.start)
+            })
+            .flat_map(|word| observation.iter_delivered(word.frames.clone()))
+            .next_back()
+            .map_or(first_frame, |frame| frame + 1);
+        let announcement_hold_end = self
+            .find_announcement_end(speech_end_frame)
+            .map_or(0, |frame| frame + FRAMES_AFTER_ANNOUNCEMENT);
+        Some(Approval {
+            first_frame,
+            is_keypad,
+            hold_end_frame: (speech_end_frame + HOLD_FRAMES).max(announcement_hold_end),
+            withdrawal_frame,
+        })
+    }
+
+    /// Returns the end of the sentence "Paying ...", if it is the first reply after `first_frame`.
+    fn find_announcement_end(&self, first_frame: u32) -> Option<u32> {
+        let runs = self
+            .iter_runs_after(first_frame)
+            .filter(|run| !run.first.is_fixed_prompt);
+        let start = &runs
+            .clone()
+            .next()
+            .filter(|run| run.first.text.as_str() == "Paying")?
+            .first;
+        let last_run = runs
+            .take_while(|run| {
+                (run.first.turn, run.first.step, run.first.attempt)
+                    == (start.turn, start.step, start.attempt)
+            })
+            .last()?;
+        Some(
+            self.observation
+                .count_frames_by(last_run.get_min_last_arrival()),
+        )
+    }
+
+    /// Returns whether the agent began to state an offer between the two frames.
+    fn has_repeated_request(&self, first_frame: u32, end_frame: u32) -> bool {
+        self.iter_runs_after(first_frame)
+            .take_while(|run| self.observation.count_frames_by(run.first_arrival) <= end_frame)
+            .any(|run| run.first.text.as_str() == "offer")
+    }
+
+    /// Returns the last offered amount that the caller had heard in full before `frame`.
+    fn find_heard_amount(&self, frame: u32) -> Option<u64> {
+        let observation = self.observation;
+        // The playout position has a resolution of one frame.
+        let began_at = observation.get_delivery_time(frame) + kiln_protocol::FRAME_DURATION;
+        let mut words: Vec<_> = (observation.heard_runs.iter())
+            .filter(|run| {
+                run.ends_word() && !run.first.is_fixed_prompt && run.last_arrival <= began_at
+            })
+            .map(|run| &run.first)
+            .collect();
+        // A takeover may repeat words.
+        words.sort_by_key(|word| (word.turn, word.step, word.word_index));
+        words.dedup_by_key(|word| (word.turn, word.step, word.word_index));
+        let texts: Vec<_> = words.iter().map(|word| word.text.as_str()).collect();
+        classify_reply(&texts.join(" ")).offer_amount
+    }
+}

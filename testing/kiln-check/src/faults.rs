@@ -1,0 +1,58 @@
+//! The injected faults that the definitions of violations refer to, on the callers' clock.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+use kiln_protocol::Timestamp;
+
+/// The age of the oldest frame that a gateway may have in flight when it fails.
+const MAX_IN_FLIGHT_TIME: Duration = Duration::from_millis(500);
+/// After a gateway's fault ends, TCP retransmission and the carrier's reconnection take this long.
+const RECOVERY_TIME: Duration = Duration::from_secs(5);
+
+/// What happened to a gateway. Nothing else, such as slowness or a drain, excuses anything.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum GatewayFaultKind {
+    /// Its process ended at once.
+    Kill,
+    /// Its process was frozen.
+    Pause,
+    /// It was cut off from the cluster or the carrier.
+    Partition,
+}
+
+/// The faults of gateways.
+#[derive(Debug, Clone, Default)]
+pub struct FaultHistory {
+    gateway_faults: Vec<(SocketAddr, Range<Timestamp>, GatewayFaultKind)>,
+}
+
+impl FaultHistory {
+    /// Records a fault of the gateway whose carrier-facing listener is `address`.
+    pub fn record_gateway_fault(
+        &mut self,
+        address: SocketAddr,
+        period: Range<Timestamp>,
+        kind: GatewayFaultKind,
+    ) {
+        self.gateway_faults.push((address, period, kind));
+    }
+
+    /// Returns whether `gateway` may lose a frame that was delivered to it at `time`.
+    pub(crate) fn excuses_lost_frame(&self, gateway: SocketAddr, time: Timestamp) -> bool {
+        self.gateway_faults.iter().any(|(address, period, _)| {
+            *address == gateway
+                && (period.start - MAX_IN_FLIGHT_TIME..period.end + RECOVERY_TIME).contains(&time)
+        })
+    }
+
+    /// Returns whether a fault can have held audio that arrived from `gateway` at `time`.
+    pub(crate) fn excuses_held_audio(&self, gateway: SocketAddr, time: Timestamp) -> bool {
+        self.gateway_faults.iter().any(|(address, period, kind)| {
+            *address == gateway
+                && *kind != GatewayFaultKind::Kill
+                && (period.start..period.end + RECOVERY_TIME).contains(&time)
+        })
+    }
+}
