@@ -2,7 +2,7 @@
 # Runs the demo, and a two-shard benchmark on each transport against one running cluster.
 set -euo pipefail
 
-mypy --strict benches/measure_published.py
+mypy --strict benches/measure_published.py benches/run_cluster.py
 work_directory=$(mktemp -d)
 cd "$work_directory"
 trap '"$KILN_BIN" cluster down; rm -rf "$work_directory"' EXIT
