@@ -1,5 +1,7 @@
 //! One node's `/metrics`, `/healthz` and `/readyz`.
 
+pub(crate) mod listener;
+
 use std::io;
 use std::net::SocketAddr;
 
@@ -23,8 +25,9 @@ pub fn spawn_monitoring_endpoint(
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
-    let listener = runtime.block_on(tokio::net::TcpListener::bind(address))?;
+    let listener = std::net::TcpListener::bind(address)?;
     let bound_address = listener.local_addr()?;
+    let server = runtime.block_on(async { listener::create_server(listener) })?;
 
     let (metrics_node, token) = (node.clone(), settings.metrics_token.clone());
     let get_metrics = move |ConnectInfo(peer): ConnectInfo<SocketAddr>, headers: HeaderMap| async move {
@@ -53,6 +56,6 @@ pub fn spawn_monitoring_endpoint(
         .into_make_service_with_connect_info::<SocketAddr>();
     std::thread::Builder::new()
         .name("monitoring".to_owned())
-        .spawn(move || runtime.block_on(async { axum::serve(listener, service).await }))?;
+        .spawn(move || runtime.block_on(server.serve(service)))?;
     Ok(bound_address)
 }

@@ -1,6 +1,6 @@
 //! A node's status in the Prometheus text format.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use kiln_protocol::node::{Histogram, NodeStatus};
@@ -91,6 +91,25 @@ pub(crate) fn encode_status(status: &NodeStatus) -> String {
         "",
         status.total_cpu_us() as f64 / 1e6,
     );
+    if let Some(digest) = status.config_digest {
+        families.add_sample("gauge", "cluster_file_digest", "", "", digest);
+    }
+    let problems: BTreeSet<_> = status
+        .problems
+        .iter()
+        .map(|problem| (&problem.kind, &problem.subject))
+        .collect();
+    for (kind, subject) in problems {
+        // A worker chooses its own name.
+        let subject = subject.replace(['\\', '"', '\n'], "_");
+        families.add_sample(
+            "gauge",
+            "problem",
+            "",
+            &format!("kind=\"{kind}\",subject=\"{subject}\""),
+            1,
+        );
+    }
     for (metric, value) in &status.counters {
         let (name, labels) = split_labels(metric);
         families.add_sample("counter", &format!("{name}_total"), "", labels, value);

@@ -24,10 +24,12 @@ const CALLS_PER_REQUEST: usize = 50;
 /// Older calls are skipped, so that enabling traces does not export the whole archive.
 const MAX_CALL_AGE_MS: u64 = 6 * 60 * 60 * 1000;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// OTLP/HTTP forbids a retry after any other status.
+const RETRYABLE_STATUSES: [u16; 4] = [429, 502, 503, 504];
 
 impl Admin {
-    /// Sends the spans of newly archived calls to `traces_url`, if it is set. After a failure, the
-    /// next call continues with the batch that failed.
+    /// Sends the spans of newly archived calls to `traces_url`, if it is set. After a retryable
+    /// failure, the next call continues with the batch that failed.
     pub fn export_traces(&self, client: &reqwest::Client) -> Result<(), Error> {
         let Some(url) = &self.settings.traces_url else {
             return Ok(());
@@ -52,9 +54,13 @@ impl Admin {
                 .header("content-type", "application/x-protobuf")
                 .timeout(REQUEST_TIMEOUT);
             let body = encode_request(traces.into_iter().flatten().collect());
-            crate::RUNTIME
-                .block_on(async { request.body(body).send().await })?
-                .error_for_status()?;
+            let response = crate::RUNTIME.block_on(async { request.body(body).send().await })?;
+            let status = response.status();
+            if RETRYABLE_STATUSES.contains(&status.as_u16()) {
+                response.error_for_status()?;
+            } else if !status.is_success() {
+                tracing::warn!(%status, call_count = batch.len(), "`traces_url` rejected a batch of traces, which is skipped");
+            }
             self.index
                 .set_cursor(TRACE_CURSOR, batch[batch.len() - 1].0)?;
         }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use kiln_net::ClusterAccess;
-use kiln_protocol::node::{NodeStatus, Role, WorkerLoad};
+use kiln_protocol::node::{NodeStatus, Problem, Role, WorkerLoad};
 
 use crate::{ClusterConfig, NodeSpec, Port};
 
@@ -35,6 +35,37 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
+    /// Lists what the members report, once for each kind and subject.
+    pub fn list_problems(&self) -> Vec<Problem> {
+        let problems = self.members.values().flat_map(|status| &status.problems);
+        let problems: BTreeMap<_, _> = problems
+            .map(|problem| ((&problem.kind, &problem.subject), problem.clone()))
+            .collect();
+        problems
+            .into_values()
+            .chain(self.find_file_difference())
+            .collect()
+    }
+
+    fn find_file_difference(&self) -> Option<Problem> {
+        let mut names_by_digest = BTreeMap::<u32, Vec<&str>>::new();
+        for (name, status) in &self.members {
+            if let Some(digest) = status.config_digest.filter(|_| !status.is_draining) {
+                names_by_digest.entry(digest).or_default().push(name);
+            }
+        }
+        let mut groups: Vec<_> = names_by_digest.into_values().collect();
+        groups.sort_by_key(Vec::len);
+        groups.pop();
+        (!groups.is_empty()).then(|| Problem {
+            kind: "cluster_file_differs".to_owned(),
+            subject: groups.concat().join(", "),
+            detail:
+                "the other nodes have another cluster file; copy one file to every host and reload"
+                    .to_owned(),
+        })
+    }
+
     /// Returns the `process_id` of `node` if it is ready. Nodes that serve only HTTP have id 0.
     pub fn get_ready_process_id(&self, node: &NodeSpec) -> Option<u64> {
         match node.kind.role() {

@@ -9,6 +9,7 @@ mod placement;
 mod ports;
 mod restart;
 mod supervisor;
+mod supervisor_lock;
 mod topology;
 mod usage;
 
@@ -17,6 +18,7 @@ pub use config::{ClusterConfig, ClusterFile, Host, Override};
 pub use layout::{LocalOptions, plan_local_cluster};
 pub use local::LocalCluster;
 pub use ports::PortReservation;
-pub use supervisor::{LaunchOptions, Supervisor, ensure_not_running, find_supervisor};
+pub use supervisor::{LaunchOptions, Supervisor};
+pub use supervisor_lock::{ensure_not_running, find_supervisor};
 pub use topology::{NodeKind, NodeSpec, Port};
 pub use usage::{RoleUsage, Usage, read_cpu_seconds};

@@ -1,25 +1,65 @@
 //! Restarts supervised nodes one after another, without losing a call.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use kiln_protocol::node::{Role, Stage};
 use rustix::process::Signal;
 
-use crate::supervisor::{get_pid_path, read_pid};
-use crate::{Cluster, NodeKind, NodeSpec, find_supervisor};
+use crate::supervisor_lock::{get_pid_path, read_pid};
+use crate::{Cluster, ClusterStatus, NodeKind, NodeSpec, find_supervisor};
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long a node waits for the peers that must serve its calls during its restart.
+const PEER_TIMEOUT: Duration = Duration::from_secs(30);
 /// Workers restart in this many batches, so that a pool keeps most of its slots.
 const WORKER_BATCH_COUNT: usize = 10;
 
 impl Cluster {
+    /// Lists the nodes of `host`, or all nodes.
+    pub fn list_host_nodes(&self, host: Option<&str>) -> Vec<&NodeSpec> {
+        let nodes = self.nodes.iter();
+        nodes
+            .filter(|node| host.is_none_or(|host| node.host == host))
+            .collect()
+    }
+
+    /// Lists the running nodes of `host` whose startup settings or secrets have changed since.
+    pub fn list_outdated_nodes(&self, host: Option<&str>) -> Result<Vec<&NodeSpec>> {
+        let mut nodes = self.list_host_nodes(host);
+        let kinds: BTreeSet<NodeKind> = nodes.iter().map(|node| node.kind).collect();
+        let compute_digest = |kind| Ok((kind, self.config.compute_startup_digest(kind)?));
+        let digests: BTreeMap<_, _> = kinds
+            .into_iter()
+            .map(compute_digest)
+            .collect::<Result<_>>()?;
+        nodes.retain(|node| {
+            get_pid_path(&self.config, &node.name).exists()
+                && self
+                    .config
+                    .load_startup_digest(&node.name)
+                    .is_some_and(|digest| digest != digests[&node.kind])
+        });
+        Ok(nodes)
+    }
+
     /// Drains and restarts every node of `host`, or of a cluster that runs wholly on this machine.
-    ///
-    /// Each step waits until the whole cluster is ready. `report` receives the nodes of each step.
     pub fn restart_nodes(
         &self,
         host: Option<&str>,
+        report: impl FnMut(&[&NodeSpec]),
+    ) -> Result<()> {
+        self.restart_listed_nodes(host, &self.list_host_nodes(host), report)
+    }
+
+    /// Drains and restarts `nodes`, which the supervisor of `host` runs. `report` receives each step.
+    ///
+    /// Other nodes may be down, unless a step would leave calls without a quorum or a successor.
+    pub fn restart_listed_nodes(
+        &self,
+        host: Option<&str>,
+        nodes: &[&NodeSpec],
         mut report: impl FnMut(&[&NodeSpec]),
     ) -> Result<()> {
         let check_supervisor = || {
@@ -30,49 +70,73 @@ impl Cluster {
             );
             Ok(())
         };
-        let nodes = || {
-            self.nodes
-                .iter()
-                .filter(|node| host.is_none_or(|host| node.host == host))
-        };
-        let mut batches = vec![Vec::new(); WORKER_BATCH_COUNT];
-        for stage in Stage::ALL {
-            for (index, worker) in nodes()
-                .filter(|node| node.kind == NodeKind::Worker { stage })
-                .enumerate()
-            {
-                batches[index % WORKER_BATCH_COUNT].push(worker);
-            }
-        }
-        batches.extend(
-            nodes()
-                .filter(|node| node.kind.role() != Role::Worker)
-                .map(|node| vec![node]),
-        );
-
-        self.wait_until_ready(STEP_TIMEOUT, check_supervisor)?;
-        for batch in batches.iter().filter(|batch| !batch.is_empty()) {
-            report(batch);
-            let find_pid = |node: &NodeSpec| read_pid(&get_pid_path(&self.config, &node.name));
-            let old_status = self.fetch_status()?;
-            let mut old_pids = Vec::new();
-            for node in batch {
-                let pid =
-                    find_pid(node).with_context(|| format!("{} is not running", node.name))?;
-                rustix::process::kill_process(pid, Signal::TERM)?;
-                old_pids.push(pid);
-            }
-            self.wait_for_nodes(STEP_TIMEOUT, check_supervisor, |status, node| {
-                let Some(process_id) = status.get_ready_process_id(node) else {
-                    return false;
-                };
-                let is_new = || {
-                    (process_id == 0 || old_status.get_ready_process_id(node) != Some(process_id))
-                        && find_pid(node).is_some_and(|pid| !old_pids.contains(&pid))
-                };
-                !batch.contains(&node) || is_new()
-            })?;
+        for batch in plan_batches(nodes) {
+            let is_ready = |status: &ClusterStatus, peer: &NodeSpec| {
+                batch
+                    .iter()
+                    .all(|node| !self.is_blocked_by(node, peer, status))
+            };
+            self.wait_for_nodes(PEER_TIMEOUT, check_supervisor, is_ready)
+                .with_context(|| format!("restarting {} would interrupt calls", batch[0].name))?;
+            report(&batch);
+            self.restart_batch(&batch, check_supervisor)?;
         }
         Ok(())
     }
+
+    /// Returns whether `node` cannot stop because `peer` is not ready.
+    fn is_blocked_by(&self, node: &NodeSpec, peer: &NodeSpec, status: &ClusterStatus) -> bool {
+        let is_peer = |other: &NodeSpec| other.kind == node.kind && other != node;
+        let is_ready = |other: &NodeSpec| status.get_ready_process_id(other).is_some();
+        node.kind.is_member()
+            && is_peer(peer)
+            && match node.kind {
+                NodeKind::Log { .. } => !is_ready(peer),
+                _ => {
+                    is_ready(node)
+                        && !self
+                            .nodes
+                            .iter()
+                            .any(|other| is_peer(other) && is_ready(other))
+                }
+            }
+    }
+
+    fn restart_batch(
+        &self,
+        batch: &[&NodeSpec],
+        check_supervisor: impl Fn() -> Result<()>,
+    ) -> Result<()> {
+        let find_pid = |node: &NodeSpec| read_pid(&get_pid_path(&self.config, &node.name));
+        let old_status = self.fetch_status()?;
+        let old_pids: Vec<_> = batch.iter().filter_map(|node| find_pid(node)).collect();
+        for pid in &old_pids {
+            rustix::process::kill_process(*pid, Signal::TERM)?;
+        }
+        self.wait_for_nodes(STEP_TIMEOUT, check_supervisor, |status, node| {
+            let is_new = |process_id| {
+                (process_id == 0 || old_status.get_ready_process_id(node) != Some(process_id))
+                    && find_pid(node).is_some_and(|pid| !old_pids.contains(&pid))
+            };
+            !batch.contains(&node) || status.get_ready_process_id(node).is_some_and(is_new)
+        })
+    }
+}
+
+/// Log replicas come last, so that a missing peer of theirs blocks nothing else.
+fn plan_batches<'a>(nodes: &[&'a NodeSpec]) -> Vec<Vec<&'a NodeSpec>> {
+    let mut batches = vec![Vec::new(); WORKER_BATCH_COUNT];
+    for stage in Stage::ALL {
+        let workers = nodes
+            .iter()
+            .filter(|node| node.kind == NodeKind::Worker { stage });
+        for (index, worker) in workers.enumerate() {
+            batches[index % WORKER_BATCH_COUNT].push(*worker);
+        }
+    }
+    let others = nodes.iter().filter(|node| node.kind.role() != Role::Worker);
+    batches.extend(others.map(|node| vec![*node]));
+    batches.retain(|batch| !batch.is_empty());
+    batches.sort_by_key(|batch| batch[0].kind.role() == Role::Log);
+    batches
 }

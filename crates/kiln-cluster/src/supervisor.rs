@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io::Write;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -10,11 +9,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::Thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::placement::{pin_child, set_child_address_layout};
+use crate::supervisor_lock::{acquire_lock, get_pid_path};
 use crate::usage::read_cpu_seconds;
 use crate::{ClusterConfig, NodeKind, NodeSpec};
 
@@ -55,57 +55,11 @@ pub struct Supervisor {
     _lock: File,
 }
 
-fn get_lock_path(config: &ClusterConfig, host: Option<&str>) -> PathBuf {
-    get_pid_path(config, &format!("supervisor-{}", host.unwrap_or("all")))
-}
-
-pub(crate) fn get_pid_path(config: &ClusterConfig, name: &str) -> PathBuf {
-    config.get_data_path(&format!("run/{name}.pid"))
-}
-
-pub(crate) fn read_pid(path: &Path) -> Option<Pid> {
-    Pid::from_raw(std::fs::read_to_string(path).ok()?.parse().ok()?)
-}
-
-/// Returns the process id of the running supervisor of `host`, or of all hosts.
-pub fn find_supervisor(config: &ClusterConfig, host: Option<&str>) -> Option<Pid> {
-    let path = get_lock_path(config, host);
-    File::open(&path)
-        .ok()?
-        .try_lock_shared()
-        .err()
-        .and_then(|_| read_pid(&path))
-}
-
-/// Fails if a supervisor on this machine runs the nodes of `host`, or of any host if it is `None`.
-pub fn ensure_not_running(config: &ClusterConfig, host: Option<&str>) -> Result<()> {
-    let all_hosts = config.file.hosts.iter().filter(|_| host.is_none());
-    let all_hosts = all_hosts.map(|entry| Some(entry.name.as_str()));
-    for candidate in all_hosts.chain([host, None]) {
-        ensure!(
-            find_supervisor(config, candidate).is_none(),
-            "the cluster of {} is already running, {}",
-            config.path.display(),
-            candidate.map_or("without --host".to_owned(), |name| format!(
-                "with --host {name}"
-            ))
-        );
-    }
-    Ok(())
-}
-
 impl Supervisor {
     /// Creates a supervisor with no nodes. Fails if `host` already has one.
     pub fn new(program: PathBuf, config: ClusterConfig, host: Option<&str>) -> Result<Self> {
         config.create_data_directories()?;
-        let mut lock = File::options()
-            .append(true)
-            .create(true)
-            .open(get_lock_path(&config, host))?;
-        ensure_not_running(&config, host)?;
-        lock.lock()?;
-        lock.set_len(0)?;
-        lock.write_all(std::process::id().to_string().as_bytes())?;
+        let lock = acquire_lock(&config, host)?;
 
         let state = Arc::new(Mutex::new(State {
             program,
@@ -218,17 +172,30 @@ impl Supervisor {
             self.lock_state().processes.keys().cloned().collect();
         for node in expected_nodes {
             removed_names.remove(&node.name);
+            let is_draining = self
+                .lock_state()
+                .processes
+                .get(&node.name)
+                .is_some_and(|process| process.start_at.is_none());
+            if is_draining {
+                // Turns the removal into a restart.
+                self.signal_nodes(std::slice::from_ref(&node.name), Signal::USR2);
+            }
             self.add_node(node, LaunchOptions::default());
         }
         self.stop_nodes(&Vec::from_iter(removed_names), Signal::USR1, Duration::ZERO);
     }
 
-    /// Restarts the console, which takes its nodes and log groups from the cluster file at start.
-    pub fn restart_console(&self) {
-        let nodes = self.list_nodes().into_iter();
-        let consoles = nodes.filter(|node| node.kind == NodeKind::Console);
-        let names: Vec<String> = consoles.map(|node| node.name).collect();
-        self.signal_nodes(&names, Signal::TERM);
+    /// Makes the members reread the cluster file, and restarts the console.
+    pub fn reload_nodes(&self) {
+        for node in self.list_nodes() {
+            let signal = match node.kind {
+                NodeKind::Console => Signal::TERM,
+                kind if kind.is_member() => Signal::HUP,
+                _ => continue,
+            };
+            self.signal_nodes(&[node.name], signal);
+        }
     }
 
     /// Lists the running nodes with their process ids.
@@ -301,8 +268,11 @@ impl Process {
         let _ = std::fs::remove_file(get_pid_path(config, &self.node.name));
         let status = child.wait()?;
         self.child = None;
+        // A process that is starting has no handler for the supervisor's signals yet.
         if status.success()
-            || status.signal() == Some(Signal::TERM.as_raw())
+            || [Signal::TERM, Signal::HUP, Signal::USR1, Signal::USR2]
+                .iter()
+                .any(|signal| status.signal() == Some(signal.as_raw()))
             || self.start_at.is_none()
         {
             return Ok(());

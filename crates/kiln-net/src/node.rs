@@ -2,13 +2,13 @@
 
 use std::io;
 use std::os::unix::net::UnixStream;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use kiln_protocol::node::{Member, MemberList, NodeStatus, Service};
 use kiln_protocol::{ConnectionId, Lane, Message, Timestamp};
-use signal_hook::consts::{SIGTERM, SIGUSR1};
+use signal_hook::consts::{SIGTERM, SIGUSR1, SIGUSR2};
 
 use crate::directory::Subscription;
 use crate::gossip::Gossip;
@@ -32,7 +32,8 @@ pub struct Node {
     members: Vec<Member>,
     subscribers: Vec<ConnectionId>,
     handle: NodeHandle,
-    is_removed: Arc<AtomicBool>,
+    /// The latest of SIGUSR1 and SIGUSR2.
+    removal_signal: Arc<AtomicUsize>,
     signal_pipe: Option<mio::net::UnixStream>,
 }
 
@@ -86,12 +87,13 @@ impl Node {
             members,
             subscribers: Vec::new(),
             handle,
-            is_removed: Arc::default(),
+            removal_signal: Arc::default(),
             signal_pipe: None,
         })
     }
 
     /// Makes SIGTERM request a drain, and SIGUSR1 a drain for [removal](Self::is_removed).
+    /// SIGUSR2 turns a removal into an ordinary drain.
     pub fn register_drain_signals(&mut self) -> io::Result<()> {
         let (reader, writer) = UnixStream::pair()?;
         let reader = self
@@ -101,7 +103,13 @@ impl Node {
             .poll
             .registry()
             .register(reader, WAKER_TOKEN, mio::Interest::READABLE)?;
-        signal_hook::flag::register(SIGUSR1, self.is_removed.clone())?;
+        for signal in [SIGUSR1, SIGUSR2] {
+            signal_hook::flag::register_usize(
+                signal,
+                self.removal_signal.clone(),
+                signal as usize,
+            )?;
+        }
         for signal in [SIGTERM, SIGUSR1] {
             signal_hook::flag::register(signal, self.handle.is_draining.clone())?;
             signal_hook::low_level::pipe::register(signal, writer.try_clone()?)?;
@@ -143,7 +151,7 @@ impl Node {
 
     /// Returns whether the node is draining for good: no later process will serve its data.
     pub fn is_removed(&self) -> bool {
-        self.is_removed.load(Ordering::SeqCst)
+        self.removal_signal.load(Ordering::SeqCst) == SIGUSR1 as usize
     }
 
     /// Replaces the status that this node reports.

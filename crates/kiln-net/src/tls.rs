@@ -5,7 +5,7 @@
 use std::fmt::Display;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -98,6 +98,11 @@ impl Tls {
             server: Arc::new(with_path(&key_path, server)?),
             expiry,
         })
+    }
+
+    /// Returns the files that [`Self::load`] reads from `directory`.
+    pub fn list_files(directory: &Path) -> [PathBuf; 3] {
+        [AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE].map(|name| directory.join(name))
     }
 
     pub(crate) fn get_expiry(&self) -> Option<SystemTime> {

@@ -144,6 +144,26 @@ fn monitoring_endpoint_follows_the_published_status() {
 }
 
 #[test]
+fn idle_connections_are_closed_and_the_endpoint_recovers() {
+    let node = Node::start(NodeOptions::for_client("node", 0, ClusterAccess::default())).unwrap();
+    let address = kiln_admin::spawn_monitoring_endpoint(
+        ([127, 0, 0, 1], 0).into(),
+        node.handle(),
+        &Settings::default(),
+    )
+    .unwrap();
+    let connect = |_| std::net::TcpStream::connect(address).unwrap();
+    for mut stream in (0..300).map(connect).collect::<Vec<_>>() {
+        stream
+            .set_read_timeout(Some(std::time::Duration::from_secs(120)))
+            .unwrap();
+        std::io::Read::read_to_end(&mut stream, &mut Vec::new()).unwrap();
+    }
+    let request = create_client().get(format!("http://{address}/healthz"));
+    assert_eq!(send_request(&Runtime::new().unwrap(), request).0, 200);
+}
+
+#[test]
 fn spans_are_exported_once_after_a_failure_and_hold_no_transcript() {
     let calls = [make_call(1, 0, ActionStatus::Succeeded)];
     let (fixture, _) = create_admin(&calls);
@@ -153,25 +173,36 @@ fn spans_are_exported_once_after_a_failure_and_hold_no_transcript() {
         .unwrap();
     let address = listener.local_addr().unwrap();
     let (sender, bodies) = mpsc::channel();
-    let collector = axum::Router::new().route(
-        "/v1/traces",
-        post(move |body: Bytes| async move { sender.send(body).unwrap() }),
-    );
+    let collector = axum::Router::new()
+        .route(
+            "/v1/traces",
+            post(move |body: Bytes| async move { sender.send(body).unwrap() }),
+        )
+        .route(
+            "/unavailable",
+            post(axum::http::StatusCode::SERVICE_UNAVAILABLE),
+        )
+        .route("/invalid", post(axum::http::StatusCode::BAD_REQUEST));
     runtime.spawn(async { axum::serve(listener, collector).await });
 
-    let export_to = |path| {
+    let export_to = |index_name, path| {
         let settings = Settings {
             traces_url: Some(format!("http://{address}/{path}")),
             ..Settings::default()
         };
         fixture
-            .open_admin("index", settings)
+            .open_admin(index_name, settings)
             .export_traces(&create_client())
             .is_ok()
     };
     assert_eq!(
-        ["missing", "v1/traces", "v1/traces"].map(export_to),
+        ["unavailable", "v1/traces", "v1/traces"].map(|path| export_to("index", path)),
         [false, true, true]
+    );
+    // A batch that the collector rejects for good is not sent again.
+    assert_eq!(
+        ["invalid", "v1/traces"].map(|path| export_to("second", path)),
+        [true, true]
     );
     let [body] = bodies.try_iter().collect::<Vec<_>>().try_into().unwrap();
     let text = String::from_utf8_lossy(&body);

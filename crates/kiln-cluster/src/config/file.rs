@@ -48,6 +48,9 @@ pub struct ClusterFile {
     pub advertise: BTreeMap<String, String>,
     #[serde(rename = "host")]
     pub hosts: Vec<Host>,
+    /// The command line's changes to the file, which a reload applies again.
+    #[serde(skip)]
+    pub applied_overrides: Vec<super::Override>,
 }
 
 /// Where tool workers find the claims system.

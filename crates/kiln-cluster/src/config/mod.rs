@@ -12,6 +12,7 @@ pub use self::file::{ClusterFile, Host};
 pub use self::overrides::Override;
 
 mod cluster_id;
+mod digest;
 mod file;
 mod overrides;
 
@@ -46,6 +47,7 @@ impl ClusterConfig {
     pub fn load(path: &Path, overrides: &[Override]) -> Result<Self> {
         let mut config = Self::load_unchecked(path)?;
         config.file = config.file.apply_overrides(overrides)?;
+        config.file.applied_overrides = overrides.to_vec();
         config.validate()?;
         Ok(config)
     }

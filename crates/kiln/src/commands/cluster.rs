@@ -41,7 +41,7 @@ enum Command {
     Up(UpArguments),
     /// Drain and stop the nodes; the data stays
     Down,
-    /// Show each node's state; the exit status is 1 unless all are ready
+    /// Show each node's state; the exit status is 1 unless all are ready and report no problem
     Status {
         /// Print every node's counters and gauges as JSON
         #[arg(long)]
@@ -53,7 +53,7 @@ enum Command {
         #[arg(long, hide = true)]
         inherits_ports: bool,
     },
-    /// Start the nodes that were added to the cluster file and drain the ones that were removed
+    /// Apply the cluster file: add and remove nodes, and restart those whose settings changed
     Reload,
     /// Drain and restart the nodes one after another, with the current binary and settings
     Restart,
@@ -111,22 +111,30 @@ pub(crate) fn run(
             return print_status(&load_cluster(config.find_path()?, host)?, host, json);
         }
         Command::Run { inherits_ports } => supervise_nodes(&load_checked()?, host, inherits_ports)?,
-        Command::Reload => {
-            let supervisor_pid = find_supervisor(&load_checked()?.config, host)
-                .context("the cluster is not running on this machine")?;
-            kill_process(supervisor_pid, Signal::HUP)?;
-            println!("Added nodes are starting and removed nodes are draining.");
-        }
-        Command::Restart => load_checked()?.restart_nodes(host, |nodes| match nodes {
-            [node] => println!("Restarting {}", node.name),
-            _ => println!("Restarting {} workers", nodes.len()),
-        })?,
+        Command::Reload => reload_cluster(&load_checked()?, host)?,
+        Command::Restart => load_checked()?.restart_nodes(host, print_restart)?,
         Command::Check => println!("{} is valid.", load_checked()?.config.path.display()),
         Command::Certificates { output_directory } => {
             kiln_net::generate_certificates(&output_directory)?
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn reload_cluster(cluster: &Cluster, host: Option<&str>) -> Result<()> {
+    let supervisor_pid = find_supervisor(&cluster.config, host)
+        .context("the cluster is not running on this machine")?;
+    let outdated_nodes = cluster.list_outdated_nodes(host)?;
+    kill_process(supervisor_pid, Signal::HUP)?;
+    println!("Added nodes are starting and removed nodes are draining.");
+    cluster.restart_listed_nodes(host, &outdated_nodes, print_restart)
+}
+
+fn print_restart(nodes: &[&NodeSpec]) {
+    match nodes {
+        [node] => println!("Restarting {}", node.name),
+        _ => println!("Restarting {} workers", nodes.len()),
+    }
 }
 
 fn load_cluster(path: &Path, host: Option<&str>) -> Result<Cluster> {
@@ -268,12 +276,7 @@ fn list_host_nodes(cluster: &Cluster, host: Option<&str>) -> Result<Vec<NodeSpec
         host.is_some() || hosts.iter().all(|entry| entry.is_loopback()),
         "--host is required because the cluster spans several machines"
     );
-    Ok(cluster
-        .nodes
-        .iter()
-        .filter(|node| host.is_none_or(|host| node.host == host))
-        .cloned()
-        .collect())
+    Ok(cluster.list_host_nodes(host).into_iter().cloned().collect())
 }
 
 fn supervise_nodes(cluster: &Cluster, host: Option<&str>, inherits_ports: bool) -> Result<()> {
@@ -292,8 +295,8 @@ fn supervise_nodes(cluster: &Cluster, host: Option<&str>, inherits_ports: bool) 
                 .and_then(|cluster| list_host_nodes(&cluster, host))
             {
                 Ok(nodes) => {
+                    supervisor.reload_nodes();
                     supervisor.set_nodes(nodes);
-                    supervisor.restart_console();
                 }
                 Err(error) => tracing::error!("cannot reload: {error:#}"),
             },

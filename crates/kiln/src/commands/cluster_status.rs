@@ -12,18 +12,16 @@ pub(super) fn print_status(
     as_json: bool,
 ) -> Result<ExitCode> {
     let status = cluster.fetch_status()?;
-    let nodes = cluster
-        .nodes
-        .iter()
-        .filter(|node| host.is_none_or(|host| node.host == host));
+    let nodes = cluster.list_host_nodes(host).into_iter();
     let nodes: Vec<_> = nodes
         .map(|node| (node, status.get_ready_process_id(node).is_some()))
         .collect();
     let is_ready = nodes.iter().all(|(_, is_ready)| *is_ready);
+    let problems = status.list_problems();
     if as_json {
         println!(
             "{:#}",
-            serde_json::json!({ "is_ready": is_ready, "members": status.members })
+            serde_json::json!({ "is_ready": is_ready, "members": status.members, "failures": status.failures, "problems": problems })
         );
     } else {
         println!("{:<26} {:<5} {:<22} STATE", "NODE", "ZONE", "ADDRESS");
@@ -55,8 +53,14 @@ pub(super) fn print_status(
                 workers.count()
             );
         }
+        for (name, reason) in &status.failures {
+            println!("{name} is unreachable: {reason}");
+        }
+        for problem in &problems {
+            println!("{}: {}: {}", problem.kind, problem.subject, problem.detail);
+        }
     }
-    Ok(if is_ready {
+    Ok(if is_ready && problems.is_empty() {
         ExitCode::SUCCESS
     } else {
         ExitCode::FAILURE

@@ -5,6 +5,7 @@ pub(crate) mod console;
 pub(crate) mod controller;
 pub(crate) mod gateway;
 pub(crate) mod log;
+mod reload;
 pub(crate) mod worker;
 
 use std::path::PathBuf;
@@ -29,6 +30,7 @@ pub(crate) struct NodeArguments {
 }
 
 /// One node and its cluster.
+#[derive(Clone)]
 pub(crate) struct NodeContext {
     pub(crate) config: ClusterConfig,
     pub(crate) spec: NodeSpec,
@@ -59,6 +61,11 @@ impl NodeArguments {
                 names.join(", ")
             );
         };
+        if std::env::var_os("KILN_SUPERVISOR_PID").is_some()
+            && let Err(error) = config.save_startup_digest(&spec.name, spec.kind)
+        {
+            tracing::warn!("a reload cannot detect this node's changed settings: {error:#}");
+        }
         Ok(NodeContext { spec, config })
     }
 }
@@ -66,6 +73,14 @@ impl NodeArguments {
 impl NodeContext {
     /// Joins the cluster. SIGTERM then drains the node.
     pub(crate) fn start_node(&self) -> Result<Node> {
+        self.start_node_with_reload(|_| Ok(()))
+    }
+
+    /// Like [`Self::start_node`]. In a member, `apply_reload` receives each reloaded cluster file.
+    pub(crate) fn start_node_with_reload(
+        &self,
+        apply_reload: impl Fn(&Self) -> Result<()> + Send + 'static,
+    ) -> Result<Node> {
         let listen = self
             .spec
             .kind
@@ -78,6 +93,7 @@ impl NodeContext {
         })?;
         node.register_drain_signals()?;
         if self.spec.kind.is_member() {
+            reload::watch_reloads(self, node.handle(), apply_reload)?;
             let address = self.spec.get_listen_address(Port::Metrics);
             let settings = console::load_settings(&self.config)?;
             kiln_admin::spawn_monitoring_endpoint(address, node.handle(), &settings)

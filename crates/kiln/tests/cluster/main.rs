@@ -2,4 +2,5 @@
 
 mod directory;
 mod local;
+mod operation;
 mod released_data;

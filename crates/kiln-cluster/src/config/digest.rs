@@ -1,0 +1,97 @@
+//! Hashes of the settings, which show that hosts differ or that a node runs with old ones.
+
+use anyhow::Result;
+use kiln_protocol::node::Stage;
+use toml::{Table, Value};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use super::ClusterConfig;
+use crate::NodeKind;
+
+impl ClusterConfig {
+    /// Hashes what must be equal in every host's file. It is too short to reveal a secret.
+    pub fn compute_file_digest(&self) -> Result<u32> {
+        let mut table = Table::try_from(&self.file)?;
+        table.remove("data_directory");
+        Ok(xxh3_64(table.to_string().as_bytes()) as u32)
+    }
+
+    /// Hashes the settings and files that a node of `kind` reads only when it starts.
+    pub(crate) fn compute_startup_digest(&self, kind: NodeKind) -> Result<String> {
+        let mut table = Table::try_from(&self.file)?;
+        table.retain(|key, _| is_read_at_startup(kind, key));
+        let mut hasher = Xxh3::new();
+        hasher.update(table.to_string().as_bytes());
+        self.hash_named_files(&table, &mut hasher);
+        if is_read_at_startup(kind, "claims") {
+            hasher.update(&self.get_claims_concurrency_limit().to_le_bytes());
+            let counts = self
+                .file
+                .hosts
+                .iter()
+                .filter_map(|host| host.workers.get(&Stage::Tool));
+            hasher.update(&counts.sum::<u32>().to_le_bytes());
+        }
+        if let Some(token) = self
+            .file
+            .console
+            .get("metrics_token")
+            .filter(|_| kind.is_member())
+        {
+            hasher.update(token.to_string().as_bytes());
+        }
+        Ok(format!("{:016x}", hasher.digest()))
+    }
+
+    /// Records the settings that the node `name` starts with, for `kiln cluster reload`.
+    pub fn save_startup_digest(&self, name: &str, kind: NodeKind) -> Result<()> {
+        let path = self.get_data_path(&format!("run/{name}.settings"));
+        Ok(std::fs::write(path, self.compute_startup_digest(kind)?)?)
+    }
+
+    pub(crate) fn load_startup_digest(&self, name: &str) -> Option<String> {
+        std::fs::read_to_string(self.get_data_path(&format!("run/{name}.settings"))).ok()
+    }
+
+    /// An unreadable file counts as empty. The role that needs it reports the error.
+    fn hash_named_files(&self, table: &Table, hasher: &mut Xxh3) {
+        for (key, value) in table {
+            let paths = match value {
+                Value::Table(table) => {
+                    self.hash_named_files(table, hasher);
+                    continue;
+                }
+                Value::String(path) if key.ends_with("_file") || key == "profile" => {
+                    vec![path.into()]
+                }
+                Value::String(path) if key == "tls_directory" => {
+                    kiln_net::Tls::list_files(path.as_ref()).to_vec()
+                }
+                _ => continue,
+            };
+            for path in paths {
+                hasher.update(&std::fs::read(self.resolve_path(&path)).unwrap_or_default());
+            }
+        }
+    }
+}
+
+/// Returns whether a change of the top-level `key` needs a new process of `kind`.
+fn is_read_at_startup(kind: NodeKind, key: &str) -> bool {
+    use NodeKind::*;
+    match key {
+        // The supervisor restarts it at every reload.
+        _ if kind == Console => false,
+        "calls" | "host" | "console" => false,
+        "gateway" => kind == Gateway,
+        "controller" => kind == Controller,
+        "log" => matches!(kind, Log { .. }),
+        "archive" => matches!(
+            kind,
+            Log { .. } | Controller | Worker { stage: Stage::Tool }
+        ),
+        "worker" | "profile" => matches!(kind, Worker { .. }),
+        "claims" | "claims_server" => matches!(kind, ClaimsServer | Worker { stage: Stage::Tool }),
+        _ => true,
+    }
+}

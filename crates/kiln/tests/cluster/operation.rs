@@ -1,0 +1,160 @@
+//! Changes to a running cluster, and operators' accidents.
+
+use kiln_cluster::{ClusterConfig, ClusterFile};
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+
+use crate::directory::{ClusterDirectory, wait_until};
+
+fn start_cluster() -> ClusterDirectory {
+    let directory = ClusterDirectory::new();
+    directory.read_output("cluster up --calls=4");
+    directory
+}
+
+fn edit_file(directory: &ClusterDirectory, edit: impl FnOnce(&mut ClusterFile)) {
+    let mut config = ClusterConfig::load(&directory.get_config_path(), &[]).unwrap();
+    edit(&mut config.file);
+    config.file.save(&config.path).unwrap();
+}
+
+fn read_pid(directory: &ClusterDirectory, name: &str) -> Pid {
+    let path = directory
+        .0
+        .path()
+        .join(format!(".kiln/data/run/{name}.pid"));
+    Pid::from_raw(std::fs::read_to_string(path).unwrap().parse().unwrap()).unwrap()
+}
+
+fn read_status(directory: &ClusterDirectory) -> (bool, String) {
+    let output = directory.run_command("cluster status");
+    (
+        output.status.success(),
+        String::from_utf8(output.stdout).unwrap(),
+    )
+}
+
+#[test]
+fn cluster_stops_without_the_supervisor_pid_file() {
+    let directory = start_cluster();
+    let pid = read_pid(&directory, "controller-z0m0-0");
+    std::fs::remove_dir_all(directory.0.path().join(".kiln/data/run")).unwrap();
+    assert_eq!(
+        directory.read_output("cluster down"),
+        "The nodes have stopped.\n"
+    );
+    assert!(test_kill_process(pid).is_err());
+}
+
+#[test]
+fn reload_restarts_only_the_nodes_that_use_a_changed_secret() {
+    let directory = start_cluster();
+    let names = [
+        "tool-z1m0-0",
+        "tts-z1m0-0",
+        "controller-z1m0-0",
+        "log-z1m0-0",
+        "gateway-z1m0-0",
+    ];
+    let old_pids = names.map(|name| read_pid(&directory, name));
+    edit_file(&directory, |file| {
+        file.claims.token = Some("a-new-secret".to_owned())
+    });
+    directory.read_output("cluster reload");
+    let has_restarted = names.map(|name| !old_pids.contains(&read_pid(&directory, name)));
+    assert_eq!(has_restarted, [true, false, false, false, false]);
+    wait_until(|| read_status(&directory).0);
+    assert!(
+        !directory
+            .read_output("cluster reload")
+            .contains("Restarting")
+    );
+}
+
+#[test]
+fn status_names_the_nodes_with_another_cluster_file() {
+    let directory = start_cluster();
+    edit_file(&directory, |file| file.calls += 1);
+    kill_process(read_pid(&directory, "log-z2m0-0"), Signal::HUP).unwrap();
+    wait_until(|| {
+        let (is_healthy, text) = read_status(&directory);
+        !is_healthy && text.contains("cluster_file_differs: log-z2m0-0:")
+    });
+    directory.read_output("cluster reload");
+    wait_until(|| read_status(&directory).0);
+}
+
+#[test]
+fn restart_names_a_missing_replica_instead_of_ending_its_quorum() {
+    let directory = start_cluster();
+    let pid = read_pid(&directory, "log-z0m0-0");
+    kill_process(read_pid(&directory, "log-z2m0-0"), Signal::STOP).unwrap();
+    let output = directory.run_command("cluster restart");
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success()
+            && message.contains("log-z0m0-0 would interrupt calls")
+            && message.contains("log-z2m0-0"),
+        "{output:?}"
+    );
+    assert_eq!(read_pid(&directory, "log-z0m0-0"), pid);
+}
+
+#[test]
+fn copied_file_with_one_unedited_host_does_not_join_the_original_cluster() {
+    let (production, staging) = (ClusterDirectory::new(), ClusterDirectory::new());
+    production.read_output("cluster certificates tls");
+    let command = format!(
+        "cluster up --calls=4 --set=tls_directory={}/tls",
+        production.0.path().display()
+    );
+    production.read_output(&command);
+    staging.read_output(&command);
+    let original = ClusterConfig::load(&production.get_config_path(), &[]).unwrap();
+    let expected_members = original.load_access().unwrap().seeds;
+    let target = expected_members
+        .iter()
+        .find(|member| member.name == "controller-z2m0-0")
+        .unwrap();
+    edit_file(&staging, |file| {
+        drop(
+            file.advertise
+                .insert(target.name.clone(), target.address.clone()),
+        )
+    });
+    for name in ["controller-z2m0-0", "log-z0m0-0", "gateway-z0m0-0"] {
+        kill_process(read_pid(&staging, name), Signal::KILL).unwrap();
+    }
+    let output_path = original.get_data_path("output/controller-z2m0-0.log");
+    wait_until(|| {
+        std::fs::read_to_string(&output_path)
+            .unwrap()
+            .matches("belongs to another cluster")
+            .count()
+            >= 3
+    });
+    wait_until(|| {
+        read_status(&staging)
+            .1
+            .contains("belongs to another cluster")
+    });
+
+    let service = kiln_protocol::node::Service::Directory;
+    let mut connection = kiln_net::BlockingConnection::open(
+        &target.address,
+        service,
+        &original.load_access().unwrap(),
+    )
+    .unwrap();
+    let list: kiln_protocol::node::MemberList = connection
+        .receive(std::time::Duration::from_secs(60))
+        .unwrap();
+    assert_eq!(list.members.len(), expected_members.len());
+    for member in list.members {
+        assert!(
+            expected_members
+                .iter()
+                .any(|expected| expected.address == member.address),
+            "{member:?}"
+        );
+    }
+}
