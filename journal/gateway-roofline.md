@@ -150,3 +150,17 @@ One run each of `peak` at 10,000 calls and `--duration-scale 0.5`, on `b68b3d8` 
 SIP was valid: p90 651 ms and 3,060 calls a gateway core. Twilio was invalid, with the generator 31 ms
 late: no violations, p90 678 ms, 857 calls a core and 32% stutter. The platform took about a quarter more
 CPU than in the published runs, so that load leaves little slack beside its generator. Steal was not recorded.
+
+## `kiln-websocket` by itself
+
+`cargo run --release -p kiln-websocket --example websocket_cost` reads and writes one 350-byte message
+for each stream, on loopback, with tungstenite's buffers reduced to 1 KiB. The two alternate. These are µs
+for each stream in six runs, on 8 reserved cores of a busy 32-core VM.
+
+| Streams | `kiln-websocket` | tungstenite |
+|---|---|---|
+| 500 | 10.0, 8.6, 10.6, 11.1, 10.5, 9.3 | 11.1, 11.7, 10.2, 12.3, 10.9, 10.5 |
+| 2,000 | 8.5, 8.5, 9.8, 9.4, 10.4, 11.1 | 10.9, 11.1, 11.4, 9.6, 10.4, 12.4 |
+
+The means are 9.8 and 11.0 µs, system calls included, and it won 10 of 12 pairs. That is 11% of the
+largest cost of a Twilio call, in the gateway and again in the load generator, for 286 lines. I kept it.

@@ -68,6 +68,11 @@ class Cluster:
         pid_path = self.directory / ".kiln/data/run" / f"{node_name}.pid"
         os.kill(int(pid_path.read_text()), signal_number)
 
+    def read_transcript(self) -> str:
+        """Return the transcript of the cluster's only call."""
+        call_ids = re.findall(r"\b[0-9a-f]{32}\b", run_kiln(self.directory, "calls", "list"))
+        return run_kiln(self.directory, "calls", "show", call_ids[0]) if call_ids else ""
+
     def count_payments(self) -> int:
         port = self.ports[self.list_nodes("claims-server")[0]]
         with urlopen(f"http://127.0.0.1:{port}/v1/ledger", timeout=10) as response:

@@ -61,7 +61,8 @@ def place_call(
     directory: Path, address: str, transport: str, account_parameters: str
 ) -> Iterator[Path]:
     """Dial `address` and yield the path of baresip's output; then wait for the end of the call."""
-    run_kiln(directory, "wav", "encode", "kiara", "kiara.wav")
+    if not (directory / "kiara.wav").exists():
+        run_kiln(directory, "wav", "encode", "kiara", "kiara.wav")
     (directory / "config").write_text(BARESIP_CONFIG.format(directory=directory))
     account = f"<sip:+15550100142@127.0.0.1;transport={transport}>;regint=0;{account_parameters}\n"
     (directory / "accounts").write_text(account)

@@ -86,11 +86,29 @@ fn press_survives_an_interruption_of_10_ms() {
     }
 }
 
+fn read_recordings(directory: &std::path::Path, samples: &mut Vec<u8>) {
+    for entry in std::fs::read_dir(directory).unwrap().map(Result::unwrap) {
+        if entry.file_type().unwrap().is_dir() {
+            read_recordings(&entry.path(), samples);
+        } else if entry
+            .path()
+            .extension()
+            .is_some_and(|extension| extension == "wav")
+        {
+            samples.extend(kiln_audio::wav::read_wav(&entry.path()).unwrap().concat());
+        }
+    }
+}
+
 /// `.ci/steps/telephony.sh` supplies the recordings.
 #[test]
-#[ignore = "needs KILN_SPEECH_FILE, a file of recorded speech in raw 8 kHz μ-law"]
+#[ignore = "needs KILN_SPEECH_DIRECTORY, a directory of 8 kHz WAV files of speech"]
 fn recorded_speech_has_no_keys() {
-    let samples = std::fs::read(std::env::var("KILN_SPEECH_FILE").unwrap()).unwrap();
+    let mut samples = Vec::new();
+    read_recordings(
+        std::env::var("KILN_SPEECH_DIRECTORY").unwrap().as_ref(),
+        &mut samples,
+    );
     assert!(
         samples.len() > 8000 * 600,
         "expected over 10 minutes of speech"

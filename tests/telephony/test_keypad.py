@@ -1,0 +1,56 @@
+"""Real SIP software types a policy number."""
+
+import math
+import re
+import struct
+import wave
+from pathlib import Path
+
+from local_cluster import SIP_PORT_OFFSET, start_cluster
+from test_sipp import HANG_UP, run_scenario, start_call
+from test_softphone import place_call
+
+POLICY_NUMBER = "4821930775"
+GREETING_SECONDS = 12
+
+
+def generate_tone(key: str, sample_count: int) -> list[int]:
+    row, column = divmod("123456789*0#".index(key), 3)
+    frequencies = [(697, 770, 852, 941)[row], (1209, 1336, 1477)[column]]
+    return [
+        int(sum(5000 * math.sin(math.tau * frequency * index / 8000) for frequency in frequencies))
+        for index in range(sample_count)
+    ]
+
+
+def list_keys(transcript: str) -> str:
+    return "".join(re.findall(r"\[keypad\] (.)", transcript))
+
+
+def test_tones_are_keys(tmp_path: Path) -> None:
+    samples = [0] * 8000 * GREETING_SECONDS
+    for key in POLICY_NUMBER:
+        samples += generate_tone(key, 960) + [0] * 1413
+    samples += [0] * 8000 * 8
+    with wave.open(str(tmp_path / "kiara.wav"), "wb") as output:
+        output.setparams((1, 2, 8000, 0, "NONE", ""))
+        output.writeframes(struct.pack(f"<{len(samples)}h", *samples))
+    with start_cluster(tmp_path) as cluster:
+        address = cluster.get_gateway_address(SIP_PORT_OFFSET)
+        with place_call(tmp_path, address, "udp", "audio_codecs=PCMA"):
+            pass
+        transcript = cluster.read_transcript()
+        assert list_keys(transcript) == POLICY_NUMBER
+        assert f'"policy_number":"{POLICY_NUMBER}"' in transcript
+
+
+def test_stock_captures_are_keys(tmp_path: Path) -> None:
+    formats = "RTP/AVP 0 101\na=rtpmap:101 telephone-event/8000"
+    steps = [step.replace("RTP/AVP 0", formats) for step in start_call()]
+    steps.append(f'<pause milliseconds="{GREETING_SECONDS * 1000}"/>')
+    for key in POLICY_NUMBER:
+        action = f'<exec play_pcap_audio="/usr/share/sip-tester/dtmf_2833_{key}.pcap"/>'
+        steps += [f"<nop><action>{action}</action></nop>", '<pause milliseconds="300"/>']
+    with start_cluster(tmp_path) as cluster:
+        run_scenario(cluster, "keys", [*steps, '<pause milliseconds="10000"/>', *HANG_UP])
+        assert list_keys(cluster.read_transcript()) == POLICY_NUMBER
