@@ -1,6 +1,7 @@
 //! Changes to a running cluster, and operators' accidents.
 
 use kiln_cluster::{ClusterConfig, ClusterFile};
+use kiln_net::{ClusterAccess, Node, NodeOptions, read_clock};
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 
 use crate::directory::{ClusterDirectory, wait_until};
@@ -138,18 +139,17 @@ fn copied_file_with_one_unedited_host_does_not_join_the_original_cluster() {
             .contains("belongs to another cluster")
     });
 
-    let service = kiln_protocol::node::Service::Directory;
-    let mut connection = kiln_net::BlockingConnection::open(
-        &target.address,
-        service,
-        &original.load_access().unwrap(),
-    )
-    .unwrap();
-    let list: kiln_protocol::node::MemberList = connection
-        .receive(std::time::Duration::from_secs(60))
-        .unwrap();
-    assert_eq!(list.members.len(), expected_members.len());
-    for member in list.members {
+    let access = ClusterAccess {
+        seeds: vec![target.clone()],
+        ..original.load_access().unwrap()
+    };
+    let mut client = Node::start(NodeOptions::for_client("test", 0, access)).unwrap();
+    wait_until(|| {
+        client.poll(read_clock()).unwrap();
+        while client.next_event().is_some() {}
+        client.members().len() == expected_members.len()
+    });
+    for member in client.members() {
         assert!(
             expected_members
                 .iter()
