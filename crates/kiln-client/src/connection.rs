@@ -33,6 +33,7 @@ pub(crate) struct Connection<Id> {
     pub has_reported: bool,
     pub is_draining: bool,
     pub is_overloaded: bool,
+    pub is_ringing: bool,
     pub quorum_group_mask: u64,
     /// The controller's last report, plus the calls sent to it since.
     pub load: Load,
@@ -63,6 +64,7 @@ impl<Id> Connection<Id> {
             has_reported: false,
             is_draining: false,
             is_overloaded: false,
+            is_ringing: false,
             quorum_group_mask: 0,
             load: Load::UNKNOWN,
             live_gateways: BTreeSet::new(),

@@ -117,9 +117,9 @@ impl ClientDriver {
             name, connection, ..
         } in self.controllers.values()
         {
-            if let Some(reason) = connection.and_then(|id| self.client.get_avoidance_reason(id)) {
-                reason.write_status(name, status);
-            }
+            status
+                .problems
+                .extend(connection.and_then(|id| self.client.build_problem(id, name)));
         }
     }
 

@@ -16,6 +16,7 @@ pub struct ClientSettings {
     /// How far ahead of real time the user plays audio. It is subtracted from [`MAX_STAMP_AGE`].
     pub playout_lead: Duration,
     /// The time after which an open that no controller has answered counts as refused.
+    /// A controller lets an open ring for up to 5 s.
     pub open_timeout: Duration,
     /// The time without progress after which a call ends as lost. A user that must still deliver
     /// its frames sets a longer one, and acts on `is_stalled` instead.
@@ -27,7 +28,7 @@ impl Default for ClientSettings {
         Self {
             batch_interval: Duration::from_millis(4),
             playout_lead: Duration::ZERO,
-            open_timeout: Duration::from_secs(2),
+            open_timeout: Duration::from_secs(6),
             resume_timeout: RESUME_TIMEOUT,
         }
     }

@@ -9,9 +9,7 @@ use procfs::{CurrentSI, KernelStats};
 use rustix::process::getpriority_process;
 use rustix::thread::sched_getaffinity;
 
-use crate::CpuSample;
-
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+use crate::MachineSample;
 
 pub(crate) struct CpuSampler {
     sampled_at: Timestamp,
@@ -59,9 +57,9 @@ impl CpuSampler {
     }
 
     /// Returns a sample if one is due. A failed read, as at the descriptor limit, only skips samples.
-    pub fn poll_sample(&mut self, now: Timestamp) -> Option<CpuSample> {
+    pub fn poll_sample(&mut self, now: Timestamp) -> Option<MachineSample> {
         let interval = now - self.sampled_at;
-        if interval < SAMPLE_INTERVAL {
+        if interval < kiln_liveness::ESTIMATE_INTERVAL {
             return None;
         }
         self.sampled_at = now;
@@ -73,11 +71,11 @@ impl CpuSampler {
         })
     }
 
-    fn read_sample(&mut self, interval: Duration) -> io::Result<Option<CpuSample>> {
+    fn read_sample(&mut self, interval: Duration) -> io::Result<Option<MachineSample>> {
         let previous_times = std::mem::take(&mut self.idle_times);
         let affinity = sched_getaffinity(None)?;
         self.idle_times = read_idle_times()?;
-        let mut sample = CpuSample {
+        let mut sample = MachineSample {
             core_count: 0,
             idle_core_count: 0.0,
             controller_count: self.controller_count,

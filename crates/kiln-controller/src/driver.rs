@@ -3,12 +3,13 @@
 use std::io;
 use std::time::Duration;
 
+use kiln_liveness::LoopMeter;
 use kiln_net::{Event, Node, read_clock, read_unix_ms};
 use kiln_protocol::Timestamp;
 use kiln_protocol::node::Service;
 
 use crate::cpu_sampler::CpuSampler;
-use crate::{Controller, Output, Settings};
+use crate::{Controller, CpuSample, Output, Settings};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -29,12 +30,18 @@ pub fn run(settings: Settings, mut node: Node, prompts: &kiln_agent::Prompts) ->
     );
     let (mut next_status_at, mut was_ready) = (Timestamp::ZERO, false);
     let mut cpu_sampler = CpuSampler::new();
+    let (mut loop_meter, mut loop_utilization) = (LoopMeter::new(read_clock()), 0.0);
     while !controller.is_drained() {
         node.poll(controller.poll_timeout())?;
         let now = read_clock();
+        loop_meter.record_wait(node.take_wait_duration());
         controller.set_unix_ms(read_unix_ms());
-        if let Some(sample) = cpu_sampler.poll_sample(now) {
-            controller.record_cpu_sample(sample);
+        if let Some(utilization) = loop_meter.poll_utilization(now) {
+            loop_utilization = utilization;
+            controller.record_cpu_sample(CpuSample {
+                loop_utilization,
+                machine: cpu_sampler.poll_sample(now),
+            });
         }
         if node.is_draining() {
             controller.start_draining(now);
@@ -82,11 +89,17 @@ pub fn run(settings: Settings, mut node: Node, prompts: &kiln_agent::Prompts) ->
         }
         if now >= next_status_at {
             next_status_at = now + STATUS_INTERVAL;
-            node.publish_status(controller.build_status(now));
+            let mut status = controller.build_status(now);
+            status
+                .gauges
+                .insert("loop_utilization".to_owned(), loop_utilization);
+            node.publish_status(status);
         }
         // Input accumulates during the sleep, so one wake-up serves many connections.
         if controller.poll_timeout() > now {
-            std::thread::sleep(now + poll_interval - read_clock());
+            let sleep_duration = now + poll_interval - read_clock();
+            std::thread::sleep(sleep_duration);
+            loop_meter.record_wait(sleep_duration);
         }
     }
     Ok(())

@@ -5,10 +5,10 @@
 //! | Module | Job |
 //! |---|---|
 //! | `controller` | Routes input to each call's state machine and carries out its outputs |
-//! | `admission` | Reserves capacity for new calls |
+//! | `admission` | Limits new calls to the cluster's headroom |
 //! | `cpu_sampler` | Measures the machine's idle CPU for admission |
 //! | `scheduler` | Chooses workers; hedges, resends and cancels requests |
-//! | `clients` | Batches the traffic of ingest connections |
+//! | `clients` | Monitors ingest connections and batches their traffic |
 //! | `prompts` | Synthesizes the fixed prompts at start-up |
 //! | `log_dialer` | Connects to the log replicas |
 
@@ -24,11 +24,9 @@ mod prompts;
 mod scheduler;
 mod settings;
 
-pub use admission::CpuSample;
+pub use admission::{CpuSample, MachineSample};
 pub use controller::Controller;
 pub use driver::run;
 pub use error::SettingsError;
 pub use output::Output;
-pub use settings::{
-    AdmissionSettings, ProcessSettings, SchedulerSettings, Settings, SlotsPerCall, WorkerChoice,
-};
+pub use settings::{AdmissionSettings, ProcessSettings, SchedulerSettings, Settings, SlotsPerCall};

@@ -26,13 +26,14 @@ pub struct Settings {
 pub struct AdmissionSettings {
     /// This controller's share of the cluster's rated capacity, in concurrent calls.
     pub rated_call_count: u32,
-    /// New calls are refused while a model pool's utilization, averaged over 3 s, is at least this.
-    pub max_utilization: f64,
+    /// The number of controllers in the cluster file. The rating stays whole while some are down.
+    #[serde(skip)]
+    pub controller_count: u32,
     /// Calls are admitted until their expected requests, without hedges, fill this share of a model pool.
     pub planned_utilization: f64,
     /// What a call is expected to need until measurements replace it.
     pub initial_slots_per_call: SlotsPerCall,
-    /// The idle CPU that a call reserves on the controller's machine until it reaches its full cost.
+    /// The most CPU that a call needs on the controller's machine, over all roles. A lower measurement replaces it.
     /// With 0, admission ignores the idle CPU.
     pub cores_per_new_call: f64,
 }
@@ -63,10 +64,10 @@ impl Default for AdmissionSettings {
     fn default() -> Self {
         Self {
             rated_call_count: 100,
-            max_utilization: 0.95,
+            controller_count: 1,
             planned_utilization: 0.85,
             initial_slots_per_call: SlotsPerCall::default(),
-            cores_per_new_call: 0.00015,
+            cores_per_new_call: 0.0006,
         }
     }
 }
@@ -95,8 +96,6 @@ impl Default for ProcessSettings {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SchedulerSettings {
-    /// Which worker gets a request.
-    pub worker_choice: WorkerChoice,
     /// The fraction of an `asr` worker's streams that is filled before the next worker is used, which
     /// lets streams share writes and wake-ups. 0 spreads streams evenly, which suits a model on a CPU.
     pub asr_packing: f64,
@@ -114,12 +113,10 @@ pub struct SchedulerSettings {
     pub deferral_utilization: f64,
     /// Above this `reasoning` utilization, speculation needs more and more confidence.
     pub speculation_max_utilization: f64,
-    /// Prefer other workers over one whose recent latencies are twice its pool's median.
+    /// Prefer other workers over one that is slow or failing. Turn it off only to measure its gain.
     pub steering: bool,
     /// Let workers serve committed requests first. Turn it off only to measure its gain.
     pub priorities: bool,
-    /// Let workers abort the requests of a cancelled epoch. Turn it off only to measure its gain.
-    pub aborts: bool,
     /// A worker with requests is probed after this much silence, and abandoned after as much again.
     pub probe_timeout_ms: u64,
     /// A `turn_detector`, `reasoning` or `tts` request fails if no worker responds within this time.
@@ -131,7 +128,6 @@ pub struct SchedulerSettings {
 impl Default for SchedulerSettings {
     fn default() -> Self {
         Self {
-            worker_choice: WorkerChoice::LeastLoaded,
             asr_packing: 0.75,
             audio_linger_ms: 100,
             hedge_budget: 1.0,
@@ -142,24 +138,11 @@ impl Default for SchedulerSettings {
             speculation_max_utilization: 0.85,
             steering: true,
             priorities: true,
-            aborts: true,
             probe_timeout_ms: 250,
             response_timeout_ms: 10_000,
             progress_timeout_ms: 2000,
         }
     }
-}
-
-/// The rule that picks a worker. `journal/worker-choice.md` compares them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum WorkerChoice {
-    /// The least loaded worker of this controller's zone, or of any zone if those are full.
-    LeastLoaded,
-    /// The less loaded of two random workers, by their latest reports.
-    TwoChoices,
-    /// A request waits in the controller until a worker frees a slot of this controller's share.
-    Pull,
 }
 
 impl Settings {
@@ -176,7 +159,6 @@ impl Settings {
         }
         check_ranges! {
             admission.rated_call_count: 1..=100_000,
-            admission.max_utilization: 0.1..=100,
             admission.planned_utilization: 0.1..=100,
             admission.initial_slots_per_call.asr: 0..=10,
             admission.initial_slots_per_call.turn_detector: 0..=10,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiln_protocol::Timestamp;
-use kiln_protocol::node::NodeStatus;
+use kiln_protocol::node::Problem;
 
 use crate::results::{ResultHistory, compute_baseline};
 
@@ -20,6 +20,9 @@ const GRACE_TIMEOUT: Duration = Duration::from_secs(3);
 const SLOW_TIMEOUT: Duration = Duration::from_secs(1);
 /// Starved nodes are late in turn, so a shorter time in good health does not show a better node.
 const STABLE_DURATION: Duration = Duration::from_secs(2);
+
+/// A peer is reported once it has been avoided for this long. Short slow spells are normal.
+const REPORT_DELAY: Duration = Duration::from_secs(10);
 
 /// A peer's health, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,20 +48,6 @@ pub enum AvoidanceReason {
     Failing,
 }
 
-impl AvoidanceReason {
-    /// Sets the gauge `avoided_peer{peer, reason}` in `status`.
-    pub fn write_status(self, peer_name: &str, status: &mut NodeStatus) {
-        let reason = match self {
-            Self::Down => "down",
-            Self::Slow => "slow",
-            Self::Failing => "failing",
-        };
-        let peer = peer_name.replace(['"', '\\', '\n'], "_");
-        let name = format!("avoided_peer{{peer=\"{peer}\",reason=\"{reason}\"}}");
-        status.gauges.insert(name, 1.0);
-    }
-}
-
 /// What one message shows about its link.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Heartbeat {
@@ -77,6 +66,8 @@ struct Link {
     late_since: Option<Timestamp>,
     /// The last time that the link was unhealthy, or late for longer than the silence timeout.
     unhealthy_at: Timestamp,
+    /// The last time that the link had been healthy for `STABLE_DURATION`.
+    stable_at: Timestamp,
     results: ResultHistory,
 }
 
@@ -159,6 +150,7 @@ impl LinkMonitor {
         }
         self.links[index] = Some(Link {
             unhealthy_at: self.clock,
+            stable_at: self.clock,
             ..Link::default()
         });
     }
@@ -196,6 +188,15 @@ impl LinkMonitor {
         link.late_since = (heartbeat.is_late).then(|| link.late_since.unwrap_or(clock));
     }
 
+    /// Restarts the timeout of a peer from which no message is expected, unless it is `Down`.
+    pub fn excuse_silence(&mut self, index: usize) {
+        let clock = self.clock;
+        let link = self.get_link_mut(index);
+        if link.is_up {
+            link.heard_at = Some(clock);
+        }
+    }
+
     /// Records whether the peer at `index` failed or delayed one unit of work.
     pub fn record_result(&mut self, index: usize, is_failure: bool) {
         let (clock, baseline) = (self.clock, self.baseline_failure_rate);
@@ -216,7 +217,7 @@ impl LinkMonitor {
             self.start_grace_period();
         }
         let timeout = if self.is_in_grace_period() {
-            GRACE_TIMEOUT
+            GRACE_TIMEOUT.max(self.silence_timeout)
         } else {
             self.silence_timeout
         };
@@ -228,11 +229,14 @@ impl LinkMonitor {
                 || link.get_avoidance_reason(clock).is_some()
             {
                 link.unhealthy_at = clock;
+            } else if clock - link.unhealthy_at >= STABLE_DURATION && !link.results.is_recovering {
+                link.stable_at = clock;
             }
         }
         if std::mem::take(&mut self.has_new_results) {
             let live_links = self.links.iter().flatten().filter(|link| link.is_up);
-            self.baseline_failure_rate = compute_baseline(live_links.map(|link| &link.results));
+            self.baseline_failure_rate =
+                compute_baseline(live_links.map(|link| &link.results), clock);
         }
         std::mem::take(&mut self.unreported_pause)
     }
@@ -252,6 +256,35 @@ impl LinkMonitor {
     /// Returns why the peer at `index` is `Down` or `Slow`.
     pub fn get_avoidance_reason(&self, index: usize) -> Option<AvoidanceReason> {
         self.find_link(index)?.get_avoidance_reason(self.clock)
+    }
+
+    /// Describes the peer at `index` if it is `Down`, or has been avoided for 10 s.
+    pub fn build_problem(&self, index: usize, peer_name: &str) -> Option<Problem> {
+        let link = self.find_link(index)?;
+        let last_verdict = link
+            .results
+            .has_failed_last_probe(self.clock)
+            .then_some(AvoidanceReason::Failing);
+        let detail = match link.get_avoidance_reason(self.clock).or(last_verdict)? {
+            AvoidanceReason::Down if link.heard_at.is_some() => "it is connected but silent",
+            _ if self.clock - link.stable_at < REPORT_DELAY => return None,
+            AvoidanceReason::Down => "it has never answered",
+            AvoidanceReason::Slow => {
+                "its messages are over 60 ms late, or it reports that it cannot serve calls"
+            }
+            AvoidanceReason::Failing => "it fails or delays work that its peers complete",
+        };
+        Some(Problem {
+            kind: "node_avoided".to_owned(),
+            subject: peer_name.to_owned(),
+            detail: detail.to_owned(),
+        })
+    }
+
+    /// Returns whether the peer at `index` was failing, and has not completed enough work since.
+    pub fn is_recovering(&self, index: usize) -> bool {
+        self.find_link(index)
+            .is_some_and(|link| link.results.is_recovering)
     }
 
     /// Returns whether the peer at `index` may get calls that could stay where they are.

@@ -19,11 +19,18 @@ const RESULT_WEIGHT: f64 = 0.2;
 const MIN_AVOIDANCE: Duration = Duration::from_secs(2);
 const MAX_AVOIDANCE: Duration = Duration::from_secs(32);
 
+/// A peer that fails again this soon after its avoidance had not recovered, but only lost its load.
+const RELAPSE_PERIOD: Duration = Duration::from_secs(5);
+/// A peer without a result in this time is assumed to be healthy, so that it is tried.
+const RESULT_LIFETIME: Duration = Duration::from_secs(30);
+
 #[derive(Default)]
 pub(crate) struct ResultHistory {
     failure_rate: f64,
     score: f64,
-    /// Zero once the peer has recovered.
+    last_result_at: Timestamp,
+    /// The peer was avoided, and its score has not returned to 0 since.
+    pub is_recovering: bool,
     avoidance_duration: Duration,
     avoided_until: Timestamp,
 }
@@ -31,6 +38,7 @@ pub(crate) struct ResultHistory {
 impl ResultHistory {
     pub fn record_result(&mut self, is_failure: bool, baseline: f64, clock: Timestamp) {
         self.failure_rate += (f64::from(is_failure) - self.failure_rate) * RESULT_WEIGHT;
+        self.last_result_at = clock;
         let baseline = baseline.max(MIN_BASELINE);
         let likelihood_ratio = match is_failure {
             _ if baseline >= MAX_BASELINE => 0.0,
@@ -39,12 +47,22 @@ impl ResultHistory {
         };
         self.score = (self.score + likelihood_ratio.ln()).clamp(0.0, SCORE_THRESHOLD);
         if self.score == 0.0 {
-            (self.avoidance_duration, self.avoided_until) = (Duration::ZERO, Timestamp::ZERO);
+            (self.is_recovering, self.avoided_until) = (false, self.avoided_until.min(clock));
         } else if self.score == SCORE_THRESHOLD && !self.is_failing(clock) {
-            self.avoidance_duration =
-                (self.avoidance_duration * 2).clamp(MIN_AVOIDANCE, MAX_AVOIDANCE);
+            let is_relapse = self.is_recovering || clock - self.avoided_until < RELAPSE_PERIOD;
+            self.avoidance_duration = if is_relapse {
+                (self.avoidance_duration * 2).clamp(MIN_AVOIDANCE, MAX_AVOIDANCE)
+            } else {
+                MIN_AVOIDANCE
+            };
+            self.is_recovering = true;
             self.avoided_until = clock + self.avoidance_duration;
         }
+    }
+
+    /// Unlike `is_failing`, this stays true while the peer is being probed.
+    pub fn has_failed_last_probe(&self, clock: Timestamp) -> bool {
+        self.score == SCORE_THRESHOLD && clock - self.avoided_until < RESULT_LIFETIME
     }
 
     pub fn is_failing(&self, clock: Timestamp) -> bool {
@@ -53,8 +71,15 @@ impl ResultHistory {
 }
 
 /// Returns the lower median of the peers' failure rates.
-pub(crate) fn compute_baseline<'a>(histories: impl Iterator<Item = &'a ResultHistory>) -> f64 {
-    let mut rates: Vec<f64> = histories.map(|history| history.failure_rate).collect();
+pub(crate) fn compute_baseline<'a>(
+    histories: impl Iterator<Item = &'a ResultHistory>,
+    clock: Timestamp,
+) -> f64 {
+    let mut rates: Vec<f64> = histories
+        .map(|history| {
+            history.failure_rate * f64::from(clock - history.last_result_at < RESULT_LIFETIME)
+        })
+        .collect();
     match rates.len().checked_sub(1) {
         Some(last_index) => {
             *rates

@@ -214,6 +214,11 @@ impl Node {
         self.transport.poll(deadline.min(membership_deadline))
     }
 
+    /// Returns how long polls have waited for input since the last call, up to their deadlines.
+    pub fn take_wait_duration(&mut self) -> std::time::Duration {
+        std::mem::take(&mut self.transport.wait_duration)
+    }
+
     /// Returns the next event from earlier polls.
     pub fn next_event(&mut self) -> Option<Event> {
         loop {

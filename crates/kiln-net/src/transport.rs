@@ -78,6 +78,7 @@ pub(crate) struct Transport {
     pub(crate) waker: Arc<mio::Waker>,
     pub(crate) events: VecDeque<Event>,
     readiness: Option<mio::Events>,
+    pub(crate) wait_duration: Duration,
     listeners: Vec<Socket>,
     tls: Option<Tls>,
     hello: Hello,
@@ -102,6 +103,7 @@ impl Transport {
             poll,
             events: VecDeque::new(),
             readiness: None,
+            wait_duration: Duration::ZERO,
             listeners: Vec::new(),
             tls: cluster.tls.clone(),
             cluster_id: cluster.id.clone().map(Arc::new),
@@ -331,10 +333,12 @@ impl Transport {
             .readiness
             .take()
             .unwrap_or_else(|| mio::Events::with_capacity(SOCKETS_PER_POLL));
+        let polled_at = read_clock();
         match self.poll.poll(&mut readiness, timeout) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
             _ => {}
         }
+        self.wait_duration += (read_clock() - polled_at).min(timeout.unwrap_or(Duration::MAX));
         for event in &readiness {
             self.handle_readiness(event);
         }

@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use kiln_liveness::LoopMeter;
 use kiln_net::{Event, Node, read_clock, read_cpu_us};
 use kiln_protocol::node::NodeStatus;
 use kiln_protocol::worker::ToWorker;
@@ -25,6 +26,9 @@ pub struct Settings {
     pub zone_worker_count: usize,
     /// Longest time for which a draining worker waits for its requests to end.
     pub drain_timeout_ms: u64,
+    /// For `tool`: this worker's share of the external system's concurrency limit, which admission plans for.
+    #[serde(skip)]
+    pub external_slot_count: Option<u32>,
 }
 
 impl Default for Settings {
@@ -33,6 +37,7 @@ impl Default for Settings {
             index_in_zone: 0,
             zone_worker_count: 1,
             drain_timeout_ms: 15_000,
+            external_slot_count: None,
         }
     }
 }
@@ -50,6 +55,7 @@ pub fn run(settings: Settings, mut node: Node, model: impl Model) -> io::Result<
     let mut worker = Worker::new(model, rand::random());
     let mut drain_deadline = None;
     let (mut cpu_us, mut next_cpu_sample_at) = (0, Timestamp::ZERO);
+    let (mut loop_meter, mut loop_utilization) = (LoopMeter::new(read_clock()), None);
     node.publish_status(NodeStatus {
         is_ready: true,
         ..Default::default()
@@ -65,11 +71,15 @@ pub fn run(settings: Settings, mut node: Node, model: impl Model) -> io::Result<
         }
         dialer.handle_timeout(now, &mut node, &mut worker);
         worker.handle_timeout(now);
+        loop_utilization = loop_meter.poll_utilization(now).or(loop_utilization);
         while let Some((connection, mut message)) = worker.poll_transmit() {
             if now >= next_cpu_sample_at {
                 (cpu_us, next_cpu_sample_at) = (read_cpu_us(), now + CPU_SAMPLE_INTERVAL);
             }
-            message.load.get_or_insert_default().total_cpu_us = Some(cpu_us);
+            let load = message.load.get_or_insert_default();
+            load.total_cpu_us = Some(cpu_us);
+            load.loop_utilization = loop_utilization.map(|share| share as f32);
+            load.external_slot_count = settings.external_slot_count;
             node.send(connection, Lane::Bulk, &message);
         }
         if drain_deadline.is_some_and(|deadline| worker.is_idle() || deadline <= now) {
@@ -80,7 +90,10 @@ pub fn run(settings: Settings, mut node: Node, model: impl Model) -> io::Result<
             .poll_latest_timeout()
             .into_iter()
             .chain(drain_deadline);
-        node.poll(deadlines.fold(dialer.poll_timeout(), Timestamp::min))?;
+        let deadline = deadlines.fold(dialer.poll_timeout(), Timestamp::min);
+
+        node.poll(deadline)?;
+        loop_meter.record_wait(node.take_wait_duration());
     }
 }
 

@@ -6,8 +6,6 @@
 mod clock_offset;
 mod dialer;
 mod driver;
-mod expiring_map;
-mod fence;
 mod model;
 mod slot_time;
 mod subset;

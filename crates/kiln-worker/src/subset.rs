@@ -1,6 +1,7 @@
 //! Deterministic subsetting: which controllers a worker connects to.
 
 use kiln_protocol::node::Member;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A worker's index among the workers of its stage in its zone.
 #[derive(Clone, Copy, Debug)]
@@ -22,11 +23,44 @@ pub(crate) fn select_controllers<'a>(
     controllers
         .chunk_by(|left, right| left.zone == right.zone)
         .flat_map(|zone| {
-            let count = zone.len().div_ceil(worker.worker_count.max(1));
-            (0..count)
-                .map(move |offset| zone[(worker.index % zone.len() * count + offset) % zone.len()])
+            let worker_count = worker.worker_count.max(1);
+            (match_workers(zone, worker_count).into_iter())
+                .filter(move |(index, _)| *index == worker.index % worker_count)
+                .map(|(_, controller_index)| zone[controller_index])
         })
         .collect()
+}
+
+/// Returns `(worker index, controller index)` pairs by rendezvous hashing with bounded loads, so a
+/// controller that joins or leaves moves few workers beyond its own share.
+///
+/// Each member of the larger side gets one partner, and the smaller side's loads differ by at most one.
+fn match_workers(controllers: &[&Member], worker_count: usize) -> Vec<(usize, usize)> {
+    let mut pairs: Vec<(usize, usize)> = (0..worker_count)
+        .flat_map(|worker| (0..controllers.len()).map(move |controller| (worker, controller)))
+        .collect();
+    pairs.sort_by_cached_key(|&(worker, controller)| {
+        xxh3_64_with_seed(controllers[controller].name.as_bytes(), worker as u64)
+    });
+    let mut is_matched = vec![false; worker_count.max(controllers.len())];
+    let mut loads = vec![0; worker_count.min(controllers.len())];
+    let min_load = is_matched.len() / loads.len();
+    let mut matches = Vec::new();
+    for max_load in [min_load, min_load + 1] {
+        for &(worker, controller) in &pairs {
+            let (member, partner) = if worker_count >= controllers.len() {
+                (worker, controller)
+            } else {
+                (controller, worker)
+            };
+            if !is_matched[member] && loads[partner] < max_load {
+                is_matched[member] = true;
+                loads[partner] += 1;
+                matches.push((worker, controller));
+            }
+        }
+    }
+    matches
 }
 
 #[cfg(test)]
@@ -34,6 +68,26 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
+
+    #[test]
+    fn most_workers_keep_their_controller_when_another_leaves() {
+        let controllers: [_; 8] = std::array::from_fn(|index| Member {
+            name: format!("controller-{index}"),
+            ..Default::default()
+        });
+        let worker_count = 120;
+        let moved_count = (0..worker_count)
+            .map(|index| SubsetIndex {
+                index,
+                worker_count,
+            })
+            .filter(|worker| {
+                select_controllers(&controllers, *worker)
+                    != select_controllers(&controllers[1..], *worker)
+            })
+            .count();
+        assert!((15..=30).contains(&moved_count), "{moved_count}");
+    }
 
     #[test]
     fn every_controller_gets_an_even_share_of_workers() {

@@ -12,8 +12,6 @@ use kiln_protocol::{CallId, ConnectionId, Epoch, FRAME_BYTES, Timestamp};
 use rustc_hash::FxHashMap;
 
 use crate::clock_offset::ClockOffset;
-use crate::expiring_map::ExpiringMap;
-use crate::fence::{EpochStatus, FenceTable};
 use crate::slot_time::{SlotTime, SlotUsage};
 use crate::{JobEvent, JobId, Model};
 
@@ -34,11 +32,10 @@ pub struct Worker<M> {
     job_ids: FxHashMap<RequestKey, JobId>,
     queue: BTreeMap<(Rank, JobId), Request>,
     next_job_id: u64,
-    fences: FenceTable,
-    /// Cancellations and promotions that may have overtaken their requests.
-    early_commands: ExpiringMap<RequestKey, EarlyCommand>,
     slot_time: SlotTime,
     abort_count: u64,
+    /// The time of the latest input.
+    now: Timestamp,
     is_draining: bool,
 }
 
@@ -47,6 +44,8 @@ type RequestKey = (ConnectionId, u64);
 #[derive(Default)]
 struct Connection {
     clock_offset: ClockOffset,
+    /// The latest `ToWorker.clock_us`, and when it was read.
+    latest_clock: Option<(Timestamp, Timestamp)>,
     responses: Vec<Response>,
     needs_load: bool,
     is_draining: bool,
@@ -71,17 +70,10 @@ enum Rank {
     Hedge,
 }
 
-#[derive(Clone, Copy)]
-enum EarlyCommand {
-    Cancel,
-    Promote,
-}
-
 impl<M: Model> Worker<M> {
     /// Creates a worker. `process_id` must differ for each start of the process.
     pub fn new(model: M, process_id: u64) -> Self {
         Self {
-            fences: FenceTable::new(model.stage()),
             model,
             process_id,
             connections: BTreeMap::new(),
@@ -89,9 +81,9 @@ impl<M: Model> Worker<M> {
             job_ids: FxHashMap::default(),
             queue: BTreeMap::new(),
             next_job_id: 0,
-            early_commands: ExpiringMap::default(),
             slot_time: SlotTime::default(),
             abort_count: 0,
+            now: Timestamp::ZERO,
             is_draining: false,
         }
     }
@@ -104,6 +96,7 @@ impl<M: Model> Worker<M> {
 
     /// Aborts the requests of a closed connection.
     pub fn handle_disconnected(&mut self, now: Timestamp, controller: ConnectionId) {
+        self.now = now;
         if self.connections.remove(&controller).is_some() {
             for job_id in self.find_jobs(|job| job.key.0 == controller) {
                 self.abort_job(now, job_id);
@@ -119,19 +112,22 @@ impl<M: Model> Worker<M> {
         };
         connection.clock_offset.record_sample(now, message.clock_us);
         connection.needs_load |= message.requests_load;
-        for fence in &message.fences {
-            self.apply_fence(now, controller, fence);
-        }
-        for request_id in message.cancelled_request_ids {
-            self.cancel_request(now, (controller, request_id));
-        }
-        for request_id in message.promoted_request_ids {
-            self.promote_request(now, (controller, request_id));
-        }
+        connection.latest_clock = Some((Timestamp::from_micros(message.clock_us), now));
         // Free the slots of finished jobs before refusing a stream or preempting.
         self.drain_model_events(now);
         for request in message.requests {
             self.enqueue_request(controller, request);
+        }
+        for fence in &message.fences {
+            self.apply_fence(now, controller, fence);
+        }
+        for request_id in message.cancelled_request_ids {
+            if let Some(&job_id) = self.job_ids.get(&(controller, request_id)) {
+                self.abort_job(now, job_id);
+            }
+        }
+        for request_id in message.promoted_request_ids {
+            self.promote_request((controller, request_id));
         }
         self.schedule_jobs(now);
         for audio in message.audio {
@@ -167,6 +163,9 @@ impl<M: Model> Worker<M> {
             .find(|(_, connection)| connection.needs_load || !connection.responses.is_empty())?;
         connection.needs_load = false;
         let responses = std::mem::take(&mut connection.responses);
+        let echoed_clock = connection
+            .latest_clock
+            .map(|(clock, read_at)| clock + (self.now - read_at));
         let load = WorkerLoad {
             is_draining: self.is_draining || connection.is_draining,
             ..self.report_load()
@@ -176,6 +175,7 @@ impl<M: Model> Worker<M> {
             FromWorker {
                 load: Some(load),
                 responses,
+                echoed_clock_us: echoed_clock.map(Timestamp::as_micros),
             },
         ))
     }
@@ -232,10 +232,12 @@ impl<M: Model> Worker<M> {
             .clock_offset
             .convert_to_local(fence.invalidated_at_us)
             .min(now);
-        self.fences.raise_fence(now, fence);
-        let is_stale = |call_id, epoch| {
-            call_id == fence.call_id && self.fences.check_epoch(call_id, epoch) != EpochStatus::Live
+        let live_epoch = match self.model.stage() {
+            // These requests outlive attempts.
+            Stage::Asr | Stage::Tool => Epoch::new(fence.epoch.term, 0),
+            _ => fence.epoch,
         };
+        let is_stale = |call_id, epoch| call_id == fence.call_id && epoch < live_epoch;
         self.slot_time
             .invalidate_finished_jobs(invalidated_at, is_stale);
         for job_id in self.find_jobs(|job| is_stale(job.call_id, job.epoch)) {
@@ -244,20 +246,11 @@ impl<M: Model> Worker<M> {
                 .get_mut(&job_id)
                 .expect("`find_jobs` returns existing jobs");
             job.invalidated_at.get_or_insert(invalidated_at);
-            if self.fences.check_epoch(job.call_id, job.epoch) == EpochStatus::Aborted {
-                self.abort_job(now, job_id);
-            }
+            self.abort_job(now, job_id);
         }
     }
 
-    fn cancel_request(&mut self, now: Timestamp, key: RequestKey) {
-        match self.job_ids.get(&key) {
-            Some(&job_id) => self.abort_job(now, job_id),
-            None => self.early_commands.insert(now, key, EarlyCommand::Cancel),
-        }
-    }
-
-    fn promote_request(&mut self, now: Timestamp, key: RequestKey) {
+    fn promote_request(&mut self, key: RequestKey) {
         if let Some(&job_id) = self.job_ids.get(&key) {
             let job = self
                 .jobs
@@ -267,26 +260,18 @@ impl<M: Model> Worker<M> {
                 self.queue.insert((Rank::Committed, job_id), request);
             }
             job.rank = Rank::Committed;
-        } else if self.early_commands.get(&key).is_none() {
-            self.early_commands.insert(now, key, EarlyCommand::Promote);
         }
     }
 
     fn enqueue_request(&mut self, controller: ConnectionId, request: Request) {
         let key = (controller, request.request_id);
         let (call_id, epoch) = (request.call_id, request.epoch);
-        let rank = match (self.early_commands.get(&key), request.priority()) {
-            (Some(EarlyCommand::Cancel), _) => return,
-            (Some(EarlyCommand::Promote), _) | (None, Priority::Committed) => Rank::Committed,
-            (None, Priority::Speculative) => Rank::Speculative {
+        let rank = match request.priority() {
+            Priority::Committed => Rank::Committed,
+            Priority::Speculative => Rank::Speculative {
                 confidence: Reverse((request.confidence * f32::from(u16::MAX)) as u16),
             },
-            (None, Priority::Hedge) => Rank::Hedge,
-        };
-        let invalidated_at = match self.fences.check_epoch(call_id, epoch) {
-            EpochStatus::Live => None,
-            EpochStatus::Dead => Some(Timestamp::ZERO),
-            EpochStatus::Aborted => return,
+            Priority::Hedge => Rank::Hedge,
         };
         if self.job_ids.contains_key(&key) {
             return;
@@ -304,7 +289,7 @@ impl<M: Model> Worker<M> {
                 epoch,
                 rank,
                 started_at: None,
-                invalidated_at,
+                invalidated_at: None,
                 is_aborting: false,
             },
         );
@@ -379,6 +364,7 @@ impl<M: Model> Worker<M> {
     }
 
     fn drain_model_events(&mut self, now: Timestamp) {
+        self.now = now;
         while let Some(event) = self.model.poll_event(now) {
             match event {
                 JobEvent::Output(job_id, kind) => {

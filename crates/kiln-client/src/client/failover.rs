@@ -194,6 +194,7 @@ impl<Id: Copy + Eq> Client<Id> {
             State::Unclaimed | State::Backoff { .. } => {}
             State::Ended => return,
         }
+        self.unreported_refusal_count += u32::from(outcome == CallOutcome::Refused);
         self.push_event(ClientEvent::Ended {
             call: handle,
             outcome,

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use kiln_liveness::{AvoidanceReason, Heartbeat, LinkMonitor, LinkState, Load, MAX_LINK_DELAY};
+use kiln_liveness::{Heartbeat, LinkMonitor, LinkState, Load, MAX_LINK_DELAY};
 use kiln_protocol::Timestamp;
 use kiln_protocol::ingest::{ClientReport, Downlink, GatewayReport};
+use kiln_protocol::node::Problem;
 
 use super::Client;
 use crate::connection::Connection;
@@ -42,9 +43,9 @@ impl<Id: Copy + Eq> Client<Id> {
             .any(|connection| !connection.is_draining && connection.free_call_count > 0)
     }
 
-    /// Returns why the controller on connection `id` is avoided.
-    pub fn get_avoidance_reason(&self, id: Id) -> Option<AvoidanceReason> {
-        self.monitor.get_avoidance_reason(self.find_connection(id)?)
+    /// Describes the controller `name` on connection `id`, if it is avoided.
+    pub fn build_problem(&self, id: Id, name: &str) -> Option<Problem> {
+        self.monitor.build_problem(self.find_connection(id)?, name)
     }
 
     pub(super) fn iter_live_connections(&self) -> impl Iterator<Item = &Connection<Id>> {
@@ -73,6 +74,7 @@ impl<Id: Copy + Eq> Client<Id> {
         }
         connection.free_call_count = downlink.free_call_count.unwrap_or(u32::MAX);
         connection.load = downlink.load.map_or(Load::UNKNOWN, Load::from);
+        connection.is_ringing = downlink.is_ringing();
         connection.is_draining = downlink.is_draining();
         connection.is_overloaded = downlink.is_overloaded();
         connection.quorum_group_mask = group_mask;
@@ -112,6 +114,10 @@ impl<Id: Copy + Eq> Client<Id> {
                 other_controllers: other_loads.map(|(_, load)| *load).sum::<Load>().into(),
                 controller_count,
                 gateway: self.gateway_report,
+                refused_call_count: match self.monitor.get_state(index) {
+                    LinkState::Down => 0,
+                    _ => std::mem::take(&mut self.unreported_refusal_count),
+                },
             });
         }
     }

@@ -30,7 +30,8 @@ impl<Id: Copy + Eq> Client<Id> {
             candidates.retain(has_room);
         }
         for candidate in &mut candidates {
-            candidate.is_local = self.connections[candidate.index].zone == zone;
+            let connection = &self.connections[candidate.index];
+            candidate.is_local = connection.zone == zone && !connection.is_ringing;
         }
         place_call(Purpose::NewCall, candidates, &mut self.rng)
     }

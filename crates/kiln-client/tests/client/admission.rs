@@ -42,7 +42,7 @@ fn unanswered_open_is_retried_on_another_controller_with_its_frames() {
 fn open_without_controllers_is_refused_at_the_open_timeout() {
     let mut harness = Harness::new(0, 0);
     harness.open_calls(1);
-    harness.advance_ms(1900);
+    harness.advance_ms(5900);
     assert_eq!(harness.list_outcomes(), []);
     harness.advance_ms(200);
     assert_eq!(harness.list_outcomes(), [CallOutcome::Refused]);

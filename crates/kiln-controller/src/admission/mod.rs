@@ -1,33 +1,46 @@
-//! Decides whether a new call is admitted.
+//! Decides whether a new call is accepted, and when it is answered.
+//!
+//! Each resource estimates the calls that it can serve, and the cluster's limit is the lowest.
+//! Controllers share the cluster's headroom and its admission rate in proportion to their own limits.
 
 mod cpu;
-mod demand;
+mod pools;
+mod reservations;
 #[cfg(test)]
 mod tests;
 
-use std::ops::Range;
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use kiln_liveness::{ESTIMATE_INTERVAL, Load};
 use kiln_protocol::Timestamp;
+use kiln_protocol::ingest::ClientReport;
 
-use self::cpu::CpuLoad;
-pub use self::cpu::CpuSample;
-use self::demand::SlotDemand;
-pub(crate) use self::demand::{PoolSample, PoolSamples};
+use self::cpu::CpuLimit;
+pub use self::cpu::{CpuSample, MachineSample};
+use self::pools::PoolLimits;
+pub(crate) use self::pools::{PoolSample, PoolSamples};
+pub(crate) use self::reservations::Reservations;
+use crate::clients::Route;
 use crate::settings::AdmissionSettings;
 
-/// The call limit exceeds the rating by one call in this many. A caller's replacement often arrives
-/// before her hang-up, or at another controller, so a cluster without slack refuses calls at its rating.
-const CALLS_PER_SLACK_SLOT: u32 = 200;
+/// A caller's replacement often arrives before the hang-up, so a cluster without slack would refuse
+/// calls at its rating.
+const RATING_FACTOR: f64 = 1.01;
+/// A controller may have this multiple of its equal share, which covers the loss of a zone.
+const SHARE_FACTOR: f64 = 1.5;
+/// Calls that start together take their turns together, so an empty cluster fills in this time.
+const FILL_DURATION: Duration = Duration::from_secs(25);
+/// A controller may answer this many calls a second, and this many at once. So few are no burst.
+const MIN_ANSWER_RATE: f64 = 10.0;
+const MIN_TOKEN_LIMIT: f64 = 32.0;
+/// A call is refused at once if it would ring for longer.
+const MAX_EXPECTED_RING: Duration = Duration::from_millis(4500);
+/// A ringing call is refused after this time, because the limit has fallen since it arrived.
+const RING_TIMEOUT: Duration = Duration::from_secs(5);
 /// Takeovers are accepted up to this multiple of the rating, which bounds memory.
 const TAKEOVER_FACTOR: usize = 8;
 const MIN_TAKEOVER_LIMIT: usize = 1024;
-/// The ages, in seconds, between which a call's CPU cost rises: its first turn, after the greeting.
-const COST_RISE_AGES_S: Range<f64> = 7.0..14.0;
-/// From this age, a call's use of the workers is typical of the rest of the call.
-const ESTABLISHED_AGE: Duration = Duration::from_secs(20);
-/// This many calls use too little CPU for their refusal to help the others.
-const MIN_CPU_LIMIT: u32 = 128;
 
 /// Why a new call is refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,161 +48,223 @@ pub(crate) enum Refusal {
     Draining,
     /// A stage has no worker, or the fixed prompts are not synthesized yet.
     NotReady,
-    /// No log group has a quorum and disk capacity.
+    /// The log lacks a quorum, CPU or disk space.
     Log,
     Capacity,
     Utilization,
     Cpu,
+    Claims,
+    Rate,
 }
 
 impl Refusal {
-    pub const NAMES: [&str; 6] = [
+    pub const NAMES: [&str; 8] = [
         "draining",
         "not_ready",
         "log",
         "capacity",
         "utilization",
         "cpu",
+        "claims",
+        "rate",
     ];
 }
 
-/// Counts reservations. Each is taken when its call is accepted, so a burst cannot overshoot the limit.
+/// An `Open` that is accepted and not answered yet. Nothing has been logged for it.
+pub(crate) struct RingingCall {
+    pub route: Route,
+    pub caller_number: String,
+    pub arrived_at: Timestamp,
+}
+
 pub(crate) struct Admission {
-    settings: AdmissionSettings,
-    reserved_count: u32,
-    /// The start of each call index's reservation; `Timestamp::MAX` without one.
-    reservation_times: Vec<Timestamp>,
-    /// The reservations, each weighted by the part of its rise in CPU cost that is still to come.
-    new_call_count: f64,
-    demand: SlotDemand,
-    cpu: CpuLoad,
-    last_pass_at: Timestamp,
-    next_pass_at: Timestamp,
+    pub settings: AdmissionSettings,
+    pub reservations: Reservations,
+    /// Oldest first.
+    pub ringing_calls: VecDeque<RingingCall>,
+    cpu: CpuLimit,
+    pools: PoolLimits,
+    log_limit: u32,
+    /// What the clients say about the other controllers.
+    cluster: Option<ClientReport>,
+    /// How many calls, ringing or answered, this controller may have, and what limits that.
+    quota: (u32, Refusal),
+    /// This controller's share of the calls that the cluster answers in a second.
+    answer_rate: f64,
+    token_count: f64,
+    refilled_at: Timestamp,
+    next_estimate_at: Timestamp,
 }
 
 impl Admission {
     pub fn new(settings: AdmissionSettings, now: Timestamp) -> Self {
         Self {
-            reserved_count: 0,
-            reservation_times: Vec::new(),
-            new_call_count: 0.0,
-            demand: SlotDemand::new(&settings),
-            cpu: CpuLoad::new(),
-            last_pass_at: now,
-            next_pass_at: now,
+            reservations: Reservations::default(),
+            ringing_calls: VecDeque::new(),
+            cpu: CpuLimit::default(),
+            pools: PoolLimits::new(&settings),
+            log_limit: u32::MAX,
+            cluster: None,
+            quota: (0, Refusal::NotReady),
+            answer_rate: MIN_ANSWER_RATE,
+            token_count: MIN_TOKEN_LIMIT,
+            refilled_at: now,
+            next_estimate_at: now,
             settings,
         }
     }
 
-    pub fn get_rated_count(&self) -> u32 {
-        self.settings.rated_call_count
+    /// Returns how many controllers the workers are connected to.
+    pub fn count_connected_controllers(&self) -> u32 {
+        self.cluster
+            .map_or(self.settings.controller_count, |report| {
+                report.controller_count
+            })
     }
 
-    pub fn get_load(&self) -> kiln_liveness::Load {
-        kiln_liveness::Load {
-            call_count: self.reserved_count,
-            limit: (self.get_rated_count() * 3).div_ceil(2) + 1,
+    fn count_rated_controllers(&self) -> u32 {
+        self.settings
+            .controller_count
+            .max(self.count_connected_controllers())
+    }
+
+    fn compute_rated_limit(&self) -> f64 {
+        RATING_FACTOR
+            * f64::from(self.settings.rated_call_count)
+            * f64::from(self.count_rated_controllers())
+    }
+
+    /// The others can hold the whole rating without any one controller, or any third of them.
+    fn compute_configured_limit(&self) -> f64 {
+        let controller_count = f64::from(self.count_rated_controllers());
+        let survivor_count = (controller_count / SHARE_FACTOR).min(controller_count - 1.0);
+        self.compute_rated_limit() / survivor_count.max(1.0)
+    }
+
+    /// Returns this controller's calls, including those that ring, and its own limit.
+    pub fn get_load(&self) -> Load {
+        Load {
+            call_count: self.reservations.count + self.ringing_calls.len() as u32,
+            limit: self.cpu.compute_limit(self.compute_configured_limit()),
         }
-    }
-
-    pub fn get_reserved_count(&self) -> u32 {
-        self.reserved_count
-    }
-
-    pub fn reserve_slot(&mut self, call_index: usize, now: Timestamp) {
-        if self.reservation_times.len() <= call_index {
-            self.reservation_times
-                .resize(call_index + 1, Timestamp::MAX);
-        }
-        self.reservation_times[call_index] = now;
-        self.reserved_count += 1;
-        self.new_call_count += 1.0;
-    }
-
-    /// Ends the call's reservation, if it has one.
-    pub fn release_slot(&mut self, call_index: usize) {
-        if let Some(time) = self.reservation_times.get_mut(call_index) {
-            self.reserved_count -=
-                u32::from(std::mem::replace(time, Timestamp::MAX) != Timestamp::MAX);
-        }
-    }
-
-    /// Returns whether the call's requests count in a [`PoolSample`].
-    pub fn is_established(&self, call_index: usize, now: Timestamp) -> bool {
-        self.reservation_times
-            .get(call_index)
-            .is_some_and(|time| *time < now - ESTABLISHED_AGE)
-    }
-
-    /// Ages the reservations and records the pools' `samples`, which are taken every `interval`.
-    pub fn update_limits(&mut self, samples: &PoolSamples, interval: Duration, now: Timestamp) {
-        let Range { start, end } = COST_RISE_AGES_S;
-        let (mut new_call_count, mut established_count) = (0.0, 0);
-        for time in self.reservation_times.iter().filter(|time| **time <= now) {
-            let age = now - *time;
-            if age > ESTABLISHED_AGE {
-                established_count += 1;
-            } else {
-                new_call_count += ((end - age.as_secs_f64()) / (end - start)).clamp(0.0, 1.0);
-            }
-        }
-        self.new_call_count = new_call_count;
-        self.demand
-            .record_samples(samples, established_count, interval);
     }
 
     pub fn record_cpu_sample(&mut self, sample: CpuSample) {
-        if self.settings.cores_per_new_call > 0.0 {
-            self.cpu.record_sample(sample);
+        let configured_limit = self.compute_configured_limit();
+        self.cpu.record_sample(
+            sample,
+            self.reservations.weighted_count,
+            configured_limit,
+            &self.settings,
+        );
+    }
+
+    pub fn is_estimate_due(&self, now: Timestamp) -> bool {
+        now >= self.next_estimate_at
+    }
+
+    /// Records the state of the resources that all controllers share.
+    pub fn record_shared_resources(&mut self, pools: &PoolSamples, log_limit: u32, now: Timestamp) {
+        self.next_estimate_at = now + ESTIMATE_INTERVAL;
+        self.reservations.update_ages(now);
+        let own_share = f64::from(self.get_load().call_count.max(1))
+            / f64::from(self.compute_cluster_load().call_count.max(1));
+        self.pools.record_samples(
+            pools,
+            &self.reservations,
+            own_share,
+            self.compute_rated_limit(),
+        );
+        self.log_limit = log_limit;
+    }
+
+    fn compute_cluster_load(&self) -> Load {
+        let own_load = self.get_load();
+        match self.cluster {
+            Some(report) => [own_load, report.other_controllers.into()]
+                .into_iter()
+                .sum(),
+            // Without a report, the others are assumed to be like this one.
+            None => std::iter::repeat_n(own_load, self.settings.controller_count as usize).sum(),
         }
     }
 
-    /// Records a pass of the event loop that started at `now`.
-    pub fn record_pass(&mut self, now: Timestamp, next_pass_at: Timestamp) {
-        self.cpu
-            .record_pass(now - self.last_pass_at, now - self.next_pass_at);
-        (self.last_pass_at, self.next_pass_at) = (now, next_pass_at.max(now));
-    }
-
-    /// Returns whether the calls that are already admitted lack CPU.
-    pub fn is_starved(&self) -> bool {
-        self.cpu.is_loop_late() || self.cpu.spare_core_count < 0.0
-    }
-
-    /// Returns the lowest limit on reservations, and its cause.
-    pub fn compute_limit(&self) -> (u32, Refusal) {
-        let rated_count = self.get_rated_count();
-        let rated_limit = rated_count + rated_count.div_ceil(CALLS_PER_SLACK_SLOT);
-        let pool_limit = self.demand.saturating_call_count * self.settings.planned_utilization;
-        let cpu_limit = if self.is_starved() {
-            0.0
-        } else {
-            f64::from(self.reserved_count) - self.new_call_count
-                + self.cpu.spare_core_count
-                    / (self.settings.cores_per_new_call * self.cpu.reservation_factor)
-        };
+    /// Returns the calls that the whole cluster can serve, and the resource that limits them.
+    pub fn compute_cluster_limit(&self) -> (u32, Refusal) {
+        let rated_limit = self.compute_rated_limit();
         let limits = [
-            (rated_limit, Refusal::Capacity),
-            (pool_limit.ceil() as u32, Refusal::Utilization),
-            ((cpu_limit as u32).max(MIN_CPU_LIMIT), Refusal::Cpu),
+            (rated_limit.ceil() as u32, Refusal::Capacity),
+            (self.compute_cluster_load().limit, Refusal::Cpu),
+            (self.log_limit, Refusal::Log),
         ];
-        let lowest = limits.into_iter().min_by_key(|(limit, _)| *limit);
-        lowest.expect("`limits` is not empty")
+        (limits.into_iter())
+            .chain(
+                self.pools
+                    .list_limits(self.settings.planned_utilization, rated_limit),
+            )
+            .min_by_key(|(limit, _)| *limit)
+            .expect("`limits` is not empty")
     }
 
-    /// Returns how many new calls may be admitted, given the `utilization` of the busiest pool.
-    pub fn count_free_slots(&self, utilization: f64) -> Result<u32, Refusal> {
-        let (limit, refusal) = self.compute_limit();
-        if self.reserved_count >= limit {
-            Err(refusal)
-        } else if utilization >= self.settings.max_utilization {
-            Err(Refusal::Utilization)
+    /// Takes this controller's share of the cluster's headroom and rate. The quota changes only
+    /// with a new `report`, so that controllers which admit at the same time do not exceed the limit.
+    pub fn update_quota(&mut self, report: Option<ClientReport>) {
+        self.cluster = report;
+        let (own_load, cluster_load) = (self.get_load(), self.compute_cluster_load());
+        let (limit, refusal) = self.compute_cluster_limit();
+        let share = f64::from(own_load.limit) / f64::from(cluster_load.limit);
+        let headroom = f64::from(limit) - f64::from(cluster_load.call_count);
+        let quota = (f64::from(own_load.call_count) + share * headroom).ceil() as u32;
+        self.quota = if quota <= own_load.limit {
+            (quota, refusal)
         } else {
-            Ok(limit - self.reserved_count)
+            (own_load.limit, Refusal::Cpu)
+        };
+        let capacity =
+            (share * f64::from(limit)).min(self.cpu.machine_capacity.unwrap_or(f64::INFINITY));
+        self.answer_rate = (capacity / FILL_DURATION.as_secs_f64()).max(MIN_ANSWER_RATE);
+    }
+
+    pub fn get_quota(&self) -> u32 {
+        self.quota.0
+    }
+
+    /// Returns how many more calls may ring.
+    pub fn count_free_slots(&self) -> Result<u32, Refusal> {
+        let ring_limit = self.token_count + self.answer_rate * MAX_EXPECTED_RING.as_secs_f64();
+        let ring_headroom = (ring_limit as u32).saturating_sub(self.ringing_calls.len() as u32);
+        match (
+            self.quota.0.saturating_sub(self.get_load().call_count),
+            ring_headroom,
+        ) {
+            (0, _) => Err(self.quota.1),
+            (_, 0) => Err(Refusal::Rate),
+            (headroom, _) => Ok(headroom.min(ring_headroom)),
         }
+    }
+
+    /// Returns the oldest ringing call if it may be answered now, or has rung for too long.
+    pub fn poll_ringing_call(
+        &mut self,
+        now: Timestamp,
+    ) -> Option<(RingingCall, Result<(), Refusal>)> {
+        let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
+        let token_limit =
+            (self.answer_rate * ESTIMATE_INTERVAL.as_secs_f64() + 1.0).max(MIN_TOKEN_LIMIT);
+        self.token_count =
+            (self.token_count + self.answer_rate * elapsed.as_secs_f64()).min(token_limit);
+        let result = if now - self.ringing_calls.front()?.arrived_at >= RING_TIMEOUT {
+            Err(self.count_free_slots().err().unwrap_or(Refusal::Rate))
+        } else if self.token_count >= 1.0 && self.reservations.count < self.quota.0 {
+            self.token_count -= 1.0;
+            Ok(())
+        } else {
+            return None;
+        };
+        Some((self.ringing_calls.pop_front()?, result))
     }
 
     pub fn get_takeover_limit(&self) -> usize {
-        (self.get_rated_count() as usize * TAKEOVER_FACTOR).max(MIN_TAKEOVER_LIMIT)
+        (self.settings.rated_call_count as usize * TAKEOVER_FACTOR).max(MIN_TAKEOVER_LIMIT)
     }
 }

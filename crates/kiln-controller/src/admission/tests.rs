@@ -1,154 +1,251 @@
-//! Admission against scripted load samples, in virtual time.
+//! Three controllers' admission against modelled resources, in virtual time.
 
 use kiln_protocol::node::Stage;
 
 use super::*;
 
-const STEP: Duration = Duration::from_millis(100);
-const RATED_COUNT: u32 = 2000;
-const IDLE_MACHINE: CpuSample = CpuSample {
-    core_count: 4,
-    idle_core_count: 4.0,
-    controller_count: 3,
-};
+const STEP: Duration = Duration::from_millis(50);
+const RATED_COUNT: u32 = 1000;
 
+/// A call's demand on each resource starts after its greeting.
 struct Fixture {
-    admission: Admission,
+    controllers: Vec<Admission>,
     now: Timestamp,
-    tts_slot_count: f64,
-    tts_slots_per_call: f64,
+    /// The pool, its slots and the slots that one call needs.
+    pool: (Stage, f64, f64),
+    /// The calls that fill each controller's event loop.
+    loop_capacities: [f64; 3],
+    worker_loop_capacity: f64,
+    /// The calls that fill the controllers' 32-core machine, and other programs' share of it.
+    machine: Option<(f64, f64)>,
+    log_limit: u32,
+    longest_ring: Duration,
+    ring_timeout_count: u32,
 }
 
 impl Fixture {
-    fn new(tts_slot_count: f64) -> Self {
+    fn new(rated_call_count: u32) -> Self {
         let settings = AdmissionSettings {
-            rated_call_count: RATED_COUNT,
+            rated_call_count,
+            controller_count: 3,
             ..Default::default()
         };
-        let now = Timestamp::from_millis(1000);
-        let mut fixture = Self {
-            admission: Admission::new(settings, now),
+        let now = Timestamp::from_millis(100_000);
+        Self {
+            controllers: (0..3)
+                .map(|_| Admission::new(settings.clone(), now))
+                .collect(),
             now,
-            tts_slot_count,
-            tts_slots_per_call: 0.16,
+            pool: (Stage::Tts, 1e6, 0.16),
+            loop_capacities: [1e6; 3],
+            worker_loop_capacity: 1e6,
+            machine: None,
+            log_limit: u32::MAX,
+            longest_ring: Duration::ZERO,
+            ring_timeout_count: 0,
+        }
+    }
+
+    fn sum_calls(&self, get_count: impl Fn(&Reservations) -> f64) -> f64 {
+        self.controllers
+            .iter()
+            .map(|admission| get_count(&admission.reservations))
+            .sum()
+    }
+
+    fn sample_resources(&mut self, index: usize) {
+        let (stage, slot_count, slots_per_call) = self.pool;
+        let weighted_count = self.sum_calls(|calls| calls.weighted_count);
+        let active_count = self.sum_calls(|calls| calls.active_count);
+        let admission = &mut self.controllers[index];
+        let mut samples = PoolSamples::default();
+        samples[stage as usize] = PoolSample {
+            slot_count,
+            request_count: admission.reservations.active_count * slots_per_call,
+            established_request_count: admission.reservations.established_count * slots_per_call,
+            loop_utilization: (active_count / self.worker_loop_capacity).min(1.0),
         };
-        fixture.advance_time(1);
-        fixture
+        admission.record_cpu_sample(CpuSample {
+            loop_utilization: (admission.reservations.weighted_count / self.loop_capacities[index])
+                .min(1.0),
+            machine: self.machine.map(|(capacity, other_share)| MachineSample {
+                core_count: 32,
+                idle_core_count: 32.0 * (1.0 - other_share - weighted_count / capacity).max(0.0),
+                controller_count: 3,
+            }),
+        });
+        admission.record_shared_resources(&samples, self.log_limit, self.now);
     }
 
-    fn advance_time(&mut self, duration_s: u32) {
-        for _ in 0..duration_s * 10 {
+    /// Offers calls without end. Returns the calls in progress and the last reason for a refusal.
+    fn offer_calls(&mut self, duration_s: u32) -> (u32, Refusal) {
+        let mut last_refusal = Refusal::NotReady;
+        for _ in 0..duration_s * 20 {
             self.now += STEP;
-            let established_count = (0..self.admission.get_reserved_count() as usize)
-                .filter(|index| self.admission.is_established(*index, self.now))
-                .count();
-            let mut samples = PoolSamples::default();
-            samples[Stage::Tts as usize] = PoolSample {
-                slot_count: self.tts_slot_count,
-                request_count: established_count as f64 * self.tts_slots_per_call,
-            };
-            self.admission.update_limits(&samples, STEP, self.now);
-        }
-    }
-
-    fn record_cpu_samples(&mut self, idle_core_count: f64, sample_count: usize) {
-        for _ in 0..sample_count {
-            self.admission.record_cpu_sample(CpuSample {
-                idle_core_count,
-                ..IDLE_MACHINE
-            });
-        }
-    }
-
-    fn record_passes(&mut self, interval_ms: u64, pass_count: usize) {
-        for _ in 0..pass_count {
-            self.now += Duration::from_millis(interval_ms);
-            self.admission.record_pass(self.now, self.now);
-        }
-    }
-
-    /// Admits calls until one is refused. Returns the reservation count and the reason.
-    fn admit_burst(&mut self) -> (u32, Refusal) {
-        loop {
-            let count = self.admission.get_reserved_count();
-            match self.admission.count_free_slots(0.0) {
-                Ok(_) => self.admission.reserve_slot(count as usize, self.now),
-                Err(refusal) => return (count, refusal),
+            let loads: Vec<Load> = self.controllers.iter().map(Admission::get_load).collect();
+            for index in 0..loads.len() {
+                if self.controllers[index].is_estimate_due(self.now) {
+                    self.sample_resources(index);
+                }
+                let admission = &mut self.controllers[index];
+                let other_loads = loads
+                    .iter()
+                    .enumerate()
+                    .filter(|(other, _)| *other != index);
+                admission.update_quota(Some(ClientReport {
+                    other_controllers: other_loads.map(|(_, load)| *load).sum::<Load>().into(),
+                    controller_count: loads.len() as u32,
+                    ..Default::default()
+                }));
+                while admission
+                    .count_free_slots()
+                    .inspect_err(|refusal| last_refusal = *refusal)
+                    .is_ok()
+                {
+                    admission.ringing_calls.push_back(RingingCall {
+                        route: Route {
+                            client_index: 0,
+                            stream: 0,
+                        },
+                        caller_number: String::new(),
+                        arrived_at: self.now,
+                    });
+                }
+                while let Some((call, result)) = admission.poll_ringing_call(self.now) {
+                    self.longest_ring = self.longest_ring.max(self.now - call.arrived_at);
+                    self.ring_timeout_count += u32::from(result.is_err());
+                    if result.is_ok() {
+                        admission
+                            .reservations
+                            .reserve_slot(admission.reservations.count as usize, self.now);
+                    }
+                }
             }
         }
+        (
+            self.sum_calls(|calls| calls.count.into()) as u32,
+            last_refusal,
+        )
+    }
+
+    #[track_caller]
+    fn assert_calls(
+        &mut self,
+        duration_s: u32,
+        expected_counts: std::ops::RangeInclusive<u32>,
+        expected_refusal: Refusal,
+    ) {
+        let (count, refusal) = self.offer_calls(duration_s);
+        assert!(
+            expected_counts.contains(&count) && refusal == expected_refusal,
+            "{count} calls, {refusal:?}"
+        );
+    }
+
+    fn end_calls_above(&mut self, call_count: usize) {
+        for admission in &mut self.controllers {
+            (call_count / 3..100_000).for_each(|index| admission.reservations.release_slot(index));
+        }
     }
 }
 
 #[test]
-fn undersized_pool_limits_a_burst_before_any_request() {
-    let (count, refusal) = Fixture::new(100.0).admit_burst();
-    assert_eq!((count, refusal), (532, Refusal::Utilization));
-    assert_eq!(Fixture::new(480.0).admit_burst(), (2010, Refusal::Capacity));
+fn burst_rings_and_fills_the_cluster_at_a_steady_rate() {
+    let mut fixture = Fixture::new(RATED_COUNT);
+    fixture.assert_calls(10, 1250..=1350, Refusal::Rate);
+    fixture.assert_calls(15, 3030..=3032, Refusal::Capacity);
+    assert!(fixture.longest_ring > Duration::from_secs(4));
+    assert_eq!(fixture.ring_timeout_count, 0);
 }
 
 #[test]
-fn pool_limit_follows_the_measured_demand() {
-    let mut fixture = Fixture::new(100.0);
-    fixture.tts_slots_per_call = 0.08;
-    fixture.admit_burst();
-    fixture.advance_time(15);
-    assert_eq!(fixture.admit_burst().0, 532, "new calls are no evidence");
-    fixture.advance_time(60);
-    assert!((1050..=1063).contains(&fixture.admit_burst().0));
+fn lost_or_slow_controller_leaves_the_rating_to_the_others() {
+    let mut fixture = Fixture::new(RATED_COUNT);
+    fixture.controllers.pop();
+    fixture.assert_calls(26, 3030..=3032, Refusal::Capacity);
 
-    (200..1063).for_each(|index| fixture.admission.release_slot(index));
-    fixture.tts_slots_per_call = 0.32;
-    fixture.advance_time(60);
-    assert!((266..=270).contains(&fixture.admit_burst().0));
+    let mut fixture = Fixture::new(RATED_COUNT);
+    fixture.loop_capacities[0] = 700.0;
+    fixture.assert_calls(60, 3030..=3032, Refusal::Capacity);
+    assert!(fixture.controllers[0].reservations.count < 650);
 }
 
 #[test]
-fn new_calls_reserve_cpu_until_their_load_is_measurable() {
-    let mut fixture = Fixture::new(480.0);
-    fixture.record_cpu_samples(1.5, 5);
-    let (count, refusal) = fixture.admit_burst();
-    assert!((300..400).contains(&count) && refusal == Refusal::Cpu);
-    fixture.advance_time(5);
-    assert_eq!(fixture.admit_burst().0, count);
-    fixture.advance_time(15);
-    assert_eq!(fixture.admit_burst().0, 2 * count);
-    assert!(!fixture.admission.is_starved());
-
-    fixture.record_cpu_samples(0.5, 5);
-    fixture.advance_time(20);
-    assert_eq!(fixture.admit_burst(), (2 * count, Refusal::Cpu));
-    assert!(fixture.admission.is_starved());
+fn failover_does_not_push_the_cluster_over_its_rating() {
+    let mut fixture = Fixture::new(RATED_COUNT);
+    let (count, _) = fixture.offer_calls(30);
+    for index in 0..fixture.controllers[2].reservations.count as usize {
+        fixture.controllers[2].reservations.release_slot(index);
+        fixture.controllers[index % 2]
+            .reservations
+            .reserve_slot(5000 + index, Timestamp::ZERO);
+    }
+    assert_eq!(fixture.offer_calls(10).0, count);
 }
 
 #[test]
-fn half_busy_large_machine_admits_a_burst_of_its_rating() {
-    let mut fixture = Fixture::new(480.0);
-    let sample = CpuSample {
-        core_count: 32,
-        idle_core_count: 16.0,
-        controller_count: 20,
-    };
-    (0..5).for_each(|_| fixture.admission.record_cpu_sample(sample));
-    assert_eq!(fixture.admit_burst(), (2010, Refusal::Capacity));
+fn pool_limit_starts_from_the_plan_and_follows_the_measured_demand() {
+    let mut fixture = Fixture::new(RATED_COUNT);
+    fixture.pool = (Stage::Tts, 100.0, 0.08);
+    fixture.assert_calls(19, 532..=534, Refusal::Utilization);
+    fixture.assert_calls(90, 1050..=1065, Refusal::Utilization);
+    fixture.pool.2 = 0.32;
+    fixture.offer_calls(30);
+    fixture.end_calls_above(200);
+    fixture.offer_calls(60);
+    fixture.end_calls_above(200);
+    fixture.assert_calls(60, 260..=320, Refusal::Utilization);
 }
 
 #[test]
-fn short_stall_does_not_lower_the_limit() {
-    let mut fixture = Fixture::new(480.0);
-    fixture.record_cpu_samples(4.0, 5);
-    let expected_limit = fixture.admission.compute_limit();
-    assert!(expected_limit.0 > MIN_CPU_LIMIT);
-    fixture.record_passes(3000, 1);
-    fixture.record_passes(40, 10);
-    fixture.record_cpu_samples(0.0, 2);
-    assert_eq!(fixture.admit_burst(), expected_limit);
+fn slow_claims_system_limits_the_calls_until_it_recovers() {
+    let mut fixture = Fixture::new(RATED_COUNT);
+    fixture.pool = (Stage::Tool, 300.0, 0.02);
+    fixture.assert_calls(60, 3030..=3032, Refusal::Capacity);
+    fixture.pool.2 = 0.2;
+    fixture.offer_calls(20);
+    fixture.end_calls_above(900);
+    fixture.assert_calls(60, 1250..=1550, Refusal::Claims);
+    fixture.pool.2 = 0.02;
+    fixture.assert_calls(40, 3030..=3032, Refusal::Capacity);
 }
 
 #[test]
-fn late_event_loop_stops_admission_until_it_recovers() {
-    let mut fixture = Fixture::new(480.0);
-    fixture.record_passes(40, 40);
-    assert_eq!(fixture.admit_burst(), (MIN_CPU_LIMIT, Refusal::Cpu));
-    fixture.record_passes(3, 300);
-    assert_eq!(fixture.admit_burst(), (2010, Refusal::Capacity));
+fn starved_workers_or_a_starved_log_stop_admission() {
+    for refusal in [Refusal::Utilization, Refusal::Log] {
+        let mut fixture = Fixture::new(RATED_COUNT);
+        fixture.offer_calls(40);
+        match refusal {
+            Refusal::Log => fixture.log_limit = 2100,
+            _ => fixture.worker_loop_capacity = 3000.0,
+        }
+        fixture.offer_calls(3);
+        fixture.end_calls_above(1800);
+        fixture.assert_calls(30, 2090..=2130, refusal);
+    }
+}
+
+#[test]
+fn ringing_calls_are_refused_in_time_if_the_limit_falls() {
+    let mut fixture = Fixture::new(RATED_COUNT);
+    let (count, _) = fixture.offer_calls(5);
+    fixture.log_limit = 0;
+    fixture.assert_calls(6, count..=count + 30, Refusal::Log);
+    assert!(fixture.ring_timeout_count > 400 && fixture.longest_ring == RING_TIMEOUT);
+}
+
+#[test]
+fn machine_that_is_rated_too_high_is_not_filled() {
+    let mut fixture = Fixture::new(33_334);
+    fixture.machine = Some((62_000.0, 0.0));
+    fixture.assert_calls(90, 50_000..=53_000, Refusal::Cpu);
+}
+
+#[test]
+fn other_programs_on_the_machine_refuse_no_call_that_fits() {
+    for other_share in [0.6, 1.0] {
+        let mut fixture = Fixture::new(RATED_COUNT);
+        fixture.machine = Some((62_000.0, other_share));
+        fixture.assert_calls(26, 3030..=3032, Refusal::Capacity);
+    }
 }

@@ -21,7 +21,7 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 const BATCH_INTERVAL: Duration = Duration::from_millis(8);
 
 /// A call's stream on an ingest connection.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Route {
     pub client_index: u32,
     pub stream: u32,

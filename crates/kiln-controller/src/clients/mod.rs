@@ -6,7 +6,7 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use kiln_liveness::{Candidate, Heartbeat, LinkMonitor, LinkState, Load, Purpose, place_call};
-use kiln_protocol::ingest::{GatewayReport, Uplink};
+use kiln_protocol::ingest::{ClientReport, GatewayReport, Uplink};
 use kiln_protocol::node::NodeStatus;
 use kiln_protocol::{ConnectionId, Timestamp};
 use rand::SeedableRng;
@@ -24,6 +24,9 @@ pub(crate) struct Clients {
     indexes: FxHashMap<ConnectionId, usize>,
     /// Has the indexes of `connections`.
     pub monitor: LinkMonitor,
+    /// The callers that the cluster refused, each counted on one controller.
+    pub refused_call_count: u64,
+    has_new_report: bool,
     rng: SmallRng,
 }
 
@@ -33,6 +36,8 @@ impl Clients {
             connections: Slab::new(),
             indexes: FxHashMap::default(),
             monitor: LinkMonitor::new(CLIENT_TIMEOUT),
+            refused_call_count: 0,
+            has_new_report: false,
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -46,10 +51,10 @@ impl Clients {
             .record_heartbeat(now, index, Heartbeat::default());
     }
 
-    pub fn remove_client(&mut self, connection: ConnectionId) -> Option<ClientConnection> {
+    pub fn remove_client(&mut self, connection: ConnectionId) -> Option<(usize, ClientConnection)> {
         let index = self.indexes.remove(&connection)?;
         self.monitor.remove_peer(index);
-        Some(self.connections.remove(index))
+        Some((index, self.connections.remove(index)))
     }
 
     pub fn find_client(&self, connection: ConnectionId) -> Option<usize> {
@@ -67,7 +72,10 @@ impl Clients {
     pub fn record_uplink(&mut self, index: usize, uplink: &Uplink, now: Timestamp) {
         let client = &mut self.connections[index];
         client.last_heard_at = now;
-        client.report = uplink.report.or(client.report);
+        if let Some(report) = uplink.report {
+            (client.report, self.has_new_report) = (Some(report), true);
+            self.refused_call_count += u64::from(report.refused_call_count);
+        }
         let heartbeat = Heartbeat {
             outbound_silence: Duration::from_micros(uplink.downlink_age_us()),
             is_late: get_gateway_report(client).is_slow,
@@ -83,6 +91,28 @@ impl Clients {
             client.is_live = self.monitor.get_state(index) != LinkState::Down;
         }
         pause
+    }
+
+    /// Returns whether a report has arrived since the last call, or none is to be expected.
+    pub fn poll_report_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_report) || self.iter_reports().next().is_none()
+    }
+
+    /// Returns the report that shows the most calls, because a client may not reach every controller.
+    pub fn get_cluster_report(&self) -> Option<ClientReport> {
+        self.iter_reports().max_by_key(|report| {
+            (
+                report.other_controllers.call_count,
+                report.other_controllers.limit,
+            )
+        })
+    }
+
+    fn iter_reports(&self) -> impl Iterator<Item = ClientReport> {
+        self.connections
+            .iter()
+            .filter(|(_, client)| client.is_live)
+            .filter_map(|(_, client)| client.report)
     }
 
     /// Draws the index of a gateway that is not draining and that `is_excluded` does not accept.
@@ -107,10 +137,10 @@ impl Clients {
 
     pub fn write_status(&self, status: &mut NodeStatus) {
         for (index, client) in &self.connections {
-            if let Some(gateway) = &client.gateway
-                && let Some(reason) = self.monitor.get_avoidance_reason(index)
-            {
-                reason.write_status(&gateway.name, status);
+            if let Some(gateway) = &client.gateway {
+                status
+                    .problems
+                    .extend(self.monitor.build_problem(index, &gateway.name));
             }
         }
     }

@@ -22,7 +22,11 @@ impl Controller {
         let route = hosted.route;
         let index = self.calls.insert(hosted);
         if let Some(route) = route {
-            self.admission.reserve_slot(index, self.context.now);
+            let age_ms = self
+                .unix_ms
+                .saturating_sub(self.calls[index].call_id.unix_ms());
+            let started_at = self.context.now - std::time::Duration::from_millis(age_ms);
+            self.admission.reservations.reserve_slot(index, started_at);
             self.clients[route.client_index as usize].set_call_index(route.stream, Some(index));
         }
         index
@@ -31,7 +35,7 @@ impl Controller {
     /// Sends the stream's terminal message and frees the call's reservation.
     pub(super) fn release_stream(&mut self, index: usize, terminal: Control) {
         let hosted = &mut self.calls[index];
-        self.admission.release_slot(index);
+        self.admission.reservations.release_slot(index);
         hosted.accepts_frames = false;
         if let Some(route) = hosted.route.take() {
             let client = &mut self.clients[route.client_index as usize];

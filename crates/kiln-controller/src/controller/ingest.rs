@@ -5,13 +5,12 @@ use kiln_call::Call;
 use kiln_protocol::Message;
 use kiln_protocol::frame::{CallerFrame, UplinkFrame, parse_packed};
 use kiln_protocol::ingest::client_control::Kind;
-use kiln_protocol::ingest::{Open, RefusalReason, Refused, Uplink, controller_control};
-use kiln_protocol::record::{CallOpened, CloseReason, TermStarted, record};
+use kiln_protocol::ingest::{RefusalReason, Refused, Uplink, controller_control};
+use kiln_protocol::record::{CloseReason, TermStarted, record};
 
 use super::Controller;
 use super::host::Removed;
 use super::table::{Continuation, HostedCall};
-use crate::admission::Refusal;
 use crate::clients::Route;
 use crate::error::ProtocolError;
 
@@ -181,7 +180,7 @@ impl Controller {
                     open.caller_number.len(),
                     MAX_CALLER_NUMBER_BYTES,
                 )?;
-                _ = self.open_call(route, open);
+                self.handle_open(route, open);
             }
             (Kind::Resume(resume), _) => {
                 client.check_stream_is_free(route.stream)?;
@@ -192,6 +191,7 @@ impl Controller {
                 )?;
                 self.start_resume(route, resume);
             }
+            (Kind::Detach(_), None) => self.cancel_ringing_call(route),
             // The stream's terminal message is still in flight.
             (_, None) => {}
             (Kind::Detach(_), Some(index)) => _ = self.detach_call(index),
@@ -226,54 +226,6 @@ impl Controller {
             }
         }
         Ok(())
-    }
-
-    fn open_call(&mut self, route: Route, open: Open) -> Result<(), Removed> {
-        let now = self.context.now;
-        let result = self.count_free_slots(now).and_then(|_| {
-            self.writer
-                .open_call(self.unix_ms, now)
-                .map_err(|_| Refusal::Log)
-        });
-        let opened = match result {
-            Ok(opened) => opened,
-            Err(refusal) => {
-                self.metrics.refusal_counts[refusal as usize] += 1;
-                let reason = if refusal == Refusal::Log {
-                    RefusalReason::Unavailable
-                } else {
-                    RefusalReason::Overloaded
-                };
-                self.clients[route.client_index as usize]
-                    .push_control(route.stream, build_refusal(reason));
-                return Ok(());
-            }
-        };
-        self.metrics.calls_admitted += 1;
-        let index = self.insert_call(HostedCall::new(
-            opened.handle,
-            opened.call_id,
-            opened.resume_token,
-            Some(route),
-        ));
-        let call_opened = CallOpened {
-            caller_number: open.caller_number.clone(),
-            ..Default::default()
-        };
-        self.append_host_record(
-            index,
-            record::Kind::CallOpened(call_opened),
-            Some(Continuation::ConfirmOpen),
-        )?;
-        self.append_term_start(index, opened.term)?;
-        self.calls[index].accepts_frames = true;
-        self.calls[index].call = Some(Box::new(Call::open(
-            opened.call_id,
-            opened.term,
-            open.caller_number,
-            &mut self.context,
-        )));
-        self.drive_call(index, |_, _| {})
     }
 
     pub(super) fn append_term_start(&mut self, index: usize, term: u32) -> Result<(), Removed> {

@@ -5,6 +5,7 @@ mod hang_ups;
 mod host;
 mod ingest;
 mod legs;
+mod opening;
 mod status;
 mod table;
 mod takeover;
@@ -28,7 +29,7 @@ use self::status::Metrics;
 use self::table::CallTable;
 use self::takeover::AdoptedLog;
 use crate::Settings;
-use crate::admission::{Admission, CpuSample};
+use crate::admission::Admission;
 use crate::clients::{ClientConnection, Clients};
 use crate::error::ProtocolError;
 use crate::log_dialer::LogDialer;
@@ -124,11 +125,6 @@ impl Controller {
         self.leg_claims.set_members(members);
     }
 
-    /// Records the machine's load, which limits admission.
-    pub fn record_cpu_sample(&mut self, sample: CpuSample) {
-        self.admission.record_cpu_sample(sample);
-    }
-
     /// Calls `connect` with the address of each log replica that is due a connection attempt.
     pub fn dial_log_replicas(&mut self, now: Timestamp, connect: impl FnMut(&str) -> ConnectionId) {
         self.log_dialer.dial_replicas(now, connect);
@@ -199,9 +195,12 @@ impl Controller {
         self.context.now = now;
         match service {
             Service::Ingest => {
-                let Some(client) = self.clients.remove_client(connection) else {
+                let Some((client_index, client)) = self.clients.remove_client(connection) else {
                     return;
                 };
+                self.admission
+                    .ringing_calls
+                    .retain(|call| call.route.client_index as usize != client_index);
 
                 for index in client.list_call_indexes() {
                     let hosted = &mut self.calls[index];
@@ -244,17 +243,13 @@ impl Controller {
             self.advance_adoptions();
             self.advance_hang_ups();
             self.advance_drain();
-            let samples = self
-                .scheduler
-                .sample_pools(|index| self.admission.is_established(index, now));
-            self.admission.update_limits(&samples, SCAN_INTERVAL, now);
         }
+        self.advance_admission();
         self.advance_leg_claims();
         self.advance_restorations();
         self.writer.handle_timeout(now);
         self.deliver_log_events();
         self.flush_batches(now);
-        self.admission.record_pass(now, self.poll_timeout());
     }
 
     /// Returns when [`Self::handle_timeout`] is next due.
@@ -355,7 +350,8 @@ impl Controller {
         });
         let status = Downlink {
             free_call_count: Some(self.count_free_slots(now).unwrap_or(0)),
-            load: Some(self.admission.get_load().into()),
+            load: Some(self.report_load().into()),
+            is_ringing: (!self.admission.ringing_calls.is_empty()).then_some(true),
             is_draining: self.drain.is_some().then_some(true),
             is_overloaded: (self.writer.is_slow(now) || self.is_busy_with_takeovers())
                 .then_some(true),

@@ -1,5 +1,6 @@
 //! Readiness and metrics.
 
+use kiln_liveness::Load;
 use kiln_protocol::Timestamp;
 use kiln_protocol::node::{Histogram, NodeStatus};
 
@@ -46,7 +47,7 @@ impl Controller {
         self.check_readiness(now).is_ok()
     }
 
-    fn check_readiness(&self, now: Timestamp) -> Result<(), Refusal> {
+    pub(super) fn check_readiness(&self, now: Timestamp) -> Result<(), Refusal> {
         if self.drain.is_some() {
             Err(Refusal::Draining)
         } else if !self.prompts.is_complete() || !self.scheduler.has_every_stage() {
@@ -61,8 +62,16 @@ impl Controller {
     /// Returns how many new calls would be admitted now.
     pub(super) fn count_free_slots(&self, now: Timestamp) -> Result<u32, Refusal> {
         self.check_readiness(now)?;
-        self.admission
-            .count_free_slots(self.scheduler.get_peak_utilization())
+        self.admission.count_free_slots()
+    }
+
+    /// Returns the load by which clients place calls. A controller that takes none adds no capacity.
+    pub(super) fn report_load(&self) -> Load {
+        let load = self.admission.get_load();
+        Load {
+            limit: if self.can_take_over() { load.limit } else { 0 },
+            ..load
+        }
     }
 
     /// Builds the status that the node publishes.
@@ -73,7 +82,7 @@ impl Controller {
         };
         let log = self.writer.statistics();
         let other_counters = [
-            ("calls_refused", self.metrics.refusal_counts.iter().sum()),
+            ("calls_refused", self.clients.refused_call_count),
             ("log_retransmissions", log.retransmissions),
             ("log_replica_overflows", log.replica_overflows),
             ("takeover_retries", log.takeover_retries),
@@ -92,13 +101,18 @@ impl Controller {
                 .insert(format!("refusals{{reason=\"{reason}\"}}"), count);
         }
         let gauges = [
+            ("calls_active", f64::from(self.admission.reservations.count)),
+            ("call_limit", f64::from(self.admission.get_quota())),
             (
-                "calls_active",
-                f64::from(self.admission.get_reserved_count()),
+                "cluster_call_limit",
+                f64::from(self.admission.compute_cluster_limit().0),
             ),
-            ("call_limit", f64::from(self.admission.compute_limit().0)),
+            ("calls_ringing", self.admission.ringing_calls.len() as f64),
             ("calls_hosted", self.calls.len() as f64),
-            ("call_capacity", f64::from(self.admission.get_rated_count())),
+            (
+                "call_capacity",
+                f64::from(self.admission.settings.rated_call_count),
+            ),
             (
                 "min_speculation_confidence",
                 f64::from(self.context.load.min_speculation_confidence),

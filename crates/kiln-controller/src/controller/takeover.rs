@@ -54,7 +54,7 @@ impl Controller {
         self.restoration_backlog_end - self.context.now > MAX_RESTORATION_BACKLOG
     }
 
-    fn can_take_over(&self) -> bool {
+    pub(super) fn can_take_over(&self) -> bool {
         self.drain.is_none()
             && self.prompts.is_complete()
             && self.calls.len() < self.admission.get_takeover_limit()

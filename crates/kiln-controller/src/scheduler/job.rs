@@ -4,17 +4,17 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use kiln_protocol::node::Stage;
-use kiln_protocol::worker::{
-    Failure, FailureReason, Priority, Request, Response, request, response,
-};
+use kiln_protocol::worker::{FailureReason, Priority, Request, request, response};
 use kiln_protocol::{ResponseValidator, Timestamp};
 use smallvec::SmallVec;
 
+use super::Scheduler;
+use super::failure_budget::{FailureBudget, FailureCause};
 use super::latency::Quantiles;
-use super::{Scheduler, StageResponse};
+use super::worker::Health;
 
 /// The low bits of a wire request id are the job's index.
-const JOB_INDEX_BITS: u32 = 24;
+pub(super) const JOB_INDEX_BITS: u32 = 24;
 const MAX_CONCURRENT_DISPATCHES: usize = 3;
 /// An unanswered request is resent at its own priority after this multiple of the hedge delay.
 const RESEND_DELAY_FACTOR: f64 = 2.5;
@@ -27,7 +27,7 @@ const DEADLINE_TOLERANCE: Duration = Duration::from_millis(40);
 const SECOND_HEDGE_LEAD_FACTOR: f64 = 1.5;
 const HEDGE_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// Delay after a refusal, so that a full pool causes no busy loop.
-const REFUSAL_BACKOFF: Duration = Duration::from_millis(25);
+pub(super) const REFUSAL_BACKOFF: Duration = Duration::from_millis(25);
 
 /// One copy of a request on one worker.
 #[derive(Clone, Copy)]
@@ -35,8 +35,21 @@ pub(super) struct Dispatch {
     pub worker_index: usize,
     pub wire_id: u64,
     pub is_hedge: bool,
-    is_duplicate: bool,
-    sent_at: Timestamp,
+    /// The start of the wait by which the worker is judged: for the first response, or for `asr`'s
+    /// final transcript. `None` once the result is recorded.
+    pub awaited_since: Option<Timestamp>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum JobState {
+    /// It waits for the pool's load to fall.
+    Deferred { latest_start: Timestamp },
+    /// It waits for the pool to have a worker.
+    Waiting,
+    /// It is on one or more workers, or due for one at its deadline.
+    Started,
+    /// The call has received a response, so the only dispatch cannot be replaced.
+    Responding,
 }
 
 pub(super) struct Job {
@@ -48,15 +61,14 @@ pub(super) struct Job {
     pub deadline: Timestamp,
     /// The time of this job's live entry in the timer heap.
     pub timer_at: Timestamp,
-    started_at: Timestamp,
+    pub started_at: Timestamp,
     resend_at: Timestamp,
-    /// The call has received a response, so the only dispatch cannot be replaced.
-    has_response: bool,
-    is_waiting: bool,
+    pub state: JobState,
+    /// The call's failures before this job.
+    pub budget: FailureBudget,
     /// When the call needs the first response.
     needed_at: Option<Timestamp>,
-    deferred_until: Option<Timestamp>,
-    validator: ResponseValidator,
+    pub validator: ResponseValidator,
 }
 
 impl Job {
@@ -82,17 +94,16 @@ impl Job {
             timer_at: Timestamp::MAX,
             started_at: now,
             resend_at: Timestamp::MAX,
-            has_response: false,
-            is_waiting: false,
+            state: JobState::Started,
+            budget: FailureBudget::default(),
             needed_at,
-            deferred_until: None,
             validator: ResponseValidator::default(),
         }
     }
 
     /// Whether the request is self-contained and has no side effect.
     ///
-    /// Only such a request is duplicated. The call times and retries the others.
+    /// Only such a request is duplicated. The call times the others.
     pub fn is_pure(&self) -> bool {
         !matches!(self.stage, Stage::Asr | Stage::Tool)
     }
@@ -116,7 +127,14 @@ impl Job {
         Some(self.needed_at? + DEADLINE_TOLERANCE).filter(|deadline| *deadline > now)
     }
 
-    fn is_finished_by(&self, kind: &response::Kind) -> bool {
+    pub fn find_dispatch(&self, worker_index: usize) -> Option<Dispatch> {
+        self.dispatches
+            .iter()
+            .copied()
+            .find(|dispatch| dispatch.worker_index == worker_index)
+    }
+
+    pub fn is_finished_by(&self, kind: &response::Kind) -> bool {
         match kind {
             response::Kind::Transcript(transcript) => {
                 transcript.is_final
@@ -140,6 +158,12 @@ impl Scheduler {
     pub(super) fn submit_job(&mut self, job_index: usize, now: Timestamp) {
         let job = &mut self.jobs[job_index];
         let pool = &mut self.pools[job.stage as usize];
+        if job.budget.is_exhausted() {
+            return self.set_job_deadline(job_index, now + REFUSAL_BACKOFF);
+        } else if job.budget.is_suspect() && job.is_pure() {
+            let start_at = now + job.budget.draw_delay(&mut self.rng);
+            return self.schedule_job(job_index, start_at);
+        }
         // This leaves time for the request and a hedge.
         let latest_start =
             job.needed_at.unwrap_or(now) - compute_resend_delay(pool.latency.get_hedge_delay());
@@ -148,7 +172,7 @@ impl Scheduler {
         {
             return self.start_job(job_index, now);
         }
-        job.deferred_until = Some(latest_start);
+        job.state = JobState::Deferred { latest_start };
         pool.deferred_jobs.insert((latest_start, job_index));
         pool.metrics.deferral_count += 1;
         self.set_job_deadline(job_index, latest_start);
@@ -163,7 +187,9 @@ impl Scheduler {
     /// Dispatches a job that is on no worker, or makes it wait for one.
     fn start_job(&mut self, job_index: usize, now: Timestamp) {
         let job = &mut self.jobs[job_index];
-        if let Some(latest_start) = job.deferred_until.take() {
+        if let JobState::Deferred { latest_start } =
+            std::mem::replace(&mut job.state, JobState::Started)
+        {
             self.pools[job.stage as usize]
                 .deferred_jobs
                 .remove(&(latest_start, job_index));
@@ -174,7 +200,7 @@ impl Scheduler {
         }
         let job = &mut self.jobs[job_index];
         let deadline = if job.is_pure() {
-            job.is_waiting = true;
+            job.state = JobState::Waiting;
             self.pools[job.stage as usize].waiting_jobs.push(job_index);
             Timestamp::MAX
         } else {
@@ -194,7 +220,7 @@ impl Scheduler {
             && self.dispatch_job(job_index, false, now)
         {
             self.pools[stage as usize].waiting_jobs.remove(position);
-            self.jobs[job_index].is_waiting = false;
+            self.jobs[job_index].state = JobState::Started;
         }
         while let Some(&(_, job_index)) = self.pools[stage as usize].deferred_jobs.first()
             && self.pools[stage as usize].is_below(self.settings.deferral_utilization)
@@ -203,23 +229,39 @@ impl Scheduler {
         }
     }
 
+    /// Prefers a worker that has not just failed the call, and does not owe it a final transcript.
+    fn choose_worker(&self, job: &Job, now: Timestamp) -> Option<usize> {
+        if job.budget.is_suspect() && !job.dispatches.is_empty() {
+            return None;
+        }
+        let pool = &self.pools[job.stage as usize];
+        let has_copy = |index| job.find_dispatch(index).is_some();
+        let owes_transcript = |index| {
+            job.stage == Stage::Asr
+                && (self.jobs_by_call[&job.call_index].iter())
+                    .map(|(_, job_index)| &self.jobs[*job_index])
+                    .filter(|other| other.stage == Stage::Asr)
+                    .any(|other| {
+                        other
+                            .find_dispatch(index)
+                            .is_some_and(|dispatch| dispatch.awaited_since.is_some())
+                    })
+        };
+        pool.choose_worker(now, |index| {
+            has_copy(index)
+                || owes_transcript(index)
+                || job.budget.last_worker == Some(pool.workers[index].connection)
+        })
+        .or_else(|| pool.choose_worker(now, has_copy))
+    }
+
     /// Sends a copy of the job to a worker that has none. Returns false if there is no such worker.
     fn dispatch_job(&mut self, job_index: usize, is_hedge: bool, now: Timestamp) -> bool {
-        let job = &mut self.jobs[job_index];
-        let pool = &mut self.pools[job.stage as usize];
-        let has_dispatch = |index| {
-            job.dispatches
-                .iter()
-                .any(|dispatch| dispatch.worker_index == index)
-        };
-        let Some(worker_index) = pool.choose_worker(
-            self.settings.worker_choice,
-            &mut self.rng,
-            now,
-            has_dispatch,
-        ) else {
+        let Some(worker_index) = self.choose_worker(&self.jobs[job_index], now) else {
             return false;
         };
+        let job = &mut self.jobs[job_index];
+        let pool = &mut self.pools[job.stage as usize];
         assert!(
             job_index < 1 << JOB_INDEX_BITS,
             "the call limit bounds the job count"
@@ -231,8 +273,7 @@ impl Scheduler {
             worker_index,
             wire_id,
             is_hedge,
-            is_duplicate,
-            sent_at: now,
+            awaited_since: (job.stage != Stage::Asr).then_some(now),
         });
         let mut request = Request {
             request_id: wire_id,
@@ -267,6 +308,9 @@ impl Scheduler {
                 _ => job.resend_at,
             };
             self.set_job_deadline(job_index, deadline);
+        } else if job.stage == Stage::Tool {
+            let late_at = now + pool.latency.get_late_threshold();
+            self.set_job_deadline(job_index, late_at);
         }
         true
     }
@@ -275,9 +319,9 @@ impl Scheduler {
         job.started_at + Duration::from_millis(self.settings.response_timeout_ms)
     }
 
-    fn set_job_deadline(&mut self, job_index: usize, mut deadline: Timestamp) {
+    pub(super) fn set_job_deadline(&mut self, job_index: usize, mut deadline: Timestamp) {
         let job = &self.jobs[job_index];
-        if !job.has_response {
+        if job.is_pure() && job.state != JobState::Responding {
             deadline = deadline.min(self.get_expiry(job));
         }
         self.jobs[job_index].deadline = deadline;
@@ -295,10 +339,22 @@ impl Scheduler {
     pub(super) fn handle_job_deadline(&mut self, job_index: usize, now: Timestamp) {
         let job = &self.jobs[job_index];
         let (pool_index, resend_at) = (job.stage as usize, job.resend_at);
-        if job.has_response || !job.is_pure() || now >= self.get_expiry(job) {
-            self.fail_job(job_index, FailureReason::Error, now);
+        if job.stage == Stage::Tool && !job.dispatches.is_empty() {
+            self.check_late_tool_job(job_index, now);
+        } else if job.state == JobState::Responding
+            || !job.is_pure()
+            || job.budget.is_exhausted()
+            || now >= self.get_expiry(job)
+        {
+            let cause = if job.dispatches.is_empty() {
+                FailureCause::Capacity
+            } else {
+                FailureCause::Error
+            };
+            self.fail_job(job_index, cause, FailureReason::Error, now);
         } else if job.dispatches.is_empty() {
-            self.pools[pool_index].metrics.resend_count += u64::from(job.deferred_until.is_none());
+            self.pools[pool_index].metrics.resend_count +=
+                u64::from(job.state == JobState::Started);
             self.start_job(job_index, now);
         } else if now < resend_at {
             self.hedge_job(job_index, now);
@@ -336,157 +392,21 @@ impl Scheduler {
         self.set_job_deadline(job_index, deadline);
     }
 
-    pub(super) fn handle_response(
-        &mut self,
-        stage: Stage,
-        worker_index: usize,
-        response: Response,
-        now: Timestamp,
-    ) {
-        let job_index = (response.request_id & ((1 << JOB_INDEX_BITS) - 1)) as usize;
-        // Responses to fenced and cancelled requests may still be in flight.
-        let is_match = |job: &&mut Job| job.stage == stage && job.request.epoch == response.epoch;
-        let Some(job) = self.jobs.get_mut(job_index).filter(is_match) else {
-            return;
-        };
-        let is_source = |dispatch: &&Dispatch| {
-            dispatch.wire_id == response.request_id && dispatch.worker_index == worker_index
-        };
-        let (Some(&dispatch), Some(mut kind)) =
-            (job.dispatches.iter().find(is_source), response.kind)
-        else {
-            return;
-        };
-        let request = job.request.kind.as_ref().expect("a job has a request kind");
-        if let Err(error) = job.validator.validate_response(request, &mut kind) {
-            let worker = &self.pools[stage as usize].workers[worker_index];
-            if worker.penalized_until.is_none() {
-                tracing::warn!(worker = worker.name, %error, "invalid response");
-            }
-            job.validator = ResponseValidator::default();
-            kind = response::Kind::Failure(Failure {
-                reason: FailureReason::InvalidOutput.into(),
-            });
-        }
-        if let response::Kind::Failure(failure) = kind {
-            if failure.reason() != FailureReason::Preempted {
-                self.pools[stage as usize]
-                    .update_worker(worker_index, |worker| worker.apply_penalty(now));
-            }
-            if job.has_response && failure.reason() == FailureReason::InvalidOutput {
-                return self.fail_job(job_index, failure.reason(), now);
-            }
-            return self.remove_dispatch(job_index, worker_index, now + REFUSAL_BACKOFF);
-        }
-        let (is_finished, is_pure) = (job.is_finished_by(&kind), job.is_pure());
-        if !job.has_response {
-            self.select_winner(job_index, dispatch, now);
-        }
-        self.push_response(job_index, kind);
-        if is_finished {
-            self.remove_job(job_index);
-        } else if is_pure {
-            self.set_job_deadline(
-                job_index,
-                now + Duration::from_millis(self.settings.progress_timeout_ms),
-            );
-        }
-    }
-
-    /// Keeps the dispatch that responded first and cancels the others.
-    fn select_winner(&mut self, job_index: usize, winner: Dispatch, now: Timestamp) {
+    /// Counts a late `tool` request against its worker. If that worker is avoided, the request
+    /// fails, so that the call repeats it on a healthy one with the same idempotency key.
+    fn check_late_tool_job(&mut self, job_index: usize, now: Timestamp) {
+        let pool = &mut self.pools[Stage::Tool as usize];
         let job = &mut self.jobs[job_index];
-        let pool = &mut self.pools[job.stage as usize];
-        job.has_response = true;
-        pool.metrics.first_response.record(now - job.started_at);
-        pool.metrics.duplicate_win_count += u64::from(winner.is_duplicate);
-        if !job.is_pure() {
-            return;
+        pool.record_wait(&mut job.dispatches[0], false, now);
+        let worker = &pool.workers[job.dispatches[0].worker_index];
+        if job.budget.last_worker.is_some() {
+            // The request has moved before, so the external system is probably slow for all.
+            self.set_job_deadline(job_index, Timestamp::MAX);
+        } else if worker.health == Health::Avoided && pool.has_healthy_worker {
+            job.budget.last_worker = Some(worker.connection);
+            self.fail_job(job_index, FailureCause::Capacity, FailureReason::Error, now);
+        } else {
+            self.set_job_deadline(job_index, now + MIN_RESEND_DELAY);
         }
-        pool.latency.record_sample(
-            now - job.dispatches[0].sent_at,
-            self.settings.hedge_quantile,
-        );
-        for dispatch in job.dispatches.drain(..) {
-            // The age of a loser that was sent earlier is a lower bound of its latency.
-            if self.settings.steering && dispatch.sent_at <= winner.sent_at {
-                pool.record_worker_latency(dispatch.worker_index, now - dispatch.sent_at, now);
-            }
-            if dispatch.wire_id != winner.wire_id {
-                pool.get_batch(dispatch.worker_index, now)
-                    .cancelled_request_ids
-                    .push(dispatch.wire_id);
-                pool.add_in_flight(dispatch.worker_index, -1);
-            }
-        }
-        job.dispatches.push(winner);
-    }
-
-    /// Discards a dispatch that will not finish. If it was the last, the job is resent or fails at `retry_at`.
-    pub(super) fn remove_dispatch(
-        &mut self,
-        job_index: usize,
-        worker_index: usize,
-        retry_at: Timestamp,
-    ) {
-        let job = &mut self.jobs[job_index];
-        job.dispatches
-            .retain(|dispatch| dispatch.worker_index != worker_index);
-        self.pools[job.stage as usize].add_in_flight(worker_index, -1);
-        if job.dispatches.is_empty() {
-            self.set_job_deadline(job_index, retry_at);
-        }
-    }
-
-    fn push_response(&mut self, job_index: usize, kind: response::Kind) {
-        let job = &self.jobs[job_index];
-        let response = Response {
-            request_id: job.request.request_id,
-            epoch: job.request.epoch,
-            kind: Some(kind),
-            ..Default::default()
-        };
-        self.responses.push_back(StageResponse {
-            call_index: job.call_index,
-            response,
-        });
-    }
-
-    fn fail_job(&mut self, job_index: usize, reason: FailureReason, now: Timestamp) {
-        self.pools[self.jobs[job_index].stage as usize]
-            .metrics
-            .failure_count += 1;
-        let failure = Failure {
-            reason: reason.into(),
-        };
-        self.push_response(job_index, response::Kind::Failure(failure));
-        self.cancel_job(job_index, now);
-    }
-
-    pub(super) fn cancel_job(&mut self, job_index: usize, now: Timestamp) {
-        let job = self.remove_job(job_index);
-        for dispatch in job.dispatches {
-            let batch = self.pools[job.stage as usize].get_batch(dispatch.worker_index, now);
-            batch.cancelled_request_ids.push(dispatch.wire_id);
-        }
-    }
-
-    /// Removes a job without notifying its workers.
-    pub(super) fn remove_job(&mut self, job_index: usize) -> Job {
-        let job = self.jobs.remove(job_index);
-        let pool = &mut self.pools[job.stage as usize];
-        for dispatch in &job.dispatches {
-            pool.add_in_flight(dispatch.worker_index, -1);
-        }
-        if let Some(latest_start) = job.deferred_until {
-            pool.deferred_jobs.remove(&(latest_start, job_index));
-        }
-        if job.is_waiting {
-            pool.waiting_jobs.retain(|index| *index != job_index);
-        }
-        if let Some(entries) = self.jobs_by_call.get_mut(&job.call_index) {
-            entries.retain(|(_, index)| *index != job_index);
-        }
-        job
     }
 }

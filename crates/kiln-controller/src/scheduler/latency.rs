@@ -2,8 +2,18 @@
 
 use std::time::Duration;
 
+use kiln_liveness::MAX_LINK_DELAY;
+
 const WINDOW_SIZE: usize = 256;
 const SAMPLES_PER_UPDATE: usize = 32;
+/// The share of a healthy pool's responses that count as late, whatever its model's timing.
+const LATE_SHARE: f64 = 0.03;
+/// The threshold until there are enough samples.
+const INITIAL_LATE_THRESHOLD: Duration = Duration::from_secs(5);
+/// The nth sample changes the threshold's logarithm by up to this over n, but at least by
+/// `MIN_THRESHOLD_STEP`. It must adapt more slowly than slow workers are detected.
+const THRESHOLD_STEP_SCALE: f64 = 4.0;
+const MIN_THRESHOLD_STEP: f64 = 0.002;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Quantiles {
@@ -18,11 +28,33 @@ pub(super) struct LatencyWindow {
     sample_count: usize,
     /// `None` until there are enough samples.
     pub quantiles: Option<Quantiles>,
+    late_threshold: Option<Duration>,
+    /// Twice the window's own threshold, so that an outage cannot raise `late_threshold` for long.
+    max_late_threshold: Duration,
+    /// The threshold does not fall below this. Nor does it rise with it, which would hide slow workers.
+    min_late_threshold: Duration,
 }
 
 impl LatencyWindow {
     pub fn get_hedge_delay(&self) -> Option<Duration> {
         self.quantiles.map(|quantiles| quantiles.hedge_delay)
+    }
+
+    /// Returns the wait from which a response is late.
+    pub fn get_late_threshold(&self) -> Duration {
+        self.late_threshold.unwrap_or(INITIAL_LATE_THRESHOLD)
+    }
+
+    /// Moves the threshold toward the latency that `LATE_SHARE` of the responses exceed.
+    pub fn adapt_late_threshold(&mut self, is_late: bool) {
+        if let Some(threshold) = &mut self.late_threshold {
+            let step = (THRESHOLD_STEP_SCALE / self.sample_count as f64).max(MIN_THRESHOLD_STEP);
+            let factor = (step * (f64::from(is_late) - LATE_SHARE)).exp();
+            *threshold = threshold
+                .mul_f64(factor)
+                .max(self.min_late_threshold.min(*threshold))
+                .min(self.max_late_threshold);
+        }
     }
 
     pub fn record_sample(&mut self, latency: Duration, hedge_quantile: f64) {
@@ -39,6 +71,11 @@ impl LatencyWindow {
                     .select_nth_unstable((last_index * quantile) as usize)
                     .1
             };
+            let min_threshold = select(0.5) + MAX_LINK_DELAY;
+            let window_threshold = select(1.0 - LATE_SHARE).max(min_threshold);
+            self.max_late_threshold = window_threshold * 2;
+            self.min_late_threshold = min_threshold;
+            self.late_threshold.get_or_insert(window_threshold);
             self.quantiles = Some(Quantiles {
                 median: select(0.5),
                 hedge_delay: select(hedge_quantile),

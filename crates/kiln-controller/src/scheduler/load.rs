@@ -1,9 +1,11 @@
 //! What the pools' load implies for speculation, admission and status.
 
 use kiln_call::LoadHint;
+use kiln_protocol::ZONE_COUNT;
 use kiln_protocol::node::{NodeStatus, Stage};
 
 use super::Scheduler;
+use super::worker::Health;
 use crate::admission::{PoolSample, PoolSamples};
 
 /// Utilization range over which the confidence needed to speculate rises from 0 to 1.
@@ -15,26 +17,43 @@ impl Scheduler {
         self.pools.iter().all(|pool| pool.get_available_count() > 0)
     }
 
-    /// The sustained utilization of the busiest model pool.
-    ///
-    /// `tool` is excluded: its slots wait on an external system and delay no reply.
-    pub fn get_peak_utilization(&self) -> f64 {
-        let stages = Stage::ALL.into_iter().filter(|stage| *stage != Stage::Tool);
-        stages
-            .map(|stage| self.pools[stage as usize].sustained_utilization)
-            .fold(0.0, f64::max)
-    }
-
-    /// Samples each pool, counting the requests of the call indexes that `is_established` accepts.
-    pub fn sample_pools(&self, is_established: impl Fn(usize) -> bool) -> PoolSamples {
-        let mut samples = self.pools.each_ref().map(|pool| PoolSample {
-            slot_count: pool.own_slot_count,
-            request_count: 0.0,
-        });
-        for (_, job) in &self.jobs {
-            if !job.dispatches.is_empty() && is_established(job.call_index) {
-                samples[job.stage as usize].request_count += 1.0;
+    /// Samples each pool. `is_established` takes a call index.
+    pub fn sample_pools(
+        &self,
+        controller_count: u32,
+        is_established: impl Fn(usize) -> bool,
+    ) -> PoolSamples {
+        let mut samples = self.pools.each_ref().map(|pool| {
+            let mut sample = PoolSample::default();
+            for (_, worker) in pool
+                .workers
+                .iter()
+                .filter(|(_, worker)| worker.is_available())
+            {
+                let load = &worker.load;
+                // A worker that dials a subset of the controllers stands for those that dial the others.
+                let weight = (f64::from(controller_count)
+                    / f64::from(load.controller_count.max(ZONE_COUNT)))
+                .max(1.0);
+                sample.slot_count += weight
+                    * f64::from(
+                        load.external_slot_count
+                            .unwrap_or(u32::MAX)
+                            .min(load.slot_count),
+                    );
+                sample.loop_utilization += f64::from(load.loop_utilization().clamp(0.0, 1.0))
+                    / pool.get_available_count() as f64;
             }
+            sample
+        });
+        for (_, job) in self
+            .jobs
+            .iter()
+            .filter(|(_, job)| !job.dispatches.is_empty())
+        {
+            let sample = &mut samples[job.stage as usize];
+            sample.request_count += 1.0;
+            sample.established_request_count += f64::from(is_established(job.call_index));
         }
         samples
     }
@@ -60,6 +79,7 @@ impl Scheduler {
                 ("resends", metrics.resend_count),
                 ("duplicate_wins", metrics.duplicate_win_count),
                 ("request_failures", metrics.failure_count),
+                ("calls_exhausted", metrics.exhausted_count),
                 ("requests_fenced", metrics.fenced_count),
                 ("slow_worker_penalties", metrics.penalty_count),
                 ("worker_timeouts", metrics.unresponsive_count),
@@ -69,6 +89,13 @@ impl Scheduler {
                 .extend(counters.map(|(name, value)| (build_name(name), value)));
             let gauges = [
                 ("utilization", pool.recent_utilization),
+                (
+                    "avoided_workers",
+                    pool.workers
+                        .iter()
+                        .filter(|(_, worker)| worker.health == Health::Avoided)
+                        .count() as f64,
+                ),
                 ("available_workers", pool.get_available_count() as f64),
             ];
             status
@@ -77,11 +104,7 @@ impl Scheduler {
             status
                 .histograms
                 .insert(build_name("first_response"), metrics.first_response.clone());
-            status.workers.extend(
-                pool.workers
-                    .iter()
-                    .map(|(_, worker)| (worker.name.clone(), worker.load)),
-            );
+            pool.write_health(stage, self.next_check_at, status);
         }
     }
 }

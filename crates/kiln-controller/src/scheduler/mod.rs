@@ -1,9 +1,12 @@
 //! Runs the calls' stage requests on workers. `docs/scheduling.md` describes the policies.
 
+mod failure_budget;
+mod health;
 mod job;
 mod latency;
 mod load;
 mod pool;
+mod responses;
 #[cfg(test)]
 mod tests;
 mod worker;
@@ -22,6 +25,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 use smallvec::SmallVec;
 
+use self::failure_budget::FailureBudget;
 use self::job::Job;
 use self::pool::{CHECK_INTERVAL, Pool};
 use self::worker::Worker;
@@ -78,6 +82,8 @@ pub(crate) struct Scheduler {
     connections: FxHashMap<ConnectionId, WorkerConnection>,
     jobs: Slab<Job>,
     jobs_by_call: FxHashMap<usize, CallJobs>,
+    /// By call index and stage. A call without failures has no entry.
+    failure_budgets: FxHashMap<(usize, Stage), FailureBudget>,
     /// `(time, job index)`. An entry is obsolete unless the time equals the job's `timer_at`.
     timers: BinaryHeap<Reverse<(Timestamp, usize)>>,
     /// Starts at random, so that no wire id repeats one of an earlier process.
@@ -89,16 +95,7 @@ pub(crate) struct Scheduler {
 
 impl Scheduler {
     pub fn new(settings: SchedulerSettings, seed: u64) -> Self {
-        let mut pools: [Pool; _] = Default::default();
-        pools[Stage::Asr as usize].packing = settings.asr_packing;
-        for stage in [
-            Stage::TurnDetector,
-            Stage::Reasoning,
-            Stage::Tts,
-            Stage::Tool,
-        ] {
-            pools[stage as usize].shares_writes = true;
-        }
+        let pools = Stage::ALL.map(|stage| Pool::new(stage, &settings));
         let mut rng = SmallRng::seed_from_u64(seed);
         Self {
             settings,
@@ -108,6 +105,7 @@ impl Scheduler {
             connections: FxHashMap::default(),
             jobs: Slab::new(),
             jobs_by_call: FxHashMap::default(),
+            failure_budgets: FxHashMap::default(),
             timers: BinaryHeap::new(),
             responses: VecDeque::new(),
             next_check_at: Timestamp::ZERO,
@@ -131,7 +129,11 @@ impl Scheduler {
             Urgency::ResponseDue(time) => Some(time),
             _ => None,
         };
-        let job = Job::new(call_index, request, needed_at, now);
+        let mut job = Job::new(call_index, request, needed_at, now);
+        if let Some(budget) = self.failure_budgets.get_mut(&(call_index, job.stage)) {
+            job.budget = *budget;
+            budget.last_worker = None;
+        }
         let pool = &mut self.pools[job.stage as usize];
         pool.metrics.request_count += 1;
         pool.add_hedge_tokens(self.settings.hedge_budget);
@@ -152,9 +154,12 @@ impl Scheduler {
             return;
         };
         // Without a dispatch, the stream is about to fail and the call will replay it.
-        let Some(dispatch) = self.jobs[job_index].dispatches.first() else {
+        let Some(dispatch) = self.jobs[job_index].dispatches.first_mut() else {
             return;
         };
+        if audio.finalize {
+            dispatch.awaited_since.get_or_insert(now);
+        }
         let linger_ms = if kiln_audio::vad::is_mid_speech(&audio.audio) {
             self.settings.audio_linger_ms
         } else {
@@ -196,18 +201,6 @@ impl Scheduler {
 
     pub fn cancel_request(&mut self, call_index: usize, request_id: u64, now: Timestamp) {
         if let Some(job_index) = self.find_job(call_index, request_id) {
-            // A call abandons a stream whose final is late; its replay should go to another worker.
-            if let Job {
-                stage: Stage::Asr,
-                dispatches,
-                ..
-            } = &self.jobs[job_index]
-                && let Some(dispatch) = dispatches.first()
-                && self.settings.steering
-            {
-                self.pools[Stage::Asr as usize]
-                    .update_worker(dispatch.worker_index, |worker| worker.apply_penalty(now));
-            }
             self.cancel_job(job_index, now);
         }
     }
@@ -230,7 +223,7 @@ impl Scheduler {
             if !matches!(job.stage, Stage::Reasoning | Stage::Tts) || job.request.epoch >= epoch {
                 continue;
             }
-            let job = self.remove_job(job_index);
+            let job = self.remove_job(job_index, now);
             let pool = &mut self.pools[job.stage as usize];
             pool.metrics.fenced_count += 1;
             for dispatch in job.dispatches {
@@ -240,7 +233,6 @@ impl Scheduler {
                         call_id: job.request.call_id,
                         epoch,
                         invalidated_at_us: invalidated_at.as_micros(),
-                        skips_abort: !self.settings.aborts,
                         ..Default::default()
                     });
             }
@@ -251,6 +243,9 @@ impl Scheduler {
     pub fn remove_call(&mut self, call_index: usize, now: Timestamp) {
         for (_, job_index) in self.jobs_by_call.remove(&call_index).unwrap_or_default() {
             self.cancel_job(job_index, now);
+        }
+        for stage in Stage::ALL {
+            self.failure_budgets.remove(&(call_index, stage));
         }
         self.responses
             .retain(|response| response.call_index != call_index);
@@ -303,14 +298,21 @@ impl Scheduler {
                     load,
                     now,
                 ));
+                pool.monitor.add_peer(index);
                 *state = WorkerConnection::Registered { stage, index };
                 (stage, index)
             }
         };
+        self.pools[stage as usize].monitor.read_clock(now);
         for response in message.responses {
             self.handle_response(stage, index, response, now);
         }
-        self.pools[stage as usize].update_worker(index, |worker| {
+        let pool = &mut self.pools[stage as usize];
+        let round_trip = message
+            .echoed_clock_us
+            .map(|clock_us| now - Timestamp::from_micros(clock_us));
+        pool.record_message(index, round_trip, now);
+        pool.update_worker(index, |worker| {
             if let Some(load) = message.load {
                 worker.load = load;
                 worker.foreign_count = load
@@ -318,10 +320,6 @@ impl Scheduler {
                     .saturating_add(load.queued_count)
                     .saturating_sub(worker.in_flight_count);
             }
-            worker.last_heard_at = now;
-            worker.expected_since = (worker.in_flight_count > 0).then_some(now);
-            worker.probed_at = None;
-            worker.is_unresponsive = false;
             if !worker.batch.promoted_request_ids.is_empty() && !worker.is_uncontended() {
                 worker.flush_at = now;
             }
@@ -329,39 +327,18 @@ impl Scheduler {
         Ok(())
     }
 
-    /// Stops using a worker, and resends or fails its requests.
-    fn handle_worker_loss(&mut self, stage: Stage, worker_index: usize, now: Timestamp) {
-        self.pools[stage as usize]
-            .update_worker(worker_index, |worker| worker.is_unresponsive = true);
-        if self.pools[stage as usize].workers[worker_index].in_flight_count == 0 {
-            return;
-        }
-        let lost: Vec<_> = (self.jobs.iter().filter(|(_, job)| job.stage == stage))
-            .filter_map(|(job_index, job)| {
-                let dispatch = job
-                    .dispatches
-                    .iter()
-                    .find(|dispatch| dispatch.worker_index == worker_index)?;
-                Some((job_index, dispatch.wire_id))
-            })
-            .collect();
-        for (job_index, wire_id) in lost {
-            // A paused worker reads this when it resumes.
-            self.pools[stage as usize]
-                .get_batch(worker_index, now)
-                .cancelled_request_ids
-                .push(wire_id);
-            self.remove_dispatch(job_index, worker_index, now);
-        }
-    }
-
     pub fn handle_timeout(&mut self, now: Timestamp) {
+        for pool in &mut self.pools {
+            pool.monitor.read_clock(now);
+        }
         if now >= self.next_check_at {
+            let probe_timeout = Duration::from_millis(self.settings.probe_timeout_ms);
             self.next_check_at = now + CHECK_INTERVAL;
             for stage in Stage::ALL {
-                for index in self.pools[stage as usize].check_workers(&self.settings, now) {
+                for index in self.pools[stage as usize].check_links(probe_timeout, now) {
                     self.handle_worker_loss(stage, index, now);
                 }
+                self.pools[stage as usize].sample_utilization();
             }
         }
         while let Some(&Reverse((time, job_index))) = self.timers.peek()

@@ -1,11 +1,12 @@
 //! The scheduler against scripted workers, in virtual time.
 
-use kiln_protocol::Lane;
+mod health;
+
 use kiln_protocol::node::WorkerLoad;
 use kiln_protocol::worker::{AudioChunk, Failure, FailureReason, ToWorker, request, response};
 
 use super::*;
-use crate::{Output, WorkerChoice};
+use crate::Output;
 
 const CALL_INDEX: usize = 7;
 /// The only worker in another zone.
@@ -23,8 +24,10 @@ struct Fixture {
     stage: Stage,
     now: Timestamp,
     paused_workers: Vec<u32>,
+    /// The workers whose round trip is 250 ms.
+    distant_workers: Vec<u32>,
     requests: VecDeque<Received>,
-    messages: Vec<(u32, Lane, ToWorker)>,
+    messages: Vec<(u32, ToWorker)>,
 }
 
 fn build_chunk(is_last: bool) -> response::Kind {
@@ -41,6 +44,7 @@ impl Fixture {
             stage,
             now: Timestamp::from_millis(1000),
             paused_workers: Vec::new(),
+            distant_workers: Vec::new(),
             requests: VecDeque::new(),
             messages: Vec::new(),
         };
@@ -82,7 +86,10 @@ impl Fixture {
         let payload = FromWorker {
             load: Some(load),
             responses,
-            ..Default::default()
+            echoed_clock_us: self
+                .distant_workers
+                .contains(&worker)
+                .then(|| self.now.as_micros() - 250_000),
         }
         .encode_to_vec();
         self.scheduler
@@ -152,8 +159,8 @@ impl Fixture {
         self.scheduler.flush_batches(self.now, &mut outputs);
         while let Some(Output::Send {
             connection,
-            lane,
             payload,
+            ..
         }) = outputs.pop()
         {
             let (worker, message) = (
@@ -168,7 +175,7 @@ impl Fixture {
                     worker,
                     request: request.clone(),
                 }));
-            self.messages.push((worker, lane, message));
+            self.messages.push((worker, message));
         }
     }
 
@@ -186,8 +193,8 @@ impl Fixture {
     }
 
     fn was_cancelled(&self, received: &Received) -> bool {
-        self.messages.iter().any(|(worker, lane, message)| {
-            (*worker, *lane) == (received.worker, Lane::Urgent)
+        self.messages.iter().any(|(worker, message)| {
+            *worker == received.worker
                 && message
                     .cancelled_request_ids
                     .contains(&received.request.request_id)
@@ -214,7 +221,7 @@ fn requests_of_one_pass_share_a_write_while_the_worker_has_spare_slots() {
     fixture.run_iteration();
     let messages = fixture.messages.iter();
     let batch_sizes: Vec<_> = messages
-        .map(|(_, _, message)| message.requests.len())
+        .map(|(_, message)| message.requests.len())
         .collect();
     assert_eq!(batch_sizes, [2, 1]);
 }
@@ -240,14 +247,14 @@ fn promotion_waits_until_another_request_competes_for_the_worker() {
             fixture.start_request(1, 0, Priority::Committed);
         }
         assert_eq!(
-            fixture.messages[1].2.promoted_request_ids,
+            fixture.messages[1].1.promoted_request_ids,
             [received.request.request_id]
         );
     }
 }
 
 #[test]
-fn fence_is_urgent_reaches_only_holders_and_drops_late_responses() {
+fn fence_reaches_only_holders_and_drops_late_responses() {
     let mut fixture = Fixture::new(Stage::Tts, 3, SchedulerSettings::default());
     let stale = fixture.dispatch_request(1);
     fixture.start_request(2, 1, Priority::Committed);
@@ -260,12 +267,10 @@ fn fence_is_urgent_reaches_only_holders_and_drops_late_responses() {
     let fenced = fixture
         .messages
         .iter()
-        .filter(|(_, _, message)| !message.fences.is_empty());
+        .filter(|(_, message)| !message.fences.is_empty());
     assert_eq!(
-        fenced
-            .map(|(worker, lane, _)| (*worker, *lane))
-            .collect::<Vec<_>>(),
-        [(stale.worker, Lane::Urgent)]
+        fenced.map(|(worker, _)| *worker).collect::<Vec<_>>(),
+        [stale.worker]
     );
     assert_eq!(fixture.take_responses(), [(2, false)]);
 }
@@ -359,14 +364,15 @@ fn request_that_is_never_answered_is_resent_and_then_fails() {
 }
 
 #[test]
-fn worker_loss_is_hidden_from_the_call_only_before_the_first_response() {
-    let mut fixture = Fixture::new(Stage::Tts, 3, SchedulerSettings::default());
+fn worker_loss_fails_a_request_at_once_unless_it_has_another_copy() {
+    let mut fixture = Fixture::with_history(3);
     let original = fixture.dispatch_request(1);
+    fixture.advance_time(110);
+    let hedge = fixture.take_request();
     fixture.disconnect_worker(original.worker);
-    let resent = fixture.take_request();
-    fixture.send_response(&resent, build_chunk(false));
-    fixture.disconnect_worker(resent.worker);
-    assert_eq!(fixture.take_responses(), [(1, false), (1, true)]);
+    assert_eq!(fixture.take_responses(), []);
+    fixture.disconnect_worker(hedge.worker);
+    assert_eq!(fixture.take_responses(), [(1, true)]);
     assert!(fixture.requests.is_empty());
 }
 
@@ -389,26 +395,6 @@ fn tool_request_is_never_duplicated_or_fenced_and_fails_when_its_worker_pauses()
     );
     fixture.send_message(received.worker, fixture.build_load(), Vec::new());
     assert_eq!(fixture.dispatch_request(6).worker, received.worker);
-}
-
-#[test]
-fn slow_worker_is_used_only_after_the_others_are_full() {
-    let mut fixture = Fixture::with_history(1);
-    for request_id in 0..2 {
-        let received = fixture.dispatch_request(request_id);
-        fixture.advance_time(300);
-        fixture.send_response(&received, build_chunk(true));
-    }
-    fixture.connect_worker(1);
-    for request_id in 2..6 {
-        let received = fixture.dispatch_request(request_id);
-        assert_eq!(received.worker, 1);
-        fixture.send_response(&received, build_chunk(true));
-    }
-    assert_eq!(
-        [6, 7, 8, 9].map(|request_id| fixture.dispatch_request(request_id).worker),
-        [1, 1, 1, 0]
-    );
 }
 
 #[test]
@@ -445,26 +431,6 @@ fn request_waits_for_a_replacement_of_a_draining_worker() {
     fixture.connect_worker(1);
     fixture.run_iteration();
     assert_eq!(fixture.take_request().worker, 1);
-}
-
-#[test]
-fn pull_gives_a_freed_slot_to_committed_work_first() {
-    let mut fixture = Fixture::new(
-        Stage::Tts,
-        1,
-        SchedulerSettings {
-            worker_choice: WorkerChoice::Pull,
-            ..Default::default()
-        },
-    );
-    let running = fixture.dispatch_request(1);
-    fixture.start_request(2, 0, Priority::Speculative);
-    fixture.start_request(3, 0, Priority::Committed);
-    fixture.send_response(&running, build_chunk(true));
-    assert_eq!(
-        fixture.take_request().request.priority(),
-        Priority::Committed
-    );
 }
 
 #[test]
@@ -546,7 +512,13 @@ fn asr_streams_fill_one_local_worker_first_but_a_replay_avoids_it() {
         [0, 1, 2, 3].map(|request_id| open_stream(&mut fixture, request_id)),
         [2, 2, 2, 1]
     );
-    fixture.scheduler.cancel_request(CALL_INDEX, 0, fixture.now);
+    let finalize = StreamAudio {
+        finalize: true,
+        ..Default::default()
+    };
+    fixture
+        .scheduler
+        .send_audio(CALL_INDEX, finalize, fixture.now);
     assert_eq!(open_stream(&mut fixture, 4), 1);
 }
 
@@ -573,10 +545,9 @@ fn invalid_response_never_reaches_the_call() {
     let mut fixture = Fixture::new(Stage::Tts, 2, SchedulerSettings::default());
     let first = fixture.dispatch_request(1);
     fixture.send_response(&first, response::Kind::Score(0.5));
-    fixture.advance_time(30);
-    let second = fixture.take_request();
+    assert_eq!(fixture.take_responses(), [(1, true)]);
+    let second = fixture.dispatch_request(1);
     assert_ne!(second.worker, first.worker);
-    assert_eq!(fixture.take_responses(), []);
 
     fixture.send_response(&second, build_chunk(false));
     let unmarked_audio = AudioChunk {

@@ -1,20 +1,27 @@
 //! The controller's view of one connected worker.
 
-use std::time::Duration;
-
 use kiln_protocol::node::WorkerLoad;
 use kiln_protocol::worker::ToWorker;
 use kiln_protocol::{ConnectionId, Lane, Timestamp, ZONE_COUNT};
 
 use crate::output::OutputQueue;
 
-/// A worker is slow once the moving geometric mean of its latencies is this multiple of the median.
-const SLOW_RATIO: f64 = 2.0;
-/// The most that one sample counts for, so that one stalled request does not mark a worker as slow for long.
-const MAX_SAMPLE_RATIO: f64 = 4.0;
-const PENALTY_DURATION: Duration = Duration::from_secs(2);
 /// The resolution of a rank.
 const RANK_SCALE: f64 = 1024.0;
+
+/// Exceeds the cost of any load that is not full.
+const AVOIDED_COST: f64 = 1000.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Health {
+    Healthy,
+    /// It was failing, and is probed with one request at a time.
+    Recovering,
+    /// It gets requests only while the others are full.
+    Avoided,
+    /// It gets no requests until it sends a message.
+    Down,
+}
 
 pub(super) struct Worker {
     pub connection: ConnectionId,
@@ -34,12 +41,11 @@ pub(super) struct Worker {
     pub last_heard_at: Timestamp,
     /// The start of the silence during which a response has been expected.
     pub expected_since: Option<Timestamp>,
-    pub probed_at: Option<Timestamp>,
-    /// A probe timed out. Any message clears this.
-    pub is_unresponsive: bool,
-    pub penalized_until: Option<Timestamp>,
-    /// Moving average of ln(latency / pool median).
-    slowness: f64,
+    /// That silence has lasted for the probe timeout, so the link monitor counts it.
+    pub is_overdue: bool,
+    /// The latest round trip was too long.
+    pub is_link_late: bool,
+    pub health: Health,
     pub batch: ToWorker,
     /// When `batch` must be sent; `Timestamp::MAX` if it is empty.
     pub flush_at: Timestamp,
@@ -64,17 +70,16 @@ impl Worker {
             rank: None,
             last_heard_at: now,
             expected_since: None,
-            probed_at: None,
-            is_unresponsive: false,
-            penalized_until: None,
-            slowness: 0.0,
+            is_overdue: false,
+            is_link_late: false,
+            health: Health::Healthy,
             batch: ToWorker::default(),
             flush_at: Timestamp::MAX,
         }
     }
 
     pub fn is_available(&self) -> bool {
-        !self.is_unresponsive && !self.load.is_draining && self.load.slot_count > 0
+        self.health != Health::Down && !self.load.is_draining && self.load.slot_count > 0
     }
 
     /// Returns this controller's share of the slots.
@@ -102,7 +107,7 @@ impl Worker {
     /// Returns the share of the slots in use after `added_count` more requests, or infinity if the
     /// worker is remote or slow.
     fn compute_local_share(&self, added_count: u32) -> f64 {
-        if !self.is_local || self.penalized_until.is_some() {
+        if !self.is_local || self.is_avoided() {
             return f64::INFINITY;
         }
         let local_controller_count = self.load.controller_count.div_ceil(ZONE_COUNT).max(1);
@@ -143,47 +148,25 @@ impl Worker {
         let foreign_count = self.get_fresh_foreign_count();
         let slot_count = f64::from(self.load.slot_count);
         (own_count * f64::from(self.load.controller_count.max(1)) + foreign_count) / slot_count
-            + f64::from(self.penalized_until.is_some())
-            + 2.0 * f64::from(self.is_full())
+            + AVOIDED_COST * f64::from(self.is_avoided())
+            + 2.0 * AVOIDED_COST * f64::from(self.is_full())
     }
 
-    /// Records a latency as a multiple of the pool's median, and returns whether the worker is slow.
-    pub fn record_latency_ratio(&mut self, ratio: f64) -> bool {
-        self.slowness =
-            (self.slowness + ratio.clamp(1.0 / MAX_SAMPLE_RATIO, MAX_SAMPLE_RATIO).ln()) / 2.0;
-        self.slowness > SLOW_RATIO.ln()
+    fn is_avoided(&self) -> bool {
+        self.health == Health::Avoided
+            || (self.health == Health::Recovering && self.in_flight_count > 0)
     }
 
-    pub fn apply_penalty(&mut self, now: Timestamp) {
-        self.penalized_until = Some(now + PENALTY_DURATION);
-    }
-
-    /// Sends the batch: cancellations and probes on the urgent lane, the rest on the bulk lane.
     pub fn flush_batch(&mut self, now: Timestamp, outputs: &mut OutputQueue) {
         let batch = &mut self.batch;
         batch.clock_us = now.as_micros();
-        if !batch.fences.is_empty()
-            || !batch.cancelled_request_ids.is_empty()
-            || batch.requests_load
-        {
-            let urgent = ToWorker {
-                clock_us: batch.clock_us,
-                fences: std::mem::take(&mut batch.fences),
-                cancelled_request_ids: std::mem::take(&mut batch.cancelled_request_ids),
-                requests_load: std::mem::take(&mut batch.requests_load),
-                ..Default::default()
-            };
-            outputs.push_message(self.connection, Lane::Urgent, &urgent);
-        }
-        if !batch.requests.is_empty()
-            || !batch.audio.is_empty()
-            || !batch.promoted_request_ids.is_empty()
-        {
-            outputs.push_message(self.connection, Lane::Bulk, batch);
-            batch.requests.clear();
-            batch.audio.clear();
-            batch.promoted_request_ids.clear();
-        }
+        outputs.push_message(self.connection, Lane::Bulk, batch);
+        batch.fences.clear();
+        batch.cancelled_request_ids.clear();
+        batch.promoted_request_ids.clear();
+        batch.requests.clear();
+        batch.audio.clear();
+        batch.requests_load = false;
         self.flush_at = Timestamp::MAX;
     }
 }

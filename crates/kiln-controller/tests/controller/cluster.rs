@@ -102,13 +102,33 @@ pub fn build_release(is_closed: bool) -> Response {
     })
 }
 
+const TOOL_CONNECTION: ConnectionId = ConnectionId::new(u32::MAX, 0);
+
+/// No test runs a tool, so load reports stand in for the worker.
+fn report_tool_load(controller: &mut Controller, now: Timestamp) {
+    let load = Some(WorkerLoad {
+        stage: Stage::Tool.into(),
+        slot_count: 1,
+        ..Default::default()
+    });
+    let message = FromWorker {
+        load,
+        ..Default::default()
+    };
+    controller.handle_message(
+        TOOL_CONNECTION,
+        Service::Worker,
+        message.encode_to_vec().into(),
+        now,
+    );
+}
+
 impl Cluster {
     /// Returns a cluster whose controllers are not ready yet.
     pub fn new(rated_call_count: u32) -> Self {
         let now = Timestamp::from_millis(1000);
         let mut settings = Settings::default();
         settings.admission.rated_call_count = rated_call_count;
-        settings.admission.max_utilization = 100.0;
         settings.admission.planned_utilization = 100.0;
         let mut cluster = Self {
             now,
@@ -210,25 +230,8 @@ impl Cluster {
                 controller.handle_accepted(connection, &hello, self.now);
                 worker.handle_connected(connection);
             }
-            // No test runs a tool, so a load report stands in for the worker.
-            let connection = ConnectionId::new(u32::MAX, 0);
-            let load = Some(WorkerLoad {
-                stage: Stage::Tool.into(),
-                slot_count: 1,
-                ..Default::default()
-            });
-            controller.handle_accepted(connection, &hello, self.now);
-            controller.handle_message(
-                connection,
-                Service::Worker,
-                FromWorker {
-                    load,
-                    ..Default::default()
-                }
-                .encode_to_vec()
-                .into(),
-                self.now,
-            );
+            controller.handle_accepted(TOOL_CONNECTION, &hello, self.now);
+            report_tool_load(controller, self.now);
         }
         for (slot, (replica, _)) in self.replicas.iter_mut().enumerate() {
             for peer in (0..3).filter(|peer| *peer != slot) {
@@ -241,6 +244,9 @@ impl Cluster {
     }
 
     fn deliver_message(&mut self, sender: Endpoint, connection: ConnectionId, payload: Bytes) {
+        if let (TOOL_CONNECTION, Endpoint::Controller(index)) = (connection, sender) {
+            return report_tool_load(&mut self.controllers[index], self.now);
+        }
         let [first, second] = self.connections[connection.index()];
         match if first == sender { second } else { first } {
             Endpoint::Controller(index) => {

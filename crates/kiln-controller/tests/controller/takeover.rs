@@ -133,7 +133,7 @@ fn orphan_can_be_resumed_and_is_closed_after_the_resume_deadline() {
 
 #[test]
 fn burst_of_resumes_is_restored_in_several_passes_and_skips_detached_calls() {
-    let mut cluster = Cluster::start(600);
+    let mut cluster = Cluster::start(6000);
     let [first, second] = [0, 1].map(|controller| cluster.connect_client(controller, Role::Client));
     let calls: Vec<_> = (0..600)
         .map(|stream| cluster.open_call(first, stream))

@@ -1,4 +1,5 @@
 //! Tests of the link monitor and the placement function, in virtual time.
 
+mod capacity;
 mod monitor;
 mod placement;

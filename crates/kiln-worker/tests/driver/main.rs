@@ -108,6 +108,9 @@ fn worker_reconnects_after_a_malformed_message_or_a_close() {
     let (second_connection, _) = pair.receive_message();
     assert_ne!(first_connection, second_connection);
     pair.controller.close(second_connection);
-    assert_eq!(pair.receive_message().1, greeting);
+    assert_eq!(
+        pair.receive_message().1.load.unwrap().process_id,
+        greeting.load.unwrap().process_id
+    );
     pair.drain_worker();
 }

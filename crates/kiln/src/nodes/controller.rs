@@ -9,18 +9,20 @@ use super::NodeContext;
 fn load_settings(NodeContext { config, .. }: &NodeContext) -> Result<Settings> {
     let section = &config.file.controller;
     let mut settings: Settings = config.parse_section("controller", section)?;
+    let hosts = config.file.hosts.iter();
+    settings.admission.controller_count = hosts
+        .map(|host| u32::from(host.controllers))
+        .sum::<u32>()
+        .max(1);
     if section
         .get("admission")
         .and_then(|table| table.get("rated_call_count"))
         .is_none()
     {
-        let controller_count: u32 = config
+        settings.admission.rated_call_count = config
             .file
-            .hosts
-            .iter()
-            .map(|host| u32::from(host.controllers))
-            .sum();
-        settings.admission.rated_call_count = config.file.calls.div_ceil(controller_count.max(1));
+            .calls
+            .div_ceil(settings.admission.controller_count);
     }
     settings
         .validate()

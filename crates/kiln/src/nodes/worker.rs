@@ -63,6 +63,10 @@ pub(crate) fn run(
                 .filter(|host| host.zone == spec.zone),
             stage,
         ) as usize,
+        external_slot_count: match stage {
+            Stage::Tool => Some(build_tool_backend(config)?.max_in_flight.get().into()),
+            _ => None,
+        },
         ..config.parse_section("worker", &config.file.worker)?
     };
     let node = context.start_node()?;

@@ -24,12 +24,11 @@ fn build_ranked_request(request_id: u64, priority: Priority, confidence: f32) ->
     }
 }
 
-fn build_fence(call: u128, epoch: Epoch, invalidated_at_ms: u64, skips_abort: bool) -> ToWorker {
+fn build_fence(call: u128, epoch: Epoch, invalidated_at_ms: u64) -> ToWorker {
     let fence = Fence {
         call_id: CallId::from_u128(call),
         epoch,
         invalidated_at_us: invalidated_at_ms * 1000,
-        skips_abort,
     };
     ToWorker {
         fences: vec![fence],
@@ -96,14 +95,14 @@ fn committed_work_preempts_only_the_least_valuable_job() {
 }
 
 #[test]
-fn a_promoted_request_is_not_preempted_even_if_the_promotion_overtakes_it() {
+fn a_promoted_request_is_not_preempted_even_if_the_promotion_comes_with_it() {
     let mut harness = create_harness(2);
     harness.send_requests([build_ranked_request(1, Speculative, 0.5)]);
     harness.send_message(ToWorker {
         promoted_request_ids: vec![1, 2],
+        requests: vec![build_ranked_request(2, Speculative, 0.5)],
         ..Default::default()
     });
-    harness.send_requests([build_ranked_request(2, Speculative, 0.5)]);
     harness.send_requests([build_ranked_request(3, Committed, 0.0)]);
     assert_eq!(
         collect_outcomes(&mut harness),
@@ -125,24 +124,22 @@ fn a_fence_frees_the_slot_after_the_abort_delay_and_purges_the_queue() {
     };
     harness.send_requests([build_reasoning_request(1, "yes"), same_call, next_epoch]);
     harness.advance_time(50);
-    harness.send_message(build_fence(1, Epoch::new(1, 2), 45, false));
+    harness.send_message(build_fence(1, Epoch::new(1, 2), 45));
     assert_eq!(collect_outcomes(&mut harness), [(3, 170, None)]);
     assert_eq!(get_busy_and_dead_ms(&harness), (170, 25));
     assert_eq!(harness.worker.report_load().total_aborts, 1);
 }
 
 #[test]
-fn a_fence_or_cancellation_that_overtakes_its_request_wins() {
+fn a_fence_or_cancellation_applies_to_the_requests_of_its_own_message() {
     let mut harness = create_harness(2);
     harness.send_message(ToWorker {
         cancelled_request_ids: vec![2],
-        ..build_fence(1, Epoch::new(1, 2), 0, false)
+        requests: [1, 2]
+            .map(|request_id| build_reasoning_request(request_id, "yes"))
+            .into(),
+        ..build_fence(1, Epoch::new(1, 2), 0)
     });
-    harness.send_message(ToWorker {
-        promoted_request_ids: vec![2],
-        ..build_fence(1, Epoch::new(1, 1), 0, false)
-    });
-    harness.send_requests([1, 2].map(|request_id| build_reasoning_request(request_id, "yes")));
     assert!(harness.worker.is_idle());
 }
 
@@ -152,19 +149,9 @@ fn work_that_finished_while_its_fence_was_in_flight_is_dead_once() {
     harness.send_requests([build_reasoning_request(1, "yes")]);
     harness.advance_time(150);
     for attempt in [2, 3] {
-        harness.send_message(build_fence(1, Epoch::new(1, attempt), 60, false));
+        harness.send_message(build_fence(1, Epoch::new(1, attempt), 60));
         assert_eq!(get_busy_and_dead_ms(&harness), (100, 40));
     }
-}
-
-#[test]
-fn a_request_that_nobody_aborts_runs_to_its_end_as_dead_work() {
-    let mut harness = create_harness(1);
-    harness.send_requests([build_reasoning_request(1, "yes")]);
-    harness.advance_time(30);
-    harness.send_message(build_fence(1, Epoch::new(1, 2), 30, true));
-    assert_eq!(collect_outcomes(&mut harness), [(1, 100, None)]);
-    assert_eq!(get_busy_and_dead_ms(&harness), (100, 70));
 }
 
 #[test]
@@ -172,7 +159,7 @@ fn streams_survive_a_new_attempt_but_not_a_new_term() {
     let mut harness = Harness::new(Stage::Asr, build_constant_profile(), 1);
     harness.send_requests([build_asr_request(1)]);
     for (epoch, is_idle) in [(Epoch::new(1, 9), false), (Epoch::new(2, 0), true)] {
-        harness.send_message(build_fence(1, epoch, 0, false));
+        harness.send_message(build_fence(1, epoch, 0));
         harness.run_until_idle();
         assert_eq!(harness.worker.is_idle(), is_idle, "epoch {epoch}");
     }

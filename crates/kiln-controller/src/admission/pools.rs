@@ -1,0 +1,139 @@
+//! Estimates the calls that the worker pools and the claims system can serve.
+
+use kiln_liveness::{ESTIMATE_INTERVAL, LimitEstimator};
+use kiln_protocol::node::Stage;
+
+use super::{Refusal, Reservations};
+use crate::settings::AdmissionSettings;
+
+/// An estimate averages this many call-seconds, which keeps its error near 5%, within the limits below.
+const WINDOW_CALL_SECONDS: f64 = 1000.0;
+const MIN_ACTIVE_WINDOW_S: f64 = 3.0;
+const MIN_ESTABLISHED_WINDOW_S: f64 = 10.0;
+const MAX_WINDOW_S: f64 = 60.0;
+
+/// One worker pool, and one controller's requests in it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PoolSample {
+    /// The slots of the whole cluster. For `tool`, the external system's concurrency limit.
+    pub slot_count: f64,
+    /// This controller's requests that are on a worker, not counting hedges.
+    pub request_count: f64,
+    /// Those of its established calls.
+    pub established_request_count: f64,
+    /// The mean over the workers.
+    pub loop_utilization: f64,
+}
+
+pub(crate) type PoolSamples = [PoolSample; Stage::ALL.len()];
+
+/// The mean number of requests that one call has in a pool.
+#[derive(Clone, Copy)]
+struct Demand {
+    slot_count: f64,
+    /// For calls past their opening turns. Queued requests do not count.
+    per_established_call: f64,
+    /// For all calls past their greeting, which shows a pool that opening turns have filled.
+    per_active_call: f64,
+}
+
+pub(super) struct PoolLimits {
+    demands: [Demand; Stage::ALL.len()],
+    event_loops: LimitEstimator,
+}
+
+/// Adds `request_count / call_count` to a moving `average`.
+fn update_average(average: &mut f64, request_count: f64, call_count: f64, min_window_s: f64) {
+    if call_count > 0.0 {
+        let window_s = (WINDOW_CALL_SECONDS / call_count).clamp(min_window_s, MAX_WINDOW_S);
+        *average +=
+            (request_count / call_count - *average) * ESTIMATE_INTERVAL.as_secs_f64() / window_s;
+    }
+}
+
+impl PoolLimits {
+    pub fn new(settings: &AdmissionSettings) -> Self {
+        let initial = &settings.initial_slots_per_call;
+        Self {
+            demands: Stage::ALL.map(|stage| Demand {
+                slot_count: 0.0,
+                per_established_call: match stage {
+                    Stage::Asr => initial.asr,
+                    Stage::TurnDetector => initial.turn_detector,
+                    Stage::Reasoning => initial.reasoning,
+                    Stage::Tts => initial.tts,
+                    Stage::Tool => 0.0,
+                },
+                per_active_call: 0.0,
+            }),
+            event_loops: LimitEstimator::default(),
+        }
+    }
+
+    /// Records the requests of `calls`, which are `own_share` of the cluster's.
+    pub fn record_samples(
+        &mut self,
+        samples: &PoolSamples,
+        calls: &Reservations,
+        own_share: f64,
+        rated_limit: f64,
+    ) {
+        for (demand, sample) in self.demands.iter_mut().zip(samples) {
+            demand.slot_count = sample.slot_count;
+            if sample.slot_count > 0.0 {
+                let running_share = (own_share * sample.slot_count / sample.request_count).min(1.0);
+                let running_count = running_share * sample.established_request_count;
+                update_average(
+                    &mut demand.per_established_call,
+                    running_count,
+                    calls.established_count,
+                    MIN_ESTABLISHED_WINDOW_S,
+                );
+                // A queue's length says how long the pool has been full, not by how much.
+                let request_count = sample.request_count * (2.0 * running_share).min(1.0);
+                update_average(
+                    &mut demand.per_active_call,
+                    request_count,
+                    calls.active_count,
+                    MIN_ACTIVE_WINDOW_S,
+                );
+            }
+        }
+        let utilization = samples
+            .iter()
+            .map(|sample| sample.loop_utilization)
+            .fold(0.0, f64::max);
+        self.event_loops.record_loop_sample(
+            calls.active_count / own_share,
+            utilization,
+            rated_limit,
+        );
+    }
+
+    /// Lists limits on the cluster's calls. Each allows one call, whose requests can raise it again.
+    pub fn list_limits(
+        &self,
+        planned_utilization: f64,
+        rated_limit: f64,
+    ) -> impl Iterator<Item = (u32, Refusal)> {
+        // Without a worker the controller is not ready, and nothing is known about the demand.
+        let demands = Stage::ALL
+            .into_iter()
+            .zip(self.demands)
+            .filter(|(_, demand)| demand.slot_count > 0.0);
+        let slot_limits = demands.map(move |(stage, demand)| {
+            let slots_per_call =
+                (demand.per_established_call / planned_utilization).max(demand.per_active_call);
+            let refusal = if stage == Stage::Tool {
+                Refusal::Claims
+            } else {
+                Refusal::Utilization
+            };
+            ((demand.slot_count / slots_per_call).ceil() as u32, refusal)
+        });
+        slot_limits.chain([(
+            self.event_loops.compute_limit(rated_limit),
+            Refusal::Utilization,
+        )])
+    }
+}

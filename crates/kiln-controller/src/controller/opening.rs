@@ -1,0 +1,141 @@
+//! Lets new calls ring, and opens or refuses them as admission decides.
+
+use kiln_call::Call;
+use kiln_protocol::ingest::{Open, RefusalReason, Released, controller_control};
+use kiln_protocol::record::{CallOpened, record};
+
+use super::Controller;
+use super::host::Removed;
+use super::ingest::build_refusal;
+use super::table::{Continuation, HostedCall};
+use crate::admission::{CpuSample, Refusal, RingingCall};
+use crate::clients::Route;
+use crate::settings::AdmissionSettings;
+
+impl Controller {
+    /// Records the load of this controller's event loop and machine, every 250 ms.
+    pub fn record_cpu_sample(&mut self, sample: CpuSample) {
+        self.admission.record_cpu_sample(sample);
+    }
+
+    /// Replaces the rating and the other limits on new calls. Calls in progress are not affected.
+    pub fn set_admission_settings(&mut self, settings: AdmissionSettings) {
+        self.admission.settings = settings;
+    }
+
+    pub(super) fn handle_open(&mut self, route: Route, open: Open) {
+        let now = self.context.now;
+        if let Err(refusal) = self.count_free_slots(now) {
+            return self.refuse_open(route, refusal);
+        }
+        self.admission.ringing_calls.push_back(RingingCall {
+            route,
+            caller_number: open.caller_number,
+            arrived_at: now,
+        });
+        self.answer_ringing_calls();
+    }
+
+    /// Handles a `Detach` of a stream that has no call.
+    pub(super) fn cancel_ringing_call(&mut self, route: Route) {
+        let ringing_calls = &mut self.admission.ringing_calls;
+        if let Some(index) = ringing_calls.iter().position(|call| call.route == route) {
+            ringing_calls.remove(index);
+            let released = controller_control::Kind::Released(Released::default());
+            self.clients[route.client_index as usize].push_control(route.stream, released);
+        }
+    }
+
+    pub(super) fn advance_admission(&mut self) {
+        let now = self.context.now;
+        if self.admission.is_estimate_due(now) {
+            let samples = self
+                .scheduler
+                .sample_pools(self.admission.count_connected_controllers(), |index| {
+                    self.admission.reservations.is_established(index, now)
+                });
+            self.admission
+                .record_shared_resources(&samples, u32::MAX, now);
+        }
+        if self.clients.poll_report_change() {
+            self.admission
+                .update_quota(self.clients.get_cluster_report());
+        }
+        self.answer_ringing_calls();
+    }
+
+    fn answer_ringing_calls(&mut self) {
+        let now = self.context.now;
+        while let Some((
+            RingingCall {
+                route,
+                caller_number,
+                ..
+            },
+            result,
+        )) = self.admission.poll_ringing_call(now)
+        {
+            // Only a faulty client reuses the stream of a ringing call.
+            if self.clients[route.client_index as usize]
+                .check_stream_is_free(route.stream)
+                .is_err()
+            {
+                continue;
+            }
+            let result = (result.and(self.check_readiness(now))).and_then(|()| {
+                self.writer
+                    .open_call(self.unix_ms, now)
+                    .map_err(|_| Refusal::Log)
+            });
+            match result {
+                Ok(opened) => _ = self.open_call(route, opened, caller_number),
+                Err(refusal) => self.refuse_open(route, refusal),
+            }
+        }
+    }
+
+    fn refuse_open(&mut self, route: Route, refusal: Refusal) {
+        self.metrics.refusal_counts[refusal as usize] += 1;
+        let reason = match refusal {
+            Refusal::Log => RefusalReason::Unavailable,
+            _ => RefusalReason::Overloaded,
+        };
+        let client = &mut self.clients[route.client_index as usize];
+        client.push_control(route.stream, build_refusal(reason));
+        // A client that sends reports says which of its calls every controller has refused.
+        self.clients.refused_call_count += u64::from(client.report.is_none());
+    }
+
+    fn open_call(
+        &mut self,
+        route: Route,
+        opened: kiln_log::OpenedCall,
+        caller_number: String,
+    ) -> Result<(), Removed> {
+        self.metrics.calls_admitted += 1;
+        let index = self.insert_call(HostedCall::new(
+            opened.handle,
+            opened.call_id,
+            opened.resume_token,
+            Some(route),
+        ));
+        let call_opened = CallOpened {
+            caller_number: caller_number.clone(),
+            ..Default::default()
+        };
+        self.append_host_record(
+            index,
+            record::Kind::CallOpened(call_opened),
+            Some(Continuation::ConfirmOpen),
+        )?;
+        self.append_term_start(index, opened.term)?;
+        self.calls[index].accepts_frames = true;
+        self.calls[index].call = Some(Box::new(Call::open(
+            opened.call_id,
+            opened.term,
+            caller_number,
+            &mut self.context,
+        )));
+        self.drive_call(index, |_, _| {})
+    }
+}

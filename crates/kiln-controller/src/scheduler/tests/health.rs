@@ -1,0 +1,211 @@
+//! Workers that fail in part, and requests that fail everywhere.
+
+use kiln_protocol::node::NodeStatus;
+use kiln_protocol::worker::{ToolResponse, ToolStatus};
+
+use super::*;
+
+/// Starts a request every 50 ms for `duration_s`, each from its own call, and retries failures.
+/// Returns the share that took longer than `max_latency_ms`, and each worker's request count.
+fn run_requests(
+    fixture: &mut Fixture,
+    duration_s: u64,
+    max_latency_ms: u64,
+    mut draw_latency_ms: impl FnMut(u32) -> u64,
+) -> (f64, [u32; 9]) {
+    let (request_kind, response_kind) = match fixture.stage {
+        Stage::Tool => (
+            request::Kind::Tool(Default::default()),
+            response::Kind::Tool(ToolResponse {
+                status: ToolStatus::Succeeded.into(),
+                body: "{}".into(),
+            }),
+        ),
+        _ => (request::Kind::Tts(Default::default()), build_chunk(true)),
+    };
+    let start_request = |fixture: &mut Fixture, started_at_us: u64| {
+        let request = Request {
+            kind: Some(request_kind.clone()),
+            ..Default::default()
+        };
+        fixture.scheduler.start_request(
+            started_at_us as usize,
+            request,
+            Urgency::Unknown,
+            fixture.now,
+        );
+    };
+    let (mut running, mut request_counts, mut timely_count) = (Vec::new(), [0; 9], 0);
+    for step in 0..(duration_s + 10) * 100 {
+        if step % 5 == 0 && step < duration_s * 100 {
+            start_request(fixture, fixture.now.as_micros());
+        }
+        fixture.now += Duration::from_millis(10);
+        fixture.run_iteration();
+        let now = fixture.now;
+        for received in fixture.requests.drain(..) {
+            request_counts[received.worker as usize] += 1;
+            running.push((
+                now + Duration::from_millis(draw_latency_ms(received.worker)),
+                received,
+            ));
+        }
+        for (_, received) in running.extract_if(.., |(due_at, _)| *due_at <= now) {
+            fixture.send_response(&received, response_kind.clone());
+        }
+        while let Some(StageResponse {
+            call_index,
+            response,
+        }) = fixture.scheduler.poll_response()
+        {
+            match response.kind {
+                Some(response::Kind::Failure(_)) => start_request(fixture, call_index as u64),
+                _ => {
+                    timely_count +=
+                        u32::from(now.as_micros() - call_index as u64 <= max_latency_ms * 1000)
+                }
+            }
+        }
+    }
+    (
+        1.0 - f64::from(timely_count) / (duration_s * 20) as f64,
+        request_counts,
+    )
+}
+
+fn list_problems(fixture: &Fixture) -> Vec<String> {
+    let mut status = NodeStatus::default();
+    fixture.scheduler.add_to_status(&mut status);
+    let problems = status.problems.iter();
+    problems
+        .map(|problem| format!("{} {}", problem.kind, problem.subject))
+        .collect()
+}
+
+#[test]
+fn slow_zone_is_avoided_and_used_again_whatever_the_models_timing() {
+    for latency_ms in [10, 40, 80] {
+        let fixture = &mut Fixture::new(Stage::Tts, 4, SchedulerSettings::default());
+        for worker in 4..9 {
+            fixture
+                .scheduler
+                .handle_accepted(ConnectionId::new(worker, 0), String::new(), false);
+            fixture.send_message(worker, fixture.build_load(), Vec::new());
+        }
+        let mut rng = SmallRng::seed_from_u64(latency_ms);
+        let mut draw_ms = || rng.random_range(latency_ms..latency_ms * 3 / 2);
+        run_requests(fixture, 60, 0, |_| draw_ms());
+        let (late_share, _) = run_requests(fixture, 60, latency_ms * 3 / 2 + 100, |worker| {
+            draw_ms() + if worker >= REMOTE_WORKER { 0 } else { 200 }
+        });
+        assert!(late_share < 0.05, "latency_ms {latency_ms}: {late_share}");
+        let (_, request_counts) = run_requests(fixture, 120, 0, |_| draw_ms());
+        assert!(
+            request_counts[3..].iter().sum::<u32>() < 800,
+            "{request_counts:?}"
+        );
+        assert_eq!(list_problems(fixture), [""; 0]);
+    }
+}
+
+#[test]
+fn worker_with_a_slow_link_is_used_only_after_the_others_are_full() {
+    let fixture = &mut Fixture::new(Stage::Tts, 2, SchedulerSettings::default());
+    fixture.distant_workers.push(0);
+    fixture.advance_time(17_000);
+    assert_eq!(list_problems(fixture), ["node_avoided worker-0"]);
+    assert_eq!(
+        [1, 2, 3, 4].map(|request_id| fixture.dispatch_request(request_id).worker),
+        [1, 1, 1, 0]
+    );
+}
+
+#[test]
+fn workers_with_equally_slow_links_are_used_as_before() {
+    let fixture = &mut Fixture::new(Stage::Tts, 4, SchedulerSettings::default());
+    fixture.distant_workers = vec![0, 1, 2, 3];
+    let (late_share, _) = run_requests(fixture, 30, 370, |_| 350);
+    assert_eq!((late_share, list_problems(fixture).len()), (0.0, 0));
+}
+
+#[test]
+fn tool_worker_that_reaches_no_claims_system_loses_its_requests() {
+    let fixture = &mut Fixture::new(Stage::Tool, 3, SchedulerSettings::default());
+    run_requests(fixture, 30, 0, |_| 200);
+    let (late_share, _) = run_requests(
+        fixture,
+        30,
+        1000,
+        |worker| if worker == 0 { 30_000 } else { 200 },
+    );
+    assert!(late_share < 0.01, "{late_share}");
+    run_requests(
+        fixture,
+        30,
+        0,
+        |worker| if worker == 0 { 30_000 } else { 200 },
+    );
+    assert_eq!(list_problems(fixture), ["node_avoided worker-0"]);
+}
+
+#[test]
+fn claims_system_that_is_down_for_all_is_blamed_instead_of_the_workers() {
+    let fixture = &mut Fixture::new(Stage::Tool, 3, SchedulerSettings::default());
+    run_requests(fixture, 30, 0, |_| 200);
+    let (_, request_counts) = run_requests(fixture, 20, 0, |_| 60_000);
+    assert!(
+        request_counts.iter().sum::<u32>() <= 420,
+        "{request_counts:?}"
+    );
+    assert_eq!(list_problems(fixture), ["dependency_failing tool"]);
+}
+
+#[test]
+fn frozen_idle_worker_leaves_the_status() {
+    let fixture = &mut Fixture::new(Stage::Tts, 3, SchedulerSettings::default());
+    fixture.paused_workers.push(1);
+    fixture.advance_time(6000);
+    let mut status = NodeStatus::default();
+    fixture.scheduler.add_to_status(&mut status);
+    assert_eq!(
+        Vec::from_iter(status.workers.keys()),
+        ["worker-0", "worker-2"]
+    );
+    assert_eq!(list_problems(fixture), ["node_avoided worker-1"]);
+}
+
+#[test]
+fn poisonous_request_fails_only_its_own_call_after_a_bounded_number_of_attempts() {
+    for (kills_worker, expected_attempt_count) in [(true, 4), (false, 6)] {
+        let mut fixture = Fixture::with_history(8);
+        let (mut attempt_count, mut last_reason) = (0, None);
+        fixture.start_request(1, 0, Priority::Committed);
+        for _ in 0..1000 {
+            fixture.advance_time(10);
+            while let Some(received) = fixture.requests.pop_front() {
+                attempt_count += 1;
+                if kills_worker {
+                    fixture.disconnect_worker(received.worker);
+                } else {
+                    fixture.send_response(&received, response::Kind::Failure(Failure::default()));
+                }
+            }
+            if let Some(response::Kind::Failure(failure)) = fixture
+                .scheduler
+                .poll_response()
+                .and_then(|result| result.response.kind)
+            {
+                last_reason = Some(failure.reason());
+                fixture.start_request(1, 0, Priority::Committed);
+            }
+        }
+        assert_eq!(
+            (attempt_count, last_reason),
+            (expected_attempt_count, Some(FailureReason::Exhausted))
+        );
+        fixture.scheduler.remove_call(CALL_INDEX, fixture.now);
+        let received = fixture.dispatch_request(2);
+        fixture.send_response(&received, build_chunk(true));
+        assert_eq!(fixture.take_responses(), [(2, false)]);
+    }
+}

@@ -1,0 +1,31 @@
+use kiln_liveness::{LimitEstimator, LoopMeter};
+use kiln_protocol::Timestamp;
+
+#[test]
+fn limit_ignores_a_stall_falls_at_once_and_rises_slowly() {
+    let mut estimator = LimitEstimator::default();
+    for (sample_count, call_count, utilization, expected) in [
+        (20, 100.0, 0.45, 3000..=3000),
+        (6, 1000.0, 1.0, 3000..=3000),
+        (1, 1000.0, 1.0, 700..=701),
+        (85, 700.0, 0.1, 2100..=2200),
+        (12, 3.0, 1.0, 128..=129),
+    ] {
+        for _ in 0..sample_count {
+            estimator.record_loop_sample(call_count, utilization, 3000.0);
+        }
+        let limit = estimator.compute_limit(3000.0);
+        assert!(expected.contains(&limit), "{limit} is not in {expected:?}");
+    }
+}
+
+#[test]
+fn all_time_but_the_recorded_waits_counts_as_busy() {
+    let mut meter = LoopMeter::new(Timestamp::ZERO);
+    meter.record_wait(std::time::Duration::from_millis(300));
+    assert_eq!(
+        meter.poll_utilization(Timestamp::from_millis(400)),
+        Some(0.25)
+    );
+    assert_eq!(meter.poll_utilization(Timestamp::from_millis(500)), None);
+}
