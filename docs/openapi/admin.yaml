@@ -56,19 +56,50 @@ paths:
   /actions:
     get:
       operationId: listParkedActions
-      summary: Parked actions, newest call first
+      summary: Parked actions, oldest call first
       parameters:
         - { name: all, in: query, description: Include resolved actions, schema: { type: boolean, default: false } }
+        - { name: search, in: query, description: "A call id, a label's value or the end of the caller's number", schema: { type: string } }
+        - { name: after, in: query, description: The previous page's `next_after`, schema: { $ref: "#/components/schemas/CallId" } }
         - $ref: "#/components/parameters/Limit"
       responses:
         "200":
           description: The actions
           content: { application/json: { schema: { $ref: "#/components/schemas/ActionList" } } }
         default: { $ref: "#/components/responses/Error" }
+  /actions/batch:
+    post:
+      operationId: executeBatch
+      summary: Execute the oldest actions with `is_batch_eligible`
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [operator, limit]
+              properties:
+                operator: { type: string, minLength: 1, maxLength: 2000 }
+                note: { type: string, maxLength: 2000 }
+                limit: { type: integer, minimum: 1, maximum: 100000 }
+      responses:
+        "200":
+          description: The outcomes
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [succeeded, failures, is_truncated]
+                properties:
+                  succeeded: { type: array, description: Action ids, items: { type: string } }
+                  failures: { type: array, description: Descriptions, items: { type: string } }
+                  is_truncated: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
   /actions/{id}/resolution:
     post:
       operationId: resolveAction
-      summary: Execute or dismiss a parked action
+      summary: Execute, dismiss or confirm a parked action
       description: Idempotent. A decision that contradicts an earlier one gets 409.
       parameters: [{ name: id, in: path, required: true, schema: { type: string } }]
       requestBody:
@@ -80,10 +111,11 @@ paths:
               additionalProperties: false
               required: [decision, operator]
               properties:
-                decision: { enum: [execute, dismiss] }
+                decision: { enum: [execute, dismiss, confirm] }
                 operator: { type: string, minLength: 1, maxLength: 2000 }
                 note: { type: string, maxLength: 2000 }
-                is_verified_unapplied: { type: boolean, description: Required to execute once the idempotency key may have expired }
+                is_verified_unapplied: { type: boolean, description: Required to dismiss a sent action and to execute once the idempotency key may have expired }
+                has_reviewed_audio: { type: boolean, description: Required to execute an action with `needs_audio_review` }
       responses:
         "200":
           description: The action. It is still `parked` if the outcome is unknown.
@@ -205,15 +237,16 @@ components:
           items: { type: object }
     ActionList:
       type: object
-      required: [actions, is_truncated, unavailable_log_groups, damaged_objects]
+      required: [actions, is_truncated, next_after, unavailable_log_groups, damaged_objects]
       properties:
         actions: { type: array, items: { $ref: "#/components/schemas/Action" } }
+        next_after: { type: [string, "null"] }
         is_truncated: { type: boolean }
         damaged_objects: { $ref: "#/components/schemas/DamagedObjects" }
         unavailable_log_groups: { $ref: "#/components/schemas/UnavailableLogGroups" }
     Action:
       type: object
-      required: [id, call_id, call_started_at, tool, arguments, idempotency_key, state, result, committed_ms, released_ms, finished_ms, evidence, park_reason, audit]
+      required: [id, call_id, call_started_at, tool, arguments, idempotency_key, state, result, committed_ms, released_ms, finished_ms, evidence, park_reason, audit, caller, labels, is_sent, related_events, obstacle, needs_audio_review, is_batch_eligible]
       properties:
         id: { type: string, description: CALL-TURN-STEP-INDEX }
         call_id: { $ref: "#/components/schemas/CallId" }
@@ -221,17 +254,48 @@ components:
         tool: { type: string }
         arguments: { type: string, description: JSON text }
         idempotency_key: { type: string }
-        state: { enum: [held, running, succeeded, rejected, withdrawn, parked, dismissed] }
+        state: { enum: [held, running, succeeded, rejected, withdrawn, refused, duplicate, parked, dismissed] }
+        caller: { type: string }
+        labels: { type: object, additionalProperties: { type: string } }
+        is_sent: { type: boolean, description: A call or an operator may have sent the request }
+        obstacle: { type: [string, "null"], description: Why an operator cannot execute it }
+        needs_audio_review: { type: boolean, description: The evidence has a defect besides the end of the call }
+        is_batch_eligible: { type: boolean, description: The only defect is that the call ended in the hold over ten minutes ago }
+        related_events:
+          description: What happened to the other actions with the business key of a parked action
+          type: array
+          items:
+            type: object
+            required: [call_id, call_started_at, event, has_other_terms]
+            properties:
+              call_id: { $ref: "#/components/schemas/CallId" }
+              call_started_at: { type: string, format: date-time }
+              event: { enum: [request, refusal, release, dismissal, success, rejection] }
+              has_other_terms: { type: boolean }
         result: { type: [string, "null"], description: JSON text }
         committed_ms: { type: integer }
         released_ms: { type: [integer, "null"] }
         finished_ms: { type: [integer, "null"] }
         park_reason: { enum: [hold_incomplete, not_reapproved, outcome_unknown, null] }
         evidence:
-          description: Present for an action with a hold
+          description: Present for an action that needs consent
           type: [object, "null"]
-          required: [offers, approval, speech_in_hold]
+          required: [verdict, defect, is_agent_judged, offers, approval, speech_in_hold, transcript]
           properties:
+            verdict: { enum: [unanswered, refused, other, unclear, holding, ended, approved] }
+            defect: { enum: [early_answer, other_audio, echo, untranscribed_speech, missing_audio, null] }
+            is_agent_judged: { type: boolean, description: The agent asked in its own words and set `needs_hold` }
+            transcript:
+              description: Everything from the first request to the end of the call
+              type: array
+              items:
+                type: object
+                required: [kind, start_ms, text, unplayed_text]
+                properties:
+                  kind: { enum: [agent, caller, keypad, late, noise, untranscribed, missing] }
+                  start_ms: { type: integer }
+                  text: { type: string }
+                  unplayed_text: { type: string }
             offers:
               type: array
               items:
@@ -249,7 +313,7 @@ components:
             type: object
             required: [event, at, operator, note, is_verified_unapplied, result]
             properties:
-              event: { enum: [execution_requested, dismissed, succeeded, rejected] }
+              event: { enum: [execution_requested, dismissed, succeeded, rejected, no_effect] }
               at: { type: string, format: date-time }
               operator: { type: string }
               note: { type: string }

@@ -85,10 +85,15 @@ def test_parked_payout_is_found_resolved_and_paid_once(page: Page, console: Cons
     save_screenshot(page, "actions")
     assert console.read_json("actions", "list")["actions"] == [action], "Enter must not execute"
 
+    confirmations = []
+    page.on("dialog", lambda dialog: (confirmations.append(dialog.message), dialog.accept()))
+    if action["needs_audio_review"]:
+        page.get_by_label("I have listened").check()
     page.get_by_role("button", name="Execute").click()
     expect(page.locator(".badge")).to_have_text("succeeded")
     repeated = console.read_json("actions", "resolve", action["id"], "--execute", "--operator=2")
-    assert [entry["operator"] for entry in repeated["audit"]] == ["operator-1"] * 2
+    assert [entry["operator"] for entry in repeated["audit"]] == ["operator-1", "operator-1", "2"]
+    assert PARKED_CALLER in confirmations[0] and "amount: " in confirmations[0]
     assert console.cluster.count_payments() == 2
     assert console.run_command("actions", "list") == "No parked actions.\n"
 

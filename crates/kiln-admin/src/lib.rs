@@ -4,12 +4,14 @@
 //! The commands and the API share [`Admin`], which reads the log replicas and the archive. It
 //! sends nothing to controllers or workers.
 
+mod audit;
 pub mod console;
 pub mod detail;
 mod erasure;
 mod error;
 mod index;
 mod monitoring;
+mod parked;
 mod prometheus;
 mod recording;
 mod resolution;
@@ -26,10 +28,12 @@ use std::sync::LazyLock;
 use kiln_log::{CallLog, LogReader};
 use kiln_protocol::CallId;
 
+pub use audit::{AuditEntry, AuditEvent, RelatedEvent};
 pub use erasure::ErasureReport;
 pub use error::Error;
 pub use monitoring::spawn_monitoring_endpoint;
-pub use resolution::{ActionList, AuditEntry, AuditEvent, Decision, Resolution};
+pub use parked::{ActionList, ActionQuery};
+pub use resolution::{Batch, BatchReport, Decision, Resolution};
 pub use search::{CallList, CallListing, CallQuery, CallState};
 pub use settings::Settings;
 pub use verify::ArchiveReport;

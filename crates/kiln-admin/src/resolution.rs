@@ -1,29 +1,22 @@
-//! Parked actions: listing them, and an operator's decision with its audit record.
+//! An operator's decision on a parked action.
 //!
-//! Audit entries are write-once archive documents, so concurrent operators agree on one decision.
-//! The decision is durable before any request is sent, and every request uses the idempotency key
-//! and the arguments that the call logged.
+//! Each decision is an entry in the sequence of the action's business key, so operators and calls
+//! agree on one outcome. A release is stored before its request is sent, and every request has the
+//! idempotency key and the arguments that the call logged.
 
 use jiff::{SignedDuration, Timestamp};
 use kiln_agent::{ToolCall, Toolbox};
-use kiln_protocol::CallId;
-use kiln_protocol::record::Record;
+use kiln_consent::sequence::{Admission, Obstacle, check_append};
+use kiln_protocol::record::record::Kind;
+use kiln_protocol::sequence::{EntryKind, Operator};
 use kiln_protocol::worker::ToolStatus;
 use serde::{Deserialize, Serialize};
 
-use crate::detail::{ActionDetail, ActionState, decode_records, list_actions};
-use crate::index::Term;
-use crate::search::validate_limit;
-use crate::{Admin, Error};
+use crate::detail::{ActionDetail, ActionState, EvidenceVerdict, decode_records};
+use crate::index::{CallerNumber, Term};
+use crate::{ActionQuery, Admin, Error};
 
-/// The first decision on an action.
-const DECISIONS: &str = "decisions";
-/// A dismissal after an execution whose outcome stayed unknown.
-const DISMISSALS: &str = "dismissals";
-/// The external system's answer to an execution.
-const OUTCOMES: &str = "outcomes";
 const MAX_TEXT_BYTES: usize = 2000;
-const CALLS_PER_BATCH: usize = 64;
 
 /// What to do with a parked action.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -31,8 +24,10 @@ const CALLS_PER_BATCH: usize = 64;
 pub enum Decision {
     /// Send the logged request.
     Execute,
-    /// Close the action without sending anything.
+    /// Close the action, which has not taken effect.
     Dismiss,
+    /// Close a sent action that the external system shows as applied.
+    Confirm,
 }
 
 /// An operator's decision on a parked action.
@@ -47,104 +42,39 @@ pub struct Resolution {
     #[serde(default)]
     pub note: String,
     /// The operator has checked in the external system that the action was not applied. Required
-    /// once the idempotency key may have expired.
+    /// to dismiss a sent action, and to execute once the idempotency key may have expired.
     #[serde(default)]
     pub is_verified_unapplied: bool,
+    /// The operator has listened to the recording. See [`ActionDetail::needs_audio_review`].
+    #[serde(default)]
+    pub has_reviewed_audio: bool,
 }
 
-/// One step in the resolution of an action.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AuditEntry {
-    /// What happened.
-    pub event: AuditEvent,
-    /// When.
-    pub at: Timestamp,
-    /// Who caused it.
+/// A request to execute the actions with [`ActionDetail::is_batch_eligible`].
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Batch {
+    /// Who decided.
     pub operator: String,
-    /// The operator's note.
+    /// Why.
+    #[serde(default)]
     pub note: String,
-    /// The operator stated that the action had not been applied.
-    pub is_verified_unapplied: bool,
-    /// The tool's result, as JSON text.
-    pub result: Option<String>,
+    /// As [`ActionQuery::limit`].
+    pub limit: u32,
 }
 
-/// The kind of an [`AuditEntry`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum AuditEvent {
-    /// The operator decided to send the request.
-    ExecutionRequested,
-    /// The operator closed the action.
-    Dismissed,
-    /// The external system applied the request, now or earlier.
-    Succeeded,
-    /// The external system refused the request.
-    Rejected,
-}
-
-/// Parked actions, newest call first.
+/// The result of a [`Batch`].
 #[derive(Clone, Debug, Serialize)]
-pub struct ActionList {
-    /// The actions.
-    pub actions: Vec<ActionDetail>,
-    /// More actions exist than the requested limit.
+pub struct BatchReport {
+    /// The ids of the actions that the external system applied.
+    pub succeeded: Vec<String>,
+    /// A description of each other outcome, and of each damaged object.
+    pub failures: Vec<String>,
+    /// More actions may be eligible.
     pub is_truncated: bool,
-    /// Log groups without a reachable quorum, whose live calls may be missing.
-    pub unavailable_log_groups: Vec<u16>,
-    /// A description of each damaged object that may hide an action.
-    pub damaged_objects: Vec<String>,
 }
 
 impl Admin {
-    /// Returns up to `limit` parked actions.
-    pub fn list_parked_actions(
-        &self,
-        includes_resolved: bool,
-        limit: u32,
-    ) -> Result<ActionList, Error> {
-        validate_limit(limit)?;
-        let mut list = self.find_all_calls(if includes_resolved {
-            Term::Parked
-        } else {
-            Term::Unresolved
-        })?;
-        let (mut actions, mut resolved_ids) = (Vec::new(), Vec::new());
-        for calls in list.calls.chunks(CALLS_PER_BATCH) {
-            let results = self.reader.archive().map_concurrently(calls, |call| {
-                self.read_actions(call.id, &decode_records(&self.read_log(call.id)?.records)?)
-            });
-            for (call, result) in calls.iter().zip(results) {
-                let Some(call_actions) = Error::collect_damage(result, &mut list.damaged_objects)?
-                else {
-                    continue;
-                };
-                let is_open = |action: &ActionDetail| action.state == ActionState::Parked;
-                if call.close_reason.is_some()
-                    && !includes_resolved
-                    && !call_actions.iter().any(is_open)
-                {
-                    resolved_ids.push(call.id);
-                }
-                actions.extend(call_actions.into_iter().filter(|action| {
-                    is_open(action) || includes_resolved && action.park_reason.is_some()
-                }));
-            }
-            if actions.len() > limit as usize {
-                break;
-            }
-        }
-        self.index.mark_resolved(&resolved_ids)?;
-        let is_truncated = actions.len() > limit as usize;
-        actions.truncate(limit as usize);
-        Ok(ActionList {
-            actions,
-            is_truncated,
-            unavailable_log_groups: list.unavailable_log_groups,
-            damaged_objects: list.damaged_objects,
-        })
-    }
-
     /// Applies `resolution` to the parked action `action_id` and returns its new state. The action
     /// stays parked if the external system gave no definite answer. Repeating the call is safe.
     pub fn resolve_action(
@@ -154,58 +84,90 @@ impl Admin {
         toolbox: &Toolbox,
     ) -> Result<ActionDetail, Error> {
         resolution.validate()?;
-        let mut action = self.read_parked_action(action_id)?;
-        if action.state == ActionState::Parked {
-            match resolution.decision {
-                Decision::Execute => self.execute_action(&action, resolution, toolbox)?,
-                Decision::Dismiss => self.dismiss_action(&action, resolution)?,
+        let action = self.read_parked_action(action_id)?;
+        let append_conflict = || {
+            self.append_entry(&action, resolution, EntryKind::Conflict, None)
+                .map(drop)
+        };
+        let result = match (action.state, resolution.decision) {
+            (ActionState::Parked, Decision::Execute) => {
+                self.execute_action(&action, resolution, toolbox)
             }
-            action = self.read_parked_action(action_id)?;
+            (ActionState::Parked, Decision::Dismiss)
+                if action.is_sent && !resolution.is_verified_unapplied =>
+            {
+                Err(build_conflict(
+                    &action,
+                    "it was sent and may have been applied; execute it again to learn the outcome, \
+                    or check the external system and then confirm it or state that it is verified as unapplied",
+                ))
+            }
+            (ActionState::Parked, Decision::Dismiss) => self
+                .append_entry(&action, resolution, EntryKind::Dismissal, None)
+                .map(drop),
+            (ActionState::Parked, Decision::Confirm) if action.is_sent => self
+                .append_entry(&action, resolution, EntryKind::Success, None)
+                .map(drop),
+            (ActionState::Parked, Decision::Confirm) => {
+                Err(build_conflict(&action, "it was never sent"))
+            }
+            (ActionState::Dismissed, Decision::Dismiss)
+            | (ActionState::Succeeded, Decision::Execute | Decision::Confirm)
+            | (ActionState::Rejected, Decision::Execute) => append_conflict(),
+            (ActionState::Dismissed, _) => Err(build_conflict(&action, Obstacle::Dismissed)),
+            _ => Err(build_conflict(
+                &action,
+                action
+                    .obstacle
+                    .as_deref()
+                    .unwrap_or("it was already executed"),
+            )),
+        };
+        if let Err(Error::Conflict(_)) = result {
+            append_conflict()?;
         }
-        match (resolution.decision, action.state) {
-            (Decision::Execute, ActionState::Dismissed) => Err(Error::Conflict(format!(
-                "action {action_id} was already dismissed"
-            ))),
-            (Decision::Dismiss, ActionState::Succeeded | ActionState::Rejected) => Err(
-                Error::Conflict(format!("action {action_id} was already executed")),
-            ),
-            _ => Ok(action),
-        }
+        result.and_then(|()| self.read_parked_action(action_id))
     }
 
-    /// Returns the actions in `records`, with the audit entries of those that were parked.
-    pub(crate) fn read_actions(
-        &self,
-        call_id: CallId,
-        records: &[Record],
-    ) -> Result<Vec<ActionDetail>, Error> {
-        let mut actions = list_actions(call_id, records);
-        for action in actions
-            .iter_mut()
-            .filter(|action| action.state == ActionState::Parked)
-        {
-            // An outcome comes last, because it is the truth even if a dismissal raced with it.
-            for collection in [DECISIONS, DISMISSALS, OUTCOMES] {
-                if let Some(document) = self
-                    .reader
-                    .archive()
-                    .read_document(collection, &action.id)?
-                {
-                    let entry = decode_entry(&document)?;
-                    action.state = match entry.event {
-                        AuditEvent::ExecutionRequested => ActionState::Parked,
-                        AuditEvent::Dismissed => ActionState::Dismissed,
-                        AuditEvent::Succeeded => ActionState::Succeeded,
-                        AuditEvent::Rejected => ActionState::Rejected,
-                    };
-                    action.result.clone_from(&entry.result);
-                    action.audit.push(entry);
+    /// Executes, oldest first, the actions whose only defect is that their call ended in the hold.
+    pub fn execute_batch(&self, batch: Batch, toolbox: &Toolbox) -> Result<BatchReport, Error> {
+        let resolution = Resolution {
+            decision: Decision::Execute,
+            operator: batch.operator,
+            note: batch.note,
+            is_verified_unapplied: false,
+            has_reviewed_audio: false,
+        };
+        resolution.validate()?;
+        let list = self.list_parked_actions(&ActionQuery {
+            is_batch_only: true,
+            limit: batch.limit,
+            ..Default::default()
+        })?;
+        let mut report = BatchReport {
+            succeeded: Vec::new(),
+            failures: list.damaged_objects,
+            is_truncated: list.is_truncated,
+        };
+        let results = (self.reader.archive()).map_concurrently(&list.actions, |action| {
+            self.resolve_action(&action.id, &resolution, toolbox)
+        });
+        for (ActionDetail { id, .. }, result) in list.actions.into_iter().zip(results) {
+            match result.map(|action| (action.state, action.result.unwrap_or_default())) {
+                Ok((ActionState::Succeeded, _)) => report.succeeded.push(id),
+                Ok((ActionState::Rejected, reason)) => {
+                    report.failures.push(format!("{id} was rejected: {reason}"))
                 }
+                Ok(_) => report
+                    .failures
+                    .push(format!("{id} was sent, and its outcome is unknown")),
+                Err(error) => report.failures.push(format!("{id}: {error}")),
             }
         }
-        Ok(actions)
+        Ok(report)
     }
 
+    /// Also takes the call off the list of unresolved calls if none of its actions waits.
     fn read_parked_action(&self, action_id: &str) -> Result<ActionDetail, Error> {
         let call_id = action_id
             .split_once('-')
@@ -216,11 +178,17 @@ impl Admin {
             ))
         })?;
         let records = decode_records(&self.read_log(call_id)?.records)?;
-        match self
-            .read_actions(call_id, &records)?
-            .into_iter()
-            .find(|action| action.id == action_id)
+        let actions = self.read_actions(call_id, &records)?;
+        if records
+            .last()
+            .is_some_and(|record| matches!(record.kind, Some(Kind::CallClosed(_))))
+            && actions
+                .iter()
+                .all(|action| action.state != ActionState::Parked)
         {
+            self.index.mark_resolved(&[call_id])?;
+        }
+        match actions.into_iter().find(|action| action.id == action_id) {
             Some(action) if action.park_reason.is_some() => Ok(action),
             Some(_) => Err(Error::Conflict(format!("action {action_id} is not parked"))),
             None => Err(Error::NotFound(format!("action {action_id}"))),
@@ -233,73 +201,111 @@ impl Admin {
         resolution: &Resolution,
         toolbox: &Toolbox,
     ) -> Result<(), Error> {
-        let lifetime_hours = self.settings.idempotency_key_lifetime_hours;
-        let age = Timestamp::now().duration_since(action.call_started_at);
-        if age >= SignedDuration::from_hours(lifetime_hours.into())
-            && !resolution.is_verified_unapplied
-        {
-            return Err(Error::Conflict(format!(
-                "the call is over {lifetime_hours} hours old, so idempotency key {:?} may have expired and a second \
-                 request could be applied twice; check the external system, then state that the action is verified as unapplied",
-                action.idempotency_key
-            )));
+        self.check_execution(action, resolution)?;
+        if !self.append_entry(action, resolution, EntryKind::Release, None)? {
+            self.append_entry(action, resolution, EntryKind::Resend, None)?;
         }
-        let decision = self.put_entry(
-            DECISIONS,
-            action,
-            &resolution.build_entry(AuditEvent::ExecutionRequested),
-        )?;
-        if decision.event != AuditEvent::ExecutionRequested {
-            return Ok(());
-        }
-        let call = ToolCall {
+        let response = crate::RUNTIME.block_on(toolbox.invoke(ToolCall {
             call_id: action.call_id.to_string(),
             tool: action.tool.clone(),
             arguments: action.arguments.clone(),
             idempotency_key: action.idempotency_key.clone(),
             ..Default::default()
-        };
-        let response = crate::RUNTIME.block_on(toolbox.invoke(call));
-        let event = match response.status() {
-            ToolStatus::Succeeded => AuditEvent::Succeeded,
-            ToolStatus::Rejected => AuditEvent::Rejected,
+        }));
+        let kind = match response.status() {
+            ToolStatus::Succeeded => EntryKind::Success,
+            ToolStatus::Rejected => EntryKind::Rejection,
             ToolStatus::Retry | ToolStatus::NeedsOperator => return Ok(()),
         };
-        let outcome = AuditEntry {
-            result: Some(response.body),
-            ..resolution.build_entry(event)
+        self.append_entry(action, resolution, kind, Some(response.body))
+            .map(drop)
+    }
+
+    /// Applies the rules that the sequence cannot.
+    fn check_execution(&self, action: &ActionDetail, resolution: &Resolution) -> Result<(), Error> {
+        let lifetime_hours = self.settings.idempotency_key_lifetime_hours;
+        let age = Timestamp::now().duration_since(action.call_started_at);
+        let cause = if let Some(obstacle) = &action.obstacle {
+            obstacle.clone()
+        } else if !action.is_sent && self.read_log(action.call_id)?.erased_unix_ms.is_some() {
+            "its evidence was erased".to_owned()
+        } else if let Some(obstacle) = self.find_unsequenced_obstacle(action)? {
+            obstacle.to_string()
+        } else if action.needs_audio_review && !resolution.has_reviewed_audio {
+            "its evidence does not prove consent; listen to the recording, then state that you have reviewed the audio".to_owned()
+        } else if (action.is_sent || action.needs_external_deduplication())
+            && age >= SignedDuration::from_hours(lifetime_hours.into())
+            && !resolution.is_verified_unapplied
+        {
+            format!(
+                "the call is over {lifetime_hours} hours old, so idempotency key {:?} may have expired and a second \
+                 request could be applied twice; check the external system, then state that the action is verified as unapplied",
+                action.idempotency_key
+            )
+        } else {
+            return Ok(());
         };
-        self.put_entry(OUTCOMES, action, &outcome).map(drop)
+        Err(build_conflict(action, cause))
     }
 
-    fn dismiss_action(&self, action: &ActionDetail, resolution: &Resolution) -> Result<(), Error> {
-        let entry = resolution.build_entry(AuditEvent::Dismissed);
-        if self.put_entry(DECISIONS, action, &entry)?.event != AuditEvent::Dismissed {
-            // The operator must have seen the execution, which may have been applied.
-            if action.audit.is_empty() {
-                return Err(Error::Conflict(format!(
-                    "another operator is executing action {}",
-                    action.id
-                )));
-            }
-            self.put_entry(DISMISSALS, action, &entry)?;
+    /// A call whose agent judges approvals itself writes no sequence. For its actions, this reads
+    /// what the caller's later calls with the same labels did with the same tool.
+    fn find_unsequenced_obstacle(&self, action: &ActionDetail) -> Result<Option<Obstacle>, Error> {
+        if action.is_sent || !action.needs_external_deduplication() {
+            return Ok(None);
         }
-        Ok(())
+        let mut list = self.find_all_calls(Term::Caller(CallerNumber(&action.caller)))?;
+        list.calls.retain(|call| {
+            call.id > action.call_id
+                && action
+                    .labels
+                    .iter()
+                    .all(|(name, value)| call.labels.get(name) == Some(value))
+        });
+        for call in list.calls {
+            let actions = self.read_call_actions(call.id)?;
+            for other in actions.iter().filter(|other| other.tool == action.tool) {
+                let verdict = other.evidence.as_ref().map(|evidence| evidence.verdict);
+                if other.is_sent
+                    && !matches!(other.state, ActionState::Rejected | ActionState::Dismissed)
+                {
+                    return Ok(Some(Obstacle::OtherRelease));
+                } else if other.state == ActionState::Refused
+                    || verdict == Some(EvidenceVerdict::Refused)
+                {
+                    return Ok(Some(Obstacle::Refused));
+                } else if other.idempotency_key != action.idempotency_key {
+                    return Ok(Some(Obstacle::TermsChanged));
+                }
+            }
+        }
+        Ok(None)
     }
 
-    /// Stores `entry` unless `collection` has one for the action, and returns the stored entry.
-    fn put_entry(
+    /// Appends the operator's entry. Returns `false` if the action has another entry of `kind`.
+    fn append_entry(
         &self,
-        collection: &str,
         action: &ActionDetail,
-        entry: &AuditEntry,
-    ) -> Result<AuditEntry, Error> {
-        let document = serde_json::to_vec(entry).expect("an audit entry is valid JSON");
-        decode_entry(&self.reader.archive().put_document(
-            collection,
-            &action.id,
-            document.into(),
-        )?)
+        resolution: &Resolution,
+        kind: EntryKind,
+        result: Option<String>,
+    ) -> Result<bool, Error> {
+        let mut append = action.release.clone();
+        append.entry.set_kind(kind);
+        append.entry.result = result;
+        append.entry.operator = Some(Operator {
+            name: resolution.operator.clone(),
+            note: resolution.note.clone(),
+            unix_ms: kiln_net::read_unix_ms(),
+            is_verified_unapplied: resolution.is_verified_unapplied,
+        });
+        if kind == EntryKind::Dismissal {
+            append.known_length = action.sequence_length;
+        }
+        let entries = self.reader.archive().append_to_sequence(&append)?;
+        let admission =
+            check_append(&entries, &append).map_err(|obstacle| build_conflict(action, obstacle))?;
+        Ok(matches!(admission, Admission::Stored(index) if entries[index] == append.entry))
     }
 }
 
@@ -315,19 +321,11 @@ impl Resolution {
         }
         Ok(())
     }
-
-    fn build_entry(&self, event: AuditEvent) -> AuditEntry {
-        AuditEntry {
-            event,
-            at: crate::to_timestamp(kiln_net::read_unix_ms()),
-            operator: self.operator.clone(),
-            note: self.note.clone(),
-            is_verified_unapplied: self.is_verified_unapplied,
-            result: None,
-        }
-    }
 }
 
-fn decode_entry(document: &[u8]) -> Result<AuditEntry, Error> {
-    serde_json::from_slice(document).map_err(|error| Error::Decode(error.to_string()))
+fn build_conflict(action: &ActionDetail, cause: impl std::fmt::Display) -> Error {
+    Error::Conflict(format!(
+        "the decision on action {} had no effect: {cause}",
+        action.id
+    ))
 }

@@ -96,7 +96,7 @@ pub struct CallListing {
     pub labels: BTreeMap<String, String>,
     /// Number of caller turns.
     pub turn_count: u32,
-    /// An action was parked. It may since have been resolved.
+    /// An action waits for an operator.
     pub has_parked_action: bool,
     /// Why the call ended, if it has.
     pub close_reason: Option<String>,
@@ -160,11 +160,13 @@ impl Admin {
             .collect();
         let start = build_id_bound(query.since.map_or(0, to_unix_ms));
         let end = build_id_bound(query.until.map_or(u64::MAX, to_unix_ms));
-        self.find_calls(
+        let mut list = self.find_calls(
             &terms,
             start..query.before.map_or(end, |before| before.min(end)),
             query.limit,
-        )
+        )?;
+        self.clear_resolved_flags(&mut list.calls);
+        Ok(list)
     }
 
     /// Reads every manifest again, and restores missing parked markers.

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use kiln_archive::LoggedRecord;
 use kiln_protocol::Message;
-use kiln_protocol::dialogue::{Action, ActionId, Plan};
+use kiln_protocol::dialogue::{Action, ActionId, ActionResult, ConsentRequest, Plan};
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{Record, StepCommitted};
 
-/// Keeps the close record, and the requests and outcomes of actions with a hold. This is an
+/// Keeps the close record, and the requests and outcomes of actions that need consent. This is an
 /// allow-list, so a new kind of record is erased by default.
 pub(crate) fn keep_payment_records(records: &[LoggedRecord]) -> Vec<LoggedRecord> {
     let mut kept_ids = BTreeSet::new();
@@ -22,7 +22,7 @@ pub(crate) fn keep_payment_records(records: &[LoggedRecord]) -> Vec<LoggedRecord
                 epoch,
                 plan,
                 ..
-            }) if plan.actions.iter().any(|action| action.needs_hold) => {
+            }) if plan.consent.is_some() || plan.actions.iter().any(|action| action.needs_hold) => {
                 let mut actions = plan.actions;
                 for (index, action) in (0..).zip(&mut actions) {
                     if action.needs_hold {
@@ -31,12 +31,20 @@ pub(crate) fn keep_payment_records(records: &[LoggedRecord]) -> Vec<LoggedRecord
                         *action = Action::default();
                     }
                 }
+                let consent = plan.consent.map(|request| {
+                    kept_ids.insert((turn, step, actions.len() as u32));
+                    Box::new(ConsentRequest {
+                        action: request.action,
+                        ..Default::default()
+                    })
+                });
                 Kind::StepCommitted(StepCommitted {
                     turn,
                     step,
                     epoch,
                     plan: Plan {
                         actions,
+                        consent,
                         ..Default::default()
                     },
                     ..Default::default()
@@ -46,7 +54,10 @@ pub(crate) fn keep_payment_records(records: &[LoggedRecord]) -> Vec<LoggedRecord
                 Kind::ActionReleased(released)
             }
             Kind::ActionFinished(result) if kept_ids.contains(&to_key(result.id)) => {
-                Kind::ActionFinished(result)
+                Kind::ActionFinished(ActionResult {
+                    spoken_text: None,
+                    ..result
+                })
             }
             kind @ Kind::CallClosed(_) => kind,
             _ => return None,

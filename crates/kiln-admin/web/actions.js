@@ -1,6 +1,6 @@
 // The page of parked actions, and the card that shows one action with its evidence.
 
-import { fetchJson } from "./api.js";
+import { fetchJson, sendRequest } from "./api.js";
 import {
   createBadge,
   createCard,
@@ -16,46 +16,94 @@ import {
 } from "./dom.js";
 
 const OPERATOR_KEY = "kiln-operator";
-const PARK_REASONS = {
-  hold_incomplete: "The call ended before the hold could be verified. The request was not sent.",
-  not_reapproved:
-    "The caller interrupted the hold and did not approve again. The request was not sent.",
-  outcome_unknown: "The request was sent and may have been applied.",
+const BATCH_SIZE = 100;
+const VERDICTS = {
+  unanswered: "The caller did not answer the last request.",
+  refused: "The caller refused.",
+  other: "The caller said something other than an approval.",
+  holding: "The caller approved, and can still withdraw.",
+  ended: "The caller approved, and the call ended in the hold.",
+  approved: "The caller approved, and the hold passed.",
+  early_answer: "The answer began before the caller could have heard the terms.",
+  other_audio: "Something else played between the request and the answer.",
+  echo: "The answer may be an echo of the request.",
+  untranscribed_speech: "Some of the caller's speech has no transcript.",
+  missing_audio: "Some of the caller's audio is missing.",
 };
 
-export async function renderActions({ parameters }) {
-  const includesResolved = parameters.has("all");
-  const list = await fetchJson(`actions?all=${includesResolved}`);
-  const [href, label] = includesResolved
-    ? ["#/actions", "Hide resolved"]
-    : ["#/actions?all", "Show resolved"];
+export async function renderActions({ parameters, reloadPage }) {
+  const query = new URLSearchParams({ all: parameters.has("all") });
+  for (const name of ["search", "after"]) {
+    if (parameters.get(name)) query.set(name, parameters.get(name));
+  }
+  const list = await fetchJson(`actions?${query}`);
+  const buildHash = (name, value) => {
+    const changed = new URLSearchParams(parameters);
+    for (const removed of ["after", name]) changed.delete(removed);
+    if (value) changed.set(name, value);
+    return `#/actions?${changed}`;
+  };
+  const onsubmit = (event) => {
+    event.preventDefault();
+    location.hash = buildHash("search", event.target.elements.search.value.trim());
+  };
   return [
-    createElement("h1", {}, "Parked actions", createElement("a", { href, class: "aside" }, label)),
+    createElement(
+      "h1",
+      {},
+      "Parked actions",
+      createElement(
+        "a",
+        { href: buildHash("all", !parameters.has("all")), class: "aside" },
+        parameters.has("all") ? "Hide resolved" : "Show resolved",
+      ),
+    ),
+    createElement(
+      "form",
+      { class: "row", onsubmit },
+      createField("Caller, label or call id", { name: "search", value: parameters.get("search") }),
+      createElement("button", { class: "primary" }, "Search"),
+      createElement("button", { type: "button", onclick: reloadPage }, "Refresh"),
+    ),
     createQuorumNotice(list.unavailable_log_groups),
+    list.damaged_objects.map((text) => createElement("p", { class: "notice" }, text)),
+    list.actions.some((action) => action.is_batch_eligible) && createBatchCard(),
     list.actions.length === 0 && createCard(null, createMutedText("No parked actions.")),
     list.actions.map((action) => createActionCard(action, { hasCallLink: true })),
-    list.is_truncated &&
-      createMutedText(`Only the newest ${list.actions.length} actions are shown.`),
+    createElement(
+      "p",
+      { class: "row" },
+      parameters.has("after") && createElement("a", { href: buildHash("after") }, "Oldest actions"),
+      list.next_after &&
+        createElement("a", { href: buildHash("after", list.next_after) }, "Newer actions"),
+    ),
   ];
 }
 
 export function createActionCard(action, options = {}) {
-  const createCode = (text) => text && createElement("code", {}, text);
+  const createCallLink = ({ call_id: id, call_started_at: time }) =>
+    createElement("a", { href: `#/calls/${id}` }, formatTime(time));
+  const callRows = [
+    ["Call", createCallLink(action)],
+    ["Caller", action.caller],
+    ...Object.entries(action.labels),
+  ];
+  const isParked = action.state === "parked";
   const rows = [
-    [
-      "Call",
-      options.hasCallLink &&
-        createElement(
-          "a",
-          { href: `#/calls/${action.call_id}` },
-          formatTime(action.call_started_at),
-        ),
-    ],
-    ["Parked", PARK_REASONS[action.park_reason]],
+    ...(options.hasCallLink ? callRows : []),
+    ["Request", formatFields(action.arguments)],
+    ["Sent", isParked && (action.is_sent ? "Yes, and it may have been applied." : "No.")],
+    ["Cannot be executed", action.obstacle],
     ...listEvidenceRows(action),
-    ["Request", createCode(action.arguments)],
-    ["Key", createCode(action.idempotency_key)],
-    ["Result", createCode(action.result)],
+    ...action.related_events.map((related) => [
+      "Same business key",
+      [
+        `${related.event}${related.has_other_terms ? " with other terms" : ""} in the call of `,
+        createCallLink(related),
+      ],
+    ]),
+    ["Key", createElement("code", {}, action.idempotency_key)],
+    ["Result", formatFields(action.result)],
     ...action.audit.map((entry) => [
       "Audit",
       [
@@ -64,32 +112,76 @@ export function createActionCard(action, options = {}) {
       ],
     ]),
   ];
+  const replaceCard = (resolved) => card.replaceWith(createActionCard(resolved, options));
   const card = createCard(
     [action.tool, createBadge(action.state)],
     createDescriptionList(rows),
-    action.state === "parked" &&
-      createResolutionForm(action, (resolved) =>
-        card.replaceWith(createActionCard(resolved, options)),
-      ),
+    isParked && createResolutionForm(action, replaceCard),
   );
   return card;
 }
 
-function listEvidenceRows({ evidence, committed_ms: committedMs, released_ms: releasedMs }) {
+/** Formats a JSON object as "name: value, …", and returns any other text unchanged. */
+function formatFields(json) {
+  const formatValue = (value) =>
+    value === null || typeof value !== "object"
+      ? String(value)
+      : Object.entries(value)
+          .map(([name, field]) => `${formatName(name)}: ${formatValue(field)}`)
+          .join(", ");
+  try {
+    // Numbers keep their text, because a double cannot hold a 64-bit reference.
+    const keepDigits = (_, value, context) =>
+      typeof value === "number" ? (context?.source ?? value) : value;
+    return json && formatValue(JSON.parse(json, keepDigits));
+  } catch {
+    return json;
+  }
+}
+
+function listEvidenceRows(action) {
+  const { evidence, released_ms: releasedMs } = action;
   if (!evidence) return [];
-  const release = releasedMs === null ? "not released" : `released at ${formatOffset(releasedMs)}`;
+  const createLine = (line) =>
+    createElement(
+      "div",
+      {},
+      createMutedText(`${formatOffset(line.start_ms)} ${line.kind} `),
+      createHeardText(line.text, line.unplayed_text),
+    );
   return [
+    ["Evidence", VERDICTS[evidence.defect ?? evidence.verdict]],
     ...evidence.offers.map((offer) => [
       offer.has_gap ? "Played, line had a gap" : "Caller heard",
       createHeardText(offer.played_text, offer.unplayed_text),
     ]),
-    ["Approval", evidence.approval],
-    ...evidence.speech_in_hold.map((text) => ["Said in hold", text]),
-    ["Hold", `Committed at ${formatOffset(committedMs)}, ${release}`],
+    ["Answer", evidence.approval],
+    ...evidence.speech_in_hold.map((text) => ["Said later", text]),
+    ["Hold", releasedMs !== null && `released at ${formatOffset(releasedMs)}`],
+    ["Since the offer", action.park_reason && evidence.transcript.map(createLine)],
+    ["Recording", action.needs_audio_review && createListenButton(action)],
   ];
 }
 
-function createResolutionForm(action, onResolved) {
+/** An audio element cannot send the token, so the recording is fetched as a blob. */
+function createListenButton(action) {
+  const onclick = async ({ target }) => {
+    try {
+      const blob = await (await sendRequest(`calls/${action.call_id}/recording`)).blob();
+      const audio = createElement("audio", { controls: true, autoplay: true });
+      audio.src = URL.createObjectURL(blob);
+      audio.currentTime = (action.evidence.transcript[0]?.start_ms ?? 0) / 1000;
+      addEventListener("hashchange", () => URL.revokeObjectURL(audio.src), { once: true });
+      target.replaceWith(audio);
+    } catch (error) {
+      target.replaceWith(error.message);
+    }
+  };
+  return createElement("button", { onclick }, "Listen from the offer");
+}
+
+/** `submitDecision` gets the operator's fields, the form's elements and the button's value. */
+function createOperatorForm(controls, submitDecision) {
   const message = createElement("p", { class: "notice", role: "alert", hidden: true });
   const fields = createElement(
     "fieldset",
@@ -102,34 +194,72 @@ function createResolutionForm(action, onResolved) {
       value: sessionStorage.getItem(OPERATOR_KEY),
     }),
     createField("Note", { name: "note" }),
-    createElement("button", { value: "execute", class: "primary" }, "Execute"),
-    createElement("button", { value: "dismiss" }, "Dismiss"),
-    createElement(
-      "label",
-      { class: "checkbox muted" },
-      createElement("input", { type: "checkbox", name: "verified" }),
-      "Verified as unapplied in the external system (needed once the key may have expired)",
-    ),
+    controls,
   );
   const onsubmit = async (event) => {
     event.preventDefault();
-    const { operator, note, verified } = event.target.elements;
-    sessionStorage.setItem(OPERATOR_KEY, operator.value);
+    const { elements } = event.target;
+    const body = { operator: elements.operator.value, note: elements.note.value };
+    sessionStorage.setItem(OPERATOR_KEY, body.operator);
     fields.disabled = true;
-    try {
-      const resolved = await fetchJson(`actions/${action.id}/resolution`, {
-        decision: event.submitter.value,
-        operator: operator.value,
-        note: note.value,
-        is_verified_unapplied: verified.checked,
-      });
-      if (resolved.state !== "parked") return onResolved(resolved);
-      message.textContent =
-        "The outcome is unknown and the action stays parked. Executing it again is safe.";
-    } catch (error) {
-      message.textContent = error.message;
-    }
-    message.hidden = fields.disabled = false;
+    const text = await submitDecision(body, elements, event.submitter.value).catch(
+      (error) => error.message,
+    );
+    message.textContent = text ?? "";
+    message.hidden = !text;
+    fields.disabled = false;
   };
   return createElement("form", { class: "resolution stack", onsubmit }, fields, message);
+}
+
+function createResolutionForm(action, onResolved) {
+  const createCheckbox = (name, label) =>
+    createElement(
+      "label",
+      { class: "checkbox muted" },
+      createElement("input", { type: "checkbox", name }),
+      label,
+    );
+  const controls = [
+    !action.obstacle && createElement("button", { value: "execute", class: "primary" }, "Execute"),
+    createElement("button", { value: "dismiss" }, "Dismiss"),
+    action.is_sent && createElement("button", { value: "confirm" }, "Confirm as applied"),
+    action.needs_audio_review && createCheckbox("reviewed", "I have listened to the recording"),
+    (action.is_sent || action.evidence?.is_agent_judged) &&
+      createCheckbox("verified", "Verified as unapplied in the external system"),
+  ];
+  return createOperatorForm(controls, async (body, { reviewed, verified }, decision) => {
+    const call = formatFields(JSON.stringify({ caller: action.caller, ...action.labels }));
+    const request = formatFields(action.arguments);
+    if (!confirm(`Really ${decision} ${action.tool}?\n${request}\n${call}`)) return;
+    onResolved(
+      await fetchJson(`actions/${action.id}/resolution`, {
+        ...body,
+        decision,
+        has_reviewed_audio: reviewed?.checked,
+        is_verified_unapplied: verified?.checked,
+      }),
+    );
+  });
+}
+
+function createBatchCard() {
+  const scope = "every action whose call ended in the hold over ten minutes ago, with no other defect";
+  const executeBatch = async (body) => {
+    if (!confirm(`Really execute ${scope}, on all pages and whatever the search?`)) return;
+    let succeededCount = 0;
+    let report;
+    do {
+      report = await fetchJson("actions/batch", { ...body, limit: BATCH_SIZE });
+      succeededCount += report.succeeded.length;
+    } while (report.is_truncated && report.succeeded.length > 0 && report.failures.length === 0);
+    return [`${succeededCount} succeeded`, ...report.failures, "Refresh to update the list."].join(
+      ". ",
+    );
+  };
+  return createCard(
+    "Batch",
+    createElement("p", {}, createMutedText(`Executes ${scope}.`)),
+    createOperatorForm(createElement("button", {}, "Run the batch"), executeBatch),
+  );
 }

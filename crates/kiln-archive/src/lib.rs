@@ -7,6 +7,7 @@
 //! | `streams/…` | The ids of new or erased manifests, which keep search indexes current |
 //! | `parked/…`, `erasing/…` | A [`Marker`] for each call that needs attention |
 //! | `slots/…`, `active/…` | The [`SlotOwner`] of each log slot, and the slots that may hold calls |
+//! | `sequences/…` | The requests, refusals, releases and results of each business key |
 //! | `documents/…` | Named documents, such as the audit records of resolved actions |
 //!
 //! [`Archive`] is blocking and can be shared by threads. An event loop uses [`ArchiveWorker`], and
@@ -25,6 +26,7 @@ mod object_id;
 mod pack;
 mod request;
 mod s3;
+mod sequence;
 mod settings;
 mod slots;
 mod store;

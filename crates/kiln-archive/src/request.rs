@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use kiln_protocol::CallId;
+use kiln_protocol::sequence::{Append, Entry};
 
 use crate::changes::IMPORT_STREAM;
 use crate::{Archive, AudioPart, Error, Manifest, PackPart, Recording};
@@ -10,6 +11,8 @@ use crate::{Archive, AudioPart, Error, Manifest, PackPart, Recording};
 /// An archive operation.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
+    /// [`Archive::append_to_sequence`].
+    AppendToSequence(Box<Append>),
     /// [`Archive::put_pack`].
     PutPack {
         /// The pack's content.
@@ -32,6 +35,8 @@ pub enum Request {
 /// The result of a successful [`Request`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Response {
+    /// The entries of a business key.
+    Sequence(Vec<Entry>),
     /// The pack is durable. Holds a reference to each part, in request order.
     PackStored(Vec<AudioPart>),
     /// This manifest or an earlier one of the call is durable.
@@ -56,6 +61,9 @@ impl Archive {
                     self.append_change_list(IMPORT_STREAM, None, vec![call_id])?;
                 }
                 Ok(Response::ManifestExists(exists))
+            }
+            Request::AppendToSequence(append) => {
+                self.append_to_sequence(&append).map(Response::Sequence)
             }
             Request::ReadFrames { parts, frames } => {
                 self.read_recording(&parts, frames).map(Response::Frames)

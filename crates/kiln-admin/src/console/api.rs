@@ -18,7 +18,7 @@ use serde_json::json;
 
 use super::Console;
 use crate::settings::has_bearer_token;
-use crate::{CallQuery, Error};
+use crate::{ActionQuery, CallQuery, Error};
 
 const MAX_BODY_BYTES: usize = 16 << 10;
 
@@ -32,6 +32,7 @@ pub(super) fn build_router(console: Arc<Console>) -> Router {
         .route("/calls/{id}", get(get_call))
         .route("/calls/{id}/recording", get(get_recording))
         .route("/actions", get(list_actions))
+        .route("/actions/batch", post(execute_batch))
         .route("/actions/{id}/resolution", post(resolve_action))
         .route("/erasures", post(erase_calls))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
@@ -97,17 +98,26 @@ async fn get_recording(console: Shared, Path(id): Path<String>) -> Response {
 
 async fn list_actions(console: Shared, Query(parameters): Parameters) -> Response {
     run_blocking(console, move |console| {
-        let (mut includes_resolved, mut limit) = (false, CallQuery::default().limit);
+        let mut query = ActionQuery::default();
         for (name, value) in parameters {
             match name.as_str() {
-                "all" => includes_resolved = parse_parameter(&name, &value)?,
-                "limit" => limit = parse_parameter(&name, &value)?,
+                "all" => query.includes_resolved = parse_parameter(&name, &value)?,
+                "search" => query.search = Some(value),
+                "after" => query.after = Some(parse_parameter(&name, &value)?),
+                "limit" => query.limit = parse_parameter(&name, &value)?,
                 _ => return Err(reject_parameter(&name)),
             }
         }
+        console.admin.list_parked_actions(&query).map(Json)
+    })
+    .await
+}
+
+async fn execute_batch(console: Shared, body: Bytes) -> Response {
+    run_blocking(console, move |console| {
         console
             .admin
-            .list_parked_actions(includes_resolved, limit)
+            .execute_batch(parse_body(&body)?, &console.toolbox)
             .map(Json)
     })
     .await

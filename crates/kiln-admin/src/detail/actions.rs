@@ -1,13 +1,18 @@
-//! A call's actions, and the evidence behind those that need the caller's approval.
+//! A call's actions, as its log describes them.
 
+use std::collections::BTreeMap;
+
+use kiln_consent::sequence::build_entry;
 use kiln_protocol::CallId;
 use kiln_protocol::dialogue::{Action, ActionId, ActionResult, ActionStatus};
+use kiln_protocol::record::Record;
 use kiln_protocol::record::record::Kind;
-use kiln_protocol::record::{Record, StepCommitted};
+use kiln_protocol::sequence::{Append, Entry, EntryKind, Operator};
 use serde::Serialize;
 
-use super::{join_words, split_words, to_milliseconds};
-use crate::AuditEntry;
+use super::evidence::build_evidence;
+use super::{Evidence, to_milliseconds};
+use crate::{AuditEntry, RelatedEvent};
 
 /// One action and its outcome.
 #[derive(Clone, Debug, Serialize)]
@@ -18,6 +23,10 @@ pub struct ActionDetail {
     pub call_id: CallId,
     /// The start of the call.
     pub call_started_at: jiff::Timestamp,
+    /// The caller's number; empty once erased.
+    pub caller: String,
+    /// The call's labels when the action was planned.
+    pub labels: BTreeMap<String, String>,
     /// The tool's name.
     pub tool: String,
     /// The logged arguments, as JSON text.
@@ -34,19 +43,35 @@ pub struct ActionDetail {
     pub released_ms: Option<u64>,
     /// When the call logged its latest outcome.
     pub finished_ms: Option<u64>,
-    /// Present for an action with a hold, such as a payout.
+    /// Present for an action that needs consent, such as a payout.
     pub evidence: Option<Evidence>,
     /// Present if the action was parked.
     pub park_reason: Option<ParkReason>,
     /// The operators' decisions and their outcomes.
     pub audit: Vec<AuditEntry>,
+    /// A call or an operator may have sent the request.
+    pub is_sent: bool,
+    /// For an action that was parked, what happened to the others with its business key.
+    pub related_events: Vec<RelatedEvent>,
+    /// Why an operator cannot execute it.
+    pub obstacle: Option<String>,
+    /// The evidence has a defect besides the end of the call, so an operator must listen first.
+    pub needs_audio_review: bool,
+    /// The only defect is that the call ended in the hold, over ten minutes ago.
+    pub is_batch_eligible: bool,
+    /// An operator's release of this action.
+    #[serde(skip)]
+    pub(crate) release: Append,
+    /// The length of the sequence that the other fields reflect.
+    #[serde(skip)]
+    pub(crate) sequence_length: u32,
 }
 
 /// The state of an action.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ActionState {
-    /// Committed, and waiting for the hold to pass.
+    /// Waiting for the caller's answer or for the hold to pass.
     Held,
     /// Being sent or retried by the call's controller.
     Running,
@@ -54,8 +79,12 @@ pub enum ActionState {
     Succeeded,
     /// Refused by the external system.
     Rejected,
-    /// The caller interrupted the hold. It was never sent.
+    /// The caller did not approve it, or interrupted the hold. It was never sent.
     Withdrawn,
+    /// The caller refused it, on this call or a later one. It was never sent.
+    Refused,
+    /// Another action with its business key was sent instead.
+    Duplicate,
     /// Waiting for an operator.
     Parked,
     /// An operator closed it without a result.
@@ -66,87 +95,44 @@ pub enum ActionState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ParkReason {
-    /// The call ended before the hold could be verified. The action was never sent.
+    /// The call ended before the hold did.
     HoldIncomplete,
-    /// The hold was interrupted and the caller neither approved again nor declined. Never sent.
+    /// The hold was interrupted and the caller neither approved again nor refused.
     NotReapproved,
-    /// The action was sent and may have been applied.
+    /// The call sent the action and did not learn the outcome.
     OutcomeUnknown,
 }
 
-/// What the caller heard and said around her approval.
-#[derive(Clone, Debug, Serialize)]
-pub struct Evidence {
-    /// The agent's replies that her approval answered.
-    pub offers: Vec<Offer>,
-    /// The committed transcript of her approval.
-    pub approval: String,
-    /// Her words between the commit and the end of the hold.
-    pub speech_in_hold: Vec<String>,
-}
-
-/// A reply, split at the point where the caller began to answer.
-#[derive(Clone, Debug, Serialize)]
-pub struct Offer {
-    /// The words that had been played in full.
-    pub played_text: String,
-    /// The remaining words.
-    pub unplayed_text: String,
-    /// The line had a gap, so she may have missed any of `played_text`. That text then ends where
-    /// playout stopped.
-    pub has_gap: bool,
-}
-
-fn format_action_id(call_id: CallId, id: ActionId) -> String {
-    format!("{call_id}-{}-{}-{}", id.turn, id.step, id.index)
-}
-
-/// Returns the actions as logged, without audit entries.
+/// Returns the actions as logged, without what happened after the call.
 pub(crate) fn list_actions(call_id: CallId, records: &[Record]) -> Vec<ActionDetail> {
-    let mut actions = std::collections::BTreeMap::<_, ActionDetail>::new();
-    let to_key = |id: ActionId| (id.turn, id.step, id.index);
-    for record in records {
+    let (mut actions, mut caller, mut labels) = (Vec::<ActionDetail>::new(), "", BTreeMap::new());
+    for (record_index, record) in records.iter().enumerate() {
         let at_ms = to_milliseconds(record.frame_count);
         match &record.kind {
+            Some(Kind::CallOpened(opened)) => caller = &opened.caller_number,
             Some(Kind::StepCommitted(step)) => {
+                labels.extend(step.plan.labels.clone());
                 // Erasure leaves an empty action where it removes one, to preserve the indexes.
-                for (index, action) in (0..)
-                    .zip(&step.plan.actions)
+                for (id, action) in step
+                    .iter_actions()
                     .filter(|(_, action)| !action.tool.is_empty())
                 {
-                    let id = ActionId {
-                        turn: step.turn,
-                        step: step.step,
-                        index,
-                    };
-                    actions.insert(
-                        to_key(id),
-                        ActionDetail::new(call_id, id, action, step, at_ms),
-                    );
+                    let is_held = action.needs_hold || id.index as usize == step.plan.actions.len();
+                    actions.push(ActionDetail {
+                        caller: caller.into(),
+                        labels: labels.clone(),
+                        evidence: build_evidence(id, step, record_index, records),
+                        ..ActionDetail::new(call_id, id, action, is_held, at_ms)
+                    });
                 }
             }
-            Some(Kind::UtteranceFinalized(utterance)) if !utterance.words.is_empty() => {
-                let held = actions
-                    .values_mut()
-                    .filter(|action| action.state == ActionState::Held);
-                for evidence in held.filter_map(|action| action.evidence.as_mut()) {
-                    evidence.speech_in_hold.push(join_words(&utterance.words));
-                }
-            }
-            Some(Kind::ActionReleased(released)) => {
-                if let Some(action) = actions.get_mut(&to_key(released.id)) {
-                    (action.state, action.released_ms) = (ActionState::Running, Some(at_ms));
-                }
-            }
-            Some(Kind::ActionFinished(result)) => {
-                if let Some(action) = actions.get_mut(&to_key(result.id)) {
-                    action.apply_result(result, at_ms);
-                }
-            }
-            _ => {}
+            Some(kind) => actions
+                .iter_mut()
+                .for_each(|action| action.apply_record(kind, at_ms)),
+            None => {}
         }
     }
-    actions.into_values().collect()
+    actions
 }
 
 impl ActionDetail {
@@ -154,30 +140,19 @@ impl ActionDetail {
         call_id: CallId,
         id: ActionId,
         action: &Action,
-        step: &StepCommitted,
+        is_held: bool,
         committed_ms: u64,
     ) -> Self {
-        let offers = step.input.heard.iter().map(|reply| {
-            let played_word_count = if reply.has_gap() {
-                reply.heard_word_count
-            } else {
-                reply.word_count_before_turn
-            };
-            let (played_text, unplayed_text) = split_words(&reply.text, played_word_count as usize);
-            Offer {
-                played_text,
-                unplayed_text,
-                has_gap: reply.has_gap(),
-            }
-        });
         Self {
-            id: format_action_id(call_id, id),
+            id: id.format_with_call(call_id),
             call_id,
             call_started_at: crate::to_timestamp(call_id.unix_ms()),
+            caller: String::new(),
+            labels: BTreeMap::new(),
             tool: action.tool.clone(),
             arguments: action.arguments.clone(),
             idempotency_key: action.build_idempotency_key(call_id, id),
-            state: if action.needs_hold {
+            state: if is_held {
                 ActionState::Held
             } else {
                 ActionState::Running
@@ -186,13 +161,46 @@ impl ActionDetail {
             committed_ms,
             released_ms: None,
             finished_ms: None,
-            evidence: action.needs_hold.then(|| Evidence {
-                offers: offers.collect(),
-                approval: step.input.transcript.clone(),
-                speech_in_hold: Vec::new(),
-            }),
+            evidence: None,
             park_reason: None,
             audit: Vec::new(),
+            is_sent: !is_held,
+            related_events: Vec::new(),
+            obstacle: None,
+            needs_audio_review: false,
+            is_batch_eligible: false,
+            release: Append {
+                business_key: action
+                    .business_key
+                    .clone()
+                    .unwrap_or_else(|| id.format_with_call(call_id)),
+                entry: Entry {
+                    operator: Some(Operator::default()),
+                    ..build_entry(EntryKind::Release, call_id, id, action)
+                },
+                known_length: 0,
+            },
+            sequence_length: 0,
+        }
+    }
+
+    /// Returns whether calls send actions like this one without a release in the sequence.
+    pub(crate) fn needs_external_deduplication(&self) -> bool {
+        self.evidence
+            .as_ref()
+            .is_none_or(|evidence| evidence.is_agent_judged)
+    }
+
+    fn apply_record(&mut self, kind: &Kind, at_ms: u64) {
+        let id = self.release.entry.action_id;
+        match kind {
+            Kind::SequenceRead(read) if read.id == id => self.release.known_length = read.length,
+            Kind::ActionReleased(released) if released.id == id => {
+                (self.state, self.released_ms, self.is_sent) =
+                    (ActionState::Running, Some(at_ms), true)
+            }
+            Kind::ActionFinished(result) if result.id == id => self.apply_result(result, at_ms),
+            _ => {}
         }
     }
 
@@ -201,9 +209,9 @@ impl ActionDetail {
             ActionStatus::Delayed => return,
             ActionStatus::Succeeded => ActionState::Succeeded,
             ActionStatus::Rejected => ActionState::Rejected,
-            ActionStatus::Withdrawn | ActionStatus::Refused | ActionStatus::Duplicate => {
-                ActionState::Withdrawn
-            }
+            ActionStatus::Withdrawn => ActionState::Withdrawn,
+            ActionStatus::Refused => ActionState::Refused,
+            ActionStatus::Duplicate => ActionState::Duplicate,
             ActionStatus::Parked => {
                 self.park_reason = Some(match self.state {
                     ActionState::Held => ParkReason::HoldIncomplete,

@@ -1,6 +1,7 @@
 //! What happened on one call, derived from its log. Times are milliseconds of logged audio.
 
 mod actions;
+mod evidence;
 mod playback;
 mod timeline;
 
@@ -13,7 +14,8 @@ use kiln_protocol::{CallId, Message};
 use serde::Serialize;
 
 pub(crate) use actions::list_actions;
-pub use actions::{ActionDetail, ActionState, Evidence, Offer, ParkReason};
+pub use actions::{ActionDetail, ActionState, ParkReason};
+pub use evidence::{Evidence, EvidenceLine, EvidenceVerdict, Offer};
 pub(crate) use playback::Playback;
 pub(crate) use timeline::list_attempts;
 pub use timeline::{Attempt, CallEvent, Speaker, StageSpan, Utterance};
@@ -53,6 +55,7 @@ impl Admin {
         let records = decode_records(&log.records)?;
         let actions =
             Error::collect_damage(self.read_actions(call_id, &records), &mut damaged_objects)?;
+        let actions = actions.unwrap_or_else(|| list_actions(call_id, &records));
         let playback = Playback::new(frames.as_deref().unwrap_or_default());
         let state = match log.erased_unix_ms {
             Some(_) => CallState::Erased,
@@ -64,13 +67,18 @@ impl Admin {
                 call_id,
                 state,
                 log.length.frame_count,
-                CallSummary::from_records(&log.records),
+                CallSummary {
+                    has_parked_action: actions
+                        .iter()
+                        .any(|action| action.state == ActionState::Parked),
+                    ..CallSummary::from_records(&log.records)
+                },
             ),
             has_recording: frames.is_some(),
             transcript: timeline::build_transcript(&records, &playback),
             attempts: list_attempts(&records),
             events: timeline::list_events(&records),
-            actions: actions.unwrap_or_else(|| list_actions(call_id, &records)),
+            actions,
             damaged_objects,
             records,
         })

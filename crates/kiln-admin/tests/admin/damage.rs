@@ -13,7 +13,10 @@ use crate::*;
 pub fn dismiss_actions(admin: &Admin, call_id: CallId) {
     let resolution: Resolution =
         serde_json::from_str(r#"{"decision": "dismiss", "operator": "test"}"#).unwrap();
-    let actions = admin.list_parked_actions(false, 100).unwrap().actions;
+    let actions = admin
+        .list_parked_actions(&Default::default())
+        .unwrap()
+        .actions;
     for action in actions.iter().filter(|action| action.call_id == call_id) {
         admin
             .resolve_action(&action.id, &resolution, &Default::default())
@@ -22,7 +25,10 @@ pub fn dismiss_actions(admin: &Admin, call_id: CallId) {
 }
 
 fn list_parked_calls(admin: &Admin) -> BTreeSet<CallId> {
-    let actions = admin.list_parked_actions(false, 100).unwrap().actions;
+    let actions = admin
+        .list_parked_actions(&Default::default())
+        .unwrap()
+        .actions;
     actions.iter().map(|action| action.call_id).collect()
 }
 
@@ -109,7 +115,10 @@ fn damage_to_any_object_is_named_and_affects_only_its_calls() {
                     .contains(name),
                 "{case}"
             );
-            assert!(admin.list_parked_actions(false, 100).is_err(), "{case}");
+            assert!(
+                admin.list_parked_actions(&Default::default()).is_err(),
+                "{case}"
+            );
             fs::write(path, original).unwrap();
             continue;
         }
@@ -304,7 +313,7 @@ fn log_group_that_stopped_with_calls_is_reported_until_it_drains() {
     (0..3).for_each(|slot| fixture.archive.activate_slot(1, slot).unwrap());
     assert_eq!(
         admin
-            .list_parked_actions(false, 10)
+            .list_parked_actions(&Default::default())
             .unwrap()
             .unavailable_log_groups,
         [1]

@@ -1,8 +1,10 @@
 //! Administrative operations on a directory archive. `tests/console` covers a running cluster.
 
 mod calls;
+mod consent_call;
 mod damage;
 mod erasure;
+mod evidence;
 mod http;
 mod resolution;
 mod sample_call;

@@ -9,7 +9,7 @@ use crate::*;
 
 /// A parked payout, and the requests that its tool has received.
 struct ParkedPayout {
-    _fixture: Fixture,
+    fixture: Fixture,
     admin: Admin,
     call_id: CallId,
     action_id: String,
@@ -23,16 +23,16 @@ impl ParkedPayout {
             make_call(1, age_hours, ActionStatus::Parked),
             make_call(2, 0, ActionStatus::Succeeded),
         ];
-        let (_fixture, admin) = create_admin(&calls);
+        let (fixture, admin) = create_admin(&calls);
         let [action] = admin
-            .list_parked_actions(false, 10)
+            .list_parked_actions(&Default::default())
             .unwrap()
             .actions
             .try_into()
             .unwrap();
         assert_eq!(action.park_reason, Some(ParkReason::HoldIncomplete));
         Self {
-            _fixture,
+            fixture,
             admin,
             call_id: calls[0].id,
             action_id: action.id,
@@ -46,16 +46,17 @@ impl ParkedPayout {
         decision: Decision,
         outcome: ToolOutcome,
     ) -> Result<ActionState, Error> {
-        let requests = self.requests.clone();
+        let (requests, tool_outcome) = (self.requests.clone(), outcome.clone());
         let toolbox = Toolbox::default().with_tool("pay", move |call| {
             requests.lock().unwrap().push(call);
-            std::future::ready(outcome.clone())
+            std::future::ready(tool_outcome.clone())
         });
         let resolution = Resolution {
             decision,
             operator: "operator-1".into(),
-            note: String::new(),
+            note: format!("{decision:?} {outcome:?}"),
             is_verified_unapplied: self.is_verified_unapplied,
+            has_reviewed_audio: true,
         };
         self.admin
             .resolve_action(&self.action_id, &resolution, &toolbox)
@@ -75,7 +76,13 @@ impl ParkedPayout {
     }
 
     fn list_audit_events(&self) -> Vec<AuditEvent> {
-        self.admin.list_parked_actions(true, 10).unwrap().actions[0]
+        self.admin
+            .list_parked_actions(&kiln_admin::ActionQuery {
+                includes_resolved: true,
+                ..Default::default()
+            })
+            .unwrap()
+            .actions[0]
             .audit
             .iter()
             .map(|entry| entry.event)
@@ -85,7 +92,7 @@ impl ParkedPayout {
     fn is_listed(&self) -> bool {
         !self
             .admin
-            .list_parked_actions(false, 10)
+            .list_parked_actions(&Default::default())
             .unwrap()
             .actions
             .is_empty()
@@ -106,7 +113,12 @@ fn resolving_twice_sends_the_logged_request_once() {
     assert!(!payout.is_listed());
     assert_eq!(
         payout.list_audit_events(),
-        [AuditEvent::ExecutionRequested, AuditEvent::Succeeded]
+        [
+            AuditEvent::ExecutionRequested,
+            AuditEvent::Succeeded,
+            AuditEvent::NoEffect,
+            AuditEvent::NoEffect
+        ]
     );
 }
 
@@ -123,39 +135,71 @@ fn unknown_outcome_stays_parked_and_is_retried_with_the_same_request() {
     assert_eq!(payout.execute_action().unwrap(), ActionState::Succeeded);
     let [first, second] = payout.list_requests().try_into().unwrap();
     assert_eq!(first, second);
-}
-
-#[test]
-fn dismissal_after_an_unknown_outcome_is_audited_and_final() {
-    let payout = ParkedPayout::new(0);
-    payout
-        .resolve_action(Decision::Execute, ToolOutcome::NeedsOperator)
-        .unwrap();
-    assert_eq!(payout.dismiss_action().unwrap(), ActionState::Dismissed);
-    assert!(matches!(payout.execute_action(), Err(Error::Conflict(_))));
-    assert_eq!(payout.list_requests().len(), 1);
     assert_eq!(
-        payout.list_audit_events(),
-        [AuditEvent::ExecutionRequested, AuditEvent::Dismissed]
+        payout.list_audit_events()[..2],
+        [AuditEvent::ExecutionRequested; 2]
     );
 }
 
 #[test]
-fn racing_operators_send_a_request_only_if_the_execution_was_recorded_first() {
-    for _ in 0..10 {
-        let payout = ParkedPayout::new(0);
-        thread::scope(|scope| {
-            scope.spawn(|| payout.execute_action());
-            scope.spawn(|| payout.dismiss_action());
-        });
-        match payout.list_audit_events()[..] {
-            [AuditEvent::Dismissed] => assert_eq!(payout.list_requests().len(), 0),
-            [AuditEvent::ExecutionRequested, .., AuditEvent::Succeeded] => {
-                assert_eq!(payout.list_requests().len(), 1)
-            }
-            ref events => panic!("unexpected audit record {events:?}"),
-        }
+fn sent_action_is_closed_only_by_what_the_external_system_shows() {
+    for (decision, expected) in [
+        (Decision::Dismiss, ActionState::Dismissed),
+        (Decision::Confirm, ActionState::Succeeded),
+    ] {
+        let mut payout = ParkedPayout::new(0);
+        assert!(
+            payout
+                .resolve_action(Decision::Confirm, ToolOutcome::Retry)
+                .is_err()
+        );
+        payout
+            .resolve_action(Decision::Execute, ToolOutcome::NeedsOperator)
+            .unwrap();
+        assert!(matches!(payout.dismiss_action(), Err(Error::Conflict(_))));
+        payout.is_verified_unapplied = decision == Decision::Dismiss;
+        assert_eq!(
+            payout.resolve_action(decision, ToolOutcome::Retry).unwrap(),
+            expected
+        );
+        assert_eq!(
+            payout.execute_action().is_ok(),
+            decision == Decision::Confirm
+        );
+        assert_eq!(payout.list_requests().len(), 1);
+        assert!(payout.admin.read_call(payout.call_id).unwrap().actions[1].is_sent);
     }
+}
+
+#[test]
+fn racing_operators_get_one_outcome_and_the_loser_is_told() {
+    for _ in 0..20 {
+        let payout = ParkedPayout::new(0);
+        let (execution, dismissal) = thread::scope(|scope| {
+            let execution = scope.spawn(|| payout.execute_action());
+            let dismissal = scope.spawn(|| payout.dismiss_action());
+            (execution.join().unwrap(), dismissal.join().unwrap())
+        });
+        match (execution, dismissal, payout.list_requests().len()) {
+            (Ok(ActionState::Succeeded), Err(Error::Conflict(_)), 1)
+            | (Err(Error::Conflict(_)), Ok(ActionState::Dismissed), 0) => {}
+            outcome => panic!("unexpected outcome {outcome:?}"),
+        }
+        assert!(payout.list_audit_events().contains(&AuditEvent::NoEffect));
+    }
+}
+
+#[test]
+fn dismissal_that_version_0_1_0_recorded_is_final() {
+    let payout = ParkedPayout::new(0);
+    let document = r#"{"event":"dismissed","at":"2027-01-01T00:00:00Z","operator":"operator-0","note":"","is_verified_unapplied":false,"result":null}"#;
+    payout
+        .fixture
+        .archive
+        .put_document("decisions", &payout.action_id, document.into())
+        .unwrap();
+    assert!(matches!(payout.execute_action(), Err(Error::Conflict(_))));
+    assert!(!payout.is_listed());
 }
 
 #[test]

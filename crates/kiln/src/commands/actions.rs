@@ -4,8 +4,9 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use kiln_admin::detail::ActionState;
-use kiln_admin::{ActionList, CallQuery, Decision, Resolution};
+use kiln_admin::{ActionList, ActionQuery, Batch, Decision, Resolution};
 use kiln_agent::Toolbox;
+use kiln_protocol::CallId;
 
 use super::ConfigArgument;
 use super::calls::output::{
@@ -27,36 +28,66 @@ pub(crate) struct Arguments {
     command: Command,
 }
 
+#[derive(clap::Args)]
+struct AuditArguments {
+    /// Your name, for the audit record
+    #[arg(long, env = "USER")]
+    operator: String,
+    /// The reason, for the audit record
+    #[arg(long, default_value = "", hide_default_value = true)]
+    note: String,
+}
+
 #[derive(clap::Subcommand)]
 enum Command {
-    /// List the actions that wait for an operator
+    /// List the actions that wait for an operator, oldest first
     List {
         /// Include resolved actions
         #[arg(long)]
         all: bool,
+        /// Only the actions that `execute-batch` would execute
+        #[arg(long, conflicts_with = "all")]
+        batch: bool,
+        /// A caller's number, a label's value or a call id
+        #[arg(long)]
+        search: Option<String>,
+        /// Only calls after this one
+        #[arg(long)]
+        after: Option<CallId>,
         /// The most actions to list, at most 100000
-        #[arg(long, default_value_t = CallQuery::default().limit)]
+        #[arg(long, default_value_t = ActionQuery::default().limit)]
         limit: u32,
     },
-    /// Execute or dismiss a parked action; repeating the command is safe
+    /// Execute, dismiss or confirm a parked action; repeating the command is safe
+    #[command(group(clap::ArgGroup::new("decision").required(true)))]
     Resolve {
         /// The action's id, from `kiln actions list`
         id: String,
         /// Send the logged request with its original idempotency key
-        #[arg(long, required_unless_present = "dismiss", conflicts_with = "dismiss")]
+        #[arg(long, group = "decision")]
         execute: bool,
         /// Close the action without sending anything
-        #[arg(long)]
+        #[arg(long, group = "decision")]
         dismiss: bool,
-        /// Your name, for the audit record
-        #[arg(long, env = "USER")]
-        operator: String,
-        /// The reason, for the audit record
-        #[arg(long)]
-        note: Option<String>,
-        /// The external system shows that the action was not applied; needed after the key may have expired
+        /// Close a sent action that the external system shows as applied
+        #[arg(long, group = "decision")]
+        confirm: bool,
+        #[command(flatten)]
+        audit: AuditArguments,
+        /// The external system shows that the action was not applied; needed to dismiss a sent action, and after the key may have expired
         #[arg(long)]
         verified_unapplied: bool,
+        /// You have listened to the recording (`kiln calls export`); needed if the evidence has a defect
+        #[arg(long)]
+        reviewed_audio: bool,
+    },
+    /// Execute the actions whose only defect is that the call ended in the hold, over ten minutes ago
+    ExecuteBatch {
+        #[command(flatten)]
+        audit: AuditArguments,
+        /// The most actions to execute, at most 100000
+        #[arg(long, default_value_t = 100_000)]
+        limit: u32,
     },
 }
 
@@ -67,8 +98,20 @@ pub(crate) fn run(
     let config = arguments.config.load_cluster()?.config;
     let admin = open_admin(&config, load_settings(&config)?)?;
     match arguments.command {
-        Command::List { all, limit } => {
-            let list = admin.list_parked_actions(all, limit)?;
+        Command::List {
+            all,
+            batch,
+            search,
+            after,
+            limit,
+        } => {
+            let list = admin.list_parked_actions(&ActionQuery {
+                includes_resolved: all,
+                is_batch_only: batch,
+                search,
+                after,
+                limit,
+            })?;
             print_output(&if arguments.json {
                 format_json(&list)?
             } else {
@@ -79,23 +122,63 @@ pub(crate) fn run(
                 &list.damaged_objects,
             ));
         }
+        Command::ExecuteBatch {
+            audit: AuditArguments { operator, note },
+            limit,
+        } => {
+            let toolbox = build_toolbox(build_tool_backend(&config)?)?;
+            let report = admin.execute_batch(
+                Batch {
+                    operator,
+                    note,
+                    limit,
+                },
+                &toolbox,
+            )?;
+            print_output(&if arguments.json {
+                format_json(&report)?
+            } else {
+                let summary = format!(
+                    "{} succeeded, {} failed",
+                    report.succeeded.len(),
+                    report.failures.len()
+                );
+                let remainder = report
+                    .is_truncated
+                    .then(|| "More actions may be eligible: repeat the command".to_owned());
+                format_table(
+                    report
+                        .failures
+                        .iter()
+                        .cloned()
+                        .chain([summary])
+                        .chain(remainder)
+                        .map(|line| [line]),
+                )
+            })?;
+            if !report.failures.is_empty() {
+                return Ok(ExitCode::FAILURE);
+            }
+        }
         Command::Resolve {
             id,
             execute,
-            operator,
-            note,
+            dismiss,
+            audit: AuditArguments { operator, note },
             verified_unapplied,
+            reviewed_audio,
             ..
         } => {
             let resolution = Resolution {
-                decision: if execute {
-                    Decision::Execute
-                } else {
-                    Decision::Dismiss
+                decision: match (execute, dismiss) {
+                    (true, _) => Decision::Execute,
+                    (_, true) => Decision::Dismiss,
+                    _ => Decision::Confirm,
                 },
                 operator,
-                note: note.unwrap_or_default(),
+                note,
                 is_verified_unapplied: verified_unapplied,
+                has_reviewed_audio: reviewed_audio,
             };
             let action = admin.resolve_action(
                 &id,
@@ -124,25 +207,31 @@ fn format_action_list(list: &ActionList) -> String {
     if list.actions.is_empty() {
         return "No parked actions.\n".to_owned();
     }
-    let header = ["ID", "CALL STARTED", "TOOL", "STATE", "REASON", "REQUEST"].map(String::from);
-    let table = format_table(
-        [header]
-            .into_iter()
-            .chain(list.actions.iter().map(|action| {
-                [
-                    action.id.clone(),
-                    format_time(action.call_started_at),
-                    action.tool.clone(),
-                    format_variant(action.state),
-                    format_variant(action.park_reason),
-                    action.arguments.clone(),
-                ]
-            })),
-    );
-    table
-        + if list.is_truncated {
-            "More actions exist: raise --limit\n"
-        } else {
-            ""
-        }
+    let header = [
+        "ID",
+        "CALL STARTED",
+        "CALLER",
+        "TOOL",
+        "STATE",
+        "REASON",
+        "EVIDENCE",
+        "REQUEST",
+    ]
+    .map(String::from);
+    let rows = list.actions.iter().map(|action| {
+        [
+            action.id.clone(),
+            format_time(action.call_started_at),
+            action.caller.clone(),
+            action.tool.clone(),
+            format_variant(action.state),
+            format_variant(action.park_reason),
+            format_variant(action.evidence.as_ref().map(|evidence| evidence.verdict)),
+            action.arguments.clone(),
+        ]
+    });
+    let remainder = list
+        .next_after
+        .map(|id| format!("More actions may exist: add --after {id}\n"));
+    format_table([header].into_iter().chain(rows)) + &remainder.unwrap_or_default()
 }

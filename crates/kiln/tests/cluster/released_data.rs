@@ -88,7 +88,7 @@ fn released_calls_open_whole_and_their_parked_payouts_are_paid_once() {
     for action in parked {
         let id = action["id"].as_str().unwrap();
         directory.read_output(&format!(
-            "actions resolve {id} --execute --note=confirmed --operator=test --verified-unapplied"
+            "actions resolve {id} --execute --note=confirmed --operator=test --verified-unapplied --reviewed-audio"
         ));
     }
     let ledger =

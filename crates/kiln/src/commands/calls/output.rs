@@ -176,30 +176,59 @@ pub(crate) fn format_action(action: &ActionDetail) -> String {
                 format_heard_text(&offer.played_text, &offer.unplayed_text),
             )
         }));
-        rows.push((
-            "approval",
-            format!(
-                "{} (committed at {})",
-                evidence.approval,
-                format_offset(action.committed_ms)
-            ),
-        ));
+        rows.push(("answer", evidence.approval.clone()));
         rows.extend(
             evidence
                 .speech_in_hold
                 .iter()
-                .map(|text| ("said in hold", text.clone())),
+                .map(|text| ("said later", text.clone())),
         );
         let release = action
             .released_ms
             .map(|at_ms| format!("released at {}", format_offset(at_ms)));
-        rows.push(("hold", release.unwrap_or_else(|| "not released".to_owned())));
+        rows.extend(release.map(|text| ("hold", text)));
+        rows.push((
+            "evidence",
+            format!(
+                "{} {}",
+                format_variant(evidence.verdict),
+                format_variant(evidence.defect)
+            ),
+        ));
+        let lines = evidence
+            .transcript
+            .iter()
+            .filter(|_| action.park_reason.is_some());
+        rows.extend(lines.map(|line| {
+            let text = format_heard_text(&line.text, &line.unplayed_text);
+            (
+                "",
+                format!("{} {}: {text}", format_offset(line.start_ms), line.kind),
+            )
+        }));
     }
     rows.extend(
         action
             .park_reason
             .map(|reason| ("parked", format_variant(reason))),
     );
+    rows.extend(
+        action
+            .obstacle
+            .clone()
+            .map(|cause| ("cannot be executed", cause)),
+    );
+    rows.extend(action.related_events.iter().map(|related| {
+        let terms = if related.has_other_terms {
+            " with other terms"
+        } else {
+            ""
+        };
+        (
+            "same business key",
+            format!("{}{terms} in call {}", related.event, related.call_id),
+        )
+    }));
     rows.extend(action.audit.iter().map(|entry| {
         (
             "audit",

@@ -1,0 +1,203 @@
+//! What operators and other calls have done about a parked action, from its business key's sequence.
+
+use jiff::Timestamp;
+use kiln_consent::sequence::{Obstacle, check_append, find_effective_release, is_same_action};
+use kiln_protocol::CallId;
+use kiln_protocol::record::Record;
+use kiln_protocol::sequence::{Entry, EntryKind};
+use serde::{Deserialize, Serialize};
+
+use crate::detail::{
+    ActionDetail, ActionState, EvidenceVerdict, ParkReason, format_enum_name, list_actions,
+    to_milliseconds,
+};
+use crate::{Admin, Error};
+
+/// The documents in which version 0.1.0 recorded a resolution, in order.
+const DOCUMENT_COLLECTIONS: [&str; 3] = ["decisions", "dismissals", "outcomes"];
+/// The caller has this long after the call to redial and refuse before a batch may execute.
+const BATCH_DELAY_MS: u64 = 10 * 60 * 1000;
+
+/// One step in the resolution of an action.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditEntry {
+    /// What happened.
+    pub event: AuditEvent,
+    /// When.
+    pub at: Timestamp,
+    /// Who caused it.
+    pub operator: String,
+    /// The operator's note.
+    pub note: String,
+    /// The operator stated that the action had not been applied.
+    pub is_verified_unapplied: bool,
+    /// The tool's result, as JSON text.
+    pub result: Option<String>,
+}
+
+/// The kind of an [`AuditEntry`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AuditEvent {
+    /// The operator decided to send the request.
+    ExecutionRequested,
+    /// The operator closed the action.
+    Dismissed,
+    /// The external system applied the request, now or earlier.
+    Succeeded,
+    /// The external system refused the request.
+    Rejected,
+    /// The operator's decision came too late or was not allowed.
+    NoEffect,
+}
+
+/// Something that happened to another action with the same business key.
+#[derive(Clone, Debug, Serialize)]
+pub struct RelatedEvent {
+    /// The call of that action.
+    pub call_id: CallId,
+    /// The start of that call.
+    pub call_started_at: Timestamp,
+    /// `request`, `refusal`, `release`, `dismissal`, `success` or `rejection`.
+    pub event: String,
+    /// That action has other arguments.
+    pub has_other_terms: bool,
+}
+
+impl Admin {
+    /// Returns the actions in `records`. Those that were parked have their current state.
+    pub(crate) fn read_actions(
+        &self,
+        call_id: CallId,
+        records: &[Record],
+    ) -> Result<Vec<ActionDetail>, Error> {
+        let mut actions = list_actions(call_id, records);
+        let duration_ms = to_milliseconds(records.last().map_or(0, |record| record.frame_count));
+        let is_batch_due =
+            kiln_net::read_unix_ms() >= call_id.unix_ms() + duration_ms + BATCH_DELAY_MS;
+        for action in actions
+            .iter_mut()
+            .filter(|action| action.state == ActionState::Parked)
+        {
+            if action.needs_external_deduplication() {
+                self.read_audit_documents(action)?;
+            }
+            action.apply_sequence(
+                &self
+                    .reader
+                    .archive()
+                    .read_sequence(&action.release.business_key)?,
+            );
+            action.is_batch_eligible = is_batch_due
+                && action.state == ActionState::Parked
+                && action.obstacle.is_none()
+                && !action.is_sent
+                && !action.needs_audio_review;
+        }
+        Ok(actions)
+    }
+
+    fn read_audit_documents(&self, action: &mut ActionDetail) -> Result<(), Error> {
+        for collection in DOCUMENT_COLLECTIONS {
+            if let Some(document) = self
+                .reader
+                .archive()
+                .read_document(collection, &action.id)?
+            {
+                let entry = serde_json::from_slice(&document);
+                action.add_audit_entry(entry.map_err(|error| {
+                    Error::Decode(format!("{collection}/{}: {error}", action.id))
+                })?);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl ActionDetail {
+    fn add_audit_entry(&mut self, entry: AuditEntry) {
+        match entry.event {
+            AuditEvent::ExecutionRequested => self.is_sent = true,
+            AuditEvent::Dismissed if self.state == ActionState::Parked => {
+                self.state = ActionState::Dismissed
+            }
+            AuditEvent::Succeeded => self.state = ActionState::Succeeded,
+            AuditEvent::Rejected if self.state != ActionState::Succeeded => {
+                self.state = ActionState::Rejected
+            }
+            _ => return self.audit.push(entry),
+        }
+        self.result = entry.result.clone().or(self.result.take());
+        self.audit.push(entry);
+    }
+
+    fn apply_sequence(&mut self, entries: &[Entry]) {
+        self.sequence_length = entries.len() as u32;
+        entries
+            .iter()
+            .for_each(|entry| self.add_sequence_entry(entry));
+        if self.state != ActionState::Parked {
+            return;
+        } else if self.is_sent {
+            self.park_reason = Some(ParkReason::OutcomeUnknown);
+            return;
+        }
+        let is_refused = self
+            .evidence
+            .as_ref()
+            .is_some_and(|evidence| evidence.verdict == EvidenceVerdict::Refused);
+        let obstacle = check_append(entries, &self.release).err();
+        // Without a logged length, only a later call's refusal is known to follow the approval.
+        let is_later_refusal = |entry: &Entry| {
+            entry.kind() == EntryKind::Refusal
+                && (self.release.known_length > 0 || entry.call_id > self.call_id)
+        };
+        let is_applied = |release| {
+            (entries.iter())
+                .any(|entry| entry.kind() == EntryKind::Success && is_same_action(entry, release))
+        };
+        self.state = match obstacle {
+            Some(Obstacle::Refused) if entries.iter().any(is_later_refusal) => ActionState::Refused,
+            Some(Obstacle::OtherRelease)
+                if find_effective_release(entries).is_some_and(is_applied) =>
+            {
+                ActionState::Duplicate
+            }
+            _ => ActionState::Parked,
+        };
+        self.obstacle = obstacle
+            .or(is_refused.then_some(Obstacle::Refused))
+            .map(|obstacle| obstacle.to_string());
+        self.needs_audio_review = self.evidence.as_ref().is_none_or(|evidence| {
+            evidence.is_agent_judged || evidence.verdict != EvidenceVerdict::Ended
+        });
+    }
+
+    fn add_sequence_entry(&mut self, entry: &Entry) {
+        if !is_same_action(entry, &self.release.entry) {
+            if !matches!(entry.kind(), EntryKind::Resend | EntryKind::Conflict) {
+                self.related_events.push(RelatedEvent {
+                    call_id: entry.call_id,
+                    call_started_at: crate::to_timestamp(entry.call_id.unix_ms()),
+                    event: format_enum_name(entry.kind().as_str_name()),
+                    has_other_terms: entry.terms_hash != self.release.entry.terms_hash,
+                });
+            }
+        } else if let Some(operator) = &entry.operator {
+            self.add_audit_entry(AuditEntry {
+                event: match entry.kind() {
+                    EntryKind::Release | EntryKind::Resend => AuditEvent::ExecutionRequested,
+                    EntryKind::Dismissal => AuditEvent::Dismissed,
+                    EntryKind::Success => AuditEvent::Succeeded,
+                    EntryKind::Rejection => AuditEvent::Rejected,
+                    _ => AuditEvent::NoEffect,
+                },
+                at: crate::to_timestamp(operator.unix_ms),
+                operator: operator.name.clone(),
+                note: operator.note.clone(),
+                is_verified_unapplied: operator.is_verified_unapplied,
+                result: entry.result.clone(),
+            });
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! The sequence of each business key: one write-once object for each entry, with dense indexes.
+
+use kiln_consent::sequence::{Admission, check_append};
+use kiln_protocol::sequence::{Append, Entry};
+use object_store::path::Path;
+
+use crate::envelope::encode_envelope;
+use crate::error::allow_missing;
+use crate::{Archive, Error};
+
+const SEQUENCES: &str = "sequences";
+
+impl Archive {
+    /// Returns the entries of `business_key`, all of which are durable.
+    pub fn read_sequence(&self, business_key: &str) -> Result<Vec<Entry>, Error> {
+        let mut entries = Vec::new();
+        self.read_new_entries(business_key, &mut entries)?;
+        Ok(entries)
+    }
+
+    /// Stores the entry of `append` unless it is stored or forbidden, and returns the sequence.
+    /// [`check_append`] on that sequence gives the outcome.
+    pub fn append_to_sequence(&self, append: &Append) -> Result<Vec<Entry>, Error> {
+        let mut entries = self.read_sequence(&append.business_key)?;
+        // Each failed attempt means that another append succeeded.
+        while check_append(&entries, append) == Ok(Admission::Store) {
+            let path = build_entry_path(&append.business_key, entries.len());
+            if self.put_if_absent(&path, encode_envelope(&append.entry).into())? {
+                entries.push(append.entry.clone());
+            } else if self.read_new_entries(&append.business_key, &mut entries)? == 0 {
+                return Err(Error::Unavailable(format!(
+                    "{path} exists but cannot be read yet"
+                )));
+            }
+        }
+        Ok(entries)
+    }
+
+    /// Extends `entries` to the end of the sequence, and returns the number added.
+    fn read_new_entries(
+        &self,
+        business_key: &str,
+        entries: &mut Vec<Entry>,
+    ) -> Result<usize, Error> {
+        let known_count = entries.len();
+        loop {
+            let path = build_entry_path(business_key, entries.len());
+            let Some(entry) = allow_missing(self.read_message(&path))? else {
+                if entries.len() > known_count {
+                    self.sync_parent_directory(&path)?;
+                }
+                return Ok(entries.len() - known_count);
+            };
+            entries.push(entry);
+        }
+    }
+}
+
+/// A business key may identify the caller, so the path has only its hash.
+fn build_entry_path(business_key: &str, index: usize) -> Path {
+    let hash = format!(
+        "{:032x}",
+        xxhash_rust::xxh3::xxh3_128(business_key.as_bytes())
+    );
+    Path::from_iter([SEQUENCES, &hash[..3], &hash, &index.to_string()])
+}
