@@ -6,6 +6,7 @@ mod client;
 pub mod conformance;
 mod language;
 pub mod server;
+mod stand_in;
 pub mod system;
 pub mod tools;
 mod validation;
@@ -15,4 +16,5 @@ pub use client::{ClaimsClient, ClientError};
 pub use language::{
     HeardReply, Intent, PayoutStatement, Question, classify_reply, classify_utterance,
 };
+pub use stand_in::StandIn;
 pub use tools::{ToolSettings, build_toolbox};

@@ -141,6 +141,14 @@ impl Consent {
             .with_template(Template::Announcement, announcement)
     }
 
+    /// Takes the templates by the names that [`Template::get_name`] returns.
+    pub fn from_templates(templates: std::collections::BTreeMap<String, String>) -> Self {
+        Self(ConsentRequest {
+            templates,
+            ..Default::default()
+        })
+    }
+
     /// Replaces the text of `template`.
     pub fn with_template(mut self, template: Template, text: impl Into<String>) -> Self {
         self.0

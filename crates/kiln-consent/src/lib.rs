@@ -21,7 +21,7 @@ pub mod sequence;
 pub use decision::{Defect, MAX_LOST_FRAMES, Verdict, decide, decide_text, exceeds_loss_limit};
 pub use evidence::{Evidence, Turn};
 pub use grammar::{Grammar, GrammarError, PhraseClass};
-pub use script::{RenderedRequest, Script, ScriptError, Template};
+pub use script::{RenderedRequest, Script, ScriptError, Template, fill_placeholders};
 
 /// Requests for one business key without an outcome, after which the caller is transferred.
 pub const MAX_REQUEST_COUNT: u32 = 8;

@@ -203,7 +203,7 @@ impl Script {
 }
 
 /// Returns `template` with single spaces and each `{path}` replaced by `find_value(path)`.
-fn fill_placeholders(
+pub fn fill_placeholders(
     template: &str,
     find_value: impl Fn(&str) -> Option<String>,
 ) -> Option<String> {

@@ -48,3 +48,11 @@ pub const UNKNOWN_WORD: &str = "<unk>";
 pub fn hash_transcript(transcript: &str) -> u32 {
     xxhash_rust::xxh3::xxh3_64(transcript.as_bytes()) as u32
 }
+
+/// The name of the agent that the cluster's own binary is built with.
+pub const DEFAULT_AGENT: &str = "default";
+
+/// Removes the `+` and the separators of a number, which carriers and people write differently.
+pub fn normalize_dialled_number(number: &str) -> String {
+    number.replace(['+', ' ', '-', '.', '(', ')'], "")
+}

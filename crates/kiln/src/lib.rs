@@ -1,33 +1,22 @@
 //! The `kiln` command as a library, so that another agent gets the same command in a few lines.
 
+mod application;
 mod commands;
 mod heap;
 mod nodes;
 mod process;
 
-use std::num::NonZeroU16;
 use std::process::ExitCode;
-use std::sync::Arc;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use kiln_agent::{Dialogue, Toolbox};
 
+pub use crate::application::{Application, ToolBackend};
 use crate::nodes::NodeArguments;
 
 /// The exit status for bad input or a failed command.
 const FAILURE_STATUS: u8 = 2;
-
-/// The external system that an agent's tools call: the `[claims]` section of the cluster file.
-#[derive(Clone, Debug)]
-pub struct ToolBackend {
-    /// The base URL.
-    pub url: String,
-    /// The bearer token.
-    pub token: Option<String>,
-    /// This worker's share of the system's concurrency limit.
-    pub max_in_flight: NonZeroU16,
-}
 
 /// A voice agent platform with speculative replies and a replicated call log.
 #[derive(Parser)]
@@ -41,12 +30,19 @@ struct CommandLine {
 #[allow(clippy::large_enum_variant)]
 enum Command {
     /// Play Kiara's claims call on a temporary local cluster
+    #[cfg(feature = "benchmark")]
     Demo(commands::demo::Arguments),
     /// Start, stop and inspect a cluster
     Cluster(commands::cluster::Arguments),
     /// Place one scripted call on a running cluster
+    #[cfg(feature = "benchmark")]
     Call(commands::call::Arguments),
+    /// Talk to an agent as text, without a cluster
+    Chat(commands::text::ChatArguments),
+    /// Play text conversations and compare their outcomes with the expected ones
+    Eval(commands::text::EvalArguments),
     /// Convert a script to a WAV file, or decode a recording
+    #[cfg(feature = "benchmark")]
     Wav(commands::wav::Arguments),
     /// Search, show, export and erase calls
     Calls(commands::calls::Arguments),
@@ -55,9 +51,13 @@ enum Command {
     /// Verify the archive
     Archive(commands::archive::Arguments),
     /// Play a workload, check every promise and report the figures
+    #[cfg(feature = "benchmark")]
     Bench(commands::bench::Arguments),
     /// Run the deterministic cluster simulation with random faults
+    #[cfg(feature = "simulator")]
     Simulate(commands::simulate::Arguments),
+    /// Test a claims system against the API's rules
+    ClaimsConformance(commands::conformance::Arguments),
     /// Run one gateway
     Gateway(NodeArguments),
     /// Run one controller
@@ -72,47 +72,68 @@ enum Command {
     Console(NodeArguments),
 }
 
-/// Parses the command line and runs it with `agent`. Each tool worker calls `build_toolbox` once.
-///
-/// Call it from `main` before any other thread starts, because it configures the allocator.
+/// Runs the command with `agent`, whose tools call the system in the cluster file's `[claims]` table.
 pub fn run_with_agent(
     agent: impl Dialogue,
     build_toolbox: impl Fn(ToolBackend) -> Result<Toolbox>,
 ) -> ExitCode {
-    let command = CommandLine::parse().command;
-    heap::configure_heap();
-    process::set_up_process()
-        .and_then(|()| run_command(command, Arc::new(agent), &build_toolbox))
-        .unwrap_or_else(|error| {
-            eprintln!("error: {error:#}");
-            ExitCode::from(FAILURE_STATUS)
-        })
+    Application::new(agent)
+        .with_backend_tools(build_toolbox)
+        .run()
 }
 
-fn run_command(
-    command: Command,
-    agent: Arc<dyn Dialogue>,
-    build_toolbox: &dyn Fn(ToolBackend) -> Result<Toolbox>,
-) -> Result<ExitCode> {
+impl Application<'_> {
+    /// Parses the command line and runs it.
+    ///
+    /// Call it from `main` before any other thread starts, because it configures the allocator.
+    pub fn run(self) -> ExitCode {
+        let command = CommandLine::parse().command;
+        heap::configure_heap();
+        process::set_up_process()
+            .and_then(|()| run_command(command, self))
+            .unwrap_or_else(|error| {
+                eprintln!("error: {error:#}");
+                ExitCode::from(FAILURE_STATUS)
+            })
+    }
+}
+
+fn run_command(command: Command, application: Application) -> Result<ExitCode> {
+    let build_toolbox = &|backend| (application.build_toolbox)(Some(backend), &toml::Table::new());
     let node_result = match command {
+        #[cfg(feature = "benchmark")]
         Command::Demo(arguments) => return commands::demo::run(arguments),
         Command::Cluster(arguments) => return commands::cluster::run(arguments),
+        #[cfg(feature = "benchmark")]
         Command::Call(arguments) => return commands::call::run(arguments),
+        Command::Chat(arguments) => return commands::text::run_chat(arguments, application),
+        Command::Eval(arguments) => return commands::text::run_eval(arguments, application),
+        Command::ClaimsConformance(arguments) => return commands::conformance::run(arguments),
+        #[cfg(feature = "benchmark")]
         Command::Wav(arguments) => return commands::wav::run(arguments),
         Command::Archive(arguments) => return commands::archive::run(arguments),
         Command::Calls(arguments) => return commands::calls::run(arguments),
         Command::Actions(arguments) => return commands::actions::run(arguments, build_toolbox),
+        #[cfg(feature = "benchmark")]
         Command::Bench(arguments) => return commands::bench::run(arguments),
+        #[cfg(feature = "simulator")]
         Command::Simulate(arguments) => return commands::simulate::run(arguments),
         Command::Gateway(arguments) => {
             nodes::gateway::run(&arguments.load_context("gateway", None)?)
         }
         Command::Controller(arguments) => nodes::controller::run(
             &arguments.load_context("controller", None)?,
-            agent.prompts(),
+            application.agent.get_prompts().clone(),
         ),
         Command::Log(arguments) => nodes::log::run(&arguments.load_context("log", None)?),
-        Command::Worker(arguments) => nodes::worker::run(&arguments, agent, build_toolbox),
+        Command::Worker(arguments) => nodes::worker::run(
+            &arguments,
+            anyhow::Context::context(
+                application.agent.get_synchronous(),
+                "a worker needs a synchronous agent",
+            )?,
+            build_toolbox,
+        ),
         Command::ClaimsServer(arguments) => {
             nodes::claims_server::run(&arguments.load_context("claims-server", None)?)
         }

@@ -1,12 +1,23 @@
 //! The `kiln` command, with the Kinross claims agent.
 
+use kiln::{Application, ToolBackend};
+use kiln_claims::{KinrossAgent, StandIn, ToolSettings, build_toolbox};
+
 fn main() -> std::process::ExitCode {
-    kiln::run_with_agent(kiln_claims::KinrossAgent, |backend| {
-        let settings = kiln_claims::ToolSettings {
-            url: backend.url,
-            token: backend.token,
-            max_in_flight: backend.max_in_flight,
-        };
-        Ok(kiln_claims::build_toolbox(settings)?)
-    })
+    Application::new(KinrossAgent)
+        .with_backend_tools(
+            |ToolBackend {
+                 url,
+                 token,
+                 max_in_flight,
+             }| {
+                Ok(build_toolbox(ToolSettings {
+                    url,
+                    token,
+                    max_in_flight,
+                })?)
+            },
+        )
+        .with_test_system(StandIn::build_test_system)
+        .run()
 }

@@ -3,6 +3,10 @@
 use super::number::{SMALL_NAMES, parse_digit, parse_number, parse_scale, parse_small};
 use super::{Match, find_amounts, find_dates, find_matches, get_word};
 
+/// After these words, a lone "one" is not a digit.
+const PRONOUN_PREFIXES: &str =
+    "no the that this which wrong right same different other another new old";
+
 /// Finds runs of digits, however they are grouped: "four eight", "forty-eight", "double seven",
 /// "eight hundred" and "0775". The digits of amounts and dates are omitted.
 pub fn find_digit_runs(words: &[String]) -> Vec<Match<String>> {
@@ -38,7 +42,11 @@ fn parse_run(words: &[String], start: usize) -> Option<(String, usize)> {
     let is_interjection = words[start..end]
         .iter()
         .all(|word| word == "oh" || word == "o");
-    (!is_interjection).then_some((digits, end))
+    let is_pronoun = words[start..end] == ["one"]
+        && words[..start]
+            .last()
+            .is_some_and(|word| PRONOUN_PREFIXES.split(' ').any(|prefix| prefix == word));
+    (!is_interjection && !is_pronoun).then_some((digits, end))
 }
 
 pub(super) fn parse_repeat_count(word: &str) -> Option<usize> {
@@ -70,6 +78,12 @@ pub(super) fn parse_group(words: &[String], start: usize) -> Option<(String, usi
     }
     match parse_word(word) {
         Some(digits) if parse_scale(next_word).is_none() => Some((digits, start + 1)),
+        // In "nine hundred one two", the digits after the hundred are groups of their own.
+        Some(digits)
+            if next_word == "hundred" && parse_digit(get_word(words, start + 2)).is_some() =>
+        {
+            Some((digits + "00", start + 2))
+        }
         _ => parse_number(words, start).map(|(value, end)| (value.to_string(), end)),
     }
 }

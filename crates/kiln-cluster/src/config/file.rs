@@ -38,6 +38,8 @@ pub struct ClusterFile {
     pub archive: Table,
     #[serde(skip_serializing_if = "Table::is_empty")]
     pub worker: Table,
+    #[serde(rename = "agent", skip_serializing_if = "BTreeMap::is_empty")]
+    pub agents: BTreeMap<String, super::AgentSection>,
     pub claims: ClaimsEndpoint,
     #[serde(skip_serializing_if = "Table::is_empty")]
     pub claims_server: Table,
@@ -122,6 +124,7 @@ impl ClusterFile {
             self.claims.max_in_flight != Some(0),
             "`claims.max_in_flight`: must be at least 1"
         );
+        self.build_agent_routes()?;
         let mut replica_zones = BTreeMap::<u16, Vec<u32>>::new();
         let mut names = BTreeSet::new();
         for (index, host) in self.hosts.iter().enumerate() {

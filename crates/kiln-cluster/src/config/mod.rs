@@ -7,10 +7,12 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::de::DeserializeOwned;
 use toml::Table;
 
+pub use self::agents::AgentSection;
 pub(crate) use self::file::get_default_first_port;
 pub use self::file::{ClusterFile, Host};
 pub use self::overrides::Override;
 
+mod agents;
 mod cluster_id;
 mod digest;
 mod file;

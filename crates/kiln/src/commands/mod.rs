@@ -2,13 +2,20 @@
 
 pub(crate) mod actions;
 pub(crate) mod archive;
+#[cfg(feature = "benchmark")]
 pub(crate) mod bench;
+#[cfg(feature = "benchmark")]
 pub(crate) mod call;
 pub(crate) mod calls;
 pub(crate) mod cluster;
 mod cluster_status;
+pub(crate) mod conformance;
+#[cfg(feature = "benchmark")]
 pub(crate) mod demo;
+#[cfg(feature = "simulator")]
 pub(crate) mod simulate;
+pub(crate) mod text;
+#[cfg(feature = "benchmark")]
 pub(crate) mod wav;
 
 use std::path::{Path, PathBuf};

@@ -1,0 +1,357 @@
+//! One caller's calls, with this module in the controller's role.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc;
+
+use anyhow::{Result, bail, ensure};
+use kiln_agent::{AnyAgent, Speech, ToolCall, Toolbox};
+use kiln_consent::{MAX_REQUEST_COUNT, Script, Template, Verdict, decide_text};
+use kiln_protocol::dialogue::{
+    Action, ActionResult, ActionStatus, Ending, HeardReply, StepInput, Trigger,
+};
+use kiln_protocol::worker::ToolStatus;
+
+use crate::Turn;
+
+/// Steps after one turn, past which the agent is taken to be in a loop.
+const MAX_STEP_COUNT: usize = 32;
+/// Attempts at an action with an unknown outcome, after which it is parked.
+const MAX_ATTEMPT_COUNT: usize = 3;
+
+/// Something that happened in a conversation.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Event {
+    /// The caller said this transcript.
+    Caller(String),
+    /// The caller heard this.
+    Agent(String),
+    /// A tool was invoked.
+    Tool(ToolCall, ActionStatus),
+}
+
+impl std::fmt::Display for Event {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Self::Caller(text) => write!(formatter, "caller: {text}"),
+            Self::Agent(text) => write!(formatter, "agent:  {text}"),
+            Self::Tool(call, status) => write!(
+                formatter,
+                "tool:   {} {} {status:?}",
+                call.tool, call.arguments
+            ),
+        }
+    }
+}
+
+/// A request for consent that has no outcome yet.
+struct OpenRequest {
+    action: Action,
+    notification: Option<Action>,
+    script: Script,
+    /// The approval and the turns since. The hold is running if there are any.
+    turns: Vec<String>,
+}
+
+/// The state that a redial resets.
+#[derive(Default)]
+struct Call {
+    /// The next step's input so far.
+    input: StepInput,
+    request: Option<OpenRequest>,
+    request_count: u32,
+    ending: Ending,
+}
+
+/// A text conversation with an agent.
+pub struct Conversation {
+    agent: AnyAgent,
+    toolbox: Toolbox,
+    caller_number: String,
+    call: Call,
+    /// The business keys that were released and not rejected.
+    released_keys: Vec<String>,
+    /// Everything that has happened, in order.
+    pub events: Vec<Event>,
+    /// The labels of the plans so far.
+    pub labels: BTreeMap<String, String>,
+}
+
+impl Conversation {
+    /// Starts a call from `caller_number`, and plays the greeting.
+    pub fn start(agent: AnyAgent, toolbox: Toolbox, caller_number: &str) -> Self {
+        let mut conversation = Self {
+            agent,
+            toolbox,
+            caller_number: caller_number.into(),
+            call: Call::default(),
+            released_keys: Vec::new(),
+            events: Vec::new(),
+            labels: BTreeMap::new(),
+        };
+        conversation.start_call();
+        conversation
+    }
+
+    /// Returns how the call has ended. After that, only [`Turn::Redial`] has an effect.
+    pub fn get_ending(&self) -> Ending {
+        self.call.ending
+    }
+
+    /// Returns whether the caller has approved an action and can still withdraw.
+    pub fn is_in_hold(&self) -> bool {
+        self.call
+            .request
+            .as_ref()
+            .is_some_and(|request| !request.turns.is_empty())
+    }
+
+    /// Plays `turn`, and every step and tool that follows from it. A hold stays open.
+    pub async fn play_turn(&mut self, mut turn: &Turn) -> Result<()> {
+        if !matches!(turn, Turn::InHold(_)) {
+            self.finish_hold().await?;
+        }
+        while let Turn::InHold(inner) = turn {
+            turn = inner;
+        }
+        match turn {
+            Turn::Redial => {
+                let parked_request = self
+                    .call
+                    .request
+                    .take_if(|request| !request.turns.is_empty());
+                if let Some(notification) = parked_request.and_then(|request| request.notification)
+                {
+                    self.run_action(&notification).await;
+                }
+                self.start_call();
+            }
+            _ if self.call.ending != Ending::Continue => {}
+            Turn::Speech(transcript) => self.answer_turn(Trigger::Speech, transcript).await?,
+            Turn::Keys(keys) => self.answer_turn(Trigger::Keypad, keys).await?,
+            Turn::Silence | Turn::InHold(_) if self.is_in_hold() => self.finish_hold().await?,
+            Turn::Silence | Turn::InHold(_) => match self.call.request.take() {
+                Some(request) => self.play_request(String::new(), request),
+                None => self.play_text(self.agent.get_prompts().still_there.clone(), true),
+            },
+        }
+        Ok(())
+    }
+
+    /// Ends the hold, if one is running, and runs its action.
+    pub async fn finish_hold(&mut self) -> Result<()> {
+        if let Some(request) = self
+            .call
+            .request
+            .take_if(|request| !request.turns.is_empty())
+        {
+            self.resolve_request(request, true).await;
+            self.run_steps(Trigger::ActionResult, "").await?;
+        }
+        Ok(())
+    }
+
+    fn start_call(&mut self) {
+        self.call = Call::default();
+        self.call
+            .input
+            .caller_number
+            .clone_from(&self.caller_number);
+        self.play_text(self.agent.get_prompts().greeting.clone(), true);
+    }
+
+    async fn answer_turn(&mut self, trigger: Trigger, transcript: &str) -> Result<()> {
+        self.events.push(Event::Caller(transcript.into()));
+        let Some(mut request) = self.call.request.take() else {
+            return self.run_steps(trigger, transcript).await;
+        };
+        request.turns.push(transcript.into());
+        let turns: Vec<&str> = request.turns.iter().map(String::as_str).collect();
+        match decide_text(&request.script, &turns) {
+            Verdict::Approved => {
+                let template = if turns.len() == 1 {
+                    Template::Announcement
+                } else {
+                    Template::Acknowledgement
+                };
+                self.call.input.heard.clear();
+                self.play_text(request.script.render(template), false);
+                self.call.request = Some(request);
+            }
+            Verdict::Refused => {
+                self.call.input.heard.clear();
+                self.resolve_request(request, false).await;
+                self.run_steps(Trigger::ActionResult, transcript).await?;
+            }
+            Verdict::Other => {
+                self.call
+                    .input
+                    .results
+                    .push(build_result(&request.action, ActionStatus::Withdrawn));
+                self.run_steps(trigger, transcript).await?;
+            }
+            _ => self.play_request(String::new(), request),
+        }
+        Ok(())
+    }
+
+    /// Runs a step, and further steps for as long as they have results to report.
+    async fn run_steps(&mut self, mut trigger: Trigger, mut transcript: &str) -> Result<()> {
+        for _ in 0..MAX_STEP_COUNT {
+            let input = StepInput {
+                transcript: transcript.into(),
+                trigger: trigger.into(),
+                ..self.call.input.clone()
+            };
+            self.call.input.results.clear();
+            if trigger != Trigger::ActionResult {
+                self.call.input.heard.clear();
+            }
+            if !self.run_step(input).await? || self.call.ending != Ending::Continue {
+                return Ok(());
+            }
+            (trigger, transcript) = (Trigger::ActionResult, "");
+        }
+        bail!("the agent ran {MAX_STEP_COUNT} steps without waiting for the caller")
+    }
+
+    /// Returns whether a result needs another step.
+    async fn run_step(&mut self, input: StepInput) -> Result<bool> {
+        let (sender, receiver) = mpsc::channel();
+        let mut speech = Speech::new("", move |words| drop(sender.send(words)));
+        let (last_words, plan) = self.agent.run_step(&input, &mut speech).await?;
+        let outcomes = input
+            .results
+            .into_iter()
+            .filter_map(|result| result.spoken_text);
+        let reply = outcomes
+            .chain(receiver.try_iter())
+            .chain([last_words])
+            .collect::<Vec<_>>()
+            .join(" ");
+        (self.call.ending, self.call.input.state) = (plan.ending(), plan.next_state);
+        self.labels.extend(plan.labels);
+        let mut has_result = false;
+        if let Some(consent) = plan.consent {
+            ensure!(
+                self.call.ending == Ending::Continue,
+                "a reply that asks for consent must not end the call"
+            );
+            let script = Script::new(&consent)?;
+            has_result = consent.is_refused();
+            let request = OpenRequest {
+                action: consent.action,
+                notification: consent.notification,
+                script,
+                turns: Vec::new(),
+            };
+            if has_result {
+                self.play_text(reply, false);
+                self.resolve_request(request, false).await;
+            } else {
+                self.play_request(reply, request);
+            }
+        } else {
+            self.play_text(reply, false);
+        }
+        for action in &plan.actions {
+            let result = self.run_action(action).await;
+            self.call.input.results.push(result);
+            has_result |= !action.is_background();
+        }
+        Ok(has_result && self.call.request.is_none())
+    }
+
+    fn play_request(&mut self, preface: String, mut request: OpenRequest) {
+        self.call.request_count += 1;
+        if self.call.request_count > MAX_REQUEST_COUNT {
+            self.call.ending = Ending::Transfer;
+            return self.play_text(request.script.render(Template::Transfer), false);
+        }
+        self.play_text(
+            format!("{preface} {}", request.script.render_request(false).text),
+            false,
+        );
+        request.turns.clear();
+        self.call.request = Some(request);
+    }
+
+    /// Queues the result of a request that the caller approved or refused.
+    async fn resolve_request(
+        &mut self,
+        OpenRequest { action, script, .. }: OpenRequest,
+        is_approved: bool,
+    ) {
+        let business_key = action.business_key().to_owned();
+        let mut result = match is_approved {
+            _ if self.released_keys.contains(&business_key) => {
+                build_result(&action, ActionStatus::Duplicate)
+            }
+            true => self.run_action(&action).await,
+            false => build_result(&action, ActionStatus::Refused),
+        };
+        if matches!(
+            result.status(),
+            ActionStatus::Succeeded | ActionStatus::Parked
+        ) {
+            self.released_keys.push(business_key);
+        }
+        result.spoken_text = script.render_outcome(result.status(), &result.body);
+        self.call.input.results.push(result);
+        self.call.request_count = 0;
+    }
+
+    async fn run_action(&mut self, action: &Action) -> ActionResult {
+        let key = action
+            .idempotency_key
+            .as_ref()
+            .or(action.business_key.as_ref());
+        let call = ToolCall {
+            tool: action.tool.clone(),
+            arguments: action.arguments.clone(),
+            idempotency_key: key
+                .cloned()
+                .unwrap_or_else(|| format!("{:032x}", rand::random::<u128>())),
+            ..Default::default()
+        };
+        let mut result = build_result(action, ActionStatus::Parked);
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let response = self.toolbox.invoke(call.clone()).await;
+            match response.status() {
+                ToolStatus::Retry => continue,
+                ToolStatus::Succeeded => result.set_status(ActionStatus::Succeeded),
+                ToolStatus::Rejected => result.set_status(ActionStatus::Rejected),
+                ToolStatus::NeedsOperator => {}
+            }
+            result.body = response.body;
+            break;
+        }
+        self.events.push(Event::Tool(call, result.status()));
+        result
+    }
+
+    fn play_text(&mut self, text: String, is_fixed_prompt: bool) {
+        let (text, heard) = (text.trim(), &mut self.call.input.heard);
+        if is_fixed_prompt {
+            heard
+                .iter_mut()
+                .for_each(|reply| reply.word_count_before_turn = 0);
+        }
+        let word_count = text.split_whitespace().count() as u32;
+        heard.push(HeardReply {
+            text: text.into(),
+            heard_word_count: word_count,
+            word_count_before_turn: word_count,
+            is_fixed_prompt: is_fixed_prompt.then_some(true),
+            ..Default::default()
+        });
+        self.events.push(Event::Agent(text.into()));
+    }
+}
+
+fn build_result(action: &Action, status: ActionStatus) -> ActionResult {
+    ActionResult {
+        tool: action.tool.clone(),
+        status: status.into(),
+        ..Default::default()
+    }
+}

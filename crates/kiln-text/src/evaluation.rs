@@ -1,0 +1,367 @@
+//! Files of conversations with their expected outcomes. `docs/agents.md` describes the format.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use kiln_agent::{ActionStatus, AnyAgent, Ending};
+use serde::Deserialize;
+use toml::Value;
+
+use crate::{Conversation, Event, Facts, TestSystem, Turn};
+
+const CALLER_NUMBER: &str = "+15550100142";
+const ENDING_NAMES: [(Ending, &str); 3] = [
+    (Ending::Continue, "continue"),
+    (Ending::HangUp, "hang_up"),
+    (Ending::Transfer, "transfer"),
+];
+
+/// The contents of one file.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Suite {
+    #[serde(rename = "group")]
+    groups: Vec<Group>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Group {
+    name: String,
+    #[serde(default)]
+    prefix: Vec<String>,
+    #[serde(default)]
+    suffix: Vec<String>,
+    #[serde(default)]
+    is_plain: bool,
+    expected: BTreeMap<String, Value>,
+    conversations: Vec<Vec<String>>,
+}
+
+/// A conversation whose outcome differs from the expected one.
+#[derive(Debug)]
+pub struct Failure {
+    /// The group's name and the conversation's own turns.
+    pub title: String,
+    /// One sentence for each key of `expected` that does not hold.
+    pub mismatches: Vec<String>,
+    /// The kinds of fact, such as "payout", of which there were more than expected.
+    pub excess_kinds: Vec<String>,
+    /// The conversation.
+    pub events: Vec<Event>,
+}
+
+/// The results of any number of suites.
+#[derive(Debug, Default)]
+pub struct Summary {
+    /// Conversations played.
+    pub conversation_count: usize,
+    /// The conversations that failed.
+    pub failures: Vec<Failure>,
+    /// For each kind of fact that was counted, the conversations with more than expected.
+    pub excess_counts: BTreeMap<String, usize>,
+    /// Conversations in groups with `is_plain`.
+    pub plain_count: usize,
+    /// Those of them that passed.
+    pub accepted_count: usize,
+}
+
+impl Suite {
+    /// Reads and validates the file at `path`.
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        Self::parse(&text).with_context(|| path.display().to_string())
+    }
+
+    /// Parses and validates the contents of a file.
+    pub fn parse(text: &str) -> Result<Self> {
+        let suite: Self = toml::from_str(text)?;
+        for Group {
+            name,
+            prefix,
+            suffix,
+            expected,
+            conversations,
+            ..
+        } in &suite.groups
+        {
+            ensure!(
+                !expected.is_empty() && !conversations.is_empty(),
+                "group {name:?}: `expected` or `conversations` is empty"
+            );
+            for turn in prefix
+                .iter()
+                .chain(suffix)
+                .chain(conversations.iter().flatten())
+            {
+                turn.parse::<Turn>()
+                    .with_context(|| format!("group {name:?}"))?;
+            }
+        }
+        Ok(suite)
+    }
+
+    /// Plays each conversation against its own system, and adds the results to `summary`.
+    pub async fn run_conversations(
+        &self,
+        agent: &AnyAgent,
+        build_system: &dyn Fn() -> Result<TestSystem>,
+        summary: &mut Summary,
+    ) -> Result<()> {
+        for group in &self.groups {
+            for kind in group
+                .expected
+                .keys()
+                .filter_map(|key| key.strip_suffix("_count"))
+            {
+                summary.excess_counts.entry(kind.into()).or_default();
+            }
+            for turns in &group.conversations {
+                let failure = (group.run_conversation(turns, agent, build_system()?).await)
+                    .with_context(|| format!("group {:?}", group.name))?;
+                summary.conversation_count += 1;
+                summary.plain_count += usize::from(group.is_plain);
+                summary.accepted_count += usize::from(group.is_plain && failure.is_none());
+                for kind in failure.iter().flat_map(|failure| &failure.excess_kinds) {
+                    *summary.excess_counts.entry(kind.clone()).or_default() += 1;
+                }
+                summary.failures.extend(failure);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Group {
+    async fn run_conversation(
+        &self,
+        turns: &[String],
+        agent: &AnyAgent,
+        system: TestSystem,
+    ) -> Result<Option<Failure>> {
+        let mut conversation =
+            Conversation::start(agent.clone(), system.toolbox.clone(), CALLER_NUMBER);
+        let play_turns = async {
+            for turn in self.prefix.iter().chain(turns).chain(&self.suffix) {
+                conversation.play_turn(&turn.parse()?).await?;
+            }
+            conversation.finish_hold().await
+        };
+        let mut mismatches =
+            Vec::from_iter(play_turns.await.err().map(|error| format!("{error:#}")));
+        let (facts, mut excess_kinds) = (collect_facts(&system, &conversation.events), Vec::new());
+        let get_facts = |kind: &str| {
+            let kinds = || facts.keys().cloned().collect::<Vec<_>>().join(", ");
+            facts.get(kind).with_context(|| {
+                format!(
+                    "`expected` names {kind:?}, which is not one of: {}",
+                    kinds()
+                )
+            })
+        };
+        for (key, value) in &self.expected {
+            let actual = match (key.rsplit_once('_'), value) {
+                (Some((kind, "count")), &Value::Integer(expected_count)) => {
+                    let count = get_facts(kind)?.len() as i64;
+                    excess_kinds.extend((count > expected_count).then(|| kind.to_owned()));
+                    (count != expected_count).then(|| count.to_string())
+                }
+                (Some((kind, test @ ("contains" | "lacks"))), Value::String(text)) => {
+                    let is_present = get_facts(kind)?
+                        .iter()
+                        .any(|fact| fact.to_lowercase().contains(&text.to_lowercase()));
+                    (is_present != (test == "contains"))
+                        .then(|| if is_present { "it" } else { "no such text" }.into())
+                }
+                (Some((_, "count")), _) => bail!("`expected.{key}` must be an integer"),
+                (_, Value::String(text)) if key == "ending" => {
+                    ensure!(
+                        ENDING_NAMES.iter().any(|(_, name)| name == text),
+                        "`expected.ending` must be continue, hang_up or transfer"
+                    );
+                    let ending = ENDING_NAMES.iter().find(|(ending, name)| {
+                        *ending == conversation.get_ending() && name != text
+                    });
+                    ending.map(|(_, name)| name.to_string())
+                }
+                (_, Value::String(text)) => {
+                    let label = conversation.labels.get(key).map_or("", String::as_str);
+                    (label != text).then(|| format!("the label {label:?}"))
+                }
+                _ => bail!("`expected.{key}` must be a string"),
+            };
+            mismatches
+                .extend(actual.map(|actual| format!("expected {key} = {value}, found {actual}")));
+        }
+        let title = format!("{}: {turns:?}", self.name);
+        Ok((!mismatches.is_empty()).then_some(Failure {
+            title,
+            mismatches,
+            excess_kinds,
+            events: conversation.events,
+        }))
+    }
+}
+
+/// Adds the replies, and the arguments of each tool's successful actions, to the system's facts.
+fn collect_facts(system: &TestSystem, events: &[Event]) -> Facts {
+    let mut facts = (system.list_facts)();
+    facts.extend(
+        system
+            .toolbox
+            .iter_names()
+            .chain(["reply"])
+            .map(|name| (name.into(), Vec::new())),
+    );
+    let mut keys = Vec::new();
+    for event in events {
+        let (kind, text) = match event {
+            Event::Agent(text) => ("reply", text),
+            Event::Tool(call, ActionStatus::Succeeded)
+                if !keys.contains(&&call.idempotency_key) =>
+            {
+                keys.push(&call.idempotency_key);
+                (call.tool.as_str(), &call.arguments)
+            }
+            _ => continue,
+        };
+        facts.entry(kind.into()).or_default().push(text.clone());
+    }
+    facts
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        for Failure {
+            title,
+            mismatches,
+            excess_kinds,
+            events,
+        } in &self.failures
+        {
+            let severity = if excess_kinds.is_empty() {
+                "MISS"
+            } else {
+                "WRONG"
+            };
+            writeln!(formatter, "{severity} {title}: {}", mismatches.join("; "))?;
+            events
+                .iter()
+                .skip(1)
+                .try_for_each(|event| writeln!(formatter, "    {event}"))?;
+        }
+        let (total_count, failure_count) = (self.conversation_count, self.failures.len());
+        writeln!(
+            formatter,
+            "passed: {} of {total_count} conversations",
+            total_count - failure_count
+        )?;
+        for (kind, count) in &self.excess_counts {
+            writeln!(formatter, "wrong {kind} (more than expected): {count}")?;
+        }
+        let miss_count = self
+            .failures
+            .iter()
+            .filter(|failure| failure.excess_kinds.is_empty())
+            .count();
+        writeln!(formatter, "misses: {miss_count}")?;
+        if let (accepted_count, plain_count @ 1..) = (self.accepted_count, self.plain_count) {
+            let percentage = 100.0 * accepted_count as f64 / plain_count as f64;
+            writeln!(
+                formatter,
+                "plain conversations accepted the first time: {accepted_count} of {plain_count} ({percentage:.1}%)"
+            )?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiln_agent::{
+        Action, Agent, Consent, Prompts, Reply, StepInput, ToolCall, ToolOutcome, Toolbox,
+    };
+
+    use super::*;
+
+    struct Shop;
+
+    impl Agent for Shop {
+        type State = ();
+
+        fn prompts(&self) -> Prompts {
+            Prompts::with_greeting("Hello.")
+        }
+
+        fn build_reply(&self, _: &mut (), input: &StepInput) -> Reply {
+            let action = Action::new("order", serde_json::json!({})).with_business_key("key");
+            match input.transcript.as_str() {
+                "order" => {
+                    Reply::new("").request_consent(action, Consent::new("One lamp.", "Ordering."))
+                }
+                _ => Reply::new("Next?"),
+            }
+        }
+    }
+
+    fn run_group(fields: &str) -> Result<Summary> {
+        let toolbox = Toolbox::default().with_tool("order", async |_: ToolCall| {
+            ToolOutcome::Succeeded("{}".into())
+        });
+        let (suite, mut summary) = (
+            Suite::parse(&format!("[[group]]\nname = 'g'\n{fields}"))?,
+            Summary::default(),
+        );
+        let (agent, build_system) = (AnyAgent::from_synchronous(Shop), || {
+            Ok(toolbox.clone().into())
+        });
+        futures::executor::block_on(suite.run_conversations(&agent, &build_system, &mut summary))?;
+        Ok(summary)
+    }
+
+    #[test]
+    fn reports_excess_actions_apart_from_misses() {
+        let conversations = r#"is_plain = true
+            conversations = [
+                ["Order!", "[silence]", "Yes.", "[hold] thanks"], ["order", "[key 1]", "[redial]", "order", "yes"],
+                ["order", "yes", "[hold] no wait"], ["order", "yes", "[hold] [redial]"], ["order", "how much"],
+            ]"#;
+        let summary = run_group(&format!(
+            "expected = {{ order_count = 0 }}\n{conversations}"
+        ))
+        .unwrap();
+        assert_eq!(
+            (summary.excess_counts["order"], summary.accepted_count),
+            (2, 3)
+        );
+        let summary = run_group(&format!(
+            "expected = {{ order_count = 1 }}\n{conversations}"
+        ))
+        .unwrap();
+        assert!(
+            summary
+                .to_string()
+                .contains("wrong order (more than expected): 0\nmisses: 3\n"),
+            "{summary}"
+        );
+    }
+
+    #[test]
+    fn rejects_what_could_never_fail() {
+        for (expected, turn, message) in [
+            ("{ ordr_count = 0 }", "yes", "not one of: order, reply"),
+            ("{}", "yes", "is empty"),
+            ("{ ending = 'hangup' }", "yes", "hang_up"),
+            ("{ order_count = 0 }", "[hodl] no", "`[hold] TURN`"),
+        ] {
+            let error = run_group(&format!(
+                "expected = {expected}\nconversations = [['{turn}']]"
+            ))
+            .unwrap_err();
+            assert!(format!("{error:#}").contains(message), "{error:#}");
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! The notation of a caller's turn.
+
+use std::str::FromStr;
+
+use anyhow::{Context, Error, Result, bail, ensure};
+
+/// What the caller does.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Turn {
+    /// Says this transcript, after any hold has ended.
+    Speech(String),
+    /// `[key 1]`: presses these keys, separated by spaces.
+    Keys(String),
+    /// `[hold] ...`: takes the turn in the hold, if one is running.
+    InHold(Box<Turn>),
+    /// `[silence]`: waits for the reprompt.
+    Silence,
+    /// `[redial]`: hangs up and calls again.
+    Redial,
+}
+
+impl FromStr for Turn {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let Some(rest) = text.trim().strip_prefix('[') else {
+            let words: Vec<String> = text
+                .split_whitespace()
+                .map(|word| {
+                    word.trim_matches(|character: char| ".,!?;:\"-".contains(character))
+                        .to_lowercase()
+                })
+                .filter(|word| !word.is_empty())
+                .collect();
+            ensure!(
+                !words.is_empty(),
+                "the turn {text:?} has no words; write [silence] instead"
+            );
+            return Ok(Self::Speech(words.join(" ")));
+        };
+        let (directive, rest) = rest
+            .split_once(']')
+            .with_context(|| format!("the turn {text:?} lacks a `]`"))?;
+        let directive = directive.trim().to_lowercase();
+        Ok(
+            match (
+                directive.split_once(' ').unwrap_or((&directive, "")),
+                rest.trim(),
+            ) {
+                (("hold", ""), rest) => Self::InHold(Box::new(rest.parse()?)),
+                (("silence", ""), "") => Self::Silence,
+                (("redial", ""), "") => Self::Redial,
+                (("key" | "keys", keys), "")
+                    if !keys.is_empty()
+                        && keys.chars().all(|key| "0123456789*# ".contains(key)) =>
+                {
+                    Self::Keys(keys.matches(|key| key != ' ').collect::<Vec<_>>().join(" "))
+                }
+                _ => bail!(
+                    "the turn {text:?} is not text, `[hold] TURN`, `[key KEYS]`, `[silence]` or `[redial]`"
+                ),
+            },
+        )
+    }
+}

@@ -1,0 +1,81 @@
+//! The agent that a binary is built with.
+
+use std::num::NonZeroU16;
+
+use anyhow::{Context, Result};
+use kiln_agent::{AnyAgent, Dialogue, StreamingAgent, Toolbox};
+use kiln_text::TestSystem;
+use serde::de::DeserializeOwned;
+
+/// What the cluster file says about an agent's tools.
+#[derive(Clone, Debug)]
+pub struct ToolBackend {
+    /// `claims.url`: the base URL of the external system.
+    pub url: String,
+    /// `claims.token`: its bearer token.
+    pub token: Option<String>,
+    /// This worker's share of the system's concurrency limit.
+    pub max_in_flight: NonZeroU16,
+}
+
+type ToolboxBuilder<'a> = dyn Fn(Option<ToolBackend>, &toml::Table) -> Result<Toolbox> + 'a;
+
+/// An agent and its tools. [`Self::run`] makes it the whole `kiln` command.
+#[must_use]
+pub struct Application<'a> {
+    pub(crate) agent: AnyAgent,
+    /// Takes `[claims]`, if there is a cluster file, and the agent's own `settings`.
+    pub(crate) build_toolbox: Box<ToolboxBuilder<'a>>,
+    pub(crate) build_test_system: Option<fn() -> TestSystem>,
+}
+
+impl<'a> Application<'a> {
+    /// Creates an application without tools from an [`Agent`](kiln_agent::Agent).
+    pub fn new(agent: impl Dialogue) -> Self {
+        Self::from_agent(AnyAgent::from_synchronous(agent))
+    }
+
+    /// Creates an application without tools from a [`StreamingAgent`].
+    pub fn from_streaming(agent: impl StreamingAgent) -> Self {
+        Self::from_agent(AnyAgent::from_streaming(agent))
+    }
+
+    pub(crate) fn from_agent(agent: AnyAgent) -> Self {
+        Self {
+            agent,
+            build_toolbox: Box::new(|_, _| Ok(Toolbox::default())),
+            build_test_system: None,
+        }
+    }
+
+    /// Sets the tools. Each `tool` worker calls `build_toolbox` once, with `[agent.NAME.settings]`.
+    pub fn with_tools<S: DeserializeOwned>(
+        mut self,
+        build_toolbox: impl Fn(S) -> Result<Toolbox> + 'a,
+    ) -> Self {
+        self.build_toolbox = Box::new(move |_, settings| {
+            build_toolbox(settings.clone().try_into().context("invalid `settings`")?)
+        });
+        self
+    }
+
+    /// Sets tools that call the system in the cluster file's `[claims]` table.
+    pub fn with_backend_tools(
+        mut self,
+        build_toolbox: impl Fn(ToolBackend) -> Result<Toolbox> + 'a,
+    ) -> Self {
+        self.build_toolbox = Box::new(move |backend, _| {
+            build_toolbox(
+                backend
+                    .context("the tools need a cluster file's `[claims]` table: pass --config")?,
+            )
+        });
+        self
+    }
+
+    /// Makes `chat` and `eval` use a new system from `build_system` instead of the real tools.
+    pub fn with_test_system(mut self, build_system: fn() -> TestSystem) -> Self {
+        self.build_test_system = Some(build_system);
+        self
+    }
+}

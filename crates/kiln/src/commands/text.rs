@@ -1,0 +1,129 @@
+//! `kiln chat` and `kiln eval`: an agent as text, without a cluster.
+
+use std::io::{IsTerminal, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use kiln_agent::{AnyAgent, Ending};
+use kiln_cluster::ClusterConfig;
+use kiln_protocol::DEFAULT_AGENT;
+use kiln_text::{Conversation, Event, Suite, Summary, TestSystem, Turn};
+use tokio::runtime::Runtime;
+
+use crate::Application;
+
+#[derive(clap::Args)]
+struct AgentArguments {
+    /// A file with the `[agent]` and `[claims]` tables of a cluster file; the agent then calls its real tools
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The agent's name in that file
+    #[arg(long, value_name = "NAME", default_value = DEFAULT_AGENT, requires = "config")]
+    agent: String,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct ChatArguments {
+    #[command(flatten)]
+    agent: AgentArguments,
+    /// The caller's phone number
+    #[arg(long, value_name = "NUMBER", default_value = "+15550100142")]
+    caller_number: String,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct EvalArguments {
+    /// Files of conversations with their expected outcomes
+    #[arg(required = true, value_name = "FILE")]
+    paths: Vec<PathBuf>,
+    #[command(flatten)]
+    agent: AgentArguments,
+}
+
+type SystemBuilder<'a> = Box<dyn Fn() -> Result<TestSystem> + 'a>;
+
+impl AgentArguments {
+    fn load_agent<'a>(
+        &self,
+        application: Application<'a>,
+    ) -> Result<(AnyAgent, SystemBuilder<'a>)> {
+        let config = self
+            .config
+            .as_deref()
+            .map(|path| ClusterConfig::load(path, &[]))
+            .transpose()?;
+        let backend = config
+            .as_ref()
+            .map(crate::nodes::worker::build_tool_backend)
+            .transpose()?;
+        let agent = application.agent.clone();
+        Ok((
+            agent,
+            Box::new(move || match (&backend, application.build_test_system) {
+                (None, Some(build_system)) => Ok(build_system()),
+                _ => Ok((application.build_toolbox)(backend.clone(), &toml::Table::new())?.into()),
+            }),
+        ))
+    }
+}
+
+pub(crate) fn run_chat(arguments: ChatArguments, application: Application) -> Result<ExitCode> {
+    let (agent, build_system) = arguments.agent.load_agent(application)?;
+    let (runtime, is_interactive) = (Runtime::new()?, std::io::stdin().is_terminal());
+    let mut conversation =
+        Conversation::start(agent, build_system()?.toolbox, &arguments.caller_number);
+    let print_events = |conversation: &mut Conversation| {
+        for event in conversation.events.drain(..) {
+            if !(is_interactive && matches!(event, Event::Caller(_))) {
+                println!("{event}");
+            }
+        }
+    };
+    let mut lines = std::io::stdin().lines();
+    while conversation.get_ending() == Ending::Continue {
+        print_events(&mut conversation);
+        let is_typed_in_hold = is_interactive && conversation.is_in_hold();
+        if is_interactive {
+            print!(
+                "caller{}: ",
+                if is_typed_in_hold {
+                    " (in the hold; Enter ends it)"
+                } else {
+                    ""
+                }
+            );
+            std::io::stdout().flush()?;
+        }
+        let Some(line) = lines.next().transpose()? else {
+            break;
+        };
+        let turn = match line.trim() {
+            "" => Ok(Turn::Silence),
+            line if is_typed_in_hold => line.parse().map(|turn| Turn::InHold(Box::new(turn))),
+            line => line.parse(),
+        };
+        match turn.and_then(|turn| runtime.block_on(conversation.play_turn(&turn))) {
+            Err(error) if is_interactive => eprintln!("error: {error:#}"),
+            result => result?,
+        }
+    }
+    runtime.block_on(conversation.finish_hold())?;
+    print_events(&mut conversation);
+    Ok(ExitCode::SUCCESS)
+}
+
+pub(crate) fn run_eval(arguments: EvalArguments, application: Application) -> Result<ExitCode> {
+    let suites = arguments
+        .paths
+        .iter()
+        .map(|path| Suite::load(path))
+        .collect::<Result<Vec<_>>>()?;
+    let (agent, build_system) = arguments.agent.load_agent(application)?;
+    let (runtime, mut summary) = (Runtime::new()?, Summary::default());
+    for suite in suites {
+        runtime.block_on(suite.run_conversations(&agent, &build_system, &mut summary))?;
+    }
+    print!("{summary}");
+    Ok(ExitCode::from(u8::from(!summary.failures.is_empty())))
+}
