@@ -38,6 +38,7 @@ pub use kiln_consent::{Template, pattern};
 pub use kiln_protocol::dialogue::{
     ActionResult, ActionStatus, AnswerKind, Ending, Plan, StepInput, Trigger,
 };
+pub use kiln_protocol::worker::WordLists;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -60,7 +61,7 @@ pub trait Agent: Send + Sync + 'static {
 }
 
 /// Texts that are synthesized once, before any call.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq)]
 pub struct Prompts {
     /// Starts the call.
     pub greeting: String,
@@ -76,6 +77,8 @@ pub struct Prompts {
     pub transfer_failed: String,
     /// Plays before the platform ends a silent call.
     pub goodbye: String,
+    /// What the turn policy knows about the language of the call.
+    pub word_lists: WordLists,
 }
 
 impl Prompts {
@@ -83,6 +86,7 @@ impl Prompts {
     pub fn with_greeting(greeting: impl Into<String>) -> Self {
         Self {
             greeting: greeting.into(),
+            word_lists: spoken::build_english_word_lists(),
             filler: "One moment please.".into(),
             still_there: "Are you still there?".into(),
             say_again: "Sorry, I missed that. Could you say that again?".into(),

@@ -2,6 +2,7 @@
 //!
 //! Inside Kiln every frame is 20 ms of 8 kHz μ-law. Gateways convert at the edge.
 
+pub mod detector;
 pub mod g711;
 pub mod vad;
 pub mod wav;

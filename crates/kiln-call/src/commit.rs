@@ -24,10 +24,15 @@ impl Receipt {
     /// Returns a receipt if some effect waits for a record of this `kind`.
     pub(crate) fn for_record(kind: &Kind) -> Option<Self> {
         Some(Self(match kind {
-            Kind::StepCommitted(commit) => Durable::Step(DurableStep(StepId {
-                turn: commit.turn,
-                step: commit.step,
-            })),
+            Kind::StepCommitted(step) | Kind::StepStarted(step) => Durable::Step(DurableStep {
+                id: StepId {
+                    turn: step.turn,
+                    step: step.step,
+                },
+                open_word_count: matches!(kind, Kind::StepStarted(_))
+                    .then(|| count_words(&step.reply)),
+            }),
+            Kind::ReplyExtended(text) => Durable::Words(DurableWords(count_words(text))),
             Kind::ActionReleased(release) => Durable::Release(DurableRelease(release.id)),
             Kind::LineClosed(closed) => Durable::LineClosed(closed.reason()),
             Kind::CallClosed(closed) => Durable::CallClosed(closed.reason()),
@@ -44,6 +49,7 @@ impl Receipt {
 #[derive(Debug)]
 pub(crate) enum Durable {
     Step(DurableStep),
+    Words(DurableWords),
     Release(DurableRelease),
     LineClosed(CloseReason),
     CallClosed(CloseReason),
@@ -51,11 +57,35 @@ pub(crate) enum Durable {
 
 /// The step's commit record, and every earlier frame and record, is synced on a quorum.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct DurableStep(StepId);
+pub(crate) struct DurableStep {
+    id: StepId,
+    /// `Some` if only this many words of the reply are durable, and not the plan.
+    open_word_count: Option<u32>,
+}
+
+/// This many more words of the open step's reply are synced on a quorum.
+#[derive(Debug)]
+pub(crate) struct DurableWords(u32);
+
+pub(crate) fn count_words(text: &str) -> u32 {
+    text.split_whitespace().count() as u32
+}
 
 impl DurableStep {
     pub fn covers_step(self, step_id: StepId) -> bool {
-        step_id <= self.0
+        self.covers_words(step_id, u32::MAX)
+    }
+
+    /// Returns whether the first `word_count` words of the reply of `step_id` are durable.
+    pub fn covers_words(self, step_id: StepId, word_count: u32) -> bool {
+        (step_id, word_count) <= (self.id, self.open_word_count.unwrap_or(u32::MAX))
+    }
+
+    pub fn add_words(self, words: DurableWords) -> Self {
+        Self {
+            open_word_count: self.open_word_count.map(|count| count + words.0),
+            ..self
+        }
     }
 
     /// Returns the tool request of `action` if this proof covers its step and it needs no hold.

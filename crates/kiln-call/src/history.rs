@@ -11,21 +11,23 @@ use kiln_protocol::record::{
     PlayoutPosition, Record, StepCommitted, UtteranceFinalized, Word, record::Kind,
 };
 
-use crate::commit::StepId;
+use crate::commit::{StepId, count_words};
 use crate::heard::Reply;
 use crate::policy::PauseStatistics;
-use crate::timing::{FRAME_MS, to_frame_count};
+use crate::timing::FRAME_MS;
 
 /// Speech that begins before the caller has heard more words than this continues her last turn.
 const MAX_WORDS_BEFORE_CONTINUATION: u32 = 2;
-/// A gap that ends this close before a turn's first word may hide the start of the turn.
-const GAP_REACH_FRAMES: u32 = to_frame_count(2_000);
 const MAX_GAPS: usize = 16;
 
 #[derive(Debug, Default)]
 pub(crate) struct History {
     pub caller_number: String,
     pub last_step: StepId,
+    /// The last step, with its logged words, while it has no plan.
+    pub open_step: Option<Box<StepCommitted>>,
+    /// The last step is open or was abandoned, so the next one takes over its input.
+    lacks_plan: bool,
     /// Labels the audio of every step of the last turn.
     pub transcript_hash: u32,
     state: String,
@@ -45,6 +47,7 @@ pub(crate) struct History {
     /// The index after the caller's last final word other than a backchannel.
     pub word_end_frame: u32,
     last_word: String,
+    is_last_word_digit: bool,
     /// The index after the frames of the last turn.
     pub committed_end_frame: u32,
     /// Every sound below this index has a logged transcript.
@@ -63,7 +66,8 @@ pub(crate) struct History {
 #[derive(Debug)]
 pub(crate) struct TurnText {
     pub transcript: String,
-    pub first_frame: u32,
+    /// A gap may hide some of the words.
+    pub has_gap: bool,
     /// What she had heard when she began.
     pub played: PlayoutPosition,
     pub is_keypad: bool,
@@ -88,7 +92,24 @@ impl History {
             Some(Kind::LegStarted(_)) => self.add_gap(record.frame_count..record.frame_count),
             Some(Kind::GapDetected(gap)) => self.add_gap(gap.first_frame..gap.end_frame),
             Some(Kind::UtteranceFinalized(utterance)) => self.add_utterance(utterance),
-            Some(Kind::StepCommitted(commit)) => self.add_step(commit),
+            Some(Kind::StepStarted(step)) => {
+                self.start_step(step);
+                self.open_step = Some(Box::new(step.clone()));
+            }
+            Some(Kind::ReplyExtended(text)) => {
+                if let Some(step) = &mut self.open_step {
+                    let reply = format!("{} {text}", step.reply);
+                    step.reply.clone_from(&reply);
+                    self.set_last_reply(reply);
+                }
+            }
+            Some(Kind::StepCommitted(commit)) => {
+                match self.open_step.take() {
+                    Some(_) => self.set_last_reply(commit.reply.clone()),
+                    None => self.start_step(commit),
+                }
+                self.apply_plan(commit);
+            }
             Some(Kind::ActionFinished(result)) => {
                 self.results.retain(|earlier| earlier.id != result.id);
                 self.results.push(result.clone());
@@ -144,26 +165,29 @@ impl History {
                 || self.find_continued_turn(utterance.played).is_some();
             if follows_pause && !utterance.is_keypad {
                 let pause_frames = first_word.first_frame.saturating_sub(self.word_end_frame);
-                self.pauses.add_pause(pause_frames.saturating_mul(FRAME_MS));
+                self.pauses.add_pause(
+                    pause_frames.saturating_mul(FRAME_MS),
+                    self.is_last_word_digit,
+                );
             }
             self.word_end_frame = self.word_end_frame.max(last_word.end_frame);
             self.last_word.clone_from(&last_word.text);
+            self.is_last_word_digit = utterance.ends_in_digit();
         }
         self.utterances.push(utterance.clone());
     }
 
-    fn add_step(&mut self, commit: &StepCommitted) {
-        let (input, plan) = (&commit.input, &commit.plan);
+    fn start_step(&mut self, commit: &StepCommitted) {
+        let input = &commit.input;
         let revoked_turn = self
             .revocable_turn
             .take()
             .filter(|_| commit.continues_previous_turn());
         if commit.step == 0 {
-            if plan.actions.is_empty() && plan.withdrawn_keys.is_empty() {
-                let expectation =
-                    revoked_turn.map_or(self.expectation, |(_, expectation)| expectation);
-                self.revocable_turn = Some((input.clone(), expectation));
-            }
+            let expectation = revoked_turn.map_or(self.expectation, |(_, expectation)| expectation);
+            self.revocable_turn = Some((input.clone(), expectation));
+            self.results
+                .retain(|result| !input.results.contains(result));
             self.transcript_hash = hash_transcript(&input.transcript);
             self.committed_end_frame = commit.end_frame;
             self.may_have_truncated_turn = self.is_line_closed;
@@ -175,13 +199,35 @@ impl History {
             turn: commit.turn,
             step: commit.step,
         };
+        self.lacks_plan = true;
+        self.replies
+            .push(Reply::new(self.last_step, commit.reply.clone()));
+    }
+
+    fn set_last_reply(&mut self, text: String) {
+        if let Some(reply) = self
+            .replies
+            .iter_mut()
+            .rfind(|reply| reply.id == self.last_step)
+        {
+            (reply.word_count, reply.text) = (count_words(&text), text);
+        }
+    }
+
+    fn apply_plan(&mut self, commit: &StepCommitted) {
+        if commit.is_abandoned() {
+            return;
+        }
+        let plan = &commit.plan;
+        if !plan.actions.is_empty() || !plan.withdrawn_keys.is_empty() {
+            self.revocable_turn = None;
+        }
+        self.lacks_plan = false;
         self.state.clone_from(&plan.next_state);
         self.expectation = plan.expectation;
         self.ending = plan.ending();
         self.results
-            .retain(|result| !input.results.contains(result));
-        self.replies
-            .push(Reply::new(self.last_step, commit.reply.clone()));
+            .retain(|result| !commit.input.results.contains(result));
     }
 
     /// Returns whether `word` is the remainder of the last final word, which a stall interrupted.
@@ -230,7 +276,9 @@ impl History {
         let reply = self.replies.first()?;
         let heard_word_count = reply.count_heard_words(played);
         self.revocable_turn.as_ref().filter(|_| {
-            heard_word_count <= MAX_WORDS_BEFORE_CONTINUATION && heard_word_count < reply.word_count
+            self.lacks_plan
+                || (heard_word_count <= MAX_WORDS_BEFORE_CONTINUATION
+                    && heard_word_count < reply.word_count)
         })
     }
 
@@ -256,6 +304,11 @@ impl History {
                 let mut input = previous.clone();
                 input.transcript.push(' ');
                 input.results.extend_from_slice(&self.results);
+                if self.lacks_plan {
+                    input
+                        .heard
+                        .extend(self.build_input(played, text.played).heard);
+                }
                 input
             }
             None => self.build_input(played, text.played),
@@ -266,10 +319,7 @@ impl History {
         } else {
             Trigger::Speech
         });
-        input.has_gap |= self
-            .gaps
-            .iter()
-            .any(|gap| gap.end.saturating_add(GAP_REACH_FRAMES) >= text.first_frame);
+        input.has_gap |= text.has_gap;
         input
     }
 

@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use kiln_protocol::Audio;
 
+use crate::policy::Lexicon;
+
 /// The purpose of a fixed prompt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PromptKind {
@@ -49,16 +51,20 @@ pub struct Prompt {
 
 /// One prompt of each kind. A prompt that has not been set is empty, and calls skip it.
 #[derive(Clone, Debug, Default)]
-pub struct Prompts([Prompt; PromptKind::ALL.len()]);
+pub struct Prompts {
+    prompts: [Prompt; PromptKind::ALL.len()],
+    /// The word lists of the prompts' language.
+    pub lexicon: Lexicon,
+}
 
 impl Prompts {
     /// Replaces the prompt of `kind`.
     pub fn set_prompt(&mut self, kind: PromptKind, prompt: Prompt) {
-        self.0[kind as usize] = prompt;
+        self.prompts[kind as usize] = prompt;
     }
 
     /// Returns the prompt of `kind`.
     pub fn get_prompt(&self, kind: PromptKind) -> &Prompt {
-        &self.0[kind as usize]
+        &self.prompts[kind as usize]
     }
 }

@@ -44,7 +44,12 @@ pub enum RequestBody {
     /// Scores a pause.
     TurnDetector(TurnDetectorRequest),
     /// Runs a dialogue step.
-    Reasoning(StepInput),
+    Reasoning {
+        /// The step's input.
+        input: StepInput,
+        /// The logged start of the reply, which the worker must continue.
+        reply_prefix: Option<String>,
+    },
     /// Synthesizes a clause.
     Tts(TtsRequest),
     /// Runs an action. The host sends it once and never hedges it.
@@ -57,7 +62,7 @@ impl StageRequest {
         match self.body {
             RequestBody::Asr => Stage::Asr,
             RequestBody::TurnDetector(_) => Stage::TurnDetector,
-            RequestBody::Reasoning(_) => Stage::Reasoning,
+            RequestBody::Reasoning { .. } => Stage::Reasoning,
             RequestBody::Tts(_) => Stage::Tts,
             RequestBody::Tool(_) => Stage::Tool,
         }
@@ -65,12 +70,19 @@ impl StageRequest {
 
     /// Converts to the message for a worker connection on which the request is `request_id`.
     pub fn into_message(self, call_id: CallId, request_id: u64) -> Request {
+        let mut reply_prefix = None;
         let kind = match self.body {
             RequestBody::Asr => request::Kind::Asr(AsrRequest {
                 is_single_utterance: true,
             }),
             RequestBody::TurnDetector(body) => request::Kind::TurnDetector(body),
-            RequestBody::Reasoning(body) => request::Kind::Reasoning(body),
+            RequestBody::Reasoning {
+                input,
+                reply_prefix: prefix,
+            } => {
+                reply_prefix = prefix;
+                request::Kind::Reasoning(input)
+            }
             RequestBody::Tts(body) => request::Kind::Tts(body),
             RequestBody::Tool(action) => request::Kind::Tool(action.into_request()),
         };
@@ -82,6 +94,7 @@ impl StageRequest {
             priority: self.priority.into(),
             confidence: self.confidence,
             kind: Some(kind),
+            reply_prefix,
             ..Default::default()
         }
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kiln_call::policy::Lexicon;
 use kiln_call::{Prompt, PromptKind, Prompts};
 use kiln_protocol::frame::parse_packed;
 use kiln_protocol::worker::{Request, Response, TtsRequest, request, response};
@@ -25,10 +26,13 @@ pub(crate) struct PromptSynthesis {
     partial_prompts: [PartialPrompt; PromptKind::ALL.len()],
     requested_at: [Timestamp; PromptKind::ALL.len()],
     completed_count: usize,
+    /// Moves to the calls' prompts with the first response.
+    lexicon: Option<Lexicon>,
 }
 
 impl PromptSynthesis {
     pub fn start(texts: &kiln_agent::Prompts, scheduler: &mut Scheduler, now: Timestamp) -> Self {
+        let lexicon = Some(Lexicon::from(&texts.word_lists));
         let texts = PromptKind::ALL.map(|kind| match kind {
             PromptKind::Greeting => &texts.greeting,
             PromptKind::Filler => &texts.filler,
@@ -43,6 +47,7 @@ impl PromptSynthesis {
             partial_prompts: Default::default(),
             requested_at: [now; _],
             completed_count: 0,
+            lexicon,
         };
         for (index, text) in texts.iter().enumerate() {
             if text.trim().is_empty() {
@@ -66,6 +71,9 @@ impl PromptSynthesis {
         scheduler: &mut Scheduler,
         now: Timestamp,
     ) {
+        if let Some(lexicon) = self.lexicon.take() {
+            prompts.lexicon = lexicon;
+        }
         let index = response.request_id as usize;
         if let Some(response::Kind::Chunk(chunk)) = response.kind
             && let Ok(audio) = parse_packed::<Audio>(&chunk.audio)

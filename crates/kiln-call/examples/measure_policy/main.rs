@@ -17,7 +17,7 @@ use kiln_bench::{
     Generator, GeneratorOutput, GeneratorSettings, LatencyHistogram, Schedule, Shard, Workload,
 };
 use kiln_call::Settings;
-use kiln_check::{FaultHistory, Findings, ViolationKey};
+use kiln_check::{FaultHistory, Findings};
 use kiln_models::Profile;
 use kiln_protocol::Timestamp;
 use kiln_protocol::node::Stage;
@@ -32,6 +32,9 @@ struct Arguments {
     /// The workload file.
     #[arg(long, default_value = "workloads/peak.toml")]
     workload: PathBuf,
+    /// The model profile.
+    #[arg(long, default_value = "profiles/reference.toml")]
+    profile: PathBuf,
     /// Concurrent calls.
     #[arg(long, default_value_t = 4000)]
     calls: u32,
@@ -52,7 +55,7 @@ struct Arguments {
 struct ShardResult {
     metrics: Metrics,
     slot_time: SlotTime,
-    talk_over_count: u64,
+    violation_count: u64,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -61,8 +64,9 @@ fn main() -> anyhow::Result<()> {
         seed: arguments.seed.into(),
         ..Workload::load(&arguments.workload)?
     };
+    let profile = Profile::load(Some(&arguments.profile))?;
     println!(
-        "turns,p50_ms,p90_ms,p99_ms,over_700_ms_percent,cut_off_percent,early_start_percent,stutter_percent,reasoning_ms_per_turn,tts_ms_per_turn,dead_work_percent,dead_air_over_2_s_percent,dead_air_after_fault_p99_ms,dead_air_after_fault_over_2_s_percent,fault_cut_off_percent,talk_overs,settings"
+        "turns,p50_ms,p90_ms,p99_ms,over_700_ms_percent,cut_off_percent,early_start_percent,stutter_percent,reasoning_ms_per_turn,tts_ms_per_turn,dead_work_percent,dead_air_over_2_s_percent,dead_air_after_fault_p99_ms,dead_air_after_fault_over_2_s_percent,fault_cut_off_percent,mean_ms,answer_p50_ms,overlap_percent,repeat_percent,dropped_percent,violations,settings"
     );
     for text in &arguments.settings {
         let settings: Settings = toml::from_str(&text.replace(',', "\n"))
@@ -75,6 +79,7 @@ fn main() -> anyhow::Result<()> {
                 .map(|index| {
                     run_shard(
                         &workload,
+                        &profile,
                         &arguments,
                         Shard {
                             index,
@@ -101,11 +106,12 @@ fn main() -> anyhow::Result<()> {
 
 fn run_shard(
     workload: &Workload,
+    profile: &Profile,
     arguments: &Arguments,
     shard: Shard,
     settings: &Settings,
 ) -> ShardResult {
-    let (profile, start) = (Profile::reference(), Timestamp::from_millis(100_000));
+    let (profile, start) = (profile.clone(), Timestamp::from_millis(100_000));
     let mut generator = Generator::new(&GeneratorSettings {
         workload: workload.clone(),
         schedule: Schedule::new(workload, arguments.calls, 1.0),
@@ -120,21 +126,29 @@ fn run_shard(
         .map(|fault| start + Duration::from_secs_f64(fault.at_s))
         .map(|time| time..time + Duration::from_millis(arguments.gateway_outage_ms))
         .collect();
-    let mut findings = Findings::default();
+    let mut violation_count = 0;
     while !generator.is_finished() {
         transport.advance_clock(generator.get_deadline());
         generator.advance(&mut transport);
         while let Some(output) = generator.poll_output() {
             if let GeneratorOutput::Finished(call) = output {
-                let log = transport.logs.remove(&call.call_id);
+                let (log, ledger) = transport.histories.remove(&call.call_id).unzip();
+                let mut findings = Findings::default();
                 findings.check_call(&call.observation, log.as_ref(), &FaultHistory::default());
+                let violations = findings
+                    .check_ledger(&ledger.unwrap_or_default())
+                    .violations;
+                violation_count += violations.count_all();
+                for violation in violations.examples {
+                    eprintln!("{violation:?}");
+                }
             }
         }
     }
     ShardResult {
         metrics: generator.get_metrics().clone(),
         slot_time: transport.slot_time,
-        talk_over_count: findings.check_ledger(&[]).violations.counts[&ViolationKey::TalkOvers],
+        violation_count,
     }
 }
 
@@ -168,9 +182,18 @@ fn print_row(results: &[ShardResult], settings: &str) {
         .unwrap_or(0.0);
     let fault_cut_off =
         100.0 * metrics.fault_turns.cut_offs as f64 / metrics.fault_turns.count.max(1) as f64;
-    let talk_overs: u64 = results.iter().map(|result| result.talk_over_count).sum();
-    let [cut_off, early_start, stutter] = [turns.cut_offs, turns.early_starts, turns.stutters]
-        .map(|count| 100.0 * count as f64 / turns.count as f64);
+    let violations: u64 = results.iter().map(|result| result.violation_count).sum();
+    let mean = turns.voice_to_voice.get_mean_ms().unwrap_or(f64::NAN);
+    let answer_p50 = turns.answer.get_quantile_ms(0.5).unwrap_or(f64::NAN);
+    let dropped = 100.0 * metrics.calls.dropped as f64 / metrics.calls.admitted as f64;
+    let [cut_off, early_start, stutter, overlap, repeat] = [
+        turns.cut_offs,
+        turns.early_starts,
+        turns.stutters,
+        turns.overlaps,
+        turns.repeats,
+    ]
+    .map(|count| 100.0 * count as f64 / turns.count as f64);
     let busy_us = [Stage::Reasoning, Stage::Tts].map(|stage| {
         results
             .iter()
@@ -186,7 +209,7 @@ fn print_row(results: &[ShardResult], settings: &str) {
     let [reasoning, tts] =
         busy_us.map(|busy_us| busy_us / 1e3 / metrics.get_all_turns().count as f64);
     println!(
-        "{},{p50:.0},{p90:.0},{p99:.0},{late:.2},{cut_off:.2},{early_start:.2},{stutter:.2},{reasoning:.0},{tts:.0},{dead:.2},{dead_air:.2},{failover_p99:.0},{dead_air_after_fault:.2},{fault_cut_off:.2},{talk_overs},{}",
+        "{},{p50:.0},{p90:.0},{p99:.0},{late:.2},{cut_off:.2},{early_start:.2},{stutter:.2},{reasoning:.0},{tts:.0},{dead:.2},{dead_air:.2},{failover_p99:.0},{dead_air_after_fault:.2},{fault_cut_off:.2},{mean:.0},{answer_p50:.0},{overlap:.2},{repeat:.2},{dropped:.2},{violations},{}",
         turns.count,
         settings.replace(',', " ").replace('"', "")
     );

@@ -9,6 +9,7 @@ use kiln_bench::transport::{
 };
 use kiln_call::Settings;
 use kiln_check::LoggedCall;
+use kiln_claims::api::LedgerEntry;
 use kiln_claims::system::Behavior;
 use kiln_models::Profile;
 use kiln_models::script::{ScriptEncoder, ScriptFrame};
@@ -32,8 +33,8 @@ pub struct VirtualTransport {
     pub slot_time: SlotTime,
     /// Caller frames in these intervals reach no gateway. Each call gets a new leg afterwards.
     pub gateway_outages: Vec<Range<Timestamp>>,
-    /// The logs of disconnected calls.
-    pub logs: BTreeMap<CallId, LoggedCall>,
+    /// The log and the claims requests of each disconnected call.
+    pub histories: BTreeMap<CallId, (LoggedCall, Vec<LedgerEntry>)>,
     calls_without_leg: BTreeSet<usize>,
     settings: Settings,
     profile: Profile,
@@ -49,7 +50,7 @@ impl VirtualTransport {
             now,
             slot_time: SlotTime::default(),
             gateway_outages: Vec::new(),
-            logs: BTreeMap::new(),
+            histories: BTreeMap::new(),
             calls_without_leg: BTreeSet::new(),
             settings,
             profile,
@@ -116,7 +117,7 @@ impl Transport for VirtualTransport {
         false
     }
 
-    fn dial(&mut self, call: CallKey, _caller_number: &str, _zone: u32) {
+    fn dial(&mut self, call: CallKey, caller_number: &str, _zone: u32) {
         self.next_seed += 1;
         let claims = Behavior {
             seed: self.next_seed,
@@ -126,6 +127,7 @@ impl Transport for VirtualTransport {
             self.settings.clone(),
             self.profile.clone(),
             claims,
+            caller_number,
             self.next_seed,
             self.now,
         );
@@ -171,7 +173,8 @@ impl Transport for VirtualTransport {
             *busy_us += load.total_busy_us;
             self.slot_time.dead_us += load.total_dead_us;
         }
-        self.logs.insert(host.call_id, host.build_log());
+        self.histories
+            .insert(host.call_id, (host.build_log(), host.stages.ledger));
         self.calls_without_leg.remove(&call.0);
         self.push_event(call, TransportEventKind::Released("closed".into()));
     }

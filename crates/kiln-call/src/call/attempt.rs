@@ -15,7 +15,7 @@ use crate::{Context, Output, RequestBody, RequestId, SpeculationMode};
 /// A longer reply counts as a failure of `reasoning`.
 const MAX_REPLY_BYTES: usize = 16 * 1024;
 
-/// A step that `reasoning` has started and that is not committed.
+/// A step that `reasoning` has started and whose plan is not committed.
 #[derive(Debug)]
 pub(super) struct Attempt {
     pub id: StepId,
@@ -24,9 +24,12 @@ pub(super) struct Attempt {
     pub request: Option<RequestId>,
     /// `Some` while the input may still be revised.
     pub confidence: Option<f32>,
+    started_at: Timestamp,
     timeout_at: Timestamp,
     pub reply: String,
     pub plan: Option<Plan>,
+    /// A worker can continue `reply` from any of its words.
+    pub can_continue: bool,
     /// Words of `reply` that are requested from `tts`.
     pub requested_word_count: u32,
     pub timing: AttemptTiming,
@@ -39,6 +42,9 @@ impl Call {
             && self.wakeup.has_passed(attempt.timeout_at, context.now)
         {
             self.fail_attempt(context);
+        }
+        if self.is_attempt_streaming() && self.can_commit_attempt(context) && turn.is_none() {
+            self.commit_attempt(None, context);
         }
         match turn {
             Some(turn) => self.advance_turn_attempt(turn, context),
@@ -64,14 +70,20 @@ impl Call {
         let mode = context.settings.speculation;
         let is_usable = turn.is_at_pause || mode == SpeculationMode::EveryPartial;
         if let Some(attempt) = &self.attempt {
-            if !is_usable {
-                self.raise_epoch(EpochCause::MoreSpeech, context.now, context);
+            if !is_usable && !turn.may_be_noise {
+                let onset = self.recognizer.get_last_onset();
+                let invalidated_at = if onset > attempt.started_at {
+                    onset
+                } else {
+                    context.now
+                };
+                self.raise_epoch(EpochCause::MoreSpeech, invalidated_at, context);
             } else if attempt.input != turn.input {
                 self.raise_epoch(EpochCause::Revision, context.now, context);
             }
         }
 
-        let may_speculate = is_usable
+        let may_speculate = (is_usable || turn.may_be_noise)
             && mode != SpeculationMode::Off
             && turn.confidence >= context.load.min_speculation_confidence
             && self.reasoning_failure_count == 0;
@@ -104,7 +116,7 @@ impl Call {
         if attempt.confidence.take().is_some() {
             context.outputs.extend(attempt.request.map(Output::Promote));
         }
-        if attempt.plan.is_some()
+        if self.can_commit_attempt(context)
             && !turn.is_score_assumed
             && self.has_wait_ended(
                 turn.wait.shorten(context.settings.commit_lead_ms),
@@ -121,14 +133,21 @@ impl Call {
             .attempt
             .as_ref()
             .is_some_and(|attempt| attempt.id.step == 0)
+            && !self.is_attempt_streaming()
         {
             // The final transcript has none of the partial's words.
             self.raise_epoch(EpochCause::Revision, context.now, context);
         }
         let last_step = self.history.last_step;
         self.requester.turn = last_step.turn;
-        match &self.attempt {
-            None if !self.history.results.is_empty() => {
+        if let Some(step) = &self.history.open_step {
+            if self.attempt.is_none() {
+                self.start_attempt(last_step, step.input.clone(), Urgency::COMMITTED, context);
+            }
+            return;
+        }
+        match self.attempt.is_some() {
+            false if !self.history.results.is_empty() => {
                 let id = StepId {
                     turn: last_step.turn,
                     step: last_step.step + 1,
@@ -140,7 +159,7 @@ impl Call {
                     context,
                 );
             }
-            Some(attempt) if attempt.plan.is_some() && self.recognizer.is_idle() => {
+            true if self.can_commit_attempt(context) && self.recognizer.is_caller_silent() => {
                 self.commit_attempt(None, context);
                 self.advance_result_attempt(context);
             }
@@ -158,8 +177,17 @@ impl Call {
         if !self.wakeup.has_passed(self.reasoning_retry_at, context.now) {
             return;
         }
+        let open_step = self
+            .history
+            .open_step
+            .as_ref()
+            .filter(|_| id == self.history.last_step);
+        let reply_prefix = open_step.map(|step| step.reply.clone());
         context.metrics.speculation_attempts += u64::from(id.step == 0);
-        let body = RequestBody::Reasoning(input.clone());
+        let body = RequestBody::Reasoning {
+            input: input.clone(),
+            reply_prefix: reply_prefix.clone(),
+        };
         let timeout_at = context.now + to_duration(context.settings.stage_timeout_ms);
         self.wakeup.wake_at(timeout_at);
         self.attempt = Some(Box::new(Attempt {
@@ -167,8 +195,10 @@ impl Call {
             input,
             request: Some(self.requester.start_with_urgency(body, urgency, context)),
             confidence: urgency.confidence,
+            started_at: context.now,
             timeout_at,
-            reply: String::new(),
+            reply: reply_prefix.unwrap_or_default(),
+            can_continue: false,
             plan: None,
             requested_word_count: 0,
             timing: AttemptTiming {
@@ -204,6 +234,7 @@ impl Call {
             .first_word_frame
             .get_or_insert(self.line.frame_count);
         attempt.timing.reply_finished_frame = words.plan.is_some().then_some(self.line.frame_count);
+        attempt.can_continue = words.can_continue();
         attempt.plan = words.plan;
         if attempt.reply.len() > MAX_REPLY_BYTES {
             self.fail_attempt(context);
@@ -232,20 +263,34 @@ impl Call {
         }
     }
 
-    /// Logs the attempt as the step's only plan. Its input equals that of the final `turn`.
+    /// Logs the attempt's plan, or without one, opens its step. Its input equals that of the final `turn`.
     fn commit_attempt(&mut self, turn: Option<&OpenTurn>, context: &mut Context) {
-        let Some(Attempt {
-            id,
-            input,
-            reply,
-            plan: Some(plan),
-            requested_word_count,
-            timing,
-            ..
-        }) = self.attempt.take().map(|attempt| *attempt)
-        else {
+        if !self.is_attempt_streaming() {
+            self.abandon_open_step(context);
+        }
+        let Some(attempt) = &mut self.attempt else {
             return;
         };
+        let (id, timing, plan) = (attempt.id, attempt.timing, attempt.plan.take());
+        let (input, reply) = (std::mem::take(&mut attempt.input), attempt.reply.clone());
+        let requested_word_count = std::mem::take(&mut attempt.requested_word_count);
+        self.attempt.take_if(|_| plan.is_some());
+        self.reasoning_failure_count = 0;
+        self.reasoning_retry_at = Timestamp::ZERO;
+        let build_record = if plan.is_some() {
+            Kind::StepCommitted
+        } else {
+            Kind::StepStarted
+        };
+        let plan = plan.unwrap_or_default();
+        if let Some(started) = self.history.open_step.as_deref().cloned() {
+            let commit = StepCommitted {
+                reply,
+                plan,
+                ..started
+            };
+            return self.append_record(Kind::StepCommitted(commit), context);
+        }
         let mut commit = StepCommitted {
             turn: id.turn,
             step: id.step,
@@ -266,9 +311,7 @@ impl Call {
             context.metrics.turns += 1;
             context.metrics.continued_turns += u64::from(turn.continues_previous_turn);
         }
-        self.reasoning_failure_count = 0;
-        self.reasoning_retry_at = Timestamp::ZERO;
-        self.append_record(Kind::StepCommitted(commit), context);
+        self.append_record(build_record(commit), context);
         if let Some(reply) = self.history.replies.last_mut() {
             reply.requested_word_count = requested_word_count;
         }

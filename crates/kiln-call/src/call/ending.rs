@@ -97,6 +97,7 @@ impl Call {
         if let Some(gap) = self.line.get_open_gap() {
             self.log_gap(gap, context);
         }
+        self.abandon_open_step(context);
         self.client = Client::Absent;
         self.append_record(
             Kind::LineClosed(LineClosed {
@@ -154,7 +155,7 @@ impl Call {
             }
             _ => {
                 !has_open_turn
-                    && self.recognizer.is_idle()
+                    && self.recognizer.is_caller_silent()
                     && !self.has_unfinished_speech()
                     && !self.actions.is_result_expected()
                     && self.history.results.is_empty()

@@ -3,17 +3,22 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use kiln_audio::vad;
+use kiln_audio::detector::Activity;
 use kiln_protocol::UNKNOWN_WORD;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::{GapDetected, PlayoutPosition, UtteranceFinalized, record::Kind};
 
+use super::turn::may_hide_utterance;
 use super::{Call, Client, Phase};
 use crate::Context;
+use crate::playout::LINE_DELAY_FRAMES;
 use crate::recognizer::{Recognizer, Utterance};
+use crate::timing::to_frame_count;
 
 /// An agent frame may leave this early with a caller frame, so steady playout needs no timer.
 const PLAYOUT_LEAD: Duration = Duration::from_millis(19);
+/// The longest delay of an echo.
+const ECHO_FRAMES: u32 = to_frame_count(1_000);
 
 impl Call {
     /// Starts to load the fields that each frame touches into the cache.
@@ -89,8 +94,14 @@ impl Call {
         self.playout.update_position(played, self.line.frame_count);
         let was_on_hold = self.line.is_on_hold;
         let gap = self.line.push_frame(frame.flags);
-        let has_sound = vad::is_speech(&frame.audio);
-        let starts_sound = has_sound && !self.recognizer.is_in_utterance();
+        let has_audio =
+            !frame.has_flag(CallerFrame::LOST | CallerFrame::SUPPRESSED | CallerFrame::ON_HOLD);
+        let played_level = self.playout.get_played_level(self.line.frame_count - 1);
+        let activity = self
+            .recognizer
+            .detector
+            .classify_frame(has_audio.then_some(&frame.audio), played_level);
+        let starts_sound = activity >= Activity::Sound && !self.recognizer.is_in_utterance();
         let has_event = starts_sound
             || gap.is_some()
             || frame.keypad != 0
@@ -102,7 +113,7 @@ impl Call {
             self.handle_line_event(starts_sound, frame.keypad, gap, context);
         }
         self.recognizer
-            .push_frame(frame, has_sound, &mut self.requester, context)
+            .push_frame(frame, activity, &mut self.requester, context)
             || has_event
     }
 
@@ -125,21 +136,31 @@ impl Call {
         let played = self.playout.estimate_heard_position(index);
         let overlaps_agent =
             self.requester.turn == self.history.last_step.turn && self.has_unfinished_speech();
-        let create_utterance = || Utterance::new(index, played, overlaps_agent);
         if starts_sound && index >= self.history.sound_end_frame {
             self.line.reset_clock(context.now);
+            let first_frame =
+                (index - self.recognizer.count_onset_frames()).max(self.history.sound_end_frame);
+            let mut utterance = Utterance::new(first_frame, played, overlaps_agent);
+            utterance.frames_since_playout = self.playout.count_frames_since_playout(first_frame);
             self.recognizer
-                .start_utterance(create_utterance(), context.now);
+                .start_utterance(utterance, index, context.now);
         }
         if key.is_ascii_graphic() && index >= self.history.keypad_end_frame {
-            self.recognizer
-                .push_key(char::from(key), create_utterance(), context.now);
+            self.recognizer.push_key(
+                char::from(key),
+                Utterance::new(index, played, overlaps_agent),
+                context.now,
+            );
         }
     }
 
     pub(super) fn log_gap(&mut self, gap: Range<u32>, context: &mut Context) {
         if !self.history.gaps.contains(&gap) {
-            self.silence.note_gap(gap.end);
+            if may_hide_utterance(&gap) {
+                self.silence.note_gap(gap.end);
+            } else {
+                self.silence.note_unrecognized_sound(gap.end);
+            }
             self.append_record(
                 Kind::GapDetected(GapDetected {
                     first_frame: gap.start,
@@ -150,6 +171,45 @@ impl Call {
         }
     }
 
+    /// Returns whether the agent played every word of `utterance` during it or in the second before.
+    fn is_repeating_playout(&self, utterance: &Utterance) -> bool {
+        if utterance.frames_since_playout > ECHO_FRAMES || utterance.words.is_empty() {
+            return false;
+        }
+        let (onset, played) = (utterance.played, self.playout.played);
+        let start =
+            (onset.frame_count + utterance.frames_since_playout).saturating_sub(ECHO_FRAMES);
+        let segments = &self.playout.recent_segments;
+        let played_words = match played.epoch == onset.epoch {
+            true => segments.list_words(played.epoch, start..played.frame_count),
+            false => [
+                segments.list_words(onset.epoch, start..onset.frame_count + LINE_DELAY_FRAMES),
+                segments.list_words(played.epoch, 0..played.frame_count),
+            ]
+            .concat(),
+        };
+        utterance
+            .words
+            .iter()
+            .all(|word| played_words.contains(&word.text))
+    }
+
+    /// Tells the voice detector what the sound of `utterance` turned out to be.
+    fn train_detector(&mut self, utterance: &Utterance, repeats_playout: bool) {
+        let detector = &mut self.recognizer.detector;
+        let is_speech = !utterance.words.is_empty() && !repeats_playout;
+        if utterance.is_keypad {
+            return;
+        } else if is_speech {
+            return detector.note_speech(utterance.extent.peak_level);
+        } else if utterance.words.is_empty() {
+            detector.note_noise(utterance.extent.peak_level);
+        }
+        if utterance.is_prominent && utterance.frames_since_playout <= ECHO_FRAMES {
+            detector.note_false_interruption();
+        }
+    }
+
     pub(super) fn log_final_utterances(&mut self, context: &mut Context) {
         while let Some(mut utterance) = self.recognizer.pop_final() {
             if let Some(word) = utterance.words.first_mut()
@@ -157,16 +217,29 @@ impl Call {
             {
                 word.text = UNKNOWN_WORD.into();
             }
-            let is_backchannel = utterance.is_backchannel();
+            let lexicon = &context.prompts.lexicon;
+            let repeats_playout = self.is_repeating_playout(&utterance);
+            let is_echo = repeats_playout && !utterance.is_prominent;
+            let is_backchannel = is_echo || utterance.is_backchannel(lexicon);
+            self.train_detector(&utterance, repeats_playout);
             if !utterance.words.is_empty() && !is_backchannel {
                 self.silence.note_words();
-            } else if !utterance.overlaps_agent {
+            } else if utterance.is_prominent
+                && !utterance.overlaps_agent
+                && (is_backchannel || utterance.may_be_speech)
+            {
                 self.silence
                     .note_unrecognized_sound(utterance.sound_end_frame);
             }
             let finalized = UtteranceFinalized {
                 first_frame: utterance.first_frame,
                 end_frame: utterance.logged_end_frame,
+                sound_end_frame: (!utterance.is_keypad).then_some(utterance.sound_end_frame),
+                may_be_speech: utterance.may_be_speech.then_some(true),
+                may_be_echo: repeats_playout.then_some(true),
+                ends_in_digit: (utterance.words.last())
+                    .and_then(|word| lexicon.is_number(&word.text).then_some(true)),
+                line_levels: self.recognizer.detector.save_levels(),
                 words: utterance.words,
                 is_backchannel,
                 is_keypad: utterance.is_keypad,

@@ -10,6 +10,7 @@ mod frames;
 mod hold;
 mod silence;
 mod speech;
+mod streaming;
 mod takeover;
 mod turn;
 
@@ -17,7 +18,7 @@ use std::time::Duration;
 
 use kiln_protocol::dialogue::ActionStatus;
 use kiln_protocol::record::{EpochCause, EpochRaised, PlayoutPosition, Record, record::Kind};
-use kiln_protocol::worker::{ToolResponse, ToolStatus, response};
+use kiln_protocol::worker::{FailureReason, ToolResponse, ToolStatus, response};
 use kiln_protocol::{CallId, Epoch, Timestamp};
 
 use self::attempt::Attempt;
@@ -153,7 +154,12 @@ impl Call {
             response::Kind::NoScore(_) => self.recognizer.handle_score(id, None),
             response::Kind::Words(words) => self.handle_reply_words(id, words, context),
             response::Kind::Tool(response) => self.handle_tool_response(id, response, context),
-            response::Kind::Failure(_) => return self.handle_request_failure(id, context),
+            response::Kind::Failure(failure) => {
+                if failure.reason() == FailureReason::InvalidOutput {
+                    self.discard_invalid_audio(id, context);
+                }
+                return self.handle_request_failure(id, context);
+            }
             response::Kind::Chunk(chunk) => return self.handle_audio_chunk(id, chunk, context),
         }
         self.advance_state(context);
@@ -207,6 +213,9 @@ impl Call {
         self.actions.handle_durable(&proof, context.now);
         match proof {
             Durable::Step(step) => self.durable_step = Some(step),
+            Durable::Words(words) => {
+                self.durable_step = self.durable_step.map(|step| step.add_words(words))
+            }
             Durable::Release(_) => {}
             Durable::LineClosed(reason) => context.outputs.push(Output::LineClosed(reason)),
             Durable::CallClosed(reason) => context.outputs.push(Output::Closed(reason)),
@@ -285,6 +294,7 @@ impl Call {
         if let Some(kind) = &record.kind {
             self.actions.apply_record(kind, self.history.word_end_frame);
             self.phase.apply_record(kind);
+            self.playout.recent_segments.apply_record(kind);
         }
     }
 
@@ -297,7 +307,8 @@ impl Call {
             epoch,
             invalidated_at,
         });
-        let missed_attempt = self.attempt.take().filter(|attempt| attempt.id.step == 0);
+        let missed_attempt =
+            (self.attempt.take()).filter(|attempt| attempt.id.turn > self.history.last_step.turn);
         context.metrics.speculation_misses += u64::from(missed_attempt.is_some());
         let raised = EpochRaised {
             epoch,

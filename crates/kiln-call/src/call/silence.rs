@@ -83,7 +83,7 @@ impl Call {
             return;
         }
         let is_agent_late = turn.is_some()
-            || !self.recognizer.is_idle()
+            || !self.recognizer.is_caller_silent()
             || !self.history.results.is_empty()
             || self.actions.is_result_expected()
             || self.has_unfinished_speech();

@@ -20,6 +20,9 @@ const MAX_CLAUSE_WORDS: u32 = 20;
 /// Shorter clauses waste less of a saturated `tts` on replies that are interrupted.
 const MAX_SATURATED_CLAUSE_WORDS: u32 = 10;
 
+/// A call in which more clauses than this have played invalid audio is transferred.
+const MAX_CLAUSE_RESTARTS: u32 = 5;
+
 /// The text of a reply, which `reasoning` may still be extending.
 struct ReplyText<'a> {
     id: StepId,
@@ -78,10 +81,12 @@ impl Call {
     /// Returns whether a prompt or a committed reply is not yet played in full.
     pub(super) fn has_unfinished_speech(&self) -> bool {
         let last_step = self.history.last_step;
-        self.playout
-            .clips
-            .iter()
-            .any(|clip| clip.step_id.is_none_or(|id| id <= last_step))
+        self.history.open_step.is_some()
+            || self
+                .playout
+                .clips
+                .iter()
+                .any(|clip| clip.step_id.is_none_or(|id| id <= last_step))
             || self
                 .history
                 .replies
@@ -123,6 +128,33 @@ impl Call {
             return;
         }
         self.advance_state(context);
+    }
+
+    /// Cancels the audio of `tts` request `id`, which did not match its word marks. None of its
+    /// words counts as heard, so the whole clause plays again.
+    pub(super) fn discard_invalid_audio(&mut self, id: RequestId, context: &mut Context) {
+        let Some(clip) = self
+            .playout
+            .clips
+            .iter_mut()
+            .find(|clip| clip.has_request(id))
+        else {
+            return;
+        };
+        let Some(start_index) = clip.start_index else {
+            return clip.clear_audio();
+        };
+        context.metrics.stage_failures += 1;
+        let played = self.playout.played;
+        if played.epoch == self.requester.epoch {
+            self.playout.played.frame_count = played.frame_count.min(start_index);
+        }
+        self.raise_epoch(EpochCause::StageFailure, context.now, context);
+        self.playout.played = played;
+        self.playout.restart_count += 1;
+        if self.playout.restart_count > MAX_CLAUSE_RESTARTS {
+            self.start_failure_transfer(context);
+        }
     }
 
     pub(super) fn advance_synthesis(&mut self, turn: Option<&OpenTurn>, context: &mut Context) {
@@ -181,16 +213,21 @@ impl Call {
         )
     }
 
-    fn cut_committed_clause(&mut self, context: &Context) -> Option<Clip> {
-        let reply = self
+    fn cut_committed_clause(&mut self, context: &mut Context) -> Option<Clip> {
+        let open_id = self
             .history
-            .replies
-            .iter_mut()
-            .find(|reply| reply.requested_word_count < reply.word_count)?;
+            .open_step
+            .as_ref()
+            .map(|_| self.history.last_step);
+        let index = (self.history.replies.iter()).position(|reply| {
+            reply.requested_word_count < reply.word_count || Some(reply.id) == open_id
+        })?;
         if context.settings.synthesis != SynthesisMode::WholeReply && !self.playout.clips.is_empty()
         {
             // A sound may turn out to be words that cancel the reply.
-            if !self.recognizer.is_idle() || !self.playout.clips.iter().all(Clip::is_complete) {
+            if !self.recognizer.is_caller_silent()
+                || !self.playout.clips.iter().all(Clip::is_complete)
+            {
                 return None;
             }
             let excess_frame_count = self
@@ -203,10 +240,12 @@ impl Call {
                 return None;
             }
         }
+        self.extend_open_step(context);
+        let reply = &mut self.history.replies[index];
         let text = ReplyText {
             id: reply.id,
             text: &reply.text,
-            is_complete: true,
+            is_complete: Some(reply.id) != open_id,
             transcript_hash: self.history.transcript_hash,
         };
         let max_words = if context.load.is_tts_saturated {

@@ -98,6 +98,7 @@ impl Call {
         call.requester.turn = call.history.last_step.turn;
         call.needs_takeover_epoch = true;
         call.line = Line::new(log.first_frame, context.now);
+        call.recognizer.restore_detector(log.records);
         for frame in log.frames {
             call.push_frame(frame, context);
         }

@@ -9,9 +9,10 @@ use kiln_protocol::record::{PlayoutPosition, Word};
 use super::Call;
 use crate::Context;
 use crate::history::{TurnText, order_key_presses};
-use crate::policy::{GapPosition, PROTECTED_WAIT_MS, Pause};
+use crate::line::MIN_GAP_FRAMES;
+use crate::policy::{PROTECTED_WAIT_MS, Pause};
 use crate::recognizer::MAX_SOUNDLESS_FRAMES;
-use crate::timing::{FRAME_MS, to_duration, to_frame_count};
+use crate::timing::{FRAME_MS, Wakeup, to_duration, to_frame_count};
 
 /// Frames of a wait that may still be in transit when it ends.
 const FRAMES_IN_TRANSIT: u32 = 2;
@@ -21,6 +22,34 @@ const MIN_WAIT_AFTER_GAP_MS: u32 = 240;
 const ASSUMED_SCORE: f32 = 0.95;
 /// A turn may commit without a score this long after its last utterance.
 const SCORE_TIMEOUT_FRAMES: u32 = to_frame_count(260);
+
+/// A gap this long may hide a whole phrase, even with silence on both sides.
+const MIN_PHRASE_FRAMES: u32 = to_frame_count(600);
+/// A gap that ends this close before a turn's first word may hide the start of the turn.
+const GAP_REACH_FRAMES: u32 = to_frame_count(2_000);
+/// A sound without words may be a cough or a click for this long.
+const MAX_NOISE_FRAMES: u32 = to_frame_count(260);
+/// At most this much of an utterance's sound is taken for noise after its last word.
+const MAX_TRAILING_NOISE_FRAMES: u32 = to_frame_count(400);
+
+/// Returns whether `gap` may hide words although no sound touches it. A gap that is logged with
+/// fewer than [`MIN_GAP_FRAMES`] is a change of gateway, whose true length is unknown.
+pub(super) fn may_hide_utterance(gap: &Range<u32>) -> bool {
+    !(MIN_GAP_FRAMES..MIN_PHRASE_FRAMES).contains(&(gap.len() as u32))
+}
+
+/// An utterance, logged or not, whose words belong to the open turn.
+struct TurnPart<'a> {
+    words: &'a [Word],
+    /// The frames of its sound.
+    frames: Range<u32>,
+    /// The last word may extend into lost frames up to here.
+    max_word_end_frame: u32,
+    played: PlayoutPosition,
+    is_keypad: bool,
+    score: Option<f32>,
+    is_score_pending: bool,
+}
 
 /// Silence that must follow a caller frame before the agent speaks.
 #[derive(Clone, Copy, Debug)]
@@ -62,129 +91,181 @@ impl Wait {
 pub(super) struct OpenTurn {
     pub input: StepInput,
     pub continues_previous_turn: bool,
-    /// Every sound has a final transcript.
+    /// Every prominent sound has a final transcript.
     pub is_final: bool,
     /// `wait` rests on [`ASSUMED_SCORE`], so the turn cannot commit.
     pub is_score_assumed: bool,
-    /// She is silent, and the transcript accounts for all her sounds.
+    /// The caller is silent, and the transcript accounts for every sound.
     pub is_at_pause: bool,
+    /// The turn has probably ended, and only a short sound without words has followed.
+    pub may_be_noise: bool,
     pub wait: Wait,
     pub confidence: f32,
 }
 
 impl Call {
     /// Returns the open turn, if the caller has said a word since the last commit.
-    pub(super) fn assess_turn<'a>(&'a mut self, context: &Context) -> Option<OpenTurn> {
-        let mut turn_words = Vec::new();
-        let mut add_words =
-            |words: &'a [Word], played: PlayoutPosition, is_keypad: bool, score: Option<f32>| {
-                turn_words.extend(words.iter().map(|word| (word, is_keypad, played, score)));
-            };
-        let ending_frame_count = to_frame_count(context.settings.utterance_silence_ms);
-        let mut sound_end_frame = 0;
-        let score_due_frame = self.history.sound_end_frame + SCORE_TIMEOUT_FRAMES;
-        let assumed_score = (self.recognizer.is_score_pending()
-            && !self
-                .wakeup
-                .has_reached(score_due_frame, self.line.frame_count))
-        .then_some(ASSUMED_SCORE);
-        for utterance in self.history.iter_turn_utterances() {
-            sound_end_frame = utterance.end_frame.saturating_sub(ending_frame_count);
-            let score = utterance
-                .score
-                .or_else(|| self.recognizer.get_score(utterance.first_frame))
-                .or(assumed_score);
-            add_words(
-                &utterance.words,
-                utterance.played,
-                utterance.is_keypad,
-                score,
-            );
+    pub(super) fn assess_turn(&mut self, context: &Context) -> Option<OpenTurn> {
+        let mut wakeup = self.wakeup;
+        let parts = self.list_turn_parts(&mut wakeup, context);
+        let turn = self.build_open_turn(&parts, context);
+        self.wakeup = wakeup;
+        if turn.as_ref().is_some_and(|turn| turn.may_be_noise) {
+            self.wakeup.wake_at_frame(self.line.frame_count + 1);
         }
-        let mut is_at_pause = true;
-        for utterance in self.recognizer.iter_pending() {
-            let is_recognized = utterance.recognized_end_frame >= utterance.sound_end_frame;
-            is_at_pause &=
-                utterance.is_final || (is_recognized && utterance.silent_frame_count > 0);
-            if !utterance.may_be_backchannel() {
-                sound_end_frame = utterance.sound_end_frame;
-                let score = self
-                    .recognizer
-                    .get_score(utterance.first_frame)
-                    .or(Some(ASSUMED_SCORE));
-                add_words(
-                    &utterance.words,
-                    utterance.played,
-                    utterance.is_keypad,
-                    score,
-                );
-            } else if !utterance.has_ended && !utterance.words.is_empty() {
-                self.wakeup.wake_at_frame(self.line.frame_count + 1);
-            }
-        }
+        turn
+    }
 
-        order_key_presses(&mut turn_words, |(word, is_keypad, ..)| {
-            (word.first_frame, *is_keypad)
-        });
-        let (&(first_word, _, played, _), &(_, is_keypad, _, score)) =
-            (turn_words.first()?, turn_words.last()?);
-        let (mut transcript, mut word_end_frame) = (String::with_capacity(128), 0);
-        for (word, ..) in turn_words {
-            if !transcript.is_empty() {
-                transcript.push(' ');
-            }
-            transcript.push_str(&word.text);
-            word_end_frame = word.end_frame.max(word_end_frame);
+    fn list_turn_parts(&self, wakeup: &mut Wakeup, context: &Context) -> Vec<TurnPart<'_>> {
+        let ending_frame_count = to_frame_count(context.settings.utterance_silence_ms);
+        let mut parts = Vec::new();
+        for utterance in self.history.iter_turn_utterances() {
+            let first_frame = utterance.first_frame;
+            let end_frame = utterance.end_frame.saturating_sub(ending_frame_count);
+            let sound_end_frame = utterance
+                .sound_end_frame
+                .unwrap_or(end_frame.max(first_frame + 1));
+            parts.push(TurnPart {
+                words: &utterance.words,
+                frames: first_frame..sound_end_frame,
+                max_word_end_frame: end_frame.max(sound_end_frame),
+                played: utterance.played,
+                is_keypad: utterance.is_keypad,
+                score: utterance
+                    .score
+                    .or_else(|| self.recognizer.get_score(first_frame)),
+                is_score_pending: self.recognizer.is_score_pending(first_frame)
+                    && !wakeup.has_reached(
+                        utterance.end_frame + SCORE_TIMEOUT_FRAMES,
+                        self.line.frame_count,
+                    ),
+            });
         }
-        let text = TurnText {
-            transcript,
-            first_frame: first_word.first_frame,
-            played,
-            is_keypad,
-        };
-        let input = self.history.build_turn_input(&text, self.playout.played);
+        for utterance in self
+            .recognizer
+            .iter_prominent()
+            .filter(|utterance| !utterance.words.is_empty())
+        {
+            if !utterance.may_be_backchannel(&context.prompts.lexicon) {
+                let score = self.recognizer.get_score(utterance.first_frame);
+                parts.push(TurnPart {
+                    words: &utterance.words,
+                    frames: utterance.first_frame..utterance.sound_end_frame,
+                    max_word_end_frame: utterance.end_frame - utterance.silent_frame_count,
+                    played: utterance.played,
+                    is_keypad: utterance.is_keypad,
+                    score,
+                    is_score_pending: score.is_none(),
+                });
+            } else if !utterance.has_ended {
+                wakeup.wake_at_frame(self.line.frame_count + 1);
+            }
+        }
+        parts
+    }
+
+    fn build_open_turn(&self, parts: &[TurnPart], context: &Context) -> Option<OpenTurn> {
+        let mut words: Vec<_> = parts
+            .iter()
+            .flat_map(|part| part.words.iter().map(move |word| (word, part)))
+            .collect();
+        order_key_presses(&mut words, |(word, part)| {
+            (word.first_frame, part.is_keypad)
+        });
+        let (&(_, first_part), &(last_word, last_part)) = (words.first()?, words.last()?);
         let gaps = self
             .history
             .gaps
             .iter()
             .cloned()
             .chain(self.line.get_open_gap());
-        let gap = match gaps.clone().last() {
-            Some(gap) if gap.end >= sound_end_frame.min(word_end_frame) => {
-                Some(GapPosition::Trailing)
-            }
-            _ => input.has_gap.then_some(GapPosition::Earlier),
+        let may_hide_words = |gap: &Range<u32>| {
+            let touches_gap =
+                |part: &TurnPart| gap.start <= part.frames.end && gap.end >= part.frames.start;
+            let is_in_reach = gap.end.saturating_add(GAP_REACH_FRAMES) >= first_part.frames.start;
+            // A key press has no sound around it.
+            is_in_reach
+                && (may_hide_utterance(gap) || last_part.is_keypad || parts.iter().any(touches_gap))
         };
+        let texts: Vec<&str> = words.iter().map(|(word, _)| word.text.as_str()).collect();
+        let text = TurnText {
+            transcript: texts.join(" "),
+            has_gap: gaps.clone().any(|gap| may_hide_words(&gap)),
+            played: first_part.played,
+            is_keypad: last_part.is_keypad,
+        };
+        let mut input = self.history.build_turn_input(&text, self.playout.played);
         let pause = Pause {
             transcript: &input.transcript,
-            score,
+            score: last_part
+                .score
+                .or(last_part.is_score_pending.then_some(ASSUMED_SCORE)),
             expectation: self.history.get_expectation(&text),
             is_keypad: text.is_keypad,
-            gap,
+            has_gap: input.has_gap,
             may_have_split_word: input.has_gap
                 && gaps
                     .clone()
                     .any(|gap| gap.len() as u32 >= MAX_SOUNDLESS_FRAMES),
+            may_have_lost_phrase: input.has_gap
+                && (!text.has_gap || gaps.clone().any(|gap| may_hide_utterance(&gap))),
+            statistics: self.history.pauses,
         };
         let decision = context
             .settings
             .turn
-            .decide_wait(&pause, self.history.pauses);
-        let word_wait = Wait {
-            start_frame: word_end_frame,
+            .decide_wait(&pause, &context.prompts.lexicon);
+        // A gap that hid a key would have left a typed number short.
+        let typed_digits = words
+            .iter()
+            .filter(|(word, part)| part.is_keypad && word.text.parse::<u8>().is_ok());
+        let key_count = input
+            .transcript
+            .trim_end_matches('#')
+            .split_whitespace()
+            .count();
+        let number_length = context
+            .settings
+            .turn
+            .get_number_length(pause.expectation, &context.prompts.lexicon)
+            as usize;
+        input.has_gap &=
+            number_length == 0 || [typed_digits.count(), key_count] != [number_length; 2];
+        // The frames bound the recognizer's word times, which may be wrong.
+        let sound_end_frame = last_part.frames.end;
+        let wait = Wait {
+            start_frame: (last_word.end_frame)
+                .max(sound_end_frame.saturating_sub(MAX_TRAILING_NOISE_FRAMES))
+                .min(last_part.max_word_end_frame),
             duration_ms: decision.wait_ms,
         };
-        let wait = match gap {
-            None | Some(GapPosition::Earlier) => word_wait,
-            Some(_) => word_wait.skip_gaps(gaps),
-        };
+        let is_protected = decision.wait_ms >= PROTECTED_WAIT_MS;
+        let trailing_gaps = gaps.filter(|gap| {
+            gap.end >= wait.start_frame.min(sound_end_frame)
+                && (is_protected || may_hide_words(gap))
+        });
+        let mut unrecognized = self
+            .recognizer
+            .iter_prominent()
+            .filter(|utterance| {
+                let is_recognized = utterance.recognized_end_frame >= utterance.sound_end_frame;
+                !(utterance.is_final || (is_recognized && utterance.silent_frame_count > 0))
+            })
+            .peekable();
+        let is_at_pause = unrecognized.peek().is_none();
         Some(OpenTurn {
             input,
             continues_previous_turn: self.history.is_continuation(&text),
-            is_final: self.recognizer.is_idle(),
-            is_score_assumed: assumed_score.is_some(),
+            is_final: self.recognizer.is_caller_silent(),
+            is_score_assumed: last_part.is_score_pending,
             is_at_pause,
-            wait,
+            may_be_noise: !is_at_pause
+                && decision.confidence >= 0.5
+                && unrecognized.all(|sound| {
+                    sound.words.is_empty()
+                        && sound.sound_end_frame - sound.first_frame <= MAX_NOISE_FRAMES
+                }),
+            wait: wait.skip_gaps(trailing_gaps),
             confidence: decision.confidence,
         })
     }
@@ -194,7 +275,7 @@ impl Call {
         // A sound without a final transcript may end in any word.
         let unrecognized_end = self
             .recognizer
-            .iter_pending()
+            .iter_prominent()
             .map(|utterance| utterance.sound_end_frame)
             .max();
         unrecognized_end

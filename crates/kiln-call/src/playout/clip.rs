@@ -7,11 +7,8 @@ use kiln_protocol::{Audio, Timestamp};
 
 use crate::commit::{DurableStep, StepId};
 use crate::request::{Requester, Urgency};
-use crate::timing::{Wakeup, compute_stage_backoff, to_duration, to_frame_count};
+use crate::timing::{Wakeup, compute_stage_backoff, to_duration};
 use crate::{Context, Output, Prompt, RequestBody, RequestId};
-
-/// Audio beyond this length is discarded. This bounds a clip's memory.
-const MAX_CLIP_FRAMES: usize = to_frame_count(60_000) as usize;
 
 #[derive(Debug)]
 enum ClipAudio {
@@ -96,10 +93,16 @@ impl Clip {
         self.synthesis.is_none()
     }
 
-    /// Returns whether the clip is a fixed prompt or `proof` shows that its step is durable.
+    /// Returns whether the clip is a fixed prompt or `proof` shows that its words are durable.
     pub fn is_authorized(&self, proof: Option<DurableStep>) -> bool {
-        self.step_id
-            .is_none_or(|id| proof.is_some_and(|proof| proof.covers_step(id)))
+        self.step_id.is_none_or(|id| {
+            proof.is_some_and(|proof| {
+                proof.covers_words(
+                    id,
+                    self.first_word_index + self.word_frame_counts.len() as u32,
+                )
+            })
+        })
     }
 
     /// Counts the frames that have arrived and whose index in the epoch is `index` or higher.
@@ -150,12 +153,17 @@ impl Clip {
         }
     }
 
+    pub fn clear_audio(&mut self) {
+        self.audio = ClipAudio::Owned(Vec::new());
+    }
+
     pub fn handle_failure(&mut self, context: &mut Context) {
         if let Some(synthesis) = &mut self.synthesis {
             synthesis.record_failure(context);
         }
     }
 
+    /// Adds a chunk that a [`kiln_protocol::ResponseValidator`] has accepted.
     pub fn handle_chunk(
         &mut self,
         chunk: AudioChunk,
@@ -166,13 +174,14 @@ impl Clip {
             return Ok(());
         };
         if !chunk.word_frame_counts.is_empty() {
-            if audio.is_empty() {
+            if self.start_index.is_none() {
+                audio.clear();
                 let frame_count: usize = chunk
                     .word_frame_counts
                     .iter()
                     .map(|count| *count as usize)
                     .sum();
-                audio.reserve_exact(frame_count.min(MAX_CLIP_FRAMES));
+                audio.reserve_exact(frame_count);
                 self.word_frame_counts = chunk.word_frame_counts;
             } else if chunk.word_frame_counts != self.word_frame_counts {
                 return Err(InconsistentAudio);
@@ -180,8 +189,7 @@ impl Clip {
         }
         let (frames, _) = chunk.audio.as_chunks();
         let repeated_count = audio.len().saturating_sub(synthesis.received_frame_count);
-        let new_frames = frames.get(repeated_count..).unwrap_or_default();
-        audio.extend_from_slice(&new_frames[..new_frames.len().min(MAX_CLIP_FRAMES - audio.len())]);
+        audio.extend_from_slice(frames.get(repeated_count..).unwrap_or_default());
         synthesis.received_frame_count += frames.len();
         synthesis.deadline = context.now + to_duration(context.settings.stage_timeout_ms);
         if chunk.is_last {

@@ -4,15 +4,18 @@
 //! client's fence drops a frame.
 
 mod clip;
+mod recent;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use kiln_audio::detector::{Level, measure_frame_level};
 use kiln_protocol::frame::AgentFrame;
 use kiln_protocol::record::{PlayoutPosition, SegmentStarted};
 use kiln_protocol::{Epoch, FRAME_DURATION, Timestamp};
 
 pub(crate) use self::clip::Clip;
+use self::recent::RecentSegments;
 use crate::commit::DurableStep;
 use crate::request::{Requester, Urgency};
 use crate::timing::Wakeup;
@@ -27,7 +30,7 @@ const MAX_UNPLAYED_FRAMES: u32 = 25;
 /// Frames that are not reported as played this long after the last one was sent are sent again.
 const PLAYED_TIMEOUT: Duration = Duration::from_millis(200);
 /// Frames that the client has played may take this many frame times to reach the caller.
-const LINE_DELAY_FRAMES: u32 = 2;
+pub(crate) const LINE_DELAY_FRAMES: u32 = 2;
 
 /// The fields that each frame touches come first.
 #[derive(Debug, Default)]
@@ -44,6 +47,11 @@ pub(crate) struct Playout {
     pub next_due: Timestamp,
     epoch: Epoch,
     pub clips: VecDeque<Clip>,
+    /// The level of each sent frame that may be unplayed, at its index modulo the length.
+    sent_levels: [Level; 32],
+    pub recent_segments: RecentSegments,
+    /// Clauses that have started again because their audio was invalid.
+    pub restart_count: u32,
 }
 
 impl Playout {
@@ -63,6 +71,24 @@ impl Playout {
         {
             self.played = played;
             self.played_at_frame = frame_index;
+        }
+    }
+
+    /// Counts the caller frames from the last one that reported playout to `frame_index`.
+    #[inline]
+    pub fn count_frames_since_playout(&self, frame_index: u32) -> u32 {
+        frame_index.saturating_sub(self.played_at_frame)
+    }
+
+    /// Returns the level of the audio that was playing during caller frame `frame_index`, or 0.
+    #[inline]
+    pub fn get_played_level(&self, frame_index: u32) -> Level {
+        // With jitter, consecutive caller frames may report the same position.
+        match self.played.frame_count.checked_sub(1) {
+            Some(index) if self.count_frames_since_playout(frame_index) <= 1 => {
+                self.sent_levels[index as usize % self.sent_levels.len()]
+            }
+            _ => 0,
         }
     }
 
@@ -256,6 +282,7 @@ impl Playout {
             if self.next_due > horizon + SEND_LEAD {
                 return false;
             }
+            let level = measure_frame_level(audio);
             context.frames.push(AgentFrame {
                 stream: context.stream,
                 epoch: self.epoch,
@@ -263,6 +290,7 @@ impl Playout {
                 stamp_us: context.client_clock_us,
                 audio: *audio,
             });
+            self.sent_levels[self.next_index as usize % self.sent_levels.len()] = level;
             self.next_index += 1;
             self.next_due += FRAME_DURATION;
         }

@@ -1,86 +1,135 @@
-//! General English word classes that indicate whether a sentence can end at a word.
+//! Looks words up in the lists that the agent supplies for its language.
+
+use std::collections::HashMap;
+
+use kiln_protocol::UNKNOWN_WORD;
+use kiln_protocol::worker::WordLists;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum WordClass {
     Determiner,
-    /// A coordinating conjunction, "because" or a hesitation.
     Connective,
-    /// A subject pronoun, alone or contracted with its verb.
     Subject,
-    /// Another function word that needs a complement.
     Subordinator,
-    /// An auxiliary verb, question word or quantifier, which ends only an elliptical sentence.
     Auxiliary,
     Preposition,
-    /// Any other word, object pronouns included.
+    PolarAnswer,
+    Backchannel,
+    DatePrefix,
+    /// A word that dictates this many digits.
+    Digits(u32),
+    Tens,
+    /// Any other word.
     Content,
 }
 
-fn classify_word(word: &str) -> WordClass {
-    match word {
-        "a" | "an" | "the" | "my" | "your" | "our" | "their" | "its" | "every" => {
-            WordClass::Determiner
+/// The digits at the end of a transcript.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct TrailingNumber {
+    /// An unrecognized word after a digit counts as one.
+    pub digit_count: u32,
+    /// An unrecognized word is inside the number or directly before it.
+    pub has_unknown_word: bool,
+}
+
+/// An index of [`WordLists`]. The default has no words.
+#[derive(Clone, Debug, Default)]
+pub struct Lexicon {
+    classes: HashMap<String, WordClass>,
+    pub(super) number_length: u32,
+}
+
+impl From<&WordLists> for Lexicon {
+    fn from(lists: &WordLists) -> Self {
+        use WordClass::*;
+        let mut classes = HashMap::new();
+        for (words, class) in [
+            (&lists.date_prefixes, DatePrefix),
+            (&lists.polar_answers, PolarAnswer),
+            (&lists.prepositions, Preposition),
+            (&lists.auxiliaries, Auxiliary),
+            (&lists.subordinators, Subordinator),
+            (&lists.subjects, Subject),
+            (&lists.backchannels, Backchannel),
+            (&lists.connectives, Connective),
+            (&lists.determiners, Determiner),
+            (&lists.tens, Tens),
+        ] {
+            classes.extend(words.iter().map(|word| (word.to_lowercase(), class)));
         }
-        "and" | "or" | "but" | "because" | "um" | "uh" | "er" | "erm" => WordClass::Connective,
-        "i" | "we" | "he" | "she" | "they" | "i'm" | "i've" | "i'd" | "i'll" | "we're"
-        | "we've" | "we'd" | "we'll" | "they're" | "they've" | "you're" | "you've" | "he's"
-        | "she's" => WordClass::Subject,
-        "it's" | "that's" | "there's" | "what's" | "if" | "although" | "unless" | "whether"
-        | "until" | "than" | "which" | "whose" | "nor" | "into" | "onto" | "during" | "between"
-        | "as" | "very" | "quite" | "just" => WordClass::Subordinator,
-        "is" | "are" | "was" | "were" | "am" | "be" | "been" | "being" | "has" | "have" | "had"
-        | "do" | "does" | "did" | "will" | "would" | "can" | "could" | "should" | "may"
-        | "might" | "must" | "don't" | "doesn't" | "didn't" | "can't" | "isn't" | "wasn't"
-        | "won't" | "haven't" | "not" | "when" | "where" | "what" | "who" | "why" | "how"
-        | "while" | "so" | "also" | "some" | "any" | "his" => WordClass::Auxiliary,
-        "of" | "to" | "in" | "on" | "at" | "for" | "with" | "from" | "by" | "about" | "under"
-        | "through" | "after" | "before" | "since" | "without" | "behind" | "near" | "across" => {
-            WordClass::Preposition
+        classes.extend(
+            (lists.digit_counts.iter()).map(|(word, count)| (word.to_lowercase(), Digits(*count))),
+        );
+        Self {
+            classes,
+            number_length: lists.number_length,
         }
-        _ => WordClass::Content,
     }
 }
 
-/// Returns the factor by which the last words of `transcript` change the odds that a sentence has
-/// ended. 0 means that it cannot have.
-pub(crate) fn weigh_ending(transcript: &str) -> f32 {
-    use WordClass::*;
-    let mut classes = transcript.rsplit(' ').map(classify_word);
-    match (classes.next(), classes.next(), classes.next()) {
-        (Some(Determiner | Connective), ..) => 0.0,
-        (Some(Subject | Subordinator), ..) => 0.01,
-        (Some(Auxiliary), ..) => 0.1,
-        (Some(Preposition), ..) => 0.25,
-        // A clause that so far is only a noun phrase: "the train", "and my aunt".
-        (_, Some(Determiner), None | Some(Connective)) => 0.1,
-        // One word into a clause, or a subject and its verb: "but people", "she wrote".
-        (_, Some(Connective | Subject), _) => 0.25,
-        _ => 1.0,
+impl Lexicon {
+    fn classify_word(&self, word: &str) -> WordClass {
+        match self.classes.get(word) {
+            Some(class) => *class,
+            None if !word.is_empty() && word.bytes().all(|byte| byte.is_ascii_digit()) => {
+                WordClass::Digits(word.len() as u32)
+            }
+            None => WordClass::Content,
+        }
     }
-}
 
-/// Returns the number of digits that `word` dictates: 1 for "four", 3 for "415", else 0.
-pub(crate) fn count_digits(word: &str) -> u32 {
-    match word {
-        "zero" | "oh" | "one" | "two" | "three" | "four" | "five" | "six" | "seven" | "eight"
-        | "nine" => 1,
-        _ if word.bytes().all(|byte| byte.is_ascii_digit()) => word.len() as u32,
-        _ => 0,
+    /// Returns the factor by which the last words of `transcript` change the odds that a sentence
+    /// has ended. 0 means that it cannot have.
+    pub(super) fn weigh_ending(&self, transcript: &str) -> f32 {
+        use WordClass::*;
+        let mut classes = transcript.rsplit(' ').map(|word| self.classify_word(word));
+        match (classes.next(), classes.next(), classes.next()) {
+            (Some(Determiner | Connective), ..) => 0.0,
+            (Some(Subject | Subordinator), ..) => 0.05,
+            (Some(Auxiliary), ..) => 0.2,
+            (Some(Preposition), ..) => 0.3,
+            // A clause that so far is only a noun phrase: "the train", "and my aunt".
+            (_, Some(Determiner), None | Some(Connective)) => 0.1,
+            // One word into a clause, or a subject and its verb: "but people", "we wrote".
+            (_, Some(Connective | Subject), _) => 0.3,
+            _ => 1.0,
+        }
     }
-}
 
-/// Returns whether `word` is a listener's acknowledgement with no other meaning.
-pub(crate) fn is_backchannel(word: &str) -> bool {
-    matches!(
-        word,
-        "mm-hmm" | "mm-hm" | "mhm" | "mmhmm" | "uh-huh" | "mm" | "hmm"
-    )
-}
+    pub(super) fn find_trailing_number(&self, transcript: &str) -> TrailingNumber {
+        let (mut number, mut unknown_count, mut precedes_unit) =
+            (TrailingNumber::default(), 0, false);
+        for word in transcript.rsplit([' ', '-']) {
+            let class = self.classify_word(word);
+            let digit_count = match class {
+                WordClass::Digits(count) => count,
+                WordClass::Tens => 2 - u32::from(precedes_unit),
+                WordClass::DatePrefix if number.digit_count <= 2 => {
+                    return TrailingNumber::default();
+                }
+                _ if word == UNKNOWN_WORD => {
+                    (number.has_unknown_word, unknown_count) = (true, unknown_count + 1);
+                    continue;
+                }
+                _ => break,
+            };
+            number.digit_count += digit_count + std::mem::take(&mut unknown_count);
+            precedes_unit = class == WordClass::Digits(1);
+        }
+        number
+    }
 
-/// Returns whether `word` answers a yes/no question.
-pub(crate) fn is_polar_answer(word: &str) -> bool {
-    matches!(
-        word,
-        "yes" | "yeah" | "yep" | "no" | "nope" | "correct" | "sure"
-    )
+    /// Returns whether `word` is part of a number.
+    pub fn is_number(&self, word: &str) -> bool {
+        self.find_trailing_number(word).digit_count > 0
+    }
+
+    /// Returns whether `word` is a listener's acknowledgement with no other meaning.
+    pub(crate) fn is_backchannel(&self, word: &str) -> bool {
+        self.classify_word(word) == WordClass::Backchannel
+    }
+
+    pub(super) fn is_polar_answer(&self, word: &str) -> bool {
+        self.classify_word(word) == WordClass::PolarAnswer
+    }
 }

@@ -1,37 +1,35 @@
 //! The turn policy: how long a pause must last before the agent answers.
 //!
-//! The detector's score gives the odds that the turn has ended. The last word, the expected answer
-//! and this caller's earlier pauses adjust them. Good odds get the base wait, and the wait grows
-//! as they fall.
+//! The detector's score, the last words and the expected answer give the probability that the caller
+//! goes on. The wait minimizes the expected cost of interrupting plus that of the delay.
+//! `journal/turn-policy.md` says where the constants come from.
 
-pub(crate) mod lexicon;
+mod lexicon;
 mod pauses;
 
 use kiln_protocol::UNKNOWN_WORD;
 use kiln_protocol::dialogue::{AnswerKind, Expectation};
 use serde::{Deserialize, Serialize};
 
-use self::lexicon::{count_digits, is_polar_answer, weigh_ending};
+pub use self::lexicon::Lexicon;
+use self::lexicon::TrailingNumber;
 pub use self::pauses::PauseStatistics;
+use self::pauses::compute_survival;
 use crate::settings::{SettingsError, check_range};
 
-/// The wait inside a number or after a word that cannot end a sentence. No wait is longer.
-pub const MAX_WAIT_MS: u32 = 4_800;
-/// The same after a gap, a key press or a sound without a transcript. It covers the guaranteed 4 s.
-pub(crate) const PROTECTED_WAIT_MS: u32 = 4_200;
-
-/// The longest wait in a turn with a gap, except after an unfinished phrase or number.
-const MAX_GAP_WAIT_MS: u32 = 1_800;
-
-/// The wait if only silence follows a gap. The caller also waits through the gap itself.
-const TRAILING_GAP_WAIT_MS: u32 = 1_200;
-
+/// The wait inside a number, or after a word that cannot end a sentence or has no transcript. It
+/// covers the guaranteed 4 s.
+pub const PROTECTED_WAIT_MS: u32 = 4_100;
+/// The longest wait of a typical caller, and that of the slowest, on an intact line.
+const MAX_WAIT_MS: [f32; 2] = [4_500.0, 5_800.0];
+/// The longest unprotected wait in a turn with a gap, whose last words may be lost.
+const MAX_GAP_WAIT_MS: u32 = 2_400;
+/// The detector's odds are raised to this power, because its scores are overconfident.
+const CALIBRATION_EXPONENT: f32 = 0.8;
+/// The extra cost of a reply that misses the latency goal.
+const LATENESS_COST_MS: f32 = 5_800.0;
 /// The score that stands in for a missing one.
 const NEUTRAL_SCORE: f32 = 0.3;
-
-/// A caller whose pauses are over this many times the typical length gets a longer base wait.
-/// Smaller estimates are mostly sampling error.
-const MAX_UNSCALED_PAUSE: f32 = 1.5;
 
 /// A named balance between latency and interruptions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,34 +48,27 @@ pub enum Preset {
 }
 
 /// Settings of the turn policy.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct TurnSettings {
     /// Supplies the values that the other fields do not override.
     pub preset: Preset,
-    /// The wait when the turn has probably ended.
+    /// The shortest wait.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub base_wait_ms: Option<u32>,
-    /// The probability that the turn has ended below which the wait is longer.
+    /// The delay that is as bad as one interruption.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub interruption_cost_ms: Option<u32>,
+    /// The probability that the turn has ended below which the wait must exceed the latency goal.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_confidence: Option<f32>,
-    /// Digits in a complete dictated number.
-    pub number_length: u32,
-}
-
-impl Default for TurnSettings {
-    fn default() -> Self {
-        Self {
-            preset: Preset::default(),
-            base_wait_ms: None,
-            min_confidence: None,
-            number_length: 10,
-        }
-    }
+    /// Overrides the `number_length` of the agent's word lists.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub number_length: Option<u32>,
 }
 
 /// What is known about the caller's turn at a pause.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Pause<'a> {
     /// The words of the turn so far.
     pub transcript: &'a str,
@@ -87,19 +78,14 @@ pub struct Pause<'a> {
     pub expectation: Expectation,
     /// The last word is a key press.
     pub is_keypad: bool,
-    /// The turn's last gap, if words may be missing from `transcript`.
-    pub gap: Option<GapPosition>,
+    /// Words may be missing from `transcript`.
+    pub has_gap: bool,
     /// A gap was long enough to end an utterance, so one word may appear as two.
     pub may_have_split_word: bool,
-}
-
-/// Where a gap lies in a turn.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum GapPosition {
-    /// Speech follows the gap.
-    Earlier,
-    /// Only silence follows the gap.
-    Trailing,
+    /// A gap may hide several words, such as the restart of a number.
+    pub may_have_lost_phrase: bool,
+    /// The caller's earlier pauses.
+    pub statistics: PauseStatistics,
 }
 
 /// The policy's verdict on a pause.
@@ -111,168 +97,166 @@ pub struct Decision {
     pub confidence: f32,
 }
 
+/// The terms of the cost of a wait, in milliseconds of delay.
+struct CostModel {
+    min_wait_ms: u32,
+    /// The longest wait with which a reply meets the latency goal.
+    goal_wait_ms: u32,
+    interruption_cost_ms: u32,
+}
+
+impl CostModel {
+    /// Returns the cheapest wait if the turn has ended with these `odds`.
+    fn choose_wait(&self, odds: f32, pause_scale: f32, max_wait_ms: u32) -> u32 {
+        // At high odds, a caller who goes on has finished a sentence, and minds an early start less.
+        let severity = 0.1 + 0.9 / (1.0 + odds / 3.0);
+        let compute_cost = |wait_ms: u32| {
+            let delay_cost =
+                wait_ms as f32 + LATENESS_COST_MS * f32::from(wait_ms > self.goal_wait_ms);
+            self.interruption_cost_ms as f32 * severity * compute_survival(wait_ms, pause_scale)
+                + odds * delay_cost
+        };
+        (self.min_wait_ms..self.goal_wait_ms)
+            .step_by(20)
+            .chain((self.goal_wait_ms.max(self.min_wait_ms)..=max_wait_ms).step_by(100))
+            .min_by_key(|wait_ms| compute_cost(*wait_ms).to_bits())
+            .unwrap_or(self.min_wait_ms)
+    }
+}
+
 impl TurnSettings {
     pub(crate) fn validate(&self) -> Result<(), SettingsError> {
-        let (base_wait_ms, min_confidence) = self.resolve_preset();
-        check_range("turn.base_wait_ms", base_wait_ms, 200, MAX_WAIT_MS)?;
-        check_range("turn.min_confidence", min_confidence, 0.01, 0.99)?;
-        check_range("turn.number_length", self.number_length, 1, 64)
+        let model = self.build_cost_model();
+        check_range("turn.base_wait_ms", model.min_wait_ms, 200, 4_800)?;
+        check_range(
+            "turn.interruption_cost_ms",
+            model.interruption_cost_ms,
+            100,
+            10_000_000,
+        )?;
+        check_range(
+            "turn.min_confidence",
+            self.min_confidence.unwrap_or(0.0),
+            0.0,
+            0.99,
+        )?;
+        check_range("turn.number_length", self.number_length.unwrap_or(0), 0, 64)
     }
 
-    fn resolve_preset(&self) -> (u32, f32) {
-        let (base_wait_ms, min_confidence) = match self.preset {
-            Preset::Fast => (600, 0.17),
-            Preset::Balanced => (630, 0.4),
-            Preset::Conservative => (1_150, 0.55),
-            Preset::SilenceTimer => (600, 0.5),
+    fn build_cost_model(&self) -> CostModel {
+        let (min_wait_ms, goal_wait_ms, interruption_cost_ms) = match self.preset {
+            Preset::Fast => (300, 580, 8_000),
+            Preset::Balanced => (300, 630, 20_000),
+            Preset::Conservative => (600, 1_150, 150_000),
+            Preset::SilenceTimer => (600, 600, 100),
         };
-        (
-            self.base_wait_ms.unwrap_or(base_wait_ms),
-            self.min_confidence.unwrap_or(min_confidence),
-        )
+        CostModel {
+            min_wait_ms: self.base_wait_ms.unwrap_or(min_wait_ms),
+            goal_wait_ms,
+            interruption_cost_ms: self.interruption_cost_ms.unwrap_or(interruption_cost_ms),
+        }
     }
 
-    /// Decides how long `pause` must last to end the turn of a caller with these `statistics`.
-    pub fn decide_wait(&self, pause: &Pause, statistics: PauseStatistics) -> Decision {
-        let (base_wait_ms, min_confidence) = self.resolve_preset();
+    /// Returns the digits in a complete number, or 0 if a number may have any length.
+    pub(crate) fn get_number_length(&self, expectation: Expectation, lexicon: &Lexicon) -> u32 {
+        match expectation.digit_count {
+            count @ 1.. if expectation.kind() == AnswerKind::Digits => count,
+            _ => self.number_length.unwrap_or(lexicon.number_length),
+        }
+    }
+
+    /// Decides how long `pause` must last to end the turn.
+    pub fn decide_wait(&self, pause: &Pause, lexicon: &Lexicon) -> Decision {
+        let mut model = self.build_cost_model();
+        let number = lexicon.find_trailing_number(pause.transcript);
+        let number_length = self.get_number_length(pause.expectation, lexicon);
         if pause.is_keypad {
-            return self.decide_keypad_wait(pause);
+            return decide_keypad_wait(
+                pause,
+                number_length > 0 && number.digit_count == number_length,
+            );
         }
         if self.preset == Preset::SilenceTimer {
             return Decision {
-                wait_ms: base_wait_ms,
+                wait_ms: model.min_wait_ms,
                 confidence: 0.5,
             };
         }
-        let scale = statistics.estimate_scale();
-        // The share of a caller's pauses that outlast the base wait grows faster than their length.
-        let odds = self.estimate_odds(pause) / scale.min(MAX_UNSCALED_PAUSE).powi(3);
-        let base_wait = base_wait_ms as f32
-            * if scale > MAX_UNSCALED_PAUSE {
-                scale
-            } else {
-                1.0
-            };
-        let shortfall = to_odds(min_confidence) / odds;
-        // A reply just past the base wait already misses the latency goal, so the wait steps up.
-        let extra_wait = if shortfall > 1.0 {
-            (1_100.0 + 450.0 * shortfall.ln()) * scale
-        } else {
-            0.0
-        };
-        let wait_ms = (base_wait + extra_wait) as u32;
-        // She must repeat a turn with a gap, so only an unfinished phrase justifies a long wait.
-        let wait_ms = match pause.gap {
-            Some(GapPosition::Trailing) if odds > 0.0 => TRAILING_GAP_WAIT_MS,
-            Some(GapPosition::Earlier) if odds > 0.0 => wait_ms.min(MAX_GAP_WAIT_MS),
-            Some(_) => wait_ms.min(PROTECTED_WAIT_MS),
-            None => wait_ms,
-        };
-        Decision {
-            wait_ms: wait_ms.max(base_wait as u32).min(MAX_WAIT_MS),
-            confidence: odds / (1.0 + odds),
+        let pause_scale = pause
+            .statistics
+            .estimate_scale(number.digit_count > 0 && number_length == 0);
+        // Callers who pause for longer also pause more often.
+        let odds = estimate_odds(pause, lexicon, number, number_length) / pause_scale.powi(2);
+        let confidence = odds / (1.0 + odds);
+        if self
+            .min_confidence
+            .is_some_and(|minimum| confidence < minimum)
+        {
+            model.min_wait_ms = model.min_wait_ms.max(2 * model.goal_wait_ms);
         }
-    }
-
-    fn decide_keypad_wait(&self, pause: &Pause) -> Decision {
-        let expects_number = pause.expectation.kind() == AnswerKind::Digits;
-        let digit_count = count_trailing_digits(pause.transcript);
-        let is_complete = digit_count == self.number_length
-            || (expects_number && digit_count == pause.expectation.digit_count);
-        let (wait_ms, confidence) = match (
-            pause.transcript.ends_with('#'),
-            is_complete && pause.gap.is_none(),
-        ) {
-            (true, _) => (300, 1.0),
-            // Long enough for a closing "#".
-            (false, true) => (1_200, 0.8),
-            (false, false) => (PROTECTED_WAIT_MS, 0.0),
+        let max_wait_ms = match pause.has_gap {
+            // The caller also waits through the gaps, which do not count as silence.
+            true => PROTECTED_WAIT_MS,
+            false => (MAX_WAIT_MS[0]
+                * pause_scale.max(pause.statistics.estimate_scale(number.digit_count > 0)))
+            .clamp(MAX_WAIT_MS[0], MAX_WAIT_MS[1]) as u32,
+        };
+        let wait_ms = match odds {
+            0.0 => max_wait_ms.max(model.min_wait_ms),
+            _ if pause.has_gap => model.choose_wait(odds, pause_scale, MAX_GAP_WAIT_MS),
+            _ => model.choose_wait(odds, pause_scale, max_wait_ms),
         };
         Decision {
             wait_ms,
             confidence,
         }
     }
+}
 
-    /// Estimates the odds that the turn has ended. 0 means that it cannot have.
-    fn estimate_odds(&self, pause: &Pause) -> f32 {
-        let score = pause.score.unwrap_or(NEUTRAL_SCORE);
-        let expected_kind = pause.expectation.kind();
-        let digit_count = count_trailing_digits(pause.transcript);
-        // A gap can join parts of two numbers, and an unrecognized word need not be one digit.
-        let has_unknown_word = (pause.transcript.rsplit(' ')).find(|word| count_digits(word) == 0)
-            == Some(UNKNOWN_WORD);
-        let is_number_complete = pause.gap.is_none()
-            && !has_unknown_word
-            && digit_count.is_multiple_of(self.number_length);
-        let word_factor = if pause.may_have_split_word && pause.transcript.ends_with(UNKNOWN_WORD) {
-            0.0
-        } else if digit_count == 0 {
-            weigh_ending(pause.transcript)
-        } else if is_number_complete {
-            30.0
-        } else {
-            // Even a single digit may begin a number.
-            0.0
-        };
-        let mut words = pause.transcript.split(' ');
-        let dialogue_factor = match expected_kind {
-            AnswerKind::YesNo if words.any(is_polar_answer) => 3.0,
-            AnswerKind::Digits if words.all(|word| count_digits(word) == 0) => 0.05,
-            AnswerKind::Description => 0.7,
-            _ => 1.0,
-        };
-        to_odds(score) * word_factor * dialogue_factor
+fn decide_keypad_wait(pause: &Pause, is_complete: bool) -> Decision {
+    let (wait_ms, confidence) = match (
+        pause.transcript.ends_with('#'),
+        is_complete && !pause.has_gap,
+    ) {
+        (true, _) => (300, 1.0),
+        // Long enough for a closing "#".
+        (false, true) => (1_200, 0.8),
+        (false, false) => (PROTECTED_WAIT_MS, 0.0),
+    };
+    Decision {
+        wait_ms,
+        confidence,
     }
 }
 
-fn to_odds(probability: f32) -> f32 {
-    let probability = probability.clamp(0.001, 0.999);
-    probability / (1.0 - probability)
-}
-
-/// Counts the digits at the end of `transcript`. An unrecognized word after a digit counts as one.
-fn count_trailing_digits(transcript: &str) -> u32 {
-    let (mut digit_count, mut unknown_count) = (0, 0);
-    for word in transcript.rsplit(' ') {
-        match count_digits(word) {
-            0 if word == UNKNOWN_WORD => unknown_count += 1,
-            0 => break,
-            count => digit_count += count + std::mem::take(&mut unknown_count),
-        }
-    }
-    digit_count
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn number_with_a_gap_or_an_unknown_word_is_never_complete() {
-        let gap = Some(GapPosition::Earlier);
-        for (transcript, gap, is_keypad, is_complete) in [
-            ("3 5 8 1 2 0 4 3 5 8", None, false, true),
-            ("3 5 8 1 2 0 4 3 5 8", None, true, true),
-            ("3 5 8 1 2 0 4 3 5 8", gap, false, false),
-            ("3 5 8 1 2 0 4 3 5 8", gap, true, false),
-            ("3 5 8 <unk> <unk> 0 <unk> 3 5 8", gap, false, false),
-            ("3 5 8 1 2 0 <unk> 3 5 8", None, false, false),
-        ] {
-            let pause = Pause {
-                transcript,
-                score: Some(0.99),
-                expectation: Expectation::default(),
-                is_keypad,
-                gap,
-                may_have_split_word: false,
-            };
-            let decision = TurnSettings::default().decide_wait(&pause, PauseStatistics::default());
-            assert_eq!(
-                decision.wait_ms < PROTECTED_WAIT_MS,
-                is_complete,
-                "{pause:?}"
-            );
-        }
-    }
+/// Estimates the odds that the turn has ended. 0 means that it cannot have. `number_length` is 0
+/// if a number may have any length.
+fn estimate_odds(
+    pause: &Pause,
+    lexicon: &Lexicon,
+    number: TrailingNumber,
+    number_length: u32,
+) -> f32 {
+    let word_factor = if pause.may_have_split_word && pause.transcript.ends_with(UNKNOWN_WORD) {
+        0.0
+    } else if number.digit_count == 0 || number_length == 0 {
+        lexicon.weigh_ending(pause.transcript).powf(1.0)
+    } else if !number.digit_count.is_multiple_of(number_length) || pause.may_have_lost_phrase {
+        // Even a single digit may begin a number.
+        0.0
+    } else if pause.has_gap || number.has_unknown_word {
+        // The count may be wrong, so the score must agree that the number is complete.
+        f32::from(pause.score >= Some(0.5))
+    } else {
+        30.0
+    };
+    let mut words = pause.transcript.split(' ');
+    let dialogue_factor = match pause.expectation.kind() {
+        AnswerKind::YesNo if words.any(|word| lexicon.is_polar_answer(word)) => 3.0,
+        AnswerKind::Digits if !words.any(|word| lexicon.is_number(word)) => 0.05,
+        AnswerKind::Description => 0.5,
+        _ => 1.0,
+    };
+    let score = pause.score.unwrap_or(NEUTRAL_SCORE).clamp(0.001, 0.999);
+    (score / (1.0 - score)).powf(CALIBRATION_EXPONENT) * word_factor * dialogue_factor
 }

@@ -1,28 +1,37 @@
-//! Estimates how long one caller's pauses are.
+//! Estimates how long one caller's pauses last.
 
-use super::MAX_WAIT_MS;
-
-/// The geometric mean of conversational pauses that are long enough to end an utterance.
-const TYPICAL_PAUSE_MS: f32 = 500.0;
+/// The median of conversational pauses that are long enough to end an utterance.
+const TYPICAL_PAUSE_MS: f32 = 480.0;
 /// The weight of the typical pause in the estimate, in pauses.
-const PRIOR_PAUSE_COUNT: f32 = 5.0;
+const PRIOR_PAUSE_COUNT: f32 = 3.0;
+/// Each pause multiplies the weight of the earlier ones by this.
+const DECAY_FACTOR: f32 = 0.9;
 
 /// The pauses after which one caller has gone on speaking.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PauseStatistics {
-    pause_count: f32,
-    log_ratio_sum: f32,
+    /// The total weight and the weighted sum of logarithms, in free speech and after digits.
+    sums: [(f32, f32); 2],
 }
 
 impl PauseStatistics {
     /// Adds a pause of `duration_ms`.
-    pub fn add_pause(&mut self, duration_ms: u32) {
-        self.pause_count += 1.0;
-        self.log_ratio_sum += (duration_ms.clamp(100, MAX_WAIT_MS) as f32 / TYPICAL_PAUSE_MS).ln();
+    pub fn add_pause(&mut self, duration_ms: u32, follows_digit: bool) {
+        let (weight, log_sum) = &mut self.sums[usize::from(follows_digit)];
+        *weight = *weight * DECAY_FACTOR + 1.0;
+        *log_sum = *log_sum * DECAY_FACTOR
+            + (duration_ms.clamp(200, 4_000) as f32 / TYPICAL_PAUSE_MS).ln();
     }
 
-    /// Estimates how many times longer than typical her pauses are.
-    pub(super) fn estimate_scale(self) -> f32 {
-        (self.log_ratio_sum / (self.pause_count + PRIOR_PAUSE_COUNT)).exp()
+    /// Estimates how many times longer than typical the caller's pauses are.
+    pub(super) fn estimate_scale(self, follows_digit: bool) -> f32 {
+        let (weight, log_sum) = self.sums[usize::from(follows_digit)];
+        (log_sum / (weight + PRIOR_PAUSE_COUNT)).exp()
     }
+}
+
+/// Returns the share of a caller's pauses that outlast `wait_ms`: a log-logistic survival curve.
+pub(super) fn compute_survival(wait_ms: u32, scale: f32) -> f32 {
+    let ratio = wait_ms as f32 / (TYPICAL_PAUSE_MS * scale);
+    1.0 / (1.0 + ratio * ratio * ratio.sqrt())
 }

@@ -3,17 +3,21 @@
 //! An utterance runs from a sound to `utterance_silence_ms` of silence. The silence between
 //! utterances is logged but goes to no worker.
 
+mod extent;
+mod transcript;
 mod utterance;
 
 use std::collections::VecDeque;
 use std::mem::offset_of;
 
 use bytes::Bytes;
-use kiln_protocol::Timestamp;
+use kiln_audio::detector::{Activity, VoiceDetector};
 use kiln_protocol::frame::{CallerFrame, SILENCE};
-use kiln_protocol::record::Word;
+use kiln_protocol::record::{Record, Word, record::Kind};
 use kiln_protocol::worker::{Transcript, TurnDetectorRequest};
+use kiln_protocol::{Audio, Timestamp};
 
+pub(crate) use self::transcript::split_words;
 pub(crate) use self::utterance::Utterance;
 use crate::policy::Preset;
 use crate::request::Requester;
@@ -30,6 +34,10 @@ const SOFT_MAX_UTTERANCE_FRAMES: u32 = to_frame_count(20_000);
 const MAX_UTTERANCE_FRAMES: u32 = to_frame_count(90_000);
 /// Loss and stalls do not count as silence, but this long without sound ends an utterance.
 pub(crate) const MAX_SOUNDLESS_FRAMES: u32 = to_frame_count(2_000);
+/// A background sound this long ends at its next silent frame, so that any words in it are heard soon.
+const SOFT_MAX_BACKGROUND_FRAMES: u32 = to_frame_count(2_000);
+/// The most faint frames before a sound that become its start.
+const MAX_ONSET_FRAMES: usize = 6;
 /// Scores are kept for this many utterances.
 const MAX_SCORES: usize = 4;
 
@@ -44,6 +52,9 @@ struct PauseScore {
 #[derive(Debug, Default)]
 #[repr(C)]
 pub(crate) struct Recognizer {
+    pub detector: VoiceDetector,
+    /// The faint frames since the last silent one, outside an utterance.
+    onset_audio: Vec<Audio>,
     /// Ended utterances, oldest first, that are not logged yet.
     ended: VecDeque<Utterance>,
     /// The utterance that frames are being added to.
@@ -64,6 +75,15 @@ impl Recognizer {
     pub const HOT_BYTES: usize =
         offset_of!(Self, current) + offset_of!(Utterance, logged_end_frame);
 
+    /// Gives the voice detector the newest levels in `records`.
+    pub fn restore_detector(&mut self, records: &[Record]) {
+        let levels = records.iter().rev().find_map(|record| match &record.kind {
+            Some(Kind::UtteranceFinalized(utterance)) => Some(&utterance.line_levels[..]),
+            _ => None,
+        });
+        self.detector = VoiceDetector::restore(levels.unwrap_or_default());
+    }
+
     #[inline]
     pub fn is_in_utterance(&self) -> bool {
         self.current.is_some()
@@ -72,6 +92,22 @@ impl Recognizer {
     /// Returns whether every sound so far has a logged final transcript.
     pub fn is_idle(&self) -> bool {
         self.current.is_none() && self.ended.is_empty()
+    }
+
+    /// Returns the unlogged utterances that are probably the caller's, oldest first.
+    pub fn iter_prominent(&self) -> impl DoubleEndedIterator<Item = &Utterance> {
+        self.iter_pending()
+            .filter(|utterance| utterance.is_prominent)
+    }
+
+    /// Returns whether every sound other than background has a logged final transcript.
+    pub fn is_caller_silent(&self) -> bool {
+        self.iter_prominent().next().is_none()
+    }
+
+    /// Returns the number of frames before the newest that an utterance would start with.
+    pub fn count_onset_frames(&self) -> u32 {
+        self.onset_audio.len() as u32
     }
 
     /// Returns whether a sound has reached the maximum length, so that no pause can be expected.
@@ -95,9 +131,15 @@ impl Recognizer {
         self.ended.iter_mut().chain(&mut self.current)
     }
 
-    pub fn start_utterance(&mut self, mut utterance: Utterance, now: Timestamp) {
+    /// Starts `utterance`, whose next frame is at `index`.
+    pub fn start_utterance(&mut self, mut utterance: Utterance, index: u32, now: Timestamp) {
         self.last_onset = now;
         utterance.audio.reserve(2 * BULK_RUN_FRAMES as usize);
+        let skipped_count = self.onset_audio.len() - (index - utterance.first_frame) as usize;
+        utterance
+            .audio
+            .extend(self.onset_audio.drain(..).skip(skipped_count));
+        utterance.end_frame = index;
         self.current = Some(utterance);
     }
 
@@ -113,14 +155,26 @@ impl Recognizer {
     pub fn push_frame(
         &mut self,
         frame: &CallerFrame,
-        has_sound: bool,
+        activity: Activity,
         requester: &mut Requester,
         context: &mut Context,
     ) -> bool {
         let Some(utterance) = &mut self.current else {
+            if activity == Activity::Silence || self.onset_audio.len() == MAX_ONSET_FRAMES {
+                self.onset_audio.clear();
+            }
+            if activity != Activity::Silence {
+                self.onset_audio.push(frame.audio);
+            }
             return false;
         };
+        let becomes_prominent = activity == Activity::Prominent && !utterance.is_prominent;
+        utterance.is_prominent |= becomes_prominent;
         let follows_sound = utterance.sound_end_frame == utterance.end_frame;
+        let has_sound =
+            utterance
+                .extent
+                .push_frame(activity, self.detector.get_level(), follows_sound);
         utterance.audio.push(frame.audio);
         utterance.end_frame += 1;
         if has_sound {
@@ -137,6 +191,7 @@ impl Recognizer {
         let ending_frame_count = to_frame_count(context.settings.utterance_silence_ms);
         if silent_frame_count >= ending_frame_count
             || utterance.end_frame - utterance.sound_end_frame >= MAX_SOUNDLESS_FRAMES
+            || (length >= SOFT_MAX_BACKGROUND_FRAMES && !utterance.is_prominent && !has_sound)
             || (length >= SOFT_MAX_UTTERANCE_FRAMES && silent_frame_count >= ending_frame_count / 2)
             || length >= MAX_UTTERANCE_FRAMES
         {
@@ -157,7 +212,7 @@ impl Recognizer {
         if is_due {
             utterance.send_new_audio(requester, context);
         }
-        has_sound && (length == 1 || !follows_sound)
+        becomes_prominent || (has_sound && !follows_sound)
     }
 
     /// Ends the current utterance and requests its final transcript and its score.
@@ -207,6 +262,7 @@ impl Recognizer {
         }];
         utterance.logged_end_frame = end_frame;
         utterance.is_keypad = true;
+        utterance.is_prominent = true;
         utterance.is_final = true;
         self.ended.push_back(utterance);
     }
@@ -246,10 +302,10 @@ impl Recognizer {
         }
     }
 
-    pub fn is_score_pending(&self) -> bool {
-        self.scores
-            .back()
-            .is_some_and(|pause| pause.request.is_some())
+    /// Returns whether the utterance that starts at `first_frame` awaits its score.
+    pub fn is_score_pending(&self, first_frame: u32) -> bool {
+        (self.scores.iter())
+            .any(|pause| pause.first_frame == first_frame && pause.request.is_some())
     }
 
     /// Returns the score of the utterance that starts at `first_frame`.

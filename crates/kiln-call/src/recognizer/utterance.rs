@@ -3,9 +3,11 @@
 use bytes::Bytes;
 use kiln_protocol::record::{PlayoutPosition, Word};
 use kiln_protocol::worker::Transcript;
-use kiln_protocol::{Audio, Timestamp};
+use kiln_protocol::{Audio, Timestamp, UNKNOWN_WORD};
 
-use crate::policy::lexicon;
+use super::extent::SoundExtent;
+use super::transcript::normalize_words;
+use crate::policy::Lexicon;
 use crate::request::Requester;
 use crate::timing::{Wakeup, compute_stage_backoff, to_duration, to_frame_count};
 use crate::{Context, Output, RequestBody, RequestId};
@@ -13,6 +15,10 @@ use crate::{Context, Output, RequestBody, RequestId};
 /// The most frames in one message to `asr`.
 const MAX_MESSAGE_FRAMES: usize = 400;
 const MAX_BACKCHANNEL_FRAMES: u32 = to_frame_count(400);
+/// A transcript may start this far into the sound, or end this far before its end.
+const COVERAGE_TOLERANCE_FRAMES: u32 = 3;
+/// After this many replays, a final that does not cover the sound is logged as incomplete.
+const MAX_COVERAGE_REPLAYS: u32 = 2;
 
 /// The fields that each frame touches come before `logged_end_frame`.
 #[derive(Debug)]
@@ -26,6 +32,9 @@ pub(crate) struct Utterance {
     pub sound_end_frame: u32,
     /// Silent frames, not counting lost ones, since the last sound.
     pub silent_frame_count: u32,
+    pub extent: SoundExtent,
+    /// The sound is probably the caller's. Only then does it delay the agent.
+    pub is_prominent: bool,
     /// `end_frame` without padding; set when the utterance ends.
     pub logged_end_frame: u32,
     /// The index after the last frame that the live streams have.
@@ -37,11 +46,19 @@ pub(crate) struct Utterance {
     pub played: PlayoutPosition,
     /// The agent had unfinished speech when the sound began.
     pub overlaps_agent: bool,
+    /// Frames between the agent's last played audio and the start of the sound.
+    pub frames_since_playout: u32,
     pub is_keypad: bool,
     pub words: Vec<Word>,
     /// The index after the last frame that `words` accounts for.
     pub recognized_end_frame: u32,
     pub is_final: bool,
+    /// The sound may hold speech that `words` lacks.
+    pub may_be_speech: bool,
+    /// New streams start here, because finals cover the earlier frames.
+    stream_start_frame: u32,
+    /// The number of `words` before `stream_start_frame`.
+    settled_word_count: usize,
     /// The first stream stays live while a replay races it.
     streams: [Option<RequestId>; 2],
     replay_at: Timestamp,
@@ -58,6 +75,14 @@ impl Utterance {
             sound_end_frame: first_frame,
             sent_end_frame: first_frame,
             silent_frame_count: 0,
+            extent: SoundExtent::default(),
+
+            is_prominent: false,
+
+            frames_since_playout: u32::MAX,
+            may_be_speech: false,
+            stream_start_frame: first_frame,
+            settled_word_count: 0,
             lost_frames: Vec::new(),
             has_ended: false,
             played,
@@ -73,18 +98,18 @@ impl Utterance {
     }
 
     /// Returns whether the words only acknowledge the agent's speech.
-    pub fn is_backchannel(&self) -> bool {
+    pub fn is_backchannel(&self, lexicon: &Lexicon) -> bool {
         !self.words.is_empty()
             && self
                 .words
                 .iter()
-                .all(|word| lexicon::is_backchannel(&word.text))
+                .all(|word| lexicon.is_backchannel(&word.text))
     }
 
     /// Returns whether the words are a backchannel, or the final transcript may yet show one.
-    pub fn may_be_backchannel(&self) -> bool {
+    pub fn may_be_backchannel(&self, lexicon: &Lexicon) -> bool {
         let is_short = self.sound_end_frame - self.first_frame <= MAX_BACKCHANNEL_FRAMES;
-        (is_short && self.overlaps_agent && !self.is_final) || self.is_backchannel()
+        (is_short && self.overlaps_agent && !self.is_final) || self.is_backchannel(lexicon)
     }
 
     pub fn has_stream(&self, id: RequestId) -> bool {
@@ -136,23 +161,48 @@ impl Utterance {
             // The stream has ended before the sound, so its transcript is incomplete.
             return self.handle_stream_failure(id, context.now);
         }
-        let words = transcript
-            .words
-            .into_iter()
-            .filter(|word| !word.text.is_empty());
-        self.words = words
-            .map(|word| Word {
-                text: word.text,
-                first_frame: word.first_frame.min(self.end_frame),
-                end_frame: word.end_frame.clamp(self.first_frame, self.end_frame),
-            })
-            .collect();
-        self.recognized_end_frame = transcript.end_frame;
-        if transcript.is_final {
+        let start = self.stream_start_frame;
+        // Some recognizers count frames from the start of their stream.
+        let offset = start.saturating_sub(transcript.first_frame);
+        let end = transcript
+            .end_frame
+            .saturating_add(offset)
+            .min(self.end_frame);
+        let covers_start =
+            transcript.first_frame <= start + COVERAGE_TOLERANCE_FRAMES && end > start;
+        let covers_end = end + COVERAGE_TOLERANCE_FRAMES >= self.sound_end_frame;
+        let frames = start..if covers_start { end } else { self.end_frame };
+        let mut words = normalize_words(&transcript.words, frames.clone());
+        if words.is_empty() && transcript.is_final && transcript.has_speech == Some(true) {
+            words.push(Word {
+                text: UNKNOWN_WORD.into(),
+                first_frame: start,
+                end_frame: frames.end,
+            });
+        }
+        let has_words = !words.is_empty();
+        self.words.truncate(self.settled_word_count);
+        self.words.append(&mut words);
+        self.recognized_end_frame = end;
+        // Quiet words over the agent may be its echo, which only the final transcript shows.
+        self.is_prominent |= has_words && !self.overlaps_agent;
+        if !transcript.is_final {
+            return;
+        }
+        let is_complete = covers_start && covers_end;
+        let is_prefix = covers_start && !covers_end && has_words;
+        if !is_complete && !is_prefix && self.replay_count < MAX_COVERAGE_REPLAYS {
+            return self.handle_stream_failure(id, context.now);
+        }
+        self.remove_stream(id);
+        self.abort_streams(context);
+        if is_prefix {
+            (self.stream_start_frame, self.settled_word_count) = (end, self.words.len());
+            self.replay_at = context.now;
+        } else {
             self.is_final = true;
+            self.may_be_speech = !is_complete || (!has_words && transcript.has_speech.is_none());
             self.audio = Vec::new();
-            self.remove_stream(id);
-            self.abort_streams(context);
         }
     }
 
@@ -189,7 +239,7 @@ impl Utterance {
                 .extend(self.streams[slot].map(Output::Abort));
             let id = requester.start_request(RequestBody::Asr, context);
             self.streams[slot] = Some(id);
-            self.send_audio(id, self.first_frame, context);
+            self.send_audio(id, self.stream_start_frame, context);
             self.sent_end_frame = self.end_frame;
             self.replay_count += 1;
             context.metrics.asr_replays += 1;

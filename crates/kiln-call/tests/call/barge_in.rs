@@ -5,6 +5,7 @@ use kiln_check::WordKind;
 
 use crate::host::stages::get_prompt_text;
 use crate::session::Session;
+use crate::worker_faults::remove_speech_verdicts;
 
 #[test]
 fn reply_completes_in_order_after_a_cough_or_backchannel() {
@@ -71,6 +72,7 @@ fn history_holds_exactly_the_words_that_were_heard() {
         session.say_sentence("so is the fridge");
         let heard_text = session.get_heard_text(start);
         assert!(session.wait_for_agent() < 700);
+        session.send_silence(400);
         let heard = &session.get_last_turn().input.heard[0];
         let words: Vec<&str> = heard
             .text
@@ -87,6 +89,7 @@ fn history_holds_exactly_the_words_that_were_heard() {
 fn answer_recognized_as_nothing_is_asked_for_again() {
     for delay_ms in (0..4_400).step_by(400) {
         let mut session = Session::start_after_offer();
+        remove_speech_verdicts(&mut session);
         session.send_silence(delay_ms);
         session.send_noise();
         let start = session.get_time();

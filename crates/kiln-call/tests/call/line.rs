@@ -10,6 +10,7 @@ use kiln_protocol::frame::{CallerFrame, SILENCE};
 
 use crate::host::stages::get_prompt_text;
 use crate::session::{POLICY_NUMBER, Session, assert_contains};
+use crate::worker_faults::remove_speech_verdicts;
 
 #[test]
 fn lost_frames_anywhere_in_a_turn_lose_no_logged_word() {
@@ -25,7 +26,8 @@ fn lost_frames_anywhere_in_a_turn_lose_no_logged_word() {
             session.take_turn("the floor is ruined");
             assert_eq!(
                 session.get_last_turn().input.has_gap,
-                lost_count >= 10,
+                // The four words end at frame 68.
+                lost_count >= 10 && first_lost <= 68,
                 "{lost_count} at {first_lost}"
             );
             session.finish_call();
@@ -61,10 +63,10 @@ fn stall_delays_a_reply_without_leaving_a_hole() {
 #[test]
 fn missing_packets_are_silence_only_after_a_quiet_frame_or_comfort_noise() {
     for (first_flags, expected_ms) in [
-        (0, 600..700),
+        (0, 300..500),
         (
             CallerFrame::SUPPRESSED | CallerFrame::CONFIRMS_SILENCE,
-            600..700,
+            300..500,
         ),
         (CallerFrame::SUPPRESSED, 2_000..2_500),
     ] {
@@ -88,7 +90,8 @@ fn carrier_hold_pauses_the_reply_and_the_prompts() {
     session.say_sentence("the floor is ruined");
     let start = session.get_time();
     session.send_silence(2_000);
-    session.send_frame(Silence, CallerFrame::ON_HOLD, 0);
+    // A frame that is on its way at the first of these still plays.
+    session.send_frames(Silence, CallerFrame::ON_HOLD, 40);
     let frame_count = session.host.played_frames.len();
     session.send_frames(Silence, CallerFrame::ON_HOLD, 120_000);
     assert_eq!(session.host.played_frames.len(), frame_count);
@@ -140,7 +143,7 @@ fn new_leg_does_not_restart_a_long_wait() {
 fn new_leg_ends_a_doubtful_wait_that_is_nearly_over() {
     let mut session = Session::start_with_open_claim();
     session.say_words("the floor is ruined", 0.02, WordKind::Speech);
-    session.send_silence(1_400);
+    session.send_silence(2_200);
     session.host.replace_gateway();
     assert!((220..280).contains(&session.wait_for_agent()));
     session.wait_for_words("line broke up");
@@ -165,7 +168,7 @@ fn gap_over_the_end_of_the_last_word_keeps_only_a_protected_wait() {
                 let expected_ms = match (is_protected, frame_count) {
                     (true, 18) => 4_000..4_300,
                     (true, _) => 4_100..4_500,
-                    (false, _) => 1_100..1_500,
+                    (false, _) => 2_300..2_600,
                 };
                 let latency_ms = session.wait_for_agent();
                 assert!(
@@ -285,6 +288,7 @@ fn new_leg_repeats_the_words_that_may_not_have_left_the_failed_gateway() {
 fn noisy_line_is_asked_whether_she_is_there_before_the_goodbye() {
     use PromptKind::{SayAgain, StillThere};
     let mut session = Session::start_after_greeting();
+    remove_speech_verdicts(&mut session);
     for expected in [SayAgain, StillThere, SayAgain] {
         session.send_noise();
         assert_eq!(session.listen_to_reply(), get_prompt_text(expected));
@@ -351,4 +355,22 @@ fn filler_that_is_due_follows_a_new_leg_at_once() {
     session.host.replace_gateway();
     assert!(session.wait_for_agent() < 60);
     session.finish_call();
+}
+
+#[test]
+fn typed_number_is_void_only_if_a_gap_changed_its_length() {
+    for (keys, has_gap) in [
+        ("4152637890", false),
+        ("415263789", true),
+        ("4154152637890", true),
+    ] {
+        let mut session = Session::start_after_greeting();
+        for key in keys.bytes() {
+            session.send_frames(Silence, CallerFrame::LOST, 300);
+            session.send_frame(Silence, 0, key);
+        }
+        session.listen_to_reply();
+        assert_eq!(session.get_last_turn().input.has_gap, has_gap, "{keys}");
+        session.finish_call();
+    }
 }

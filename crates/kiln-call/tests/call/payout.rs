@@ -77,7 +77,7 @@ fn objection_stops_the_payout_only_within_the_hold() {
 #[test]
 fn hold_starts_after_a_backchannel_that_ends_the_approval() {
     let mut session = Session::start_at_approval();
-    session.send_silence(300);
+    session.send_silence(240);
     session.say_words("mm-hmm", 0.9, WordKind::Backchannel);
     session.send_silence(2_900);
     session.withdraw_approval();
@@ -222,7 +222,7 @@ fn hang_up_directly_after_a_gap_pays_nothing() {
 fn hang_up_before_the_commit_parks_the_approval() {
     let commit_ms = Session::start_at_approval()
         .wait_until(|session| session.get_last_turn().input.transcript == "yes");
-    assert!((500..800).contains(&commit_ms), "{commit_ms}");
+    assert!((280..800).contains(&commit_ms), "{commit_ms}");
     for delay_ms in (0..800).step_by(20) {
         let mut session = Session::start_at_approval();
         session.send_silence(delay_ms);

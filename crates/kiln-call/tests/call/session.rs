@@ -22,10 +22,13 @@ pub const POLICY_NUMBER: &str = "four one five two six three seven eight nine ze
 
 /// Runs before each caller frame and returns the frame's flags.
 type FrameHook = Box<dyn FnMut(&mut Host) -> u8>;
+type BackgroundSource = Box<dyn FnMut(&Host) -> kiln_protocol::Audio>;
 
 pub struct Session {
     pub host: Host,
     pub before_frame: FrameHook,
+    /// Replaces the samples of silent frames.
+    pub generate_background: Option<BackgroundSource>,
     pub observation: CallObservation,
     encoder: ScriptEncoder,
 }
@@ -63,7 +66,7 @@ impl Session {
             payout_latency_ms: [900.0; 2],
             ..Default::default()
         };
-        let host = Host::new(settings, profile, claims, seed, START_TIME);
+        let host = Host::new(settings, profile, claims, CALLER_NUMBER, seed, START_TIME);
         let observation = CallObservation::new(
             Transport::Ingest,
             CALLER_NUMBER,
@@ -73,6 +76,7 @@ impl Session {
         Self {
             host,
             before_frame: Box::new(|_| 0),
+            generate_background: None,
             observation,
             encoder: ScriptEncoder::new(seed),
         }
@@ -135,7 +139,10 @@ impl Session {
         let flags = flags | (self.before_frame)(&mut self.host);
         let has_audio =
             flags & (CallerFrame::LOST | CallerFrame::SUPPRESSED | CallerFrame::ON_HOLD) == 0;
-        let audio = has_audio.then(|| self.encoder.encode_frame(&content));
+        let audio = has_audio.then(|| match (content, &mut self.generate_background) {
+            (ScriptFrame::Silence, Some(generate)) => generate(&self.host),
+            _ => self.encoder.encode_frame(&content),
+        });
         let time = START_TIME + FRAME_DURATION * (self.host.frames.len() as u32 + 1);
         self.observation.record_caller_frame(time, audio.as_ref());
         if keypad != 0 {

@@ -19,17 +19,17 @@ fn claim_runs_from_greeting_to_payout() {
 }
 
 #[test]
-fn reply_starts_when_the_base_wait_ends() {
+fn certain_end_of_turn_is_answered_within_500_ms() {
     let mut session = Session::start_with_open_claim();
     session.say_sentence("the floor is ruined");
     let latency_ms = session.wait_for_agent();
-    assert!((620..670).contains(&latency_ms), "{latency_ms}");
+    assert!((300..500).contains(&latency_ms), "{latency_ms}");
     session.finish_call();
 }
 
 #[test]
 fn wait_grows_as_the_score_falls() {
-    let latencies_ms = [0.98, 0.2, 0.05, 0.005].map(|score| {
+    let latencies_ms = [0.99, 0.6, 0.1, 0.005].map(|score| {
         let mut session = Session::start_with_open_claim();
         session.say_words("the floor is ruined", score, WordKind::Speech);
         session.wait_for_agent()
@@ -60,7 +60,7 @@ fn agent_waits_four_seconds_after_a_function_word_or_inside_a_number() {
             session.host.context.settings.turn.preset = preset;
             session.say_words(text, 0.999, kind);
             let latency_ms = session.wait_for_agent();
-            assert!((4_700..4_900).contains(&latency_ms), "{text}: {latency_ms}");
+            assert!((4_400..4_600).contains(&latency_ms), "{text}: {latency_ms}");
             session.finish_call();
         }
     }
@@ -84,9 +84,9 @@ fn low_score_aborts_the_speculative_attempt() {
 #[test]
 fn late_score_keeps_the_attempt_but_no_reply_rests_on_an_assumed_score() {
     for (delay_ms, score, expected_ms) in [
-        (200, 0.98, 620..670),
-        (200, 0.002, 4_300..4_500),
-        (9_000, 0.98, 1_700..2_300),
+        (200, 0.98, 420..500),
+        (200, 0.002, 4_300..4_600),
+        (9_000, 0.98, 620..2_600),
     ] {
         let mut session = Session::start_with_open_claim();
         let is_score = |response: &_| matches!(response, response::Kind::Score(_));
@@ -112,7 +112,7 @@ fn caller_with_long_pauses_gets_a_longer_wait() {
         session.say_words("and the", 0.002, WordKind::Speech);
         session.send_silence(1_400);
     }
-    session.say_sentence("floor");
+    session.say_words("floor is ruined", 0.8, WordKind::Speech);
     assert!(session.wait_for_agent() > 1_000);
 }
 
@@ -179,7 +179,7 @@ fn audio_and_tool_request_wait_for_the_commit_record() {
 
 #[test]
 fn words_around_the_start_of_the_reply_form_one_transcript() {
-    for pause_ms in (20..1_600).step_by(20) {
+    for pause_ms in (20..1_400).step_by(20) {
         let mut session = Session::start_with_open_claim();
         session.say_sentence("the floor is ruined");
         session.send_silence(pause_ms);
@@ -191,6 +191,7 @@ fn words_around_the_start_of_the_reply_form_one_transcript() {
             "pause {pause_ms}"
         );
         assert!(session.wait_for_agent() < 700, "pause {pause_ms}");
+        session.send_silence(400);
         assert_eq!(
             session.get_last_turn().input.transcript,
             "the floor is ruined so is the fridge"

@@ -37,13 +37,16 @@ pub(super) fn start_job(
         Step::Respond(response::Kind::Words(ReplyWords {
             text: words.join(" "),
             plan,
-            can_continue: None,
+            can_continue: Some(true),
         }))
     };
 
     let words: Vec<&str> = output.reply.split_whitespace().collect();
+    // A dialogue that now replies differently says all of its new reply.
+    let prefix: Vec<&str> = request.reply_prefix().split_whitespace().collect();
+    let words = words.strip_prefix(&prefix[..]).unwrap_or(&words);
     let clause_length = context.profile.tts.min_clause_words.max(1) as usize;
-    let mut remaining_words = &words[..];
+    let mut remaining_words = words;
     if words.len() > clause_length {
         context.schedule_step(
             get_due_time(clause_length),

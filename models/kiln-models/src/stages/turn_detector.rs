@@ -1,11 +1,14 @@
 //! The simulated `turn_detector` stage.
 
-use kiln_audio::vad::is_speech;
+use kiln_audio::vad::measure_level;
 use kiln_protocol::worker::{NoScore, Request, response};
 
 use super::latency::InputKey;
 use super::{JobContext, Step, count_frames};
 use crate::script::{ScriptFrame, StreamDecoder};
+
+/// Scripted words and noise bursts are this loud. Anything quieter is the line's background.
+const MIN_SOUND_LEVEL: u8 = 64;
 
 pub(super) fn start_job(context: &mut JobContext, request: &Request, audio: &[u8]) {
     let profile = &context.profile.turn_detector;
@@ -28,7 +31,7 @@ fn read_score(audio: &[u8], context_frame_count: u32) -> Option<f32> {
         .1
         .iter()
         .rev()
-        .take_while(|frame| !is_speech(frame))
+        .take_while(|frame| measure_level(frame) < MIN_SOUND_LEVEL)
         .count();
     if silent_frame_count < context_frame_count as usize {
         return None;

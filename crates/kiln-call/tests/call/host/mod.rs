@@ -16,8 +16,10 @@ use kiln_models::script::{AgentWordFrame, ScriptFrame, decode_frame};
 use kiln_protocol::frame::{AgentFrame, CallerFrame};
 use kiln_protocol::node::Stage;
 use kiln_protocol::record::{CallOpened, CloseReason, PlayoutPosition, Record, record::Kind};
-use kiln_protocol::worker::{Fence, StreamAudio, ToWorker, response};
-use kiln_protocol::{Audio, CallId, Epoch, FRAME_DURATION, Timestamp};
+use kiln_protocol::worker::{
+    Failure, FailureReason, Fence, StreamAudio, ToWorker, request, response,
+};
+use kiln_protocol::{Audio, CallId, Epoch, FRAME_DURATION, ResponseValidator, Timestamp};
 
 use self::stages::{MODEL_STAGES, Stages, ToolProgress};
 
@@ -38,6 +40,8 @@ pub enum Delivery {
 }
 
 pub type ResponseFilter = Box<dyn FnMut(&response::Kind) -> Delivery>;
+/// Changes a response before it is validated, as an imperfect worker would.
+pub type ResponseRewriter = Box<dyn FnMut(&mut response::Kind)>;
 
 enum Event {
     CallerFrame(Box<Audio>, u8, u8),
@@ -64,6 +68,7 @@ pub struct Host {
     /// By stage: the time without a response after which a second copy is sent.
     pub hedge_delays: [Option<Duration>; 5],
     pub filter_response: ResponseFilter,
+    pub rewrite_response: ResponseRewriter,
     /// While set, caller frames wait in the client.
     pub is_uplink_stalled: bool,
     pub frames: Vec<CallerFrame>,
@@ -76,6 +81,7 @@ pub struct Host {
     last_frame_due_at: Timestamp,
     /// The stage of each request of this term, and the copy that responded first.
     requests: BTreeMap<u64, (Stage, Option<u64>)>,
+    validators: BTreeMap<u64, (request::Kind, ResponseValidator)>,
     events: BTreeMap<(Timestamp, u64), Event>,
     event_count: u64,
 }
@@ -85,6 +91,7 @@ impl Host {
         settings: Settings,
         profile: Profile,
         claims: Behavior,
+        caller_number: &str,
         seed: u64,
         now: Timestamp,
     ) -> Self {
@@ -95,19 +102,23 @@ impl Host {
             prompts: stages::synthesize_prompts(),
             ..Default::default()
         };
+        context.prompts.lexicon =
+            (&kiln_agent::Agent::prompts(&kiln_claims::KinrossAgent).word_lists).into();
         let opened = Kind::CallOpened(CallOpened {
-            caller_number: CALLER_NUMBER.into(),
+            caller_number: caller_number.into(),
             ..Default::default()
         });
         Self {
             call_id,
-            call: Call::open(call_id, 1, CALLER_NUMBER.into(), &mut context),
+            call: Call::open(call_id, 1, caller_number.into(), &mut context),
             context,
             stages: Stages::new(profile, claims, seed),
             sync_delay: Duration::from_millis(10),
             downlink_delay: Duration::from_millis(2),
             hedge_delays: [None; 5],
             filter_response: Box::new(|_| Delivery::Delay(0)),
+            rewrite_response: Box::new(|_| {}),
+            validators: BTreeMap::new(),
             is_uplink_stalled: false,
             frames: Vec::new(),
             records: vec![(
@@ -423,6 +434,9 @@ impl Host {
                 request.get_stage(),
                 vec![request.into_message(self.call_id, wire_id)],
             );
+            let kind = requests[0].kind.clone().unwrap();
+            self.validators
+                .insert(wire_id, (kind, ResponseValidator::default()));
             return self.stages.send_message(
                 stage,
                 self.context.now,
@@ -458,6 +472,15 @@ impl Host {
             self.cancel_copy(stage, copy_id ^ HEDGE_BIT);
         } else if winner != Some(copy_id) {
             return;
+        }
+        (self.rewrite_response)(&mut kind);
+        if let Some((request, validator)) = self.validators.get_mut(&copy_id)
+            && validator.validate_response(request, &mut kind).is_err()
+        {
+            self.cancel_copy(stage, copy_id);
+            kind = response::Kind::Failure(Failure {
+                reason: FailureReason::InvalidOutput.into(),
+            });
         }
         let mut delay_ms = 1;
         match (self.filter_response)(&kind) {

@@ -1,0 +1,192 @@
+//! Voice activity detection that adapts to a call's noise, echo and speech level.
+//!
+//! `journal/voice-detection.md` has the measurements behind the thresholds.
+
+mod echo;
+mod noise;
+mod spectrum;
+
+use self::echo::EchoModel;
+use self::noise::NoiseFloor;
+use self::spectrum::{
+    BAND_COUNT, level_from_dbfs, level_from_power, measure_band_powers, power_from_level,
+};
+pub use self::spectrum::{Level, measure_frame_level};
+use crate::Frame;
+
+/// Signal-to-noise ratios from which a frame has each [`Activity`].
+const FAINT_RATIO: f32 = 1.5;
+const SOUND_RATIO: f32 = 4.0;
+const MIN_SOUND_LEVEL: Level = level_from_dbfs(-54);
+/// A frame this loud is prominent at once, unless it is an echo.
+const LOUD_LEVEL: Level = level_from_dbfs(-20);
+/// A quieter sound is prominent from this frame on, which excludes clicks and drips.
+const PROMINENT_RUN_FRAMES: u8 = 3;
+/// A prominent sound is at most 18 dB below the peaks of the caller's speech.
+const MAX_SPEECH_RANGE: u8 = 36;
+/// Whatever the noise, a sound that is at most 6 dB below those peaks is prominent.
+const MIN_SPEECH_RANGE: u8 = 12;
+/// The frames in which `interference_level` falls by one step: 0.25 dB a second.
+const INTERFERENCE_DECAY_FRAMES: u32 = 100;
+const SPEECH_HANGOVER_FRAMES: u32 = 15;
+/// Audio that begins later than this in a call was preceded by suppressed silence.
+const CALIBRATION_FRAMES: u32 = 25;
+
+/// What a frame holds, in order of strength.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Activity {
+    /// The line's noise or the agent's echo.
+    Silence,
+    /// Slightly more than the noise. Next to a sound, it is part of that sound.
+    Faint,
+    /// A sound that needs a transcript, but is more likely background than the caller.
+    Sound,
+    /// As loud as the caller, but too brief to show that it is.
+    Strong,
+    /// Probably the caller, to whom the agent must yield.
+    Prominent,
+}
+
+/// Classifies the frames of one call.
+#[derive(Clone, Debug)]
+pub struct VoiceDetector {
+    frame_count: u32,
+    /// Frames before this one may hold the weak parts of speech.
+    speech_end_frame: u32,
+    /// The level of the newest frame.
+    level: Level,
+    /// The peak level of the caller's recent words, or 0 before the first.
+    speech_level: Level,
+    /// The peak level of recent sounds without words.
+    interference_level: Level,
+    run_frame_count: u8,
+    is_echo: bool,
+    /// `None` until the first frame with audio.
+    noise: Option<NoiseFloor>,
+    echo: EchoModel,
+}
+
+impl Default for VoiceDetector {
+    fn default() -> Self {
+        Self {
+            frame_count: 0,
+            speech_end_frame: 0,
+            level: 0,
+            speech_level: 0,
+            interference_level: 0,
+            run_frame_count: 0,
+            is_echo: false,
+            noise: None,
+            echo: EchoModel::new(),
+        }
+    }
+}
+
+impl VoiceDetector {
+    /// Continues a call from the result of [`Self::save_levels`]. Missing `levels` mean a quiet
+    /// line, because the next frame may be speech.
+    pub fn restore(levels: &[u32]) -> Self {
+        let get_level = |index| levels.get(index).map_or(0, |level| *level as Level);
+        Self {
+            speech_level: get_level(0),
+            interference_level: get_level(1),
+            noise: Some(NoiseFloor::new(std::array::from_fn(|band| {
+                power_from_level(get_level(2 + band))
+            }))),
+            ..Self::default()
+        }
+    }
+
+    /// Returns what the detector has learned about the caller and the noise.
+    pub fn save_levels(&self) -> Vec<u32> {
+        let noise_levels = self
+            .noise
+            .as_ref()
+            .map_or([0; BAND_COUNT], NoiseFloor::get_levels);
+        let levels = [self.speech_level, self.interference_level]
+            .into_iter()
+            .chain(noise_levels);
+        levels.map(u32::from).collect()
+    }
+
+    /// Returns the level of the newest frame, or 0 if it may be an echo.
+    #[inline]
+    pub fn get_level(&self) -> Level {
+        if self.is_echo { 0 } else { self.level }
+    }
+
+    /// Classifies the next `frame`, which is `None` if no audio was received. `played_level` is the
+    /// level of the agent's audio that was played at the same time, or 0.
+    pub fn classify_frame(&mut self, frame: Option<&Frame>, played_level: Level) -> Activity {
+        self.frame_count += 1;
+        if self.frame_count.is_multiple_of(INTERFERENCE_DECAY_FRAMES) {
+            self.interference_level = self.interference_level.saturating_sub(1);
+        }
+        self.echo.push_played_level(played_level);
+        let Some(powers) = frame.map(measure_band_powers) else {
+            self.level = 0;
+            return Activity::Silence;
+        };
+        self.level = level_from_power(powers.iter().sum());
+        let is_calibrating = self.frame_count <= CALIBRATION_FRAMES;
+        let create_floor =
+            || NoiseFloor::new(powers.map(|power| power * f32::from(is_calibrating)));
+        let noise = self.noise.get_or_insert_with(create_floor);
+        let ratio = noise.compute_ratio(powers);
+        noise.push_frame(powers, self.frame_count < self.speech_end_frame);
+        let is_sound =
+            (ratio >= SOUND_RATIO && self.level >= MIN_SOUND_LEVEL) || self.level >= LOUD_LEVEL;
+        let is_echo = self.echo.push_received_level(self.level, is_sound);
+        self.is_echo = is_echo;
+        let is_strong = is_sound && !is_echo && self.level >= self.compute_prominent_level();
+        self.run_frame_count = if is_strong {
+            self.run_frame_count.saturating_add(1)
+        } else {
+            0
+        };
+        if self.run_frame_count >= PROMINENT_RUN_FRAMES || (is_strong && self.level >= LOUD_LEVEL) {
+            self.speech_end_frame = self.frame_count + SPEECH_HANGOVER_FRAMES;
+            Activity::Prominent
+        } else if is_strong {
+            Activity::Strong
+        } else if is_echo && self.echo.is_confirmed() {
+            Activity::Silence
+        } else if is_sound {
+            Activity::Sound
+        } else if ratio >= FAINT_RATIO {
+            Activity::Faint
+        } else {
+            Activity::Silence
+        }
+    }
+
+    fn compute_prominent_level(&self) -> Level {
+        let max_level = match self.speech_level {
+            0 => LOUD_LEVEL,
+            level => level.saturating_sub(MIN_SPEECH_RANGE).min(LOUD_LEVEL),
+        };
+        let level = self.speech_level.saturating_sub(MAX_SPEECH_RANGE);
+        level.max(self.interference_level).min(max_level)
+    }
+
+    /// Notes that a sound with this `peak_level` held the caller's words.
+    pub fn note_speech(&mut self, peak_level: Level) {
+        self.speech_level = match self.speech_level {
+            0 => peak_level,
+            level => level.midpoint(peak_level),
+        };
+    }
+
+    /// Notes that a sound with this `peak_level` held no speech.
+    pub fn note_noise(&mut self, peak_level: Level) {
+        // A cough or a slammed door says nothing about the background.
+        if peak_level < LOUD_LEVEL {
+            self.interference_level = self.interference_level.max(peak_level + 4);
+        }
+    }
+
+    /// Notes that a sound which was not the caller's speech interrupted the agent.
+    pub fn note_false_interruption(&mut self) {
+        self.echo.reset_path();
+    }
+}

@@ -1,0 +1,43 @@
+//! What the agent has just played, by which its echo is recognized.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use kiln_protocol::Epoch;
+use kiln_protocol::record::{SegmentStarted, record::Kind};
+
+use crate::recognizer::split_words;
+
+const MAX_SEGMENTS: usize = 3;
+
+/// The newest segments that began to play.
+#[derive(Debug, Default)]
+pub(crate) struct RecentSegments(VecDeque<SegmentStarted>);
+
+impl RecentSegments {
+    pub fn apply_record(&mut self, kind: &Kind) {
+        if let Kind::SegmentStarted(segment) = kind {
+            self.0.truncate(MAX_SEGMENTS - 1);
+            self.0.push_front(segment.clone());
+        }
+    }
+
+    /// Returns the normalized words that overlap the frames of `epoch` at `indexes`.
+    pub fn list_words(&self, epoch: Epoch, indexes: Range<u32>) -> Vec<String> {
+        let mut words = Vec::new();
+        for segment in self.0.iter().filter(|segment| segment.epoch == epoch) {
+            let mut start = segment.first_frame_index;
+            for (text, frame_count) in segment
+                .text
+                .split_whitespace()
+                .zip(&segment.word_frame_counts)
+            {
+                if start.max(indexes.start) < (start + frame_count).min(indexes.end) {
+                    words.extend(split_words(text));
+                }
+                start += frame_count;
+            }
+        }
+        words
+    }
+}

@@ -1,0 +1,115 @@
+//! The turn policy by itself.
+
+use kiln_agent::spoken::build_english_word_lists;
+use kiln_call::policy::{Lexicon, PROTECTED_WAIT_MS, Pause, TurnSettings};
+use kiln_protocol::dialogue::AnswerKind;
+use kiln_protocol::worker::WordLists;
+
+fn build_pause(transcript: &str) -> Pause<'_> {
+    Pause {
+        transcript,
+        score: Some(0.97),
+        ..Default::default()
+    }
+}
+
+fn decide_wait_ms(pause: &Pause, number_length: u32) -> u32 {
+    let lists = WordLists {
+        number_length,
+        ..build_english_word_lists()
+    };
+    TurnSettings::default()
+        .decide_wait(pause, &Lexicon::from(&lists))
+        .wait_ms
+}
+
+#[test]
+fn only_a_number_of_known_length_is_protected() {
+    for (transcript, expected_digit_count, number_length, is_protected) in [
+        ("four eight two one nine three oh seven", 8, 10, false),
+        ("four eight two one nine three oh", 8, 0, true),
+        ("forty-eight twenty one double seven ninety", 8, 0, false),
+        ("forty eight twenty", 8, 0, true),
+        ("abc 123", 0, 0, false),
+        ("abc 123", 3, 10, false),
+        ("january 3", 0, 10, false),
+        ("call me on 3", 0, 10, true),
+    ] {
+        let mut pause = build_pause(transcript);
+        if expected_digit_count > 0 {
+            pause.expectation.set_kind(AnswerKind::Digits);
+            pause.expectation.digit_count = expected_digit_count;
+        }
+        let wait_ms = decide_wait_ms(&pause, number_length);
+        assert!(
+            if is_protected {
+                wait_ms > 4_000
+            } else {
+                wait_ms < 640
+            },
+            "{transcript}: {wait_ms}"
+        );
+    }
+}
+
+#[test]
+fn number_with_a_gap_is_complete_only_if_the_gap_is_short_and_the_score_agrees() {
+    let complete = Pause {
+        has_gap: true,
+        ..build_pause("3 5 8 1 2 0 <unk> 3 5 8")
+    };
+    assert!(decide_wait_ms(&complete, 10) < 640);
+    for pause in [
+        Pause {
+            score: Some(0.4),
+            ..complete
+        },
+        Pause {
+            score: None,
+            ..complete
+        },
+        Pause {
+            may_have_lost_phrase: true,
+            ..complete
+        },
+        Pause {
+            transcript: "<unk> 5 8 1 2 0 4 3 5 8",
+            ..complete
+        },
+        Pause {
+            transcript: "3 5 8 1 2 0 4 3 5 8",
+            is_keypad: true,
+            ..complete
+        },
+    ] {
+        assert_eq!(decide_wait_ms(&pause, 10), PROTECTED_WAIT_MS, "{pause:?}");
+    }
+}
+
+#[test]
+fn slow_dictation_does_not_lengthen_later_waits_and_old_pauses_decay() {
+    let mut pause = build_pause("the floor is ruined");
+    let mut add_pauses = |count, duration_ms, follows_digit| {
+        (0..count).for_each(|_| pause.statistics.add_pause(duration_ms, follows_digit));
+        decide_wait_ms(&pause, 10)
+    };
+    let initial_ms = add_pauses(0, 0, false);
+    assert_eq!(add_pauses(9, 2_000, true), initial_ms);
+    assert!(add_pauses(9, 2_000, false) > initial_ms);
+    assert!(add_pauses(30, 400, false) <= initial_ms);
+}
+
+#[test]
+fn word_lists_come_from_the_agent() {
+    let lexicon = Lexicon::from(&WordLists {
+        determiners: vec!["Der".into()],
+        ..Default::default()
+    });
+    let decide = |text| {
+        TurnSettings::default()
+            .decide_wait(&build_pause(text), &lexicon)
+            .wait_ms
+    };
+    assert!(decide("es ist der") >= PROTECTED_WAIT_MS);
+    assert!(decide("ich rufe an") < 640);
+}
