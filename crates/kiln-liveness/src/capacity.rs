@@ -21,6 +21,11 @@ const MIN_UTILIZATION: f64 = 0.5;
 const ESTIMATE_COUNT: usize = 12;
 const RECOVERY_TIME_CONSTANT: Duration = Duration::from_secs(20);
 
+/// A limit rises toward at most this multiple of itself, plus this share of the configured limit, so
+/// that a configured limit which is far too high does not speed the recovery.
+const MAX_RECOVERY_FACTOR: f64 = 2.0;
+const MIN_RECOVERY_SHARE: f64 = 0.05;
+
 /// Turns a resource's estimates of its capacity into its limit, which falls at once and rises slowly.
 ///
 /// Its state is a share of the configured limit, so a change of that limit applies at once.
@@ -53,7 +58,8 @@ impl LimitEstimator {
         let (_, &mut median, _) =
             estimates.select_nth_unstable_by(ESTIMATE_COUNT / 2, f64::total_cmp);
         let weight = ESTIMATE_INTERVAL.div_duration_f64(RECOVERY_TIME_CONSTANT);
-        self.share = median.min(self.share + (median - self.share) * weight);
+        let goal = median.min(MAX_RECOVERY_FACTOR * self.share + MIN_RECOVERY_SHARE);
+        self.share = median.min(self.share + (goal - self.share) * weight);
     }
 
     /// Records the `utilization` of an event loop that serves `call_count` calls.

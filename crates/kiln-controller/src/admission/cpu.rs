@@ -7,8 +7,6 @@ use crate::settings::AdmissionSettings;
 /// A machine with n cores keeps this multiple of sqrt(n) cores idle, which gives a similar
 /// run-queue delay at every size.
 const IDLE_CORE_FACTOR: f64 = 0.55;
-/// Any busy process fills a machine to this, so only the event loop then shows what calls can get.
-const SATURATED_UTILIZATION: f64 = 0.97;
 
 /// The CPU load since the previous sample.
 #[derive(Clone, Copy, Debug)]
@@ -55,18 +53,17 @@ impl CpuLimit {
         };
         let core_count = f64::from(machine.core_count);
         let utilization = (1.0 - machine.idle_core_count / core_count).max(0.0);
-        if utilization >= SATURATED_UTILIZATION {
-            return;
-        }
+
         let target = (1.0 - IDLE_CORE_FACTOR / core_count.sqrt())
             .clamp(LOOP_TARGET_UTILIZATION, TARGET_UTILIZATION);
-        // Load beyond what the calls can explain belongs to other programs, and does not grow with them.
+        // Load beyond what the calls can explain belongs to other programs. Whether that delays the
+        // calls shows in the event loops.
         let max_cost =
             settings.cores_per_new_call * f64::from(machine.controller_count.max(1)) / core_count;
         let cost = (utilization / call_count).min(max_cost);
-        let capacity = (call_count + (target - utilization) / cost).max(MIN_CPU_LIMIT);
+        let capacity = (target / cost).max(MIN_CPU_LIMIT);
         self.machine
-            .record_estimate(capacity, utilization, configured_limit);
+            .record_estimate(capacity, cost * call_count, configured_limit);
         self.machine_capacity = Some(capacity);
     }
 
