@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kiln_archive::{Archive, ArchiveWorker};
 use kiln_net::{Event, Node, read_clock};
-use kiln_protocol::node::{Histogram, Member, NodeStatus, Service};
+use kiln_protocol::node::{Histogram, Member, NodeStatus, Problem, Service};
 use kiln_protocol::{ConnectionId, Lane, Timestamp};
 use kiln_store::{JournalPair, Position};
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,8 @@ const LOAD_INTERVAL: Duration = Duration::from_secs(1);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// The longest wait for the last sync.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 /// Long enough for two replicas that drain together to learn of each other.
 const MIN_DRAIN_DURATION: Duration = Duration::from_millis(300);
 /// Twice the writers' keepalive interval.
@@ -156,6 +158,7 @@ pub fn run(
             .collect(),
         pacing: Pacing::default(),
         status_deadline: Timestamp::ZERO,
+        reported_problems: Vec::new(),
         timed_append: None,
         sync_durations: Histogram::default(),
         load_sample: (read_clock(), read_thread_cpu_time()),
@@ -223,6 +226,7 @@ struct Driver {
     peers: Vec<PeerDialer>,
     pacing: Pacing,
     status_deadline: Timestamp,
+    reported_problems: Vec<Problem>,
     /// The append whose sync is being timed.
     timed_append: Option<(Position, Timestamp)>,
     sync_durations: Histogram,
@@ -240,7 +244,6 @@ impl Driver {
             while let Some(event) = self.node.next_event() {
                 self.handle_event(event, now);
             }
-            self.membership.update(&mut self.replica, now)?;
             self.handle_archive_responses(now);
             self.replica.handle_timeout(now)?;
             while let Some((connection, message)) = self.replica.poll_transmit() {
@@ -255,26 +258,46 @@ impl Driver {
             if now >= self.status_deadline {
                 self.status_deadline = now + STATUS_INTERVAL;
                 self.measure_load(now);
-                self.node.publish_status(self.build_status());
+                self.membership.update(self.replica.peers_mut(), now)?;
+                self.publish_status();
             }
             if self.node.is_draining() {
                 self.replica.start_drain();
                 let drain_duration = now - *drain_started_at.get_or_insert(now);
-                // A removed replica never returns, so it must outlive its calls.
-                let will_return = !self.node.is_removed();
-                let can_stop = self.replica.call_count() == 0
-                    || (will_return && self.replica.has_healthy_peers(now));
-                if (can_stop && drain_duration >= MIN_DRAIN_DURATION)
-                    || (will_return && drain_duration >= drain_timeout)
-                {
-                    self.node.flush();
-                    if self.replica.call_count() == 0 && self.replica.is_ready() {
-                        self.membership.leave();
-                    }
-                    return Ok(());
+                if self.can_stop(drain_duration, drain_timeout, now) {
+                    return self.stop(now);
                 }
             }
         }
+    }
+
+    fn can_stop(
+        &mut self,
+        drain_duration: Duration,
+        drain_timeout: Duration,
+        now: Timestamp,
+    ) -> bool {
+        let peers = self.replica.peers_mut();
+        // Waiting for a peer that has long been lost would only refuse new calls for longer.
+        let has_waited = peers.are_healthy(now)
+            || peers.has_lost_one_for(drain_timeout, now)
+            || drain_duration >= drain_timeout;
+        // A removed replica never returns, so it must outlive its calls.
+        drain_duration >= MIN_DRAIN_DURATION
+            && (self.replica.call_count() == 0 || (has_waited && !self.node.is_removed()))
+    }
+
+    fn stop(mut self, now: Timestamp) -> Result<(), RunError> {
+        self.replica.stop(now);
+        while !self.replica.has_stopped() && read_clock() < now + STOP_TIMEOUT {
+            std::thread::park_timeout(STATUS_INTERVAL);
+            self.replica.handle_timeout(read_clock())?;
+        }
+        self.node.flush();
+        if self.replica.call_count() == 0 && self.replica.is_ready() {
+            self.membership.leave();
+        }
+        Ok(())
     }
 
     fn submit_archive_requests(&mut self) {
@@ -397,6 +420,62 @@ impl Driver {
         }
     }
 
+    fn publish_status(&mut self) {
+        let status = self.build_status();
+        for problem in status
+            .problems
+            .iter()
+            .filter(|problem| !self.reported_problems.contains(problem))
+        {
+            tracing::warn!(problem.kind, problem.subject, "{}", problem.detail);
+        }
+        self.reported_problems.clone_from(&status.problems);
+        self.node.publish_status(status);
+    }
+
+    fn list_problems(&self) -> Vec<Problem> {
+        let own_problems = [
+            (
+                self.replica.is_sync_stalled(),
+                "sync_stalled",
+                "the journal's disk completes no sync",
+            ),
+            (
+                !self.replica.has_disk_capacity(),
+                "journal_full",
+                "the journal has no room for new calls",
+            ),
+            (
+                self.replica.statistics().damaged_calls > 0,
+                "data_damaged",
+                "damaged journals lost acknowledged entries; `kiln archive verify` names the calls",
+            ),
+        ];
+        let own_problems = own_problems
+            .into_iter()
+            .filter(|(is_present, ..)| *is_present);
+        let own_problems = own_problems.map(|(_, kind, detail)| Problem {
+            kind: kind.to_owned(),
+            subject: self.node.member().name.clone(),
+            detail: detail.to_owned(),
+        });
+        let replica_ids = self
+            .node
+            .members()
+            .iter()
+            .filter_map(ReplicaId::from_member);
+        let missing_groups = (self.membership.active_groups.iter())
+            .filter(|&&group| replica_ids.clone().all(|id| id.group != group));
+        let group_problems = missing_groups.map(|group| Problem {
+            kind: "log_group_missing".to_owned(),
+            subject: format!("log group {group}"),
+            detail: format!(
+                "it may hold calls and payouts, but is not in the cluster; start it again and remove it with `kiln cluster reload`, or if its disks are lost run `kiln archive forget-group {group} --yes`"
+            ),
+        });
+        own_problems.chain(group_problems).collect()
+    }
+
     fn build_status(&self) -> NodeStatus {
         let usage = self.replica.journals().usage();
         let gauges = [
@@ -411,7 +490,11 @@ impl Driver {
             ("disk_full", usage.is_disk_full.into()),
         ];
         NodeStatus {
-            is_ready: self.replica.is_ready() && self.membership.has_joined(),
+            is_ready: self.replica.is_ready()
+                && self.membership.has_joined()
+                && !self.replica.is_sync_stalled()
+                && !usage.is_over_limit(),
+            problems: self.list_problems(),
             histograms: [("log_sync".to_owned(), self.sync_durations.clone())].into(),
             counters: self
                 .replica

@@ -8,6 +8,7 @@
 //! order or close.
 
 mod driver;
+mod extent;
 mod frame_buffer;
 mod incarnation;
 mod membership;

@@ -20,7 +20,8 @@ use kiln_archive::{Archive, Error, SlotOwner};
 use kiln_protocol::Timestamp;
 use kiln_protocol::node::Member;
 
-use crate::{Replica, ReplicaId, RunError};
+use crate::replica::Peers;
+use crate::{ReplicaId, RunError};
 
 const ARCHIVE_ID_FILE: &str = "archive-id";
 const GENERATION_FILE: &str = "generation";
@@ -146,6 +147,9 @@ impl Identity {
     }
 }
 
+/// The identity, the owner of its slot and the active log groups.
+type Registration = (Identity, SlotOwner, Vec<u16>);
+
 enum Command {
     /// Holds the id that the archive must have, unless the group is new.
     Join(Option<u64>),
@@ -156,7 +160,9 @@ enum Command {
 pub(crate) struct Membership {
     identity: Identity,
     commands: Sender<Command>,
-    results: Receiver<Result<(Identity, SlotOwner), RunError>>,
+    results: Receiver<Result<Registration, RunError>>,
+    /// The log groups that may hold calls.
+    pub active_groups: Vec<u16>,
     state: State,
 }
 
@@ -198,7 +204,9 @@ impl Membership {
                         }
                         result => {
                             (has_joined, has_failed) = (has_joined || result.is_ok(), false);
-                            let _ = result_sender.send(result.map(|owner| (own.clone(), owner)));
+                            let groups = archive.list_active_groups().unwrap_or_default();
+                            let _ = result_sender
+                                .send(result.map(|owner| (own.clone(), owner, groups)));
                         }
                     }
                     match command_receiver.recv_timeout(if has_joined {
@@ -218,6 +226,7 @@ impl Membership {
             identity,
             commands,
             results,
+            active_groups: Vec::new(),
             state: State::AwaitingPeers,
         })
     }
@@ -228,15 +237,16 @@ impl Membership {
     }
 
     /// Exchanges what the archive and the peers know. Fails if the replica must exit.
-    pub fn update(&mut self, replica: &mut Replica, now: Timestamp) -> Result<(), RunError> {
+    pub fn update(&mut self, peers: &mut Peers, now: Timestamp) -> Result<(), RunError> {
         for result in self.results.try_iter() {
-            let (identity, owner) = result?;
+            let (identity, owner, groups) = result?;
+            self.active_groups = groups;
             (self.identity, self.state) = (identity, State::Joined);
-            replica.merge_slot_owner(self.identity.id.slot.into(), &owner);
+            peers.merge_slot_owner(self.identity.id.slot.into(), &owner);
         }
         let archive_id = self.identity.archive_id;
-        replica.set_archive_id(archive_id);
-        let peer_ids = replica.list_peer_archive_ids(now);
+        peers.archive_id = archive_id;
+        let peer_ids = peers.list_archive_ids(now);
         let expected_id = archive_id.or(peer_ids.iter().find_map(|id| *id));
         // At most one replica loses its disk, so two without an id are a new group.
         if self.state == State::AwaitingPeers && (expected_id.is_some() || !peer_ids.is_empty()) {
@@ -250,7 +260,9 @@ impl Membership {
                     id_file: self.identity.directory.join(ARCHIVE_ID_FILE),
                 })
             }
-            _ => self.identity.check_owner(replica.get_own_slot_owner()),
+            _ => self
+                .identity
+                .check_owner(&peers.slot_owners[usize::from(self.identity.id.slot)]),
         }
     }
 

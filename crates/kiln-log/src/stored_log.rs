@@ -1,11 +1,17 @@
 //! One replica's durable state of one call, and the rules that change it. The same rules apply to
 //! live requests and to the replay of the journal.
 
+mod eviction;
+
+use std::ops::Range;
+
 use bytes::Bytes;
 use kiln_archive::AudioPart;
 use kiln_protocol::CallId;
 use kiln_protocol::frame::parse_packed;
 
+pub(crate) use self::eviction::EvictedItem;
+use self::eviction::RecordSpill;
 use crate::frame_buffer::FrameBuffer;
 use crate::incarnation::Origin;
 use crate::run::{Payload, Run};
@@ -24,6 +30,7 @@ pub(crate) enum Rejection {
     Gap,
 }
 
+#[derive(Clone)]
 pub(crate) struct StoredLog {
     pub promised_term: u32,
     /// The log is a prefix of the log of this term's writer, and includes all that it adopted.
@@ -34,7 +41,10 @@ pub(crate) struct StoredLog {
     pub replay_start: u32,
     is_closed: bool,
     pub frames: FrameBuffer,
+    /// Empty while the records are evicted, which only those of a closed call are.
     pub records: Vec<LoggedRecord>,
+    evicted_record_count: u32,
+    record_spill: Option<Box<RecordSpill>>,
     pub claim: ClientClaim,
     /// The archived frames, from frame 0. Only committed frames are archived, so the parts of
     /// different replicas agree wherever they overlap.
@@ -58,6 +68,8 @@ impl StoredLog {
             is_closed: false,
             frames: FrameBuffer::default(),
             records: Vec::new(),
+            evicted_record_count: 0,
+            record_spill: None,
             claim: ClientClaim::default(),
             parts: Vec::new(),
             archived_frame_count: 0,
@@ -69,7 +81,12 @@ impl StoredLog {
 
     #[inline]
     pub fn entry_count(&self) -> u32 {
-        self.frames.end() + self.records.len() as u32
+        self.frames.end() + self.record_count()
+    }
+
+    #[inline]
+    pub fn record_count(&self) -> u32 {
+        self.records.len() as u32 + self.evicted_record_count
     }
 
     pub fn version(&self) -> LogVersion {
@@ -99,9 +116,10 @@ impl StoredLog {
         self.archived_frame_count
     }
 
-    /// Appends the part of `run` that is new. Repeating a run changes nothing.
+    /// Appends the part of `run` that is new. Repeating a run changes nothing. The journal's copy of
+    /// `run` ends at `end_address`.
     #[inline]
-    pub fn apply_run(&mut self, run: &Run<'_>) -> Result<(), Rejection> {
+    pub fn apply_run(&mut self, run: &Run<'_>, end_address: u64) -> Result<(), Rejection> {
         if run.term < self.promised_term {
             return Err(Rejection::Fenced);
         }
@@ -114,7 +132,10 @@ impl StoredLog {
                 self.start_term(run, start.base_term)?
             }
             _ if run.term != self.last_term => return Err(Rejection::Gap),
-            Payload::Frames(group) => self.frames.push_group(group, held_count),
+            Payload::Frames(group) => {
+                let address = end_address - group.as_bytes().len() as u64;
+                self.frames.push_group(group, held_count, address)
+            }
             Payload::Record { body, is_close } if held_count == 0 => {
                 let body = Bytes::copy_from_slice(body);
                 self.records.push(LoggedRecord {
@@ -170,11 +191,24 @@ impl StoredLog {
     }
 
     pub fn drop_archived_frames(&mut self) {
-        let mut first_frame = self.find_first_retained_frame();
-        if self.replay_start > self.frames.end().saturating_sub(MAX_REPLAY_FRAMES) {
-            first_frame = first_frame.min(self.replay_start);
-        }
-        self.frames.drop_blocks_before(first_frame);
+        let first_frame = self.find_first_retained_frame();
+        self.frames
+            .drop_blocks_before(first_frame.min(self.find_resident_replay_start()));
+    }
+
+    /// Returns the frames that [`Self::build_state`] includes for `first_index`, or more of them
+    /// while the records are evicted.
+    pub fn find_suffix_frames(&self, first_index: u32) -> Range<u32> {
+        let frame_count = match self.evicted_record_count {
+            0 => {
+                self.split_entry_count(first_index.min(self.entry_count()))
+                    .frame_count
+            }
+            record_count => first_index.saturating_sub(record_count),
+        };
+        frame_count
+            .saturating_sub(1)
+            .max(self.find_first_retained_frame())..self.frames.end()
     }
 
     /// Builds the state that records the promised term and the claim, but no entries.
@@ -192,14 +226,11 @@ impl StoredLog {
     }
 
     /// Builds the whole state. With `first_index`, which the receiver must know as committed, it
-    /// includes the records and the unarchived frames from that entry on.
+    /// includes the records and the unarchived frames from that entry on, which must be resident.
     pub fn build_state(&self, call_id: CallId, first_index: Option<u32>) -> CallState {
         let suffix = first_index.map(|index| {
             let start = self.split_entry_count(index.min(self.entry_count()));
-            let first_frame = start
-                .frame_count
-                .saturating_sub(1)
-                .max(self.find_first_retained_frame());
+            let first_frame = self.find_suffix_frames(index).start;
             LogSuffix {
                 first_record: start.record_count,
                 records: self.records[start.record_count as usize..].to_vec(),
@@ -235,7 +266,11 @@ impl StoredLog {
             self.split_entry_count(first_index),
             self.find_archived_prefix(),
         );
-        let first_frame = self.find_first_retained_frame();
+        let mut first_frame = self.find_first_retained_frame();
+        if first_frame < self.frames.evicted_end() {
+            // Later frames exist, so a takeover does not need this one.
+            first_frame = first_frame.max(end.frame_count);
+        }
         CallState {
             version: LogVersion {
                 last_term: self.last_term,
@@ -254,6 +289,16 @@ impl StoredLog {
         }
     }
 
+    /// Returns the first frame that stays in memory for a takeover.
+    fn find_resident_replay_start(&self) -> u32 {
+        let is_recent = self.replay_start > self.frames.end().saturating_sub(MAX_REPLAY_FRAMES);
+        if is_recent && !self.is_close_committed() {
+            self.replay_start
+        } else {
+            u32::MAX
+        }
+    }
+
     /// One archived frame is retained, because a takeover needs the last frame at once.
     fn find_first_retained_frame(&self) -> u32 {
         let droppable_count = self
@@ -265,6 +310,13 @@ impl StoredLog {
     /// Counts the frames and the records among the first `entry_count` entries. It searches from
     /// the end, because callers ask about recent entries.
     fn split_entry_count(&self, entry_count: u32) -> LogLength {
+        if self.has_evicted_records() {
+            assert_eq!(entry_count, self.entry_count(), "the records are evicted");
+            return LogLength {
+                frame_count: self.frames.end(),
+                record_count: self.evicted_record_count,
+            };
+        }
         let mut records = self.records.iter().zip(0..self.records.len() as u32);
         let last_included =
             records.rfind(|(record, index)| record.frame_count + index < entry_count);
@@ -284,7 +336,7 @@ impl StoredLog {
     /// term changes only together with the whole adopted log, never for part of it.
     #[cold]
     fn start_term(&mut self, run: &Run<'_>, base_term: u32) -> Result<(), Rejection> {
-        let length = self.split_entry_count(run.first_index);
+        let length = self.split_entry_count(run.first_index.max(self.committed_count));
         let is_prefix = run.first_index == self.committed_count
             || (run.first_index > self.committed_count && base_term == self.last_term);
         if !is_prefix || length.frame_count < self.frames.start() {
@@ -300,15 +352,27 @@ impl StoredLog {
 
     /// Does nothing unless the entries before `suffix` are committed here or archived.
     fn replace_suffix(&mut self, suffix: &LogSuffix, last_term: u32) {
+        if self.is_close_committed() {
+            self.last_term = last_term;
+            return;
+        }
         let committed = self.committed_length();
-        let Ok(frames) = parse_packed(&suffix.frames) else {
+        let Ok(mut frames) = parse_packed(&suffix.frames) else {
             return;
         };
         if suffix.first_record > committed.record_count {
             return;
         }
         if (self.frames.start()..=committed.frame_count).contains(&suffix.first_frame) {
-            self.frames.truncate(suffix.first_frame);
+            // Evicted frames are committed, so `suffix` has the same ones.
+            let kept_end = suffix.first_frame.max(self.frames.evicted_end());
+            if frames
+                .split_off(..(kept_end - suffix.first_frame) as usize)
+                .is_none()
+            {
+                return;
+            }
+            self.frames.truncate(kept_end);
         } else if suffix.first_frame <= self.archived_frame_count() {
             self.frames = FrameBuffer::starting_at(suffix.first_frame);
         } else {

@@ -19,6 +19,8 @@ pub(crate) use generated::*;
 const CONTROL_TAG: u8 = 1;
 const APPEND_TAG: u8 = 2;
 const RETRANSMISSION_TAG: u8 = 3;
+/// A journal entry that only the process which wrote it reads.
+pub(crate) const SPILL_TAG: u8 = 4;
 
 /// A peer violated the log protocol. The driver closes that connection.
 #[derive(Debug, thiserror::Error)]

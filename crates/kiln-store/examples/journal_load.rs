@@ -97,6 +97,7 @@ fn load_journal(arguments: &Arguments) -> Result<(Histogram<u64>, u64)> {
         while let Some(event) = journal.poll_event() {
             let position = match event {
                 Event::Synced(position) => position,
+                Event::Read(..) => continue,
                 Event::Failed(error) => return Err(error.into()),
             };
             while let Some((_, scheduled)) = unsynced.pop_front_if(|(end, _)| *end <= position) {

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use crate::aligned_buffer::{AlignedBuffer, PAGE_BYTES};
 use crate::direct_io::{CHUNK_BYTES, enable_direct_io};
 use crate::segments::Device;
-use crate::{IoMode, Settings};
+use crate::{IoMode, Location, Settings};
 
 /// An unused spare is unlinked after this long, which frees its space and removes old content.
 const SPARE_LIFETIME: Duration = Duration::from_secs(30);
@@ -79,6 +79,16 @@ impl FileDevice {
             .saturating_add(allocated_bytes)
             .saturating_sub(RESERVED_BYTES)
             .max(segment_bytes))
+    }
+
+    /// Loads a segment into the page cache.
+    pub fn prefetch_segment(&self, segment: u32) -> io::Result<()> {
+        let file = File::open(&self.get_file(segment)?.path)?;
+        io::copy(
+            &mut io::BufReader::with_capacity(CHUNK_BYTES, file),
+            &mut io::sink(),
+        )
+        .map(drop)
     }
 
     fn open_existing_files(&self) -> io::Result<()> {
@@ -198,6 +208,16 @@ impl Device for FileDevice {
             }
         }
         Ok(Bytes::from_owner(buffer).slice(..length))
+    }
+
+    /// Uses the page cache, because neighbouring bytes are usually read next.
+    fn read_locations(&self, locations: &[Location], output: &mut Vec<u8>) -> io::Result<()> {
+        let file = File::open(&self.get_file(locations[0].segment)?.path)?;
+        locations.iter().try_for_each(|location| {
+            let start = output.len();
+            output.resize(start + location.length as usize, 0);
+            file.read_exact_at(&mut output[start..], location.offset.into())
+        })
     }
 
     fn delete_segment(&self, segment: u32) -> io::Result<()> {

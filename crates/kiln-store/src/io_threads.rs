@@ -1,4 +1,4 @@
-//! The two threads of a file-backed journal: one writes and syncs, one deletes.
+//! The threads of a file-backed journal: one writes and syncs, one deletes, one reads.
 
 use std::fs::{self, TryLockError};
 use std::io;
@@ -12,7 +12,8 @@ use std::time::Duration;
 use crate::aligned_buffer::AlignedBuffer;
 use crate::file_device::FileDevice;
 use crate::format::Batch;
-use crate::journal::{Completion, MAX_BATCH_BYTES, Queues};
+use crate::journal::{Completion, MAX_BATCH_BYTES, Queues, ReadJob};
+use crate::read::Prefetcher;
 use crate::scan::scan_device;
 use crate::segments::Segments;
 use crate::{Journal, Location, OpenError, ScanReport, Settings};
@@ -44,6 +45,7 @@ impl Journal {
                 segments,
                 batches,
                 deletions,
+                reads,
                 completions,
             },
         ) = Self::new(limits, segments, report.end);
@@ -58,6 +60,11 @@ impl Journal {
             wake: Arc::new(wake),
         };
         let delete_executor = write_executor.clone();
+        let (read_executor, read_device) = (write_executor.clone(), device.clone());
+        let read_thread = thread::Builder::new()
+            .name("journal-read".to_owned())
+            .spawn(move || read_executor.run_reads(reads, &read_device))
+            .map_err(wrap_error)?;
         let delay_file = settings.sync_delay_file.clone();
         let write_thread = thread::Builder::new()
             .name("journal-write".to_owned())
@@ -67,7 +74,11 @@ impl Journal {
             .name("journal-delete".to_owned())
             .spawn(move || delete_executor.delete_segments(deletions, &device, &capacity_bytes))
             .map_err(wrap_error)?;
-        journal.executor_guard = Some(Box::new(JoinGuard(vec![write_thread, delete_thread])));
+        journal.executor_guard = Some(Box::new(JoinGuard(vec![
+            write_thread,
+            delete_thread,
+            read_thread,
+        ])));
         Ok((journal, report))
     }
 }
@@ -122,6 +133,19 @@ impl Executor {
                 std::mem::swap(&mut staging, &mut batch.buffer);
             }
             self.send_completion(Completion::Written(batch));
+        }
+    }
+
+    fn run_reads(&self, jobs: Receiver<ReadJob>, device: &FileDevice) {
+        let mut prefetcher = Prefetcher::default();
+        for job in jobs {
+            for segment in prefetcher.select_segments(&job.reads) {
+                // The reads report any error.
+                let _ = device.prefetch_segment(segment);
+            }
+            if !self.send_completion(job.execute(device)) {
+                return;
+            }
         }
     }
 

@@ -6,11 +6,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
 
+use bytes::Bytes;
+
 use crate::aligned_buffer::AlignedBuffer;
 use crate::format::{BATCH_HEADER_BYTES, BLOB_HEADER_BYTES, Batch};
-use crate::segments::Segments;
+use crate::segments::{Device, Segments};
 use crate::settings::Limits;
-use crate::{Location, Position};
+use crate::{Location, Position, ScatteredRead};
 
 /// The length of the largest blob.
 pub const MAX_BLOB_BYTES: usize = 1 << 30;
@@ -25,6 +27,8 @@ const POOLED_BUFFER_COUNT: usize = 3;
 pub enum Event {
     /// Every blob that ends at or before this position is durable.
     Synced(Position),
+    /// The id and the results of a [`Journal::submit_reads`].
+    Read(u64, Vec<io::Result<Bytes>>),
     /// A write, sync or deletion failed. A failed sync cannot be retried safely, so the process
     /// should exit.
     Failed(io::Error),
@@ -55,7 +59,22 @@ impl Usage {
     }
 }
 
+pub(crate) struct ReadJob {
+    id: u64,
+    pub reads: Vec<ScatteredRead>,
+}
+
+impl ReadJob {
+    pub fn execute(self, device: &dyn Device) -> Completion {
+        Completion::Read(
+            self.id,
+            self.reads.iter().map(|read| read.execute(device)).collect(),
+        )
+    }
+}
+
 pub(crate) enum Completion {
+    Read(u64, Vec<io::Result<Bytes>>),
     Written(Batch),
     DiskFull,
     Failed(io::Error),
@@ -67,6 +86,7 @@ pub(crate) struct Queues {
     pub batches: Receiver<Batch>,
     /// Each item is the lowest segment number to keep.
     pub deletions: Receiver<u32>,
+    pub reads: Receiver<ReadJob>,
     pub completions: Sender<Completion>,
 }
 
@@ -77,6 +97,8 @@ pub struct Journal {
     limits: Limits,
     batch_sender: Sender<Batch>,
     deletion_sender: Sender<u32>,
+    read_sender: Sender<ReadJob>,
+    device: Arc<dyn Device>,
     completions: Receiver<Completion>,
     /// Batches not yet submitted. Appends go to the last one.
     pending_batches: Vec<Batch>,
@@ -102,11 +124,14 @@ impl Journal {
         let live_segments: BTreeSet<u32> = segments.salts.lock().keys().copied().collect();
         let (batch_sender, batches) = channel();
         let (deletion_sender, deletions) = channel();
+        let (read_sender, reads) = channel();
         let (completion_sender, completions) = channel();
         let journal = Self {
             limits,
             batch_sender,
             deletion_sender,
+            read_sender,
+            device: segments.device.clone(),
             completions,
             pending_batches: Vec::new(),
             unsynced_segments: VecDeque::new(),
@@ -133,6 +158,7 @@ impl Journal {
                 segments: Arc::new(segments),
                 batches,
                 deletions,
+                reads,
                 completions: completion_sender,
             },
         )
@@ -189,6 +215,16 @@ impl Journal {
         }
     }
 
+    /// Starts `reads`, whose results come in one [`Event::Read`] with `id`.
+    pub fn submit_reads(&mut self, id: u64, reads: Vec<ScatteredRead>) {
+        let _ = self.read_sender.send(ReadJob { id, reads });
+    }
+
+    /// Runs `read` on the calling thread.
+    pub fn read_blocking(&self, read: &ScatteredRead) -> io::Result<Bytes> {
+        read.execute(&*self.device)
+    }
+
     /// Directs later appends to a new segment, unless the active one is empty.
     pub fn seal_segment(&mut self) {
         if self.live_segments.contains(&self.active_segment) {
@@ -204,6 +240,7 @@ impl Journal {
                     self.handle_written(batch);
                     return Some(Event::Synced(self.synced));
                 }
+                Completion::Read(id, results) => return Some(Event::Read(id, results)),
                 Completion::DiskFull => self.is_disk_full = true,
                 Completion::Failed(error) => return Some(Event::Failed(error)),
             }

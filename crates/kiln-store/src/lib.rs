@@ -2,9 +2,9 @@
 //!
 //! [`Journal`] never blocks after it is opened and reads no clock. [`Journal::append`] copies a
 //! blob into the open batch, [`Journal::commit`] submits the batch, and [`Journal::poll_event`]
-//! reports completed syncs. Blobs are read back only by the scan at start.
+//! reports completed syncs. [`Journal::submit_reads`] reads synced data back.
 //!
-//! The I/O runs on two threads ([`Journal::open`]) or when a
+//! The I/O runs on three threads ([`Journal::open`]) or when a
 //! simulator steps a [`MemoryDisk`] ([`Journal::open_in_memory`]). Both use the same format.
 //!
 //! ```
@@ -30,6 +30,7 @@ mod journal;
 mod journal_pair;
 mod location;
 mod memory_disk;
+mod read;
 mod scan;
 mod segments;
 mod settings;
@@ -41,5 +42,6 @@ pub use journal::{Event, Journal, MAX_BLOB_BYTES, Usage};
 pub use journal_pair::{JournalKind, JournalPair};
 pub use location::{Location, Position};
 pub use memory_disk::{DiskSnapshot, MemoryDisk};
+pub use read::ScatteredRead;
 pub use scan::ScanReport;
 pub use settings::{IoMode, Settings};

@@ -12,7 +12,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::format::Batch;
-use crate::journal::{Completion, Queues};
+use crate::journal::{Completion, Queues, ReadJob};
 use crate::journal_pair::CHECKPOINT_SEGMENT_DIVISOR;
 use crate::scan::scan_device;
 use crate::segments::Device;
@@ -94,13 +94,17 @@ impl MemoryDisk {
         }
     }
 
-    /// Whether a committed batch or a deletion awaits [`Self::complete_write`].
+    /// Whether a committed batch, a deletion or a read awaits [`Self::complete_write`].
     pub fn has_pending_write(&self) -> bool {
         let mut executors = self.partitions.iter().filter_map(Partition::lock_executor);
-        executors.any(|executor| !executor.batches.is_empty() || executor.deletion.is_some())
+        executors.any(|executor| {
+            !executor.batches.is_empty()
+                || executor.deletion.is_some()
+                || !executor.reads.is_empty()
+        })
     }
 
-    /// Runs the pending deletions, then writes and syncs the oldest committed batch. The second
+    /// Runs the pending deletions and reads, then writes and syncs the oldest committed batch. The second
     /// partition is slower. Returns `false` if no batch was written.
     pub fn complete_write(&self) -> bool {
         let [first, second] = &*self.partitions;
@@ -173,6 +177,7 @@ impl Partition {
             queues,
             batches: VecDeque::new(),
             deletion: None,
+            reads: Vec::new(),
         });
         Ok((journal, report))
     }
@@ -187,6 +192,9 @@ impl Partition {
                 .segments
                 .delete_before(end)
                 .expect("deletion in memory cannot fail");
+        }
+        for job in std::mem::take(&mut executor.reads) {
+            let _ = executor.queues.completions.send(job.execute(&*self.device));
         }
         let Some(mut batch) = executor.batches.pop_front() else {
             return false;
@@ -223,6 +231,7 @@ impl Partition {
         let mut guard = MutexGuard::try_map(self.executor.lock(), Option::as_mut).ok()?;
         let executor = &mut *guard;
         executor.batches.extend(executor.queues.batches.try_iter());
+        executor.reads.extend(executor.queues.reads.try_iter());
         executor.deletion = executor
             .queues
             .deletions
@@ -237,6 +246,7 @@ struct Executor {
     queues: Queues,
     batches: VecDeque<Batch>,
     deletion: Option<u32>,
+    reads: Vec<ReadJob>,
 }
 
 /// Memory is never recycled, so a segment's number serves as its salt.
@@ -281,6 +291,19 @@ impl Device for MemoryDevice {
         Ok(Bytes::copy_from_slice(
             disk.0.get(&segment).ok_or(io::ErrorKind::NotFound)?,
         ))
+    }
+
+    fn read_locations(&self, locations: &[Location], output: &mut Vec<u8>) -> io::Result<()> {
+        let disk = self.content.lock();
+        for location in locations {
+            let content = disk
+                .0
+                .get(&location.segment)
+                .ok_or(io::ErrorKind::NotFound)?;
+            let range = location.offset as usize..location.end().offset as usize;
+            output.extend(content.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
+        }
+        Ok(())
     }
 
     fn delete_segment(&self, segment: u32) -> io::Result<()> {

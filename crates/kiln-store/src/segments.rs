@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use crate::Location;
 use crate::format::Batch;
 
 /// Blocking access to numbered segments: files, or memory in a simulation.
@@ -19,6 +20,8 @@ pub(crate) trait Device: Send + Sync {
     fn write_synced(&self, segment: u32, offset: u32, bytes: &[u8]) -> io::Result<()>;
     /// Reads all of `segment`.
     fn read_segment(&self, segment: u32) -> io::Result<Bytes>;
+    /// Appends the bytes at `locations`, which are all in one segment, to `output`.
+    fn read_locations(&self, locations: &[Location], output: &mut Vec<u8>) -> io::Result<()>;
     /// Durably deletes `segment`.
     fn delete_segment(&self, segment: u32) -> io::Result<()>;
 }

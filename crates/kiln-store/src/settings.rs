@@ -29,8 +29,8 @@ pub struct Settings {
     pub directory: PathBuf,
     /// Size of each segment file: a multiple of 4096, at most 1 GiB.
     pub segment_bytes: u32,
-    /// Limit on the total size of the segment files: at least two segments. A lower limit
-    /// applies while the file system lacks that space; see [`Usage`](crate::Usage).
+    /// Limit on the total size of the segment files: at least two segments. By default only the
+    /// file system's free space limits them; see [`Usage`](crate::Usage).
     pub quota_bytes: u64,
     /// Limit on data that is appended but not yet synced.
     pub max_backlog_bytes: u64,
@@ -47,7 +47,7 @@ impl Default for Settings {
         Self {
             directory: PathBuf::from("kiln-data/log"),
             segment_bytes: 32 * MIB,
-            quota_bytes: 6 << 30,
+            quota_bytes: i64::MAX as u64,
             max_backlog_bytes: u64::from(256 * MIB),
             io_mode: IoMode::default(),
             sync_delay_file: None,

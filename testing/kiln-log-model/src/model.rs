@@ -2,7 +2,7 @@
 
 use stateright::{Model, Property};
 
-use crate::replica::{CLOSE, Entries, Recovery, Replica, StoredLog};
+use crate::replica::{CLOSE, CleanStop, Entries, Recovery, Replica, StoredLog};
 use crate::writer::{Reply, Vote, Writer};
 
 /// A rule left out on purpose, to show that the properties can fail.
@@ -16,6 +16,12 @@ pub enum Defect {
     NoIncarnationSets,
     /// Recovery does not look for the call in the archive.
     NoTombstoneCheck,
+    /// Any peer may confirm a clean stop.
+    NoWitness,
+    /// A clean stop is confirmed although the witness knows of a later incarnation.
+    NoSuccessorCheck,
+    /// A clean stop is confirmed although the disk has lost part of the log.
+    NoVersionCheck,
 }
 
 /// The bounds of one check.
@@ -48,6 +54,8 @@ pub enum Disk {
     Empty,
     /// Rolled back to before the last promise, or else the last entry.
     RolledBack,
+    /// Restored from a copy that was made after the clean stop.
+    Restored,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,8 +84,21 @@ pub enum WriterAction {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReplicaAction {
     Restart(Disk),
-    MergeIncarnations { peer_slot: usize },
-    Fetch { peer_slot: usize },
+    /// At most one restart is clean.
+    RestartCleanly {
+        witness_slot: usize,
+        disk: Disk,
+    },
+    /// Votes again after hearing from only one peer.
+    Resume {
+        peer_slot: usize,
+    },
+    MergeIncarnations {
+        peer_slot: usize,
+    },
+    Fetch {
+        peer_slot: usize,
+    },
     CheckTombstone,
     FinishRecovery,
     Archive,
@@ -264,6 +285,7 @@ impl LogModel {
                     Disk::Intact => replica.log,
                     Disk::Empty => None,
                     Disk::RolledBack => Some(replica.log?.undo_last_write()?),
+                    Disk::Restored => Some(replica.clean_stop?.log),
                 };
                 let recovery = (self.defect != Some(Defect::NoRecovery)).then(Recovery::default);
                 replica = Replica {
@@ -272,7 +294,46 @@ impl LogModel {
                     log,
                     is_archived: false,
                     recovery,
+                    slot_incarnations: replica
+                        .clean_stop
+                        .map_or(0, |_| replica.slot_incarnations | 1 << state.restart_count),
+                    clean_stop: replica.clean_stop,
+                    is_witness: false,
                 };
+            }
+            ReplicaAction::RestartCleanly { witness_slot, disk } => {
+                require(
+                    state
+                        .replicas
+                        .iter()
+                        .all(|replica| replica.clean_stop.is_none()),
+                )?;
+                state.replicas[slot].clean_stop = Some(CleanStop {
+                    log: replica.log.filter(|_| replica.recovery.is_none())?,
+                    incarnation_set: replica.incarnation_set,
+                });
+                state.replicas[witness_slot].is_witness = true;
+                return self.apply_replica_action(state, slot, ReplicaAction::Restart(disk));
+            }
+            ReplicaAction::Resume { peer_slot } => {
+                let (stop, peer) = (replica.clean_stop?, &mut state.replicas[peer_slot]);
+                peer.incarnation_set |= 1 << replica.incarnation;
+                replica.incarnation_set |= peer.incarnation_set | stop.incarnation_set;
+                let successors = replica.incarnation_set & replica.slot_incarnations;
+                let log = replica.log.as_mut()?;
+                for (holds, defect) in [
+                    (peer.is_witness, Defect::NoWitness),
+                    (
+                        successors == 1 << replica.incarnation,
+                        Defect::NoSuccessorCheck,
+                    ),
+                    (log.version() == stop.log.version(), Defect::NoVersionCheck),
+                ] {
+                    require(holds || self.defect == Some(defect))?;
+                }
+                log.promised_term = log.promised_term.max(stop.log.promised_term);
+                replica.recovery.take()?;
+                state.bad_disk_slot.take_if(|bad_slot| *bad_slot == slot);
             }
             ReplicaAction::MergeIncarnations { peer_slot } => {
                 replica.incarnation_set |= state.replicas[peer_slot].incarnation_set
@@ -376,12 +437,21 @@ impl Model for LogModel {
             }
         }
         for slot in 0..3 {
-            let restarts =
-                [Disk::Intact, Disk::Empty, Disk::RolledBack].map(ReplicaAction::Restart);
+            let restarts = [Disk::Intact, Disk::Empty, Disk::RolledBack, Disk::Restored]
+                .map(ReplicaAction::Restart);
             let peer_actions = [(slot + 1) % 3, (slot + 2) % 3].map(|peer_slot| {
                 [
                     ReplicaAction::MergeIncarnations { peer_slot },
                     ReplicaAction::Fetch { peer_slot },
+                    ReplicaAction::Resume { peer_slot },
+                    ReplicaAction::RestartCleanly {
+                        witness_slot: peer_slot,
+                        disk: Disk::Intact,
+                    },
+                    ReplicaAction::RestartCleanly {
+                        witness_slot: peer_slot,
+                        disk: Disk::RolledBack,
+                    },
                 ]
             });
             let own_actions = [

@@ -102,6 +102,13 @@ impl StoredLog {
     }
 }
 
+/// A replica's state when it stopped cleanly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct CleanStop {
+    pub(crate) log: StoredLog,
+    pub(crate) incarnation_set: u8,
+}
+
 /// The progress of an untrusted replica.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Recovery {
@@ -122,6 +129,12 @@ pub(crate) struct Replica {
     pub(crate) is_archived: bool,
     /// Present while the replica may not vote.
     pub(crate) recovery: Option<Recovery>,
+    /// A bit for each incarnation of this slot. A real incarnation id names its slot.
+    pub(crate) slot_incarnations: u8,
+    /// The slot's clean stop. It outlives the disk, because the disk may have been copied.
+    pub(crate) clean_stop: Option<CleanStop>,
+    /// A peer's clean stop names this incarnation.
+    pub(crate) is_witness: bool,
 }
 
 impl Replica {

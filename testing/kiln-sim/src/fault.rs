@@ -56,7 +56,7 @@ pub enum Action {
     RollbackDisk,
     /// Kills a replica and inverts a synced byte.
     CorruptDisk,
-    /// Asks a controller or worker to hand over its work and exit.
+    /// Asks a controller or worker to hand over its work and exit, or a replica to stop cleanly.
     Drain,
     /// Stops the process while its input accumulates.
     Pause,

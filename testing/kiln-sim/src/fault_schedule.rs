@@ -261,8 +261,8 @@ fn draw_zone_target(
     Target::Nodes(
         match rng.random_range(0..if includes_workers { 10 } else { 6 }) {
             _ if requires_replica(action) => vec![NodeKind::Log(zone)],
-            0..2 if action != Action::Drain => vec![NodeKind::Log(zone)],
-            0..5 => return Target::BusiestController,
+            0..2 => vec![NodeKind::Log(zone)],
+            2..5 => return Target::BusiestController,
             5 => vec![NodeKind::Controller(zone)],
             6..8 => NodeKind::list_all()
                 .filter(|node| node.zone() == Some(zone))

@@ -1,7 +1,6 @@
 //! Appending a writer's batch: the hot path of a replica.
 
 use kiln_protocol::{ConnectionId, Timestamp, prefetch_bytes};
-use zerocopy::IntoBytes;
 
 use super::Replica;
 use super::calls::Call;
@@ -28,7 +27,7 @@ impl Replica {
             sequence: header.sequence,
             ..Default::default()
         };
-        let can_catch_up = !self.journals.usage().is_over_limit();
+        let can_catch_up = !self.disk.journals.usage().is_over_limit();
         self.append_runs(Some(connection), runs, now, |replica, rejected| {
             reply.rejected_runs.push(rejected.index);
             if rejected.rejection == Rejection::Fenced {
@@ -46,7 +45,11 @@ impl Replica {
             }
         })?;
         self.statistics.rejected_runs += reply.rejected_runs.len() as u64;
-        self.send_after_sync(connection, Body::AppendReply(reply));
+        self.outbox.send_after_sync(
+            connection,
+            Body::AppendReply(reply),
+            &self.disk.journals.entries,
+        );
         Ok(())
     }
 
@@ -59,7 +62,7 @@ impl Replica {
         now: Timestamp,
         mut handle_rejection: impl FnMut(&mut Self, RejectedRun<'_>),
     ) -> Result<(), ProtocolError> {
-        let has_capacity = !self.journals.usage().is_over_limit();
+        let has_capacity = !self.disk.journals.usage().is_over_limit();
         let mut remaining = runs;
         let (mut span_start, mut run_start, mut index) = (0, 0, 0);
         let mut parsed_runs = Vec::with_capacity(PREFETCH_RUN_COUNT);
@@ -73,8 +76,11 @@ impl Replica {
             }
             self.prefetch_calls(parsed_runs.iter().map(|(run, _)| run));
             for (run, run_end) in parsed_runs.drain(..) {
-                if let Err(rejection) = self.apply_run(connection, &run, has_capacity, now) {
-                    self.write_runs(&runs[span_start..run_start]);
+                let end_address = self.disk.get_next_run_address() + (run_end - span_start) as u64;
+                if let Err(rejection) =
+                    self.apply_run(connection, &run, end_address, has_capacity, now)
+                {
+                    self.disk.append_runs(&runs[span_start..run_start]);
                     span_start = run_end;
                     handle_rejection(
                         self,
@@ -90,7 +96,7 @@ impl Replica {
                 index += 1;
             }
         }
-        self.write_runs(&runs[span_start..run_start]);
+        self.disk.append_runs(&runs[span_start..run_start]);
         result
     }
 
@@ -120,6 +126,7 @@ impl Replica {
         &mut self,
         connection: Option<ConnectionId>,
         run: &Run<'_>,
+        end_address: u64,
         has_capacity: bool,
         now: Timestamp,
     ) -> Result<(), Rejection> {
@@ -148,8 +155,8 @@ impl Replica {
             return Err(Rejection::Gap);
         }
         let previous_frame_count = call.log.frames.end();
-        call.log.apply_run(run)?;
-        let segment = self.journals.entries.active_segment();
+        call.log.apply_run(run, end_address)?;
+        let segment = self.disk.journals.entries.active_segment();
         if let Payload::TermStart(_) = run.payload {
             (call.checkpoints).reset_append_marks(call.log.entry_count(), segment);
         } else if call.log.frames.end() / FRAMES_PER_MARK > previous_frame_count / FRAMES_PER_MARK {
@@ -158,12 +165,6 @@ impl Replica {
         self.statistics.appended_frames +=
             u64::from(call.log.frames.end().saturating_sub(previous_frame_count));
         Ok(())
-    }
-
-    fn write_runs(&mut self, runs: &[u8]) {
-        if !runs.is_empty() {
-            self.append_to_journal(&[BatchHeader::new(0, false).as_bytes(), runs]);
-        }
     }
 }
 

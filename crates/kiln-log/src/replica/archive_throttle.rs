@@ -1,5 +1,5 @@
-//! Defers parts while the journal's syncs are slow, because the archive may share its disk, and
-//! detects an archive that does not keep up. See `journal/disk-overload.md`.
+//! Defers parts while the journal's syncs are slow, because the archive may share its disk.
+//! See `journal/disk-overload.md`.
 
 use std::time::Duration;
 
@@ -9,11 +9,9 @@ use kiln_store::Usage;
 use super::HEARTBEAT_INTERVAL;
 
 const MAX_PACKS_IN_FLIGHT: usize = 4;
-/// The archive is slow if due calls have been waiting for this long, other than in an outage.
-const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(1500);
-/// It is also slow if it takes this long to store a pack.
-const MAX_PACK_LATENCY: Duration = Duration::from_secs(3);
-/// How long the archive counts as slow after its backlog has ended.
+/// The disk is overloaded once parts have been deferred for this long.
+const MAX_DEFERRAL_DURATION: Duration = Duration::from_millis(1500);
+/// How long the disk counts as overloaded after that has ended.
 const SLOW_HOLD: Duration = Duration::from_secs(2);
 /// After a slow sync, parts wait for this long.
 const DEFERRAL_DURATION: Duration = Duration::from_millis(500);
@@ -31,8 +29,8 @@ pub(super) struct UploadLimits {
 
 #[derive(Default)]
 pub(super) struct ArchiveThrottle {
-    /// Since when due calls have been waiting for the [`UploadLimits`].
-    backlog_since: Option<Timestamp>,
+    /// Since when parts have been deferred.
+    deferred_since: Option<Timestamp>,
     slow_until: Timestamp,
     /// When an append last took longer than a heartbeat interval to sync.
     slow_sync_at: Option<Timestamp>,
@@ -41,7 +39,7 @@ pub(super) struct ArchiveThrottle {
 }
 
 impl ArchiveThrottle {
-    /// Whether the archive works, but does not keep up. An outage does not count.
+    /// Whether the disk is too slow for both the journal and the uploads.
     pub fn is_slow(&self, now: Timestamp) -> bool {
         now < self.slow_until
     }
@@ -70,29 +68,15 @@ impl ArchiveThrottle {
         };
     }
 
-    /// Records that the pack which was submitted at `submitted_at` is stored.
-    pub fn record_pack(&mut self, submitted_at: Timestamp, now: Timestamp) {
-        self.check_backlog(now);
-        if now >= submitted_at + MAX_PACK_LATENCY {
+    /// Records whether any due part is deferred.
+    pub fn record_deferral(&mut self, has_deferred_part: bool, now: Timestamp) {
+        self.deferred_since = has_deferred_part.then(|| self.deferred_since.unwrap_or(now));
+        if (self.deferred_since).is_some_and(|since| now >= since + MAX_DEFERRAL_DURATION) {
             self.slow_until = now + SLOW_HOLD;
-        }
-    }
-
-    /// Records whether any due call is still waiting.
-    pub fn record_backlog(&mut self, has_backlog: bool, now: Timestamp) {
-        self.backlog_since = has_backlog.then(|| self.backlog_since.unwrap_or(now));
-        if self.has_slow_sync_within(DEFERRAL_DURATION, now) || self.is_slow(now) {
-            self.check_backlog(now);
         }
     }
 
     fn has_slow_sync_within(&self, duration: Duration, now: Timestamp) -> bool {
         self.slow_sync_at.is_some_and(|time| now < time + duration)
-    }
-
-    fn check_backlog(&mut self, now: Timestamp) {
-        if (self.backlog_since).is_some_and(|since| now >= since + MAX_BACKLOG_DURATION) {
-            self.slow_until = now + SLOW_HOLD;
-        }
     }
 }

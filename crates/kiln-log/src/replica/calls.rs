@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kiln_protocol::{CallId, Timestamp};
@@ -10,14 +11,21 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::checkpoints::Checkpoints;
 use super::orphans::Activity;
-use crate::ProtocolError;
+use crate::extent::{AddressMap, Backing, Extents};
+use crate::frame_buffer::EVICTED_BLOCK_FRAMES;
 use crate::incarnation::Origin;
 use crate::run::{Payload, Run};
 use crate::stored_log::StoredLog;
-use crate::wire::{Body, Message, decode_message};
+use crate::wire::{Body, CleanStop, Message, SPILL_TAG, decode_message};
+use crate::{ProtocolError, ReplicaSettings};
 
 /// About five minutes of calls at 40,000 concurrent calls in one group.
 const MAX_REMEMBERED_ARCHIVED_CALLS: usize = 1 << 16;
+/// After this long without news of a call's parts, peers may have archived it and an operator may
+/// have erased it, so an upload first looks for its manifest.
+const TOMBSTONE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+pub(super) type CallMap = FxHashMap<CallId, Box<Call>>;
 
 pub(super) struct Call {
     pub log: StoredLog,
@@ -28,6 +36,8 @@ pub(super) struct Call {
     pub checkpoints: Checkpoints,
     /// When the last part was archived.
     pub archived_at: Timestamp,
+    /// When the call was last seen to have no manifest, or to be still in use.
+    pub unarchived_at: Option<Timestamp>,
     pub activity: Activity,
     /// The encoded summary of the first `summarized_record_count` records.
     pub summary: Bytes,
@@ -42,10 +52,15 @@ impl Call {
             is_archiving: false,
             checkpoints: Checkpoints::new(first_segment, now),
             archived_at: now,
+            unarchived_at: is_trusted.then_some(now),
             activity: Activity::new(None, now),
             summary: Bytes::new(),
             summarized_record_count: 0,
         })
+    }
+
+    pub fn is_known_unarchived(&self, now: Timestamp) -> bool {
+        (self.unarchived_at).is_some_and(|time| now < time + TOMBSTONE_CHECK_INTERVAL)
     }
 }
 
@@ -91,20 +106,40 @@ pub struct Replay {
     /// Each log with the segment of its first checkpoint.
     pub(super) logs: FxHashMap<CallId, (StoredLog, Option<u32>)>,
     pub(super) archived_calls: ArchivedCalls,
+    pub(super) addresses: AddressMap,
+    pub(super) clean_stop: Option<CleanStop>,
+}
+
+/// During a replay, all of the journal is synced and nothing can be appended.
+struct ReplayedJournal;
+
+impl Backing for ReplayedJournal {
+    fn secure(&mut self, extents: &mut Option<Extents>, _bytes: &[u8]) -> bool {
+        extents.is_some()
+    }
 }
 
 impl Replay {
     /// Applies the next blob of the journals.
     pub fn apply_blob(&mut self, kind: JournalKind, location: Location, blob: &[u8]) {
-        let segment = (kind == JournalKind::Checkpoints).then_some(location.segment);
-        if let Err(error) = self.try_apply_blob(segment, blob) {
+        if blob.first() != Some(&SPILL_TAG)
+            && let Err(error) = self.try_apply_blob(kind, location, blob)
+        {
             tracing::warn!(?kind, ?location, %error, "skipped an invalid journal entry");
         }
     }
 
-    fn try_apply_blob(&mut self, segment: Option<u32>, blob: &[u8]) -> Result<(), ProtocolError> {
+    fn try_apply_blob(
+        &mut self,
+        kind: JournalKind,
+        location: Location,
+        blob: &[u8],
+    ) -> Result<(), ProtocolError> {
+        let segment = (kind == JournalKind::Checkpoints).then_some(location.segment);
         match decode_message(Bytes::copy_from_slice(blob))? {
             Message::Append(_, runs) => {
+                let end_address = self.addresses.push_blob(location) + blob.len() as u64;
+                let max_resident_count = ReplicaSettings::default().get_max_resident_frame_count();
                 let mut runs = &runs[..];
                 while !runs.is_empty() {
                     let run = Run::parse(&mut runs)?;
@@ -117,7 +152,15 @@ impl Replay {
                         }
                         (Entry::Vacant(_), _) => continue,
                     };
-                    let _ = log.apply_run(&run);
+                    let previous_count = log.frames.end();
+                    let _ = log.apply_run(&run, end_address - runs.len() as u64);
+                    if log.is_close_committed() {
+                        log.evict_frames(0, &mut ReplayedJournal);
+                    } else if log.frames.end() / EVICTED_BLOCK_FRAMES
+                        > previous_count / EVICTED_BLOCK_FRAMES
+                    {
+                        log.evict_frames(max_resident_count, &mut ReplayedJournal);
+                    }
                     log.replayed_committed_count =
                         log.replayed_committed_count.max(run.committed_count);
                 }
@@ -140,6 +183,7 @@ impl Replay {
                     self.archived_calls.insert(call_id);
                 }
             }
+            Message::Control(Body::CleanStop(record)) => self.clean_stop = Some(record),
             Message::Control(_) => return Err(ProtocolError::Unexpected),
         }
         Ok(())

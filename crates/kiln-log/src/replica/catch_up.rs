@@ -10,12 +10,12 @@ use std::time::Duration;
 use kiln_protocol::{CallId, ConnectionId, Timestamp};
 use rustc_hash::FxHashMap;
 
-use super::archiving::ArchiveJob;
+use super::archiver::ArchiveJob;
 use super::{PEER_COUNT, Replica};
 use crate::ProtocolError;
 use crate::incarnation::Origin;
 use crate::stored_log::{Rejection, StoredLog};
-use crate::wire::{Body, CallState, Fetch, FetchReply, encode_control};
+use crate::wire::{Body, CallState, Fetch, FetchReply};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The limits on jobs that are waiting for a peer.
@@ -118,11 +118,7 @@ impl Replica {
         rejected_run: &[u8],
         now: Timestamp,
     ) {
-        let reachable_count = self
-            .peers
-            .iter()
-            .filter(|peer| peer.is_reachable(now))
-            .count();
+        let reachable_count = self.peers.count_reachable(now);
         if reachable_count == 0
             || (reachable_count < PEER_COUNT && self.unrecovered_calls.contains(&call_id))
         {
@@ -151,7 +147,7 @@ impl Replica {
     }
 
     pub(super) fn start_catch_up_jobs(&mut self, now: Timestamp) {
-        let usage = self.journals.usage();
+        let usage = self.disk.journals.usage();
         self.catch_up.is_throttled = now < self.catch_up.throttled_until;
         for priority in [Priority::Urgent, Priority::Live, Priority::Idle] {
             let max_job_count = match priority {
@@ -198,7 +194,7 @@ impl Replica {
             .transpose()?;
         if let Some(origin) = origin {
             // The call's initial replica in this slot may be a process that is still voting.
-            self.merge_incarnations(&origin.list_incarnations());
+            self.merge_incarnations(&origin.list_incarnations(), now);
         }
         let Some(peer_index) = self.identify_peer(connection, reply.incarnation) else {
             return Ok(());
@@ -281,7 +277,7 @@ impl Replica {
         if call.log.version() != previous.1 {
             let (entry_count, segment) = (
                 call.log.entry_count(),
-                self.journals.entries.active_segment(),
+                self.disk.journals.entries.active_segment(),
             );
             // Within a term, a better log only has more entries.
             if call.log.version().last_term == previous.1.last_term {
@@ -291,7 +287,7 @@ impl Replica {
             }
         }
         if summarize(&call.log) != previous {
-            self.append_to_journal(&[&encode_control(Body::State(state))]);
+            self.disk.append_entry(Body::State(state));
         }
     }
 
@@ -331,13 +327,13 @@ impl Replica {
         let is_parallel = job.priority == Priority::Urgent && log.is_some();
         for offset in 0..PEER_COUNT {
             let peer_index = (call_id.to_u128() as u8 as usize + offset) % PEER_COUNT;
-            let peer = &self.peers[peer_index];
+            let peer = &self.peers.links[peer_index];
             if job.replies[peer_index] == PeerReply::NotRequested
                 && (is_parallel || !job.replies.contains(&PeerReply::Awaited))
                 && let Some(connection) = peer.connection.filter(|_| peer.is_reachable(now))
             {
                 job.replies[peer_index] = PeerReply::Awaited;
-                self.send_control(connection, Body::Fetch(fetch));
+                self.outbox.send_control(connection, Body::Fetch(fetch));
             }
         }
         if job.replies.contains(&PeerReply::Awaited) {
@@ -352,7 +348,7 @@ impl Replica {
             // The replicas that held the close record may have dropped the call since.
             let request = kiln_archive::Request::HasManifest(call_id);
             if let Some(request_id) = self
-                .archive
+                .archiver
                 .try_submit_lookup(request, ArchiveJob::Tombstone(call_id))
             {
                 self.catch_up
@@ -373,14 +369,14 @@ impl Replica {
         if let Some(call) = self.calls.get_mut(&call_id) {
             call.is_trusted = true;
         } else if let Some(log) = job.staged_log {
-            let state = encode_control(Body::State(log.build_state(call_id, Some(0))));
+            let state = log.build_state(call_id, Some(0));
             self.insert_trusted_call(call_id, *log, now);
-            self.append_to_journal(&[&state]);
+            self.disk.append_entry(Body::State(state));
         }
         if was_unrecovered {
             self.record_lost_entries(call_id);
             self.statistics.recovered_calls += 1;
-            self.recovered_position = self.journals.entries.appended_position();
+            self.recovered_position = self.disk.journals.entries.appended_position();
         }
         self.apply_buffered_runs(&job.buffered_runs, now);
     }
@@ -396,8 +392,8 @@ impl Replica {
         if lost_entry_count > log.lost_entry_count {
             tracing::error!(%call_id, lost_entry_count, "acknowledged entries are lost, because the journals of two replicas are damaged");
             log.lost_entry_count = lost_entry_count;
-            let state = encode_control(Body::State(log.build_promise(call_id)));
-            self.append_to_journal(&[&state]);
+            self.disk
+                .append_entry(Body::State(log.build_promise(call_id)));
             self.statistics.damaged_calls += 1;
         }
     }

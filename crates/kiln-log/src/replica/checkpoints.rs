@@ -8,20 +8,17 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use kiln_protocol::{CallId, Timestamp};
-use kiln_store::Position;
 
 use super::Replica;
-use crate::wire::{Body, encode_control};
+use crate::wire::Body;
 
-/// The longest time that archived data stays in the active segment of a journal with little traffic.
-const SEAL_INTERVAL: Duration = Duration::from_secs(60);
 /// How many part intervals a checkpoint may wait for a part that lets it omit the frames.
 const MAX_POSTPONED_INTERVALS: u64 = 10;
 
 /// What a replay of one call needs.
 pub(super) struct Checkpoints {
     /// The oldest segment of the entry journal.
-    first_entry_segment: u32,
+    pub first_entry_segment: u32,
     /// The segment of the last full checkpoint, which the later ones extend.
     pub first_segment: Option<u32>,
     /// When the next checkpoint must be a full one.
@@ -49,7 +46,13 @@ impl Checkpoints {
     }
 
     pub fn push_append_mark(&mut self, entry_count: u32, segment: u32) {
-        self.append_marks.push_back((entry_count, segment));
+        if self
+            .append_marks
+            .back()
+            .is_none_or(|mark| mark.1 != segment)
+        {
+            self.append_marks.push_back((entry_count, segment));
+        }
     }
 
     /// Call when the log's last term changes. No later checkpoint then has under `entry_count` entries.
@@ -68,13 +71,6 @@ impl Checkpoints {
     }
 }
 
-/// The segments to keep once the checkpoint journal is synced to `position`.
-pub(super) struct PendingDeletion {
-    position: Position,
-    first_entry_segment: u32,
-    first_checkpoint_segment: u32,
-}
-
 impl Replica {
     pub(super) fn write_checkpoint(&mut self, call_id: CallId, now: Timestamp) {
         let Some(call) = self.calls.get_mut(&call_id) else {
@@ -87,6 +83,15 @@ impl Replica {
         let append_segment = omits_frames
             .then(|| checkpoints.find_append_segment(log.find_archived_prefix().entry_count()))
             .flatten();
+        // The entry journal stays the only copy of evicted data.
+        let needs_evicted_frames = append_segment.is_none()
+            && log
+                .iter_evicted(log.find_suffix_frames(0), false)
+                .next()
+                .is_some();
+        if needs_evicted_frames || log.has_spilled_records() {
+            return;
+        }
         let max_delay =
             Duration::from_millis(self.settings.part_interval_ms * MAX_POSTPONED_INTERVALS);
         if append_segment.is_none()
@@ -95,11 +100,11 @@ impl Replica {
         {
             return;
         }
-        let usage = self.journals.checkpoints.usage();
+        let usage = self.disk.journals.checkpoints.usage();
         if now >= checkpoints.full_deadline || usage.used_bytes > usage.quota_bytes / 4 {
             checkpoints.full_deadline =
                 now + Duration::from_millis(self.settings.checkpoint_interval_ms);
-            checkpoints.first_segment = Some(self.journals.checkpoints.active_segment());
+            checkpoints.first_segment = Some(self.disk.journals.checkpoints.active_segment());
             (checkpoints.committed_count, checkpoints.part_count) = (0, 0);
         }
         let first_index = checkpoints.committed_count;
@@ -107,7 +112,7 @@ impl Replica {
             checkpoints.first_entry_segment = segment;
             log.build_archived_state(call_id, first_index)
         } else {
-            checkpoints.first_entry_segment = self.journals.entries.active_segment();
+            checkpoints.first_entry_segment = self.disk.journals.entries.active_segment();
             checkpoints.reset_append_marks(log.entry_count(), checkpoints.first_entry_segment);
             log.build_state(call_id, Some(first_index))
         };
@@ -115,38 +120,33 @@ impl Replica {
         checkpoints.committed_count = state.committed_count;
         checkpoints.part_count = log.parts.len() as u32;
         checkpoints.written_at = now;
-        self.append_to_checkpoints(Body::State(state));
-    }
-
-    pub(super) fn append_to_checkpoints(&mut self, body: Body) {
-        let location = self.journals.checkpoints.append(&[&encode_control(body)]);
-        self.statistics.journal_bytes += u64::from(location.length);
-        self.statistics.checkpoint_bytes += u64::from(location.length);
+        self.disk.append_checkpoint(Body::State(state));
     }
 
     pub(super) fn reclaim_segments(&mut self, now: Timestamp) {
-        if self.pending_deletion.is_some() {
+        let Some(mut needed) = self.disk.begin_deletion(now) else {
             return;
-        }
-        if now >= self.seal_deadline {
-            self.seal_deadline = now + SEAL_INTERVAL;
-            self.journals.entries.seal_segment();
-            self.journals.checkpoints.seal_segment();
-        }
-        let active_segment = self.journals.entries.active_segment();
-        let mut first_entry_segment = active_segment;
-        let mut first_checkpoint_segment = self.journals.checkpoints.active_segment();
+        };
+        let active_segment = needed.entries;
         let idle_timeout = Duration::from_millis(self.settings.part_interval_ms);
         let mut idle_calls = Vec::new();
         for (&call_id, call) in &self.calls {
-            let checkpoints = &call.checkpoints;
-            first_entry_segment = first_entry_segment.min(checkpoints.first_entry_segment);
-            first_checkpoint_segment =
-                first_checkpoint_segment.min(checkpoints.first_segment.unwrap_or(u32::MAX));
+            let (log, checkpoints) = (&call.log, &call.checkpoints);
+            needed.entries = needed.entries.min(checkpoints.first_entry_segment);
+            needed.checkpoints = needed
+                .checkpoints
+                .min(checkpoints.first_segment.unwrap_or(u32::MAX));
+            // An evicted block is read whole, even if its first frames are archived.
+            for (_, extents) in log.iter_evicted(0..log.archived_frame_count(), false) {
+                let bounds = self.disk.addresses.locate_bounds(extents);
+                needed.entries = needed
+                    .entries
+                    .min(bounds.map_or(u32::MAX, |[first, _]| first.segment));
+            }
             // A call that gets no new frames gets no new part either.
             if checkpoints.first_entry_segment < active_segment
                 && now >= checkpoints.written_at + idle_timeout
-                && call.log.archived_frame_count() >= call.log.committed_length().frame_count
+                && log.archived_frame_count() >= log.committed_length().frame_count
             {
                 idle_calls.push(call_id);
             }
@@ -154,21 +154,6 @@ impl Replica {
         for call_id in idle_calls {
             self.write_checkpoint(call_id, now);
         }
-        self.pending_deletion = Some(PendingDeletion {
-            position: self.journals.checkpoints.commit(),
-            first_entry_segment,
-            first_checkpoint_segment,
-        });
-    }
-
-    pub(super) fn delete_replaced_segments(&mut self) {
-        let journals = &mut self.journals;
-        if let Some(deletion) = self
-            .pending_deletion
-            .take_if(|deletion| deletion.position <= journals.checkpoints.synced_position())
-        {
-            (journals.entries).delete_segments_before(deletion.first_entry_segment);
-            (journals.checkpoints).delete_segments_before(deletion.first_checkpoint_segment);
-        }
+        self.disk.schedule_deletion(needed);
     }
 }

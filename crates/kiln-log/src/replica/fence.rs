@@ -7,7 +7,7 @@ use super::catch_up::Priority;
 use super::orphans::Activity;
 use crate::ProtocolError;
 use crate::incarnation::Origin;
-use crate::wire::{Body, Fence, FenceOutcome, FenceReply, encode_control};
+use crate::wire::{Body, Fence, FenceOutcome, FenceReply};
 
 impl Replica {
     pub(super) fn handle_fence(
@@ -37,9 +37,14 @@ impl Replica {
             self.request_catch_up(fence.call_id, Priority::Urgent, &[], now);
         }
         if outcome == FenceOutcome::Granted {
-            self.send_after_sync(connection, Body::FenceReply(reply));
+            self.outbox.send_after_sync(
+                connection,
+                Body::FenceReply(reply),
+                &self.disk.journals.entries,
+            );
         } else {
-            self.send_control(connection, Body::FenceReply(reply));
+            self.outbox
+                .send_control(connection, Body::FenceReply(reply));
         }
         Ok(())
     }
@@ -84,8 +89,8 @@ impl Replica {
         log.promised_term = fence.term;
         log.claim = fence.claim.unwrap_or(log.claim);
         call.activity = Activity::from_grant(connection, now);
-        let promise = encode_control(Body::State(log.build_promise(fence.call_id)));
-        self.append_to_journal(&[&promise]);
+        self.disk
+            .append_entry(Body::State(log.build_promise(fence.call_id)));
         self.statistics.granted_fences += 1;
         FenceOutcome::Granted
     }

@@ -1,48 +1,71 @@
 //! One replica of a log group.
 //!
-//! Each call's records and unarchived frames are in memory. The journal is read only at start.
+//! [`Replica`] applies the protocol to its calls. The state that is not a call's belongs to its
+//! components: `disk`, `peers`, `writers`, `outbox`, `archiver`, `catch_up` and `backlog`.
 
 mod append;
 mod archive_throttle;
+mod archiver;
 mod archiving;
+mod backlog;
 mod calls;
 mod catch_up;
 mod checkpoints;
+mod clean_stop;
+mod disk;
 mod fence;
+mod heartbeats;
 mod orphans;
+mod outbox;
 mod peers;
 mod read;
 mod settings;
+mod writers;
 
-use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
 pub use calls::Replay;
-use kiln_archive::SlotOwner;
 use kiln_protocol::{CallId, ConnectionId, Timestamp};
-use kiln_store::{JournalPair, Position};
-use rustc_hash::{FxHashMap, FxHashSet};
+use kiln_store::{Event, JournalPair, Position};
+use rustc_hash::FxHashSet;
 pub use settings::{ReplicaSettings, ReplicaStatistics};
 
-use self::archive_throttle::ArchiveThrottle;
-use self::archiving::ArchiveQueue;
-use self::calls::{ArchivedCalls, Call};
+use self::archiver::Archiver;
+use self::backlog::{Loader, WaitingRequest};
+use self::calls::{ArchivedCalls, Call, CallMap};
 use self::catch_up::{CatchUp, Priority};
-use self::checkpoints::PendingDeletion;
-use self::orphans::WriterLink;
-use self::peers::Peer;
+use self::disk::Disk;
+use self::outbox::Outbox;
+pub(crate) use self::peers::Peers;
+use self::writers::Writers;
 use crate::incarnation::{IncarnationSet, Origin, build_incarnation};
 use crate::stored_log::StoredLog;
-use crate::wire::{Body, Message, ReplicaStatus, decode_message, encode_control};
+use crate::wire::{Body, CleanStop, Message, ReplicaStatus, decode_message};
 use crate::{ProtocolError, REPLICA_COUNT, ReplicaId};
 
+/// A silent writer whose connection is open gets this much longer than `writer_timeout_ms`.
+const OPEN_CONNECTION_ALLOWANCE: Duration = Duration::from_millis(300);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// The period of archiving, orphan reports and segment deletion.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 const SUMMARY_INTERVAL: Duration = Duration::from_secs(1);
 const PEER_COUNT: usize = REPLICA_COUNT - 1;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Phase {
+    Running,
+    Draining,
+    Stopped,
+}
+
+#[derive(Default)]
+struct Deadlines {
+    heartbeat: Timestamp,
+    maintenance: Timestamp,
+    summary: Timestamp,
+}
 
 /// The state machine of a log replica.
 ///
@@ -54,36 +77,26 @@ pub struct Replica {
     settings: ReplicaSettings,
     incarnation: u64,
     incarnations: IncarnationSet,
-    journals: JournalPair,
-    calls: FxHashMap<CallId, Box<Call>>,
+    /// The record of the previous process, until its witness has answered.
+    clean_stop: Option<CleanStop>,
+    phase: Phase,
+    calls: CallMap,
     /// The calls known to exist on which this incarnation may not vote yet.
     unrecovered_calls: FxHashSet<CallId>,
     /// The journal position after the latest recovered call.
     recovered_position: Position,
     archived_calls: ArchivedCalls,
-    peers: [Peer; PEER_COUNT],
-    writers: Vec<WriterLink>,
+    disk: Disk,
+    peers: Peers,
+    writers: Writers,
+    outbox: Outbox,
+    catch_up: CatchUp,
+    archiver: Archiver,
+    loader: Loader,
     /// The status that the writers were last sent.
     announced_status: ReplicaStatus,
-    catch_up: CatchUp,
-    archive: ArchiveQueue,
-    archive_throttle: ArchiveThrottle,
-    archive_id: Option<u64>,
-    slot_owners: [SlotOwner; REPLICA_COUNT],
-    outgoing: VecDeque<(ConnectionId, Bytes)>,
-    /// Votes, each of which is sent once the journal is synced to its position.
-    unsynced_votes: VecDeque<(Position, ConnectionId, Body)>,
-    pending_deletion: Option<PendingDeletion>,
-    heartbeat_deadline: Timestamp,
-    /// The end of the journal at the last heartbeat.
-    heartbeat_position: Position,
-    maintenance_deadline: Timestamp,
-    seal_deadline: Timestamp,
-    summary_deadline: Timestamp,
-    is_draining: bool,
+    deadlines: Deadlines,
     is_cpu_busy: bool,
-    /// The event loop or the archive does not keep up.
-    is_busy: bool,
     statistics: ReplicaStatistics,
 }
 
@@ -104,12 +117,18 @@ impl Replica {
         for (log, _) in replay.logs.values() {
             incarnations.merge(&log.origin.list_incarnations());
         }
+        if let Some(record) = &replay.clean_stop {
+            incarnations.merge(&record.incarnations);
+        }
+        let silence_timeout =
+            Duration::from_millis(settings.writer_timeout_ms) + OPEN_CONNECTION_ALLOWANCE;
         Self {
             id,
             settings,
             incarnation,
             incarnations,
-            journals,
+            clean_stop: replay.clean_stop,
+            phase: Phase::Running,
             unrecovered_calls: replay.logs.keys().copied().collect(),
             calls: replay
                 .logs
@@ -122,36 +141,24 @@ impl Replica {
                 .collect(),
             recovered_position: Position::default(),
             archived_calls: replay.archived_calls,
-            peers: [1, 2].map(|offset| Peer::new((id.slot + offset) % REPLICA_COUNT as u8)),
-            writers: Vec::new(),
-            announced_status: ReplicaStatus::default(),
+            disk: Disk::new(journals, replay.addresses, now),
+            peers: Peers::new(id),
+            writers: Writers::new(silence_timeout),
+            outbox: Outbox::default(),
             catch_up: CatchUp::default(),
-            archive: ArchiveQueue::default(),
-            archive_throttle: ArchiveThrottle::default(),
-            archive_id: None,
-            slot_owners: Default::default(),
-            outgoing: VecDeque::new(),
-            unsynced_votes: VecDeque::new(),
-            pending_deletion: None,
-            heartbeat_deadline: now,
-            heartbeat_position: Position::default(),
-            maintenance_deadline: now,
-            seal_deadline: now,
-            summary_deadline: now,
-            is_draining: false,
+            archiver: Archiver::default(),
+            loader: Loader::default(),
+            announced_status: ReplicaStatus::default(),
+            deadlines: Deadlines::default(),
             is_cpu_busy: false,
-            is_busy: false,
             statistics: ReplicaStatistics::default(),
         }
     }
 
     /// Handles the end of any connection, dialled or accepted.
     pub fn handle_disconnected(&mut self, connection: ConnectionId) {
-        if let Some(writer) = self.find_writer(connection) {
-            writer.is_closed = true;
-            self.maintenance_deadline = self.maintenance_deadline.min(self.get_link_deadline());
-        }
-        for peer in &mut self.peers {
+        self.writers.close_link(connection);
+        for peer in &mut self.peers.links {
             peer.connection.take_if(|current| *current == connection);
         }
     }
@@ -164,9 +171,10 @@ impl Replica {
         message: Bytes,
         now: Timestamp,
     ) -> Result<(), ProtocolError> {
-        if let Some(writer) = self.find_writer(connection) {
-            writer.heard_at = now;
+        if self.phase == Phase::Stopped {
+            return Ok(());
         }
+        self.writers.record_message(connection, now);
         let byte_count = message.len();
         let body = match decode_message(message)? {
             Message::Append(header, runs) => {
@@ -179,15 +187,18 @@ impl Replica {
             Body::Fence(fence) => self.handle_fence(connection, &fence, now)?,
             Body::Read(read) => self.handle_read(connection, read),
             Body::Status(status) => self.handle_peer_status(connection, &status, now)?,
-            Body::Fetch(fetch) => self.handle_fetch(connection, &fetch),
+            Body::Fetch(fetch) => self.handle_fetch(connection, &fetch, now),
             Body::FetchReply(reply) => {
                 self.handle_fetch_reply(connection, reply, byte_count, now)?
             }
-            Body::ListCalls(request) => self.handle_list_calls(connection, request.incarnation),
-            Body::CallList(list) => self.handle_call_list(connection, &list),
+            Body::ListCalls(request) => {
+                self.handle_list_calls(connection, request.incarnation, now)
+            }
+            Body::CallList(list) => self.handle_call_list(connection, &list, now),
             Body::StoredParts(stored) => self.add_parts(&stored, now),
             Body::Archived(archived) => self.drop_archived_calls(archived.call_ids),
             Body::State(_)
+            | Body::CleanStop(_)
             | Body::AppendReply(_)
             | Body::FenceReply(_)
             | Body::ReadReply(_)
@@ -204,44 +215,61 @@ impl Replica {
     /// # Errors
     /// The disk failed. Discard the replica and start a new incarnation.
     pub fn handle_timeout(&mut self, now: Timestamp) -> io::Result<()> {
-        let JournalPair {
-            entries,
-            checkpoints,
-        } = &mut self.journals;
-        while let Some(event) = entries.poll_event().or_else(|| checkpoints.poll_event()) {
-            if let kiln_store::Event::Failed(error) = event {
-                return Err(error);
+        while let Some(event) = self.disk.poll_event(now) {
+            match event {
+                Event::Synced(_) => {}
+                Event::Failed(error) => return Err(error),
+                Event::Read(id, results) => {
+                    match self.loader.finish_load(id, results, &mut self.calls)? {
+                        Some(WaitingRequest::Read(connection, read)) => {
+                            self.handle_read(connection, read)
+                        }
+                        Some(WaitingRequest::Fetch(connection, fetch)) => {
+                            self.handle_fetch(connection, &fetch, now)
+                        }
+                        None => {}
+                    }
+                }
             }
         }
-        self.send_synced_votes();
-        self.delete_replaced_segments();
-        if now >= self.heartbeat_deadline {
-            self.heartbeat_deadline = now + HEARTBEAT_INTERVAL;
-            let is_slow = self.journals.entries.synced_position() < self.heartbeat_position;
-            self.archive_throttle.record_sync_delay(is_slow, now);
-            self.heartbeat_position = self.journals.entries.appended_position();
-            self.is_busy = self.is_cpu_busy || self.archive_throttle.is_slow(now);
-            self.send_heartbeats();
+        self.outbox
+            .send_synced_votes(&self.disk.journals.entries, self.incarnations.digest());
+        if self.phase == Phase::Stopped {
+            return Ok(());
         }
-        if now >= self.maintenance_deadline {
-            self.maintenance_deadline = now + MAINTENANCE_INTERVAL;
+        self.disk.delete_replaced_segments();
+        if now >= self.deadlines.heartbeat {
+            self.deadlines.heartbeat = now + HEARTBEAT_INTERVAL;
+            let is_slow = self.disk.check_syncs(now);
+            self.archiver.throttle.record_sync_delay(is_slow, now);
+            self.send_heartbeats(now);
+        }
+        if self.writers.handle_timeout(now) {
+            self.report_orphans(now);
+        }
+        if now >= self.deadlines.maintenance {
+            self.deadlines.maintenance = now + MAINTENANCE_INTERVAL;
             self.run_maintenance(now);
         }
         self.start_catch_up_jobs(now);
-        self.journals.entries.commit();
+        self.disk.journals.entries.commit();
         Ok(())
     }
 
     /// Returns the time at which [`Self::handle_timeout`] is next needed.
     pub fn poll_timeout(&self) -> Timestamp {
-        self.heartbeat_deadline
-            .min(self.maintenance_deadline)
+        if self.phase == Phase::Stopped {
+            return Timestamp::MAX;
+        }
+        (self.deadlines.heartbeat)
+            .min(self.deadlines.maintenance)
+            .min(self.writers.poll_timeout())
             .min(self.catch_up.poll_timeout())
     }
 
     /// Returns the next message. The messages of a connection must be delivered in this order.
     pub fn poll_transmit(&mut self) -> Option<(ConnectionId, Bytes)> {
-        self.outgoing.pop_front()
+        self.outbox.poll_message()
     }
 
     /// Declares that the event loop has little spare time. The replica then counts as full for new
@@ -252,19 +280,41 @@ impl Replica {
 
     /// Makes writers prefer other groups. A group with two draining replicas gets no new calls.
     pub fn start_drain(&mut self) {
-        self.is_draining = true;
+        self.phase = self.phase.max(Phase::Draining);
     }
 
     /// Whether both peers have listed their calls and every call is recovered and synced.
     pub fn is_ready(&self) -> bool {
         self.unrecovered_calls.is_empty()
-            && self.journals.entries.synced_position() >= self.recovered_position
-            && self.peers.iter().all(|peer| peer.has_listed_calls)
+            && self.disk.journals.entries.synced_position() >= self.recovered_position
+            && self.peers.links.iter().all(|peer| peer.has_listed_calls)
     }
 
     /// The number of calls that are not yet archived.
     pub fn call_count(&self) -> usize {
         self.calls.len()
+    }
+
+    /// Counts the calls that are in progress.
+    pub fn open_call_count(&self) -> usize {
+        self.calls
+            .values()
+            .filter(|call| !call.log.is_closed())
+            .count()
+    }
+
+    /// Whether appends have waited for a second without any sync completing.
+    pub fn is_sync_stalled(&self) -> bool {
+        self.disk.is_stalled()
+    }
+
+    /// Whether the group keeps a quorum for every call if this replica stops.
+    pub fn has_healthy_peers(&self, now: Timestamp) -> bool {
+        self.peers.are_healthy(now)
+    }
+
+    pub(crate) fn peers_mut(&mut self) -> &mut Peers {
+        &mut self.peers
     }
 
     /// The number of calls on which the replica cannot vote yet.
@@ -279,12 +329,16 @@ impl Replica {
 
     /// The journals.
     pub fn journals(&self) -> &JournalPair {
-        &self.journals
+        &self.disk.journals
     }
 
     /// Totals since the replica started.
     pub fn statistics(&self) -> ReplicaStatistics {
-        self.statistics
+        ReplicaStatistics {
+            journal_bytes: self.disk.entry_bytes + self.disk.checkpoint_bytes,
+            checkpoint_bytes: self.disk.checkpoint_bytes,
+            ..self.statistics
+        }
     }
 
     fn run_maintenance(&mut self, now: Timestamp) {
@@ -292,8 +346,8 @@ impl Replica {
         for call_id in Vec::from_iter(self.unrecovered_calls.iter().copied()) {
             self.request_catch_up(call_id, Priority::Idle, &[], now);
         }
-        if now >= self.summary_deadline {
-            self.summary_deadline = now + SUMMARY_INTERVAL;
+        if now >= self.deadlines.summary {
+            self.deadlines.summary = now + SUMMARY_INTERVAL;
             self.update_summaries();
         }
         self.report_orphans(now);
@@ -319,47 +373,11 @@ impl Replica {
         }
     }
 
-    fn find_writer(&mut self, connection: ConnectionId) -> Option<&mut WriterLink> {
-        self.writers
-            .iter_mut()
-            .find(|writer| writer.connection == connection)
-    }
-
     fn insert_trusted_call(&mut self, call_id: CallId, log: StoredLog, now: Timestamp) {
         self.unrecovered_calls.remove(&call_id);
         self.calls.insert(
             call_id,
-            Call::new(log, true, self.journals.entries.active_segment(), now),
+            Call::new(log, true, self.disk.journals.entries.active_segment(), now),
         );
-    }
-
-    fn append_to_journal(&mut self, slices: &[&[u8]]) {
-        let location = self.journals.entries.append(slices);
-        self.statistics.journal_bytes += u64::from(location.length);
-    }
-
-    fn send_control(&mut self, connection: ConnectionId, body: Body) {
-        self.outgoing.push_back((connection, encode_control(body)));
-    }
-
-    /// Sends `vote` once everything that is in memory now is on disk.
-    fn send_after_sync(&mut self, connection: ConnectionId, vote: Body) {
-        let position = self.journals.entries.appended_position();
-        self.unsynced_votes.push_back((position, connection, vote));
-    }
-
-    fn send_synced_votes(&mut self) {
-        let synced_position = self.journals.entries.synced_position();
-        while let Some((_, connection, mut vote)) = self
-            .unsynced_votes
-            .pop_front_if(|vote| vote.0 <= synced_position)
-        {
-            match &mut vote {
-                Body::AppendReply(reply) => reply.incarnation_digest = self.incarnations.digest(),
-                Body::FenceReply(reply) => reply.incarnation_digest = self.incarnations.digest(),
-                _ => {}
-            }
-            self.send_control(connection, vote);
-        }
     }
 }

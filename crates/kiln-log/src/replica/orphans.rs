@@ -11,10 +11,8 @@ use crate::wire::{Body, CallIds};
 
 /// How long a granted fence counts as activity if its term does not start.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A silent writer whose connection is open may only be short of CPU, and adoption parks payouts.
-const OPEN_CONNECTION_TIMEOUT_FACTOR: u32 = 3;
-/// The time in which a writer reconnects, or its clients start to resume their calls elsewhere.
-const CLOSED_CONNECTION_TIMEOUT: Duration = Duration::from_millis(250);
+/// After a restart, writers get this many times `writer_timeout_ms` to reconnect.
+const RECONNECTION_TIMEOUT_FACTOR: u32 = 3;
 /// Doubles with each report of a call, up to `MAX_REPORT_INTERVAL`.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(3);
@@ -49,24 +47,7 @@ impl Activity {
     }
 }
 
-/// The connection of a writer.
-pub(super) struct WriterLink {
-    pub connection: ConnectionId,
-    pub writer_id: u64,
-    pub heard_at: Timestamp,
-    /// A closed link is kept for `CLOSED_CONNECTION_TIMEOUT`.
-    pub is_closed: bool,
-}
-
 impl Replica {
-    /// Returns when the next closed link expires.
-    pub(super) fn get_link_deadline(&self) -> Timestamp {
-        let closed_links = self.writers.iter().filter(|writer| writer.is_closed);
-        closed_links
-            .map(|writer| writer.heard_at + CLOSED_CONNECTION_TIMEOUT)
-            .fold(Timestamp::MAX, Timestamp::min)
-    }
-
     /// Gives a takeover that has probed the call `writer_timeout_ms`, so that no adoption competes
     /// with a client's resume.
     pub(super) fn defer_orphan_report(&mut self, call_id: CallId) {
@@ -85,33 +66,18 @@ impl Replica {
     /// Whether a call's writer is alive and still uses the call, or may yet reconnect to this
     /// restarted replica.
     fn is_active(&self, activity: &Activity, now: Timestamp) -> bool {
-        let writer_timeout = Duration::from_millis(self.settings.writer_timeout_ms);
-        let silence_timeout = writer_timeout * OPEN_CONNECTION_TIMEOUT_FACTOR;
         let timeout = if activity.is_grant {
             GRANT_TIMEOUT
         } else if activity.connection.is_none() {
-            silence_timeout
+            Duration::from_millis(self.settings.writer_timeout_ms) * RECONNECTION_TIMEOUT_FACTOR
         } else {
             Duration::from_millis(self.settings.orphan_timeout_ms)
         };
-        let is_alive = |connection| {
-            self.writers.iter().any(|writer| {
-                let timeout = if writer.is_closed {
-                    CLOSED_CONNECTION_TIMEOUT
-                } else {
-                    silence_timeout
-                };
-                writer.connection == connection && now <= writer.heard_at + timeout
-            })
-        };
-        now < activity.requested_at + timeout && activity.connection.is_none_or(is_alive)
+        now < activity.requested_at + timeout
+            && (activity.connection).is_none_or(|connection| self.writers.is_alive(connection, now))
     }
 
     pub(super) fn report_orphans(&mut self, now: Timestamp) {
-        self.writers.retain(|writer| {
-            !writer.is_closed || now < writer.heard_at + CLOSED_CONNECTION_TIMEOUT
-        });
-        self.maintenance_deadline = self.maintenance_deadline.min(self.get_link_deadline());
         let orphans = self.calls.iter().filter(|(_, call)| {
             now >= call.activity.next_report_at
                 && !self.is_active(&call.activity, now)
@@ -132,37 +98,18 @@ impl Replica {
                 // This replica may have missed the end of the call.
                 self.request_catch_up(call_id, Priority::Idle, &[], now);
             }
-            if let Some(connection) = self.choose_adopter(call_id, report_count, now) {
+            // Each report usually goes to another writer.
+            if let Some(connection) = self
+                .writers
+                .choose_writer(call_id.to_u128() ^ u128::from(report_count))
+            {
                 reports.entry(connection).or_default().push(call_id);
                 self.statistics.orphan_reports += 1;
             }
         }
         for (connection, call_ids) in reports {
-            self.send_control(connection, Body::Orphans(CallIds { call_ids }));
+            self.outbox
+                .send_control(connection, Body::Orphans(CallIds { call_ids }));
         }
-    }
-
-    /// Rendezvous hashing makes the replicas choose the same writer, so that adoptions do not
-    /// compete, and usually another writer for the next report.
-    fn choose_adopter(
-        &self,
-        call_id: CallId,
-        report_count: u32,
-        now: Timestamp,
-    ) -> Option<ConnectionId> {
-        let key = (call_id.to_u128() ^ u128::from(report_count)).to_le_bytes();
-        let writers = self
-            .iter_live_writers(now)
-            .filter(|writer| !writer.is_closed);
-        let adopter = writers
-            .max_by_key(|writer| xxhash_rust::xxh3::xxh3_64_with_seed(&key, writer.writer_id))?;
-        Some(adopter.connection)
-    }
-
-    fn iter_live_writers(&self, now: Timestamp) -> impl Iterator<Item = &WriterLink> {
-        let oldest = now - Duration::from_millis(self.settings.writer_timeout_ms);
-        self.writers
-            .iter()
-            .filter(move |writer| writer.heard_at >= oldest)
     }
 }

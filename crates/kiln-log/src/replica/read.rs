@@ -1,22 +1,32 @@
 //! Answering reads from a new owner, a peer or a reader.
 
+use std::borrow::Cow;
+use std::ops::Range;
+
 use bytes::Bytes;
 use kiln_archive::{CallSummary, Recording};
-use kiln_protocol::{CallId, ConnectionId, Message};
+use kiln_protocol::{CallId, ConnectionId, Message, Timestamp};
 use zerocopy::IntoBytes;
 
 use super::Replica;
-use super::archiving::ArchiveJob;
+use super::archiver::ArchiveJob;
+use super::backlog::{Selection, WaitingRequest};
 use crate::wire::{Body, CallList, Fetch, FetchReply, ListedCall, Read, ReadReply};
 use crate::{CallLog, LogLength};
 
 impl Replica {
-    /// Returns the entries of a call that this replica knows to be committed.
+    /// Returns the entries of a call that this replica knows to be committed, or `None` if it does
+    /// not have them all. It blocks while it reads evicted data.
     pub fn read_call(&self, call_id: CallId) -> Option<CallLog> {
-        Some(CallLog::from_stored_log(
-            call_id,
-            &self.calls.get(&call_id)?.log,
-        ))
+        let stored_log = &self.calls.get(&call_id)?.log;
+        let mut log = Cow::Borrowed(stored_log);
+        for (item, extents) in stored_log.iter_evicted(0..u32::MAX, true) {
+            let read = self.disk.addresses.build_read(extents, item.checksum);
+            log.to_mut()
+                .restore(item, self.disk.journals.entries.read_blocking(&read))
+                .ok()?;
+        }
+        Some(CallLog::from_stored_log(call_id, &log))
     }
 
     /// Returns the last term and the length, synced or not, of a call that this replica votes on.
@@ -26,7 +36,7 @@ impl Replica {
             log.version().last_term,
             LogLength {
                 frame_count: log.frames.end(),
-                record_count: log.records.len() as u32,
+                record_count: log.record_count(),
             },
         ))
     }
@@ -61,7 +71,7 @@ impl Replica {
         };
         let log = self.calls.get(&request.call_id).map(|call| &call.log);
         let Some(log) = log.filter(|log| log.version().last_term == request.term) else {
-            return self.send_control(connection, Body::ReadReply(reply));
+            return self.outbox.send_control(connection, Body::ReadReply(reply));
         };
         let end = request
             .range
@@ -74,6 +84,14 @@ impl Replica {
             }
             None => end.saturating_sub(1),
         };
+        let waiting_request = Some(WaitingRequest::Read(connection, request));
+        let selection = select_with_records(request.call_id, start..end);
+        if self
+            .loader
+            .load(&selection, waiting_request, &self.calls, &mut self.disk)
+        {
+            return;
+        }
         reply.replay_start = log.replay_start;
         reply.is_current = true;
         reply.is_closed = log.is_closed();
@@ -90,10 +108,10 @@ impl Replica {
                 frames: start..reply.first_frame,
             };
             // If too many lookups are in flight, the writer's timeout repeats the read.
-            self.archive
+            self.archiver
                 .try_submit_lookup(request, ArchiveJob::Read(connection, Box::new(reply)));
         } else {
-            self.send_control(connection, Body::ReadReply(reply));
+            self.outbox.send_control(connection, Body::ReadReply(reply));
         }
     }
 
@@ -110,14 +128,27 @@ impl Replica {
         reply.first_frame -= recording.frames.len() as u32;
         recording.push_frames(&reply.frames);
         reply.frames = Bytes::copy_from_slice(recording.frames.as_bytes());
-        self.send_control(connection, Body::ReadReply(reply));
+        self.outbox.send_control(connection, Body::ReadReply(reply));
     }
 
-    pub(super) fn handle_fetch(&mut self, connection: ConnectionId, fetch: &Fetch) {
+    pub(super) fn handle_fetch(&mut self, connection: ConnectionId, fetch: &Fetch, now: Timestamp) {
         // First, so that no later vote of this replica counts with one of the requester's
         // earlier incarnations.
-        self.merge_incarnations(fetch.incarnation.as_slice());
+        self.merge_incarnations(fetch.incarnation.as_slice(), now);
         let call = self.calls.get(&fetch.call_id);
+        if let Some(call) = call.filter(|call| call.log.version() > fetch.version) {
+            let selection = select_with_records(
+                fetch.call_id,
+                call.log.find_suffix_frames(fetch.committed_count),
+            );
+            let waiting_request = Some(WaitingRequest::Fetch(connection, *fetch));
+            if self
+                .loader
+                .load(&selection, waiting_request, &self.calls, &mut self.disk)
+            {
+                return;
+            }
+        }
         let reply = FetchReply {
             call_id: fetch.call_id,
             incarnation: fetch.incarnation,
@@ -129,12 +160,19 @@ impl Replica {
             is_trusted: call.is_some_and(|call| call.is_trusted),
             is_archived: self.archived_calls.contains(fetch.call_id),
         };
-        self.send_control(connection, Body::FetchReply(reply));
+        self.outbox
+            .send_control(connection, Body::FetchReply(reply));
     }
 
-    pub(super) fn handle_list_calls(&mut self, connection: ConnectionId, incarnation: Option<u64>) {
-        self.merge_incarnations(incarnation.as_slice());
+    pub(super) fn handle_list_calls(
+        &mut self,
+        connection: ConnectionId,
+        incarnation: Option<u64>,
+        now: Timestamp,
+    ) {
+        self.merge_incarnations(incarnation.as_slice(), now);
         self.update_summaries();
+        let status = incarnation.map(|_| self.build_status(now));
         let calls = self.calls.iter().map(|(&call_id, call)| {
             let length = call.log.committed_length();
             ListedCall {
@@ -149,12 +187,21 @@ impl Replica {
                 },
             }
         });
-        self.send_control(
+        self.outbox.send_control(
             connection,
             Body::CallList(CallList {
                 incarnation,
                 calls: calls.collect(),
+                status,
             }),
         );
     }
+}
+
+fn select_with_records(call_id: CallId, frames: Range<u32>) -> [Selection; 1] {
+    [Selection {
+        call_id,
+        frames,
+        has_records: true,
+    }]
 }

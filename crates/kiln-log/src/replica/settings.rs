@@ -8,11 +8,13 @@ use serde::{Deserialize, Serialize};
 pub struct ReplicaSettings {
     /// How often a call's audio moves from memory to the archive. Memory and disk use grow with it.
     pub part_interval_ms: u64,
+    /// Once this much of a call's audio waits for the archive, it is kept only in the journal.
+    pub max_resident_ms: u32,
     /// The time between two full checkpoints of a call. One writes all the call's records again,
     /// so that its older checkpoints can be deleted. Disk use grows with it.
     pub checkpoint_interval_ms: u64,
     /// How long a resume may take after a writer's last request before the call is an orphan. A
-    /// silent writer with an open connection gets three times as long. At least 500.
+    /// silent writer with an open connection gets 300 ms more. At least 500.
     pub writer_timeout_ms: u64,
     /// A call that its writer has not used for this long is an orphan. At least 1000.
     pub orphan_timeout_ms: u64,
@@ -24,11 +26,18 @@ impl Default for ReplicaSettings {
     fn default() -> Self {
         Self {
             part_interval_ms: 2000,
+            max_resident_ms: 6000,
             checkpoint_interval_ms: 60_000,
             writer_timeout_ms: 700,
             orphan_timeout_ms: 5000,
             catch_up_bytes_per_s: 128 << 20,
         }
+    }
+}
+
+impl ReplicaSettings {
+    pub(crate) fn get_max_resident_frame_count(&self) -> u32 {
+        self.max_resident_ms / kiln_protocol::FRAME_DURATION.as_millis() as u32
     }
 }
 
@@ -47,6 +56,8 @@ pub struct ReplicaStatistics {
     pub granted_fences: u64,
     /// Calls recovered from both peers.
     pub recovered_calls: u64,
+    /// Calls resumed after a clean stop.
+    pub resumed_calls: u64,
     /// Bytes copied from peers.
     pub fetched_bytes: u64,
     /// Orphan reports, repetitions included.
@@ -65,7 +76,7 @@ pub struct ReplicaStatistics {
 
 impl ReplicaStatistics {
     /// Returns each counter with its name.
-    pub fn list_counters(&self) -> [(&'static str, u64); 13] {
+    pub fn list_counters(&self) -> [(&'static str, u64); 14] {
         macro_rules! name_fields {
             ($($field:ident),*) => { [$((stringify!($field), self.$field)),*] };
         }
@@ -76,6 +87,7 @@ impl ReplicaStatistics {
             rejected_runs,
             granted_fences,
             recovered_calls,
+            resumed_calls,
             fetched_bytes,
             orphan_reports,
             archived_frames,

@@ -108,10 +108,14 @@ impl Link {
         let batch = self
             .in_flight
             .pop_front_if(|batch| batch.sequence == reply.sequence)?;
-        let gap_count = reply
-            .rejected_runs
-            .len()
-            .saturating_sub(reply.fenced_runs.len());
+        // Rejections of calls that cannot be recovered say nothing about the other calls.
+        let gap_count = match self.status.is_recovery_blocked {
+            true => 0,
+            false => reply
+                .rejected_runs
+                .len()
+                .saturating_sub(reply.fenced_runs.len()),
+        };
         self.health
             .record_reply(now - batch.sent_at, gap_count, batch.run_ends.len(), now);
         self.in_flight_bytes -= batch.byte_count;
@@ -138,6 +142,16 @@ impl Link {
         self.in_flight
             .front()
             .map_or(Duration::ZERO, |batch| now - batch.sent_at)
+    }
+
+    /// Whether the replica rejects the calls that it has not voted on since it started.
+    pub fn is_recovery_blocked(&self) -> bool {
+        self.status.is_recovery_blocked
+    }
+
+    /// Whether the replica completes syncs, however late.
+    fn is_reachable(&self, now: Timestamp) -> bool {
+        self.compute_delay(now).min(now - self.health.replied_at) < RESPONSE_TIMEOUT
     }
 
     fn is_responsive(&self, now: Timestamp) -> bool {
@@ -305,6 +319,17 @@ impl Group {
             .last()
             .unwrap_or_default()
             .min(MAX_QUEUE_DELAY)
+    }
+
+    /// Whether two reachable replicas can vote together.
+    pub fn has_quorum(&self, now: Timestamp) -> bool {
+        let is_reachable = |slot: usize| {
+            self.links[slot]
+                .as_ref()
+                .is_some_and(|link| link.is_reachable(now))
+        };
+        self.iter_quorums()
+            .any(|(first, second)| is_reachable(first) && is_reachable(second))
     }
 
     /// Whether every quorum needs a replica that replies slowly.

@@ -310,18 +310,15 @@ impl Writer {
         self.groups.iter().any(|group| group.is_slow(now))
     }
 
-    /// Returns whether any group has two responsive replicas.
+    /// Returns whether any group has two reachable replicas, however slow.
     pub fn has_quorum(&self, now: Timestamp) -> bool {
         self.list_quorum_groups(now).next().is_some()
     }
 
-    /// Lists the log groups that have two responsive replicas.
+    /// Lists the log groups that have two reachable replicas, however slow.
     pub fn list_quorum_groups(&self, now: Timestamp) -> impl Iterator<Item = u16> {
         (self.group_indexes.iter())
-            .filter(move |&(_, &index)| {
-                self.groups[usize::from(index)].compute_open_cost(false, now)
-                    != Err(OpenError::NoQuorum)
-            })
+            .filter(move |&(_, &index)| self.groups[usize::from(index)].has_quorum(now))
             .map(|(&log_group, _)| log_group)
     }
 

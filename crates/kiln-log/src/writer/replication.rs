@@ -15,6 +15,8 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 /// The committed count travels with the next run, or alone after this delay.
 const COMMIT_NOTICE_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRANSMISSION_BACKOFF: Duration = Duration::from_millis(500);
+/// The same for a replica that probably cannot recover the call.
+const MAX_BLOCKED_BACKOFF: Duration = Duration::from_secs(10);
 /// The limit on the retransmissions to one replica in one tick.
 const MAX_RETRANSMISSION_BYTES: usize = 4 << 20;
 const PREFETCH_DISTANCE: usize = 8;
@@ -78,16 +80,20 @@ impl Call {
             if tail.synced_counts[slot] < stall.sent_count
                 && now > *retransmit_after
                 && batch.byte_count() < MAX_RETRANSMISSION_BYTES
-                && group.links[slot]
-                    .as_ref()
-                    .is_some_and(|link| link.has_answered_through(*retransmit_after))
+                && let Some(link) = &group.links[slot]
+                && link.has_answered_through(*retransmit_after)
             {
                 tail.encode_sent_after(
                     tail.synced_counts[slot].max(tail.committed_count()),
                     self.key,
                     batch,
                 );
-                *retransmit_after = now + MAX_RETRANSMISSION_BACKOFF.min((now - stall.since) / 4);
+                let max_backoff =
+                    match link.is_recovery_blocked() && tail.synced_counts[slot].is_none() {
+                        true => MAX_BLOCKED_BACKOFF,
+                        false => MAX_RETRANSMISSION_BACKOFF,
+                    };
+                *retransmit_after = now + max_backoff.min((now - stall.since) / 4);
                 retransmission_count += 1;
             }
         }

@@ -91,7 +91,7 @@ fn stale_replica_does_not_revive_an_archived_call() {
 }
 
 #[test]
-fn slow_archive_stops_admission_but_not_appends() {
+fn slow_archive_stops_neither_admission_nor_appends() {
     let mut cluster = Cluster::start(5);
     let mut owners = Vec::new();
     for _ in 0..40 {
@@ -104,15 +104,15 @@ fn slow_archive_stops_admission_but_not_appends() {
                 cluster.append_entry(owner, EntryKind::Frame).unwrap();
             }
             cluster.run_for(250);
+            assert!(cluster.writers[&WRITERS[1]].can_open(cluster.now));
         }
     };
-    cluster.pack_interval = Duration::from_millis(700);
+    cluster.pack_interval = Duration::from_millis(3200);
     append_frames(&mut cluster, 60);
-    assert!(!cluster.writers[&WRITERS[1]].can_open(cluster.now));
     assert_eq!(cluster.count_pending_entries(owners[0]), 0);
     cluster.pack_interval = Duration::ZERO;
     append_frames(&mut cluster, 30);
-    assert!(cluster.writers[&WRITERS[1]].can_open(cluster.now));
+    cluster.finish_call(owners[0]);
 }
 
 #[test]
@@ -159,4 +159,27 @@ fn call_survives_a_power_loss_at_any_point_between_its_checkpoints() {
         owner = cluster.take_over(WRITERS[0], call_id, claim).unwrap();
     }
     cluster.finish_call(owner);
+}
+
+#[test]
+fn returning_replica_uploads_nothing_of_an_archived_call() {
+    for is_restarted in [false, true] {
+        let mut cluster = Cluster::start(9);
+        let (owner, _) = cluster.start_call(1000);
+        cluster.is_paused[2] = true;
+        cluster
+            .network
+            .blocked_routes
+            .extend([(0, 2), (1, 2), (owner.0, 2)]);
+        cluster.finish_call(owner);
+        cluster.run_for(20_000);
+        let pack_ids = cluster.archive.archive.list_packs(0..=0);
+        if is_restarted {
+            cluster.kill_node(2, false);
+            cluster.start_node(2);
+        }
+        cluster.is_paused[2] = false;
+        cluster.wait_until(5000, |cluster| cluster.get_replica(2).call_count() == 0);
+        assert_eq!(cluster.archive.archive.list_packs(0..=0), pack_ids);
+    }
 }

@@ -8,6 +8,7 @@ use kiln_log::{
     AppendError, CallHandle, CallLog, Claim, Flush, Replay, Replica, ReplicaId, ReplicaSettings,
     TakeoverError, Writer, WriterEvent, WriterSettings,
 };
+use kiln_protocol::frame::{CallerFrame, parse_packed};
 use kiln_protocol::{CallId, Timestamp};
 use kiln_store::{JournalPair, MemoryDisk};
 use rand::rngs::StdRng;
@@ -41,6 +42,8 @@ pub struct Ownership {
     pub is_closed: bool,
     /// The first frame of the latest completed read.
     pub first_frame_read: Option<u32>,
+    /// The frames of a read that must be flagged as lost.
+    pub lost_frames: std::ops::Range<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -137,6 +140,7 @@ impl Cluster {
             let settings = ReplicaSettings {
                 part_interval_ms: 1500,
                 checkpoint_interval_ms: 4000,
+                max_resident_ms: [0, 6000][self.rng.random_range(0..2)],
                 orphan_timeout_ms: 2000,
                 ..Default::default()
             };
@@ -166,6 +170,20 @@ impl Cluster {
             self.replicas[node] = None;
             self.fail_archive_requests(node);
         }
+    }
+
+    /// Stops a replica cleanly, if its disk completes the last sync.
+    pub fn stop_replica(&mut self, slot: usize) {
+        if let Some(replica) = &mut self.replicas[slot] {
+            replica.stop(self.now);
+            loop {
+                replica.handle_timeout(self.now).unwrap();
+                if replica.has_stopped() || !self.disks[slot].complete_write() {
+                    break;
+                }
+            }
+        }
+        self.kill_node(slot, true);
     }
 
     pub fn fail_archive_requests(&mut self, node: usize) {
@@ -372,6 +390,7 @@ impl Cluster {
             durable_count: 0,
             is_closed: false,
             first_frame_read: None,
+            lost_frames: 0..0,
         };
         assert!(
             self.owners.insert(owner, ownership).is_none(),
@@ -538,10 +557,16 @@ impl Cluster {
                 },
                 OwnerState::Owning { term, .. },
             ) => {
-                assert!(
-                    frames == pack_frames(history.get_adopted_entries(term), first_frame),
-                    "wrong frames were read"
-                );
+                let expected = pack_frames(history.get_adopted_entries(term), first_frame);
+                let [frames, expected] = [&frames[..], &expected[..]]
+                    .map(|bytes| parse_packed::<CallerFrame>(bytes).unwrap());
+                assert_eq!(frames.len(), expected.len());
+                for ((frame, expected), index) in frames.iter().zip(expected).zip(first_frame..) {
+                    match ownership.lost_frames.contains(&index) {
+                        true => assert_eq!(frame.flags, CallerFrame::LOST),
+                        false => assert!(frame == expected, "frame {index} is wrong"),
+                    }
+                }
                 ownership.first_frame_read = Some(first_frame);
             }
             (WriterEvent::Fenced { .. }, OwnerState::Owning { .. }) => {

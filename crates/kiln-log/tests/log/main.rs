@@ -2,6 +2,7 @@
 
 mod appends;
 mod archiving;
+mod backlog;
 mod cluster;
 mod history;
 mod malformed_input;
@@ -10,3 +11,4 @@ mod processes;
 mod random_faults;
 mod recovery;
 mod takeover;
+mod two_zones;

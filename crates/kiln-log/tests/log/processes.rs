@@ -219,3 +219,48 @@ fn call_reads_the_same_live_and_archived() {
     ));
     assert_eq!(reader.list_live_calls().unwrap().unavailable_groups, [0]);
 }
+
+#[test]
+fn replaced_machine_is_retired_and_an_old_disk_is_not() {
+    let root = tempfile::tempdir().unwrap();
+    let (directory, cluster) = (root.path(), create_cluster_access());
+    let read_generation = |name: &str| {
+        fs::read_to_string(directory.join(name).join("generation")).unwrap_or_default()
+    };
+    let [replaced, peers @ ..] =
+        [0, 1, 2].map(|slot| start_replica(&cluster, slot, directory, "archive"));
+    wait_until(|| directory.join("log-0/archive-id").exists());
+
+    let mut new_cluster = cluster.clone();
+    new_cluster.seeds[0] = Member {
+        name: "new".to_owned(),
+        ..create_cluster_access().seeds[0].clone()
+    };
+    let replacement = start_replica(&new_cluster, 0, directory, "archive");
+    let message = wait_for_error(replaced);
+    assert!(
+        message.contains("is retired") && message.contains(&new_cluster.seeds[0].address),
+        "{message}"
+    );
+    let mut settings = Settings::default();
+    settings.store.directory = directory.join("log-0");
+    // The disk suffices without the archive, and the archive without the disk's note.
+    for archive_name in ["unmounted", "archive"] {
+        let archive = build_archive_settings(directory, archive_name);
+        let result = kiln_log::check_not_retired(&settings, &archive, &cluster.seeds[0]);
+        assert!(
+            matches!(result, Err(RunError::Retired { .. })),
+            "{result:?}"
+        );
+        fs::remove_file(directory.join("log-0/retired")).unwrap();
+    }
+
+    stop_replica(replacement);
+    fs::write(directory.join("new/generation"), read_generation("log-0")).unwrap();
+    let replacement = start_replica(&new_cluster, 0, directory, "archive");
+    wait_until(|| read_generation("new").starts_with("2 "));
+    peers
+        .into_iter()
+        .chain([replacement])
+        .for_each(stop_replica);
+}

@@ -127,7 +127,7 @@ impl Scenario {
         let node = cluster.rng.random_range(0..NODE_COUNT);
         let slot = node % 3;
         let delivers_sent = cluster.rng.random();
-        match cluster.rng.random_range(0..22) {
+        match cluster.rng.random_range(0..25) {
             0 => cluster.kill_node(node, delivers_sent),
             1 => cluster.is_paused[node] = true,
             2 => cluster.reset_connections(node, delivers_sent),
@@ -172,6 +172,13 @@ impl Scenario {
                 std::mem::swap(disk, &mut cluster.disks[slot]);
                 self.returned_incarnation =
                     cluster.replicas[slot].as_ref().map(Replica::incarnation);
+                cluster.start_node(slot);
+            }
+            19..22 => {
+                cluster.stop_replica(slot);
+                if cluster.rng.random() {
+                    self.snapshots[slot] = cluster.disks[slot].snapshot();
+                }
                 cluster.start_node(slot);
             }
             18 => self.heal_node(node),

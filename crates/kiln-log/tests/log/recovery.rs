@@ -167,3 +167,32 @@ fn wiped_replica_recovers_a_promise_whose_term_has_not_started() {
     });
     assert_eq!(cluster.count_pending_entries(old_owner), 1);
 }
+
+#[test]
+fn entries_lost_from_two_disks_are_reported() {
+    let mut cluster = Cluster::start(8);
+    cluster.archive.is_unavailable = true;
+    let (owner, call_id) = cluster.start_call(100);
+    cluster.kill_node(2, false);
+    cluster.stream_entries(&[owner], 900);
+    cluster.run_for(300);
+    let durable_count = cluster.owners[&owner].durable_count;
+    (0..NODE_COUNT).for_each(|node| cluster.kill_node(node, false));
+    (0..2).for_each(|slot| assert!(cluster.disks[slot].corrupt(slot as u64)));
+    cluster.archive.is_unavailable = false;
+    (0..3).for_each(|slot| cluster.start_node(slot));
+    cluster.wait_until_ready();
+    let replicas = [0, 1, 2].map(|slot| cluster.get_replica(slot));
+    assert!(
+        replicas
+            .iter()
+            .any(|replica| replica.statistics().damaged_calls == 1)
+    );
+    for replica in replicas {
+        let kept_count = replica.get_log_head(call_id).unwrap().1.entry_count();
+        assert_eq!(
+            kept_count + replica.read_call(call_id).unwrap().lost_entry_count,
+            durable_count
+        );
+    }
+}

@@ -251,3 +251,38 @@ fn frames_after_the_replay_start_need_no_archive() {
     cluster.run_for(STEP_MS);
     assert_eq!(cluster.owners[&owner].first_frame_read, Some(95));
 }
+
+#[test]
+fn frames_of_a_missing_pack_are_read_as_a_gap() {
+    let mut cluster = Cluster::start(10);
+    let (_, call_id) = cluster.start_call(6000);
+    let part = cluster.get_replica(0).read_call(call_id).unwrap().parts[1];
+    cluster.archive.archive.delete_pack(part.pack_id).unwrap();
+    let owner = cluster
+        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
+        .unwrap();
+    cluster.owners.get_mut(&owner).unwrap().lost_frames = part.first_frame..part.end_frame();
+    cluster
+        .writers
+        .get_mut(&owner.0)
+        .unwrap()
+        .read_frames(owner.1, 0, cluster.now);
+    cluster.wait_until(1000, |cluster| {
+        cluster.owners[&owner].first_frame_read == Some(0)
+    });
+}
+
+#[test]
+fn silent_writer_orphans_its_calls_but_a_stall_of_every_node_does_not() {
+    let mut cluster = Cluster::start(11);
+    cluster.start_call(100);
+    cluster.is_paused.fill(true);
+    cluster.run_for(1500);
+    cluster.is_paused[..3].fill(false);
+    cluster.run_for(300);
+    cluster.is_paused.fill(false);
+    cluster.run_for(2000);
+    assert_eq!(cluster.orphans, []);
+    cluster.is_paused[WRITERS[0]] = true;
+    cluster.wait_until(1100, |cluster| !cluster.orphans.is_empty());
+}

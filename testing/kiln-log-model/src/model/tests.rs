@@ -17,6 +17,7 @@ fn search_finds_each_omitted_rule() {
         (Defect::NoFence, 0),
         (Defect::NoRecovery, 1),
         (Defect::NoIncarnationSets, 1),
+        (Defect::NoVersionCheck, 1),
     ] {
         let model = LogModel {
             max_term: 2,
@@ -39,31 +40,12 @@ fn search_finds_each_omitted_rule() {
 /// The counterexample needs two restarts, which take minutes to search, so it is replayed.
 #[test]
 fn recovery_without_the_tombstone_check_reopens_an_archived_call() {
-    let append = |index, slot, entry_count, is_answered| {
-        Action::Writer(
-            index,
-            WriterAction::Append {
-                slot,
-                entry_count,
-                is_answered,
-            },
-        )
-    };
-    let fence = |slot| {
-        Action::Writer(
-            1,
-            WriterAction::Fence {
-                slot,
-                is_answered: true,
-            },
-        )
-    };
     let fetch = |slot, peer_slot| Action::Replica(slot, ReplicaAction::Fetch { peer_slot });
     let actions = [
-        append(0, 2, 0, false),
+        build_append(0, 2, 0, false),
         Action::Writer(0, WriterAction::AddEntry { is_close: true }),
-        append(0, 0, 1, true),
-        append(0, 1, 1, true),
+        build_append(0, 0, 1, true),
+        build_append(0, 1, 1, true),
         Action::Writer(0, WriterAction::AnnounceCommit { slot: 0 }),
         Action::Replica(0, ReplicaAction::Archive),
         fetch(1, 0),
@@ -73,23 +55,76 @@ fn recovery_without_the_tombstone_check_reopens_an_archived_call() {
         fetch(0, 2),
         Action::Replica(0, ReplicaAction::FinishRecovery),
         Action::Writer(1, WriterAction::BeginTakeover { term: 2 }),
-        fence(0),
-        fence(2),
-        append(1, 0, 0, true),
-        append(1, 2, 0, true),
+        build_fence(0),
+        build_fence(2),
+        build_append(1, 0, 0, true),
+        build_append(1, 2, 0, true),
     ];
-    let replay = |defect| {
-        let model = LogModel {
-            max_term: 2,
-            max_restart_count: 2,
-            defect,
-        };
-        let mut state = model.init_states()[0];
-        actions
-            .iter()
-            .try_for_each(|action| model.apply_action(&mut state, *action))?;
-        Some(is_violated(&model, &state))
+    assert_eq!(
+        replay_actions(&actions, Some(Defect::NoTombstoneCheck)),
+        Some(true)
+    );
+    assert_eq!(replay_actions(&actions, None), None);
+}
+
+#[test]
+fn copy_of_a_cleanly_stopped_disk_loses_an_entry_without_the_witness_rules() {
+    let resume = |peer_slot| Action::Replica(0, ReplicaAction::Resume { peer_slot });
+    for (defect, peer_slot) in [(Defect::NoSuccessorCheck, 1), (Defect::NoWitness, 2)] {
+        let actions = [
+            build_append(0, 0, 0, false),
+            Action::Replica(
+                0,
+                ReplicaAction::RestartCleanly {
+                    witness_slot: 1,
+                    disk: Disk::Intact,
+                },
+            ),
+            resume(1),
+            Action::Writer(0, WriterAction::AddEntry { is_close: false }),
+            build_append(0, 0, 1, true),
+            build_append(0, 1, 1, true),
+            Action::Replica(0, ReplicaAction::Restart(Disk::Restored)),
+            resume(peer_slot),
+            Action::Replica(2, ReplicaAction::MergeIncarnations { peer_slot: 0 }),
+            Action::Writer(1, WriterAction::BeginTakeover { term: 2 }),
+            build_fence(0),
+            build_fence(2),
+            build_append(1, 0, 0, true),
+            build_append(1, 2, 0, true),
+        ];
+        assert_eq!(replay_actions(&actions, Some(defect)), Some(true));
+        assert_eq!(replay_actions(&actions[..7], None), Some(false));
+        assert_eq!(replay_actions(&actions[..8], None), None);
+    }
+}
+
+fn build_append(index: usize, slot: usize, entry_count: u8, is_answered: bool) -> Action {
+    Action::Writer(
+        index,
+        WriterAction::Append {
+            slot,
+            entry_count,
+            is_answered,
+        },
+    )
+}
+
+fn build_fence(slot: usize) -> Action {
+    let is_answered = true;
+    Action::Writer(1, WriterAction::Fence { slot, is_answered })
+}
+
+/// Returns whether `actions` violate a property, or `None` if one of them is not allowed.
+fn replay_actions(actions: &[Action], defect: Option<Defect>) -> Option<bool> {
+    let model = LogModel {
+        max_term: 2,
+        max_restart_count: 2,
+        defect,
     };
-    assert_eq!(replay(Some(Defect::NoTombstoneCheck)), Some(true));
-    assert_eq!(replay(None), None);
+    let mut state = model.init_states()[0];
+    actions
+        .iter()
+        .try_for_each(|action| model.apply_action(&mut state, *action))?;
+    Some(is_violated(&model, &state))
 }

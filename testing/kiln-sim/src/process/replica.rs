@@ -169,12 +169,21 @@ impl Process for ReplicaProcess {
     }
 
     fn run_iteration(&mut self, context: &mut Context) -> Option<Timestamp> {
+        if context.is_draining {
+            self.replica.stop(context.now);
+        }
         self.complete_io(context);
         self.replica
             .handle_timeout(context.now)
             .expect("the simulated disk reports no I/O error");
         while let Some((connection, payload)) = self.replica.poll_transmit() {
             context.send_message(connection, Lane::Bulk, payload);
+        }
+        if self.replica.has_stopped() {
+            // A later rollback may restore the record of this stop.
+            let snapshots = &mut context.environment.disks[self.zone].snapshots;
+            snapshots.push_front(self.disk.snapshot());
+            return None;
         }
         self.start_io(context);
         context.environment.disks[self.zone].is_damaged &= !self.replica.is_ready();

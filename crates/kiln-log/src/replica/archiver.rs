@@ -1,0 +1,304 @@
+//! Chooses the committed frames and closed calls to move to the archive.
+//!
+//! Any replica may archive any committed data, so no coordination is needed for safety. To avoid
+//! duplicate uploads, the call id ranks the replicas, and each waits for the healthy ones before it.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use kiln_archive::{Manifest, PackPart, Request};
+use kiln_protocol::{CallId, ConnectionId, FRAME_DURATION, Timestamp};
+use kiln_store::Usage;
+use rustc_hash::FxHashMap;
+
+use super::MAINTENANCE_INTERVAL;
+use super::archive_throttle::ArchiveThrottle;
+use super::backlog::Selection;
+use super::calls::{Call, CallMap};
+use crate::frame_buffer::EVICTED_BLOCK_FRAMES;
+use crate::wire::ReadReply;
+use crate::{FRAME_SIZE, REPLICA_COUNT};
+
+const MAX_PACK_BYTES: usize = 16 << 20;
+/// How many part intervals a call is left to each replica of a lower rank.
+const RANK_INTERVALS: u32 = 2;
+/// The same while the group is busy. That replica is then probably behind, and a duplicate upload
+/// would only add load.
+const BUSY_RANK_INTERVALS: u32 = 40;
+/// The longest deferral of a part, in part intervals.
+const MAX_DEFERRED_INTERVALS: u32 = 30;
+/// Reads and tombstone lookups are refused while this many requests are in flight. Manifests and
+/// the lookups before uploads get a quarter of it.
+const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
+/// How long a closed call is left to each healthy replica of a lower rank.
+const CLOSED_CALL_DELAY: Duration = Duration::from_secs(5);
+/// A backlog is loaded at the rate at which frames arrive, which for three replicas is three times
+/// the usual rate of uploads, but at least at this many frames in each round.
+const MIN_LOADED_FRAMES: u32 = 40_000;
+const MAX_LOADED_FRAMES_PER_CALL: u32 = 3000;
+
+pub(super) enum ArchiveJob {
+    Pack(Vec<CallId>),
+    Manifest(CallId),
+    /// A lookup for a recovery.
+    Tombstone(CallId),
+    /// A lookup before an upload, and when it was made.
+    UploadCheck(CallId, Timestamp),
+    Read(ConnectionId, Box<ReadReply>),
+}
+
+/// This replica's turn among the uploaders of a call.
+#[derive(Clone, Copy)]
+pub(super) struct Rank {
+    /// The number of healthy replicas before it.
+    pub index: u32,
+    /// One of those is uploading a backlog, so a late part shows no failure.
+    pub follows_backlog: bool,
+}
+
+/// What a round of archiving depends on.
+pub(super) struct Conditions {
+    pub part_interval: Duration,
+    /// Indexed by the slot that is first for a call.
+    pub ranks: [Rank; REPLICA_COUNT],
+    pub is_group_busy: bool,
+    pub usage: Usage,
+    pub open_call_count: usize,
+    pub can_load: bool,
+}
+
+struct DueCall {
+    call_id: CallId,
+    rank: u32,
+    /// Empty if the manifest is due.
+    frames: Range<u32>,
+}
+
+/// A replica's requests to the archive.
+#[derive(Default)]
+pub(super) struct Archiver {
+    pub throttle: ArchiveThrottle,
+    requests: VecDeque<(u64, Request)>,
+    jobs: FxHashMap<u64, ArchiveJob>,
+    next_request_id: u64,
+    /// The latest response was a failure.
+    is_failing: bool,
+    /// A call for which this replica ranks first has evicted data.
+    has_backlog: bool,
+}
+
+impl Archiver {
+    pub fn poll_request(&mut self) -> Option<(u64, Request)> {
+        self.requests.pop_front()
+    }
+
+    pub fn finish_request(&mut self, request_id: u64, is_failure: bool) -> Option<ArchiveJob> {
+        self.is_failing = is_failure;
+        self.jobs.remove(&request_id)
+    }
+
+    pub fn is_uploading_backlog(&self) -> bool {
+        self.has_backlog && !self.is_failing
+    }
+
+    pub fn try_submit_lookup(&mut self, request: Request, job: ArchiveJob) -> Option<u64> {
+        (self.jobs.len() < MAX_REQUESTS_IN_FLIGHT).then(|| self.submit_request(request, job))
+    }
+
+    /// Submits what is due and in memory, and returns what to load for the next round.
+    pub fn archive_due_calls(
+        &mut self,
+        calls: &mut CallMap,
+        conditions: &Conditions,
+        now: Timestamp,
+    ) -> Vec<Selection> {
+        let limits = self.throttle.compute_limits(conditions.usage, now);
+        let mut due_calls = self.list_due_calls(calls, conditions, limits.is_deferring, now);
+        if self.is_failing {
+            // One cheap request at a time finds the end of an outage.
+            if let Some(due) = due_calls
+                .first()
+                .filter(|_| self.count_jobs(|job| matches!(job, ArchiveJob::UploadCheck(..))) == 0)
+            {
+                self.check_tombstone(
+                    due.call_id,
+                    calls.get_mut(&due.call_id).expect("listed above"),
+                    now,
+                );
+            }
+            return Vec::new();
+        }
+        // The oldest frames go first, because they keep the oldest segments in use.
+        due_calls.sort_unstable_by_key(|due| {
+            let offset_ms = (FRAME_DURATION * due.frames.start).as_millis() as u64;
+            (due.rank, due.call_id.unix_ms() + offset_ms)
+        });
+        let pack_count = self.count_jobs(|job| matches!(job, ArchiveJob::Pack(_)));
+        let free_pack_count = limits.max_pack_count.saturating_sub(pack_count);
+        self.submit_due_calls(&due_calls, calls, conditions, free_pack_count, now)
+    }
+
+    fn list_due_calls(
+        &mut self,
+        calls: &CallMap,
+        conditions: &Conditions,
+        is_deferring: bool,
+        now: Timestamp,
+    ) -> Vec<DueCall> {
+        let part_interval = conditions.part_interval;
+        let rank_intervals = if conditions.is_group_busy {
+            BUSY_RANK_INTERVALS
+        } else {
+            RANK_INTERVALS
+        };
+        let mut due_calls = Vec::new();
+        let mut has_deferred_part = false;
+        self.has_backlog = false;
+        for (&call_id, call) in calls {
+            let log = &call.log;
+            let Rank {
+                index: rank,
+                follows_backlog,
+            } = conditions.ranks[call_id.to_u128() as u32 as usize % REPLICA_COUNT];
+            self.has_backlog |= rank == 0 && log.has_evicted_data();
+            if call.is_archiving || follows_backlog {
+                continue;
+            }
+            let part_delay = part_interval * (1 + rank * rank_intervals);
+            let close_delay = CLOSED_CALL_DELAY * (rank * rank_intervals / RANK_INTERVALS);
+            let is_closing =
+                log.is_close_committed() && now >= call.activity.requested_at + close_delay;
+            let is_due = is_closing || now >= call.archived_at + part_delay;
+            // A recovered call can hold a whole part although its timer has just started.
+            let unarchived_count = log.frames.end().saturating_sub(log.archived_frame_count());
+            if !is_due && FRAME_DURATION * unarchived_count < part_delay {
+                continue;
+            }
+            let frames = log.archived_frame_count()..log.committed_length().frame_count;
+            let duration = FRAME_DURATION * frames.len() as u32;
+            let has_due_part = !frames.is_empty() && (is_due || duration >= part_delay);
+            let is_deferred =
+                is_deferring && duration < part_interval * MAX_DEFERRED_INTERVALS + part_delay;
+            if is_closing || (has_due_part && !is_deferred) {
+                due_calls.push(DueCall {
+                    call_id,
+                    rank,
+                    frames,
+                });
+            } else {
+                has_deferred_part |= has_due_part;
+            }
+        }
+        self.throttle.record_deferral(has_deferred_part, now);
+        due_calls
+    }
+
+    fn submit_due_calls(
+        &mut self,
+        due_calls: &[DueCall],
+        calls: &mut CallMap,
+        conditions: &Conditions,
+        mut free_pack_count: usize,
+        now: Timestamp,
+    ) -> Vec<Selection> {
+        let arriving_frames = (MAINTENANCE_INTERVAL * conditions.open_call_count as u32)
+            .div_duration_f64(FRAME_DURATION) as u32;
+        let mut frame_budget = MIN_LOADED_FRAMES.max(arriving_frames);
+        let frames_per_call =
+            (frame_budget / due_calls.len().max(1) as u32).clamp(1, MAX_LOADED_FRAMES_PER_CALL);
+        let (mut selections, mut parts, mut pack_bytes) = (Vec::new(), Vec::new(), 0);
+        for &DueCall {
+            call_id,
+            ref frames,
+            ..
+        } in due_calls
+        {
+            let call = calls.get_mut(&call_id).expect("a due call exists");
+            let resident_frames = call.log.frames.find_resident_prefix(frames.clone());
+            let can_submit = self.jobs.len() < MAX_REQUESTS_IN_FLIGHT / 4;
+            let is_confirmed = call.is_known_unarchived(now);
+            if frames.is_empty() && !call.log.has_evicted_records() {
+                if can_submit {
+                    self.submit_manifest(call_id, call);
+                }
+            } else if !resident_frames.is_empty() && is_confirmed {
+                if free_pack_count > 0 {
+                    call.is_archiving = true;
+                    pack_bytes += resident_frames.len() * FRAME_SIZE;
+                    parts.push(PackPart {
+                        call_id,
+                        first_frame: resident_frames.start,
+                        frame_count: resident_frames.len() as u32,
+                        blocks: call.log.frames.share_range(resident_frames),
+                    });
+                }
+            } else if !resident_frames.is_empty() {
+                if can_submit {
+                    self.check_tombstone(call_id, call, now);
+                }
+            } else if frame_budget > 0 && free_pack_count > 0 && can_submit && conditions.can_load {
+                frame_budget =
+                    frame_budget.saturating_sub(frames_per_call.max(EVICTED_BLOCK_FRAMES));
+                if frames.is_empty() || is_confirmed {
+                    let end = frames.end.min(frames.start + frames_per_call);
+                    selections.push(Selection {
+                        call_id,
+                        frames: frames.start..end,
+                        has_records: frames.is_empty(),
+                    });
+                } else {
+                    self.check_tombstone(call_id, call, now);
+                }
+            }
+            if pack_bytes >= MAX_PACK_BYTES {
+                self.submit_pack(std::mem::take(&mut parts));
+                (pack_bytes, free_pack_count) = (0, free_pack_count - 1);
+            }
+        }
+        if !parts.is_empty() {
+            self.submit_pack(parts);
+        }
+        selections
+    }
+
+    fn check_tombstone(&mut self, call_id: CallId, call: &mut Call, now: Timestamp) {
+        call.is_archiving = true;
+        self.submit_request(
+            Request::HasManifest(call_id),
+            ArchiveJob::UploadCheck(call_id, now),
+        );
+    }
+
+    fn submit_manifest(&mut self, call_id: CallId, call: &mut Call) {
+        call.is_archiving = true;
+        let manifest = Manifest {
+            call_id,
+            frame_count: call.log.frames.end(),
+            parts: call.log.parts.clone(),
+            records: call.log.records.clone(),
+            lost_entry_count: call.log.lost_entry_count,
+            ..Default::default()
+        };
+        self.submit_request(
+            Request::PutManifest(manifest),
+            ArchiveJob::Manifest(call_id),
+        );
+    }
+
+    fn submit_pack(&mut self, parts: Vec<PackPart>) {
+        let call_ids = parts.iter().map(|part| part.call_id).collect();
+        self.submit_request(Request::PutPack { parts }, ArchiveJob::Pack(call_ids));
+    }
+
+    fn submit_request(&mut self, request: Request, job: ArchiveJob) -> u64 {
+        self.next_request_id += 1;
+        self.requests.push_back((self.next_request_id, request));
+        self.jobs.insert(self.next_request_id, job);
+        self.next_request_id
+    }
+
+    fn count_jobs(&self, predicate: impl Fn(&ArchiveJob) -> bool) -> usize {
+        self.jobs.values().filter(|job| predicate(job)).count()
+    }
+}

@@ -1,0 +1,156 @@
+//! A replica's journals, with the health of their syncs and the deletion of their segments.
+
+use std::time::Duration;
+
+use kiln_protocol::Timestamp;
+use kiln_store::{Event, JournalPair, Location, Position};
+use zerocopy::IntoBytes;
+
+use crate::extent::{AddressMap, Extents};
+use crate::wire::{BatchHeader, Body, SPILL_TAG, encode_control};
+
+/// The longest time that archived data stays in the active segment of a journal with little traffic.
+const SEAL_INTERVAL: Duration = Duration::from_secs(60);
+/// A disk that completes no sync for this long is stalled.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The lowest segments that any call needs.
+pub(super) struct NeededSegments {
+    pub entries: u32,
+    pub checkpoints: u32,
+}
+
+pub(super) struct Disk {
+    pub journals: JournalPair,
+    pub addresses: AddressMap,
+    /// Totals of appended bytes.
+    pub entry_bytes: u64,
+    pub checkpoint_bytes: u64,
+    /// Applies once the checkpoint journal is synced to the position.
+    pending_deletion: Option<(Position, NeededSegments)>,
+    seal_deadline: Timestamp,
+    /// The end of the entry journal at the last [`Self::check_syncs`].
+    checked_position: Position,
+    /// When a sync last completed or none was due.
+    progress_at: Timestamp,
+    is_stalled: bool,
+}
+
+impl Disk {
+    pub fn new(journals: JournalPair, addresses: AddressMap, now: Timestamp) -> Self {
+        Self {
+            journals,
+            addresses,
+            entry_bytes: 0,
+            checkpoint_bytes: 0,
+            pending_deletion: None,
+            seal_deadline: now,
+            checked_position: Position::default(),
+            progress_at: now,
+            is_stalled: false,
+        }
+    }
+
+    pub fn append_entry(&mut self, body: Body) {
+        self.append_blob(&[&encode_control(body)]);
+    }
+
+    /// The address that the first byte of the next [`Self::append_runs`] gets.
+    #[inline]
+    pub fn get_next_run_address(&self) -> u64 {
+        self.addresses.next_address() + size_of::<BatchHeader>() as u64
+    }
+
+    pub fn append_runs(&mut self, runs: &[u8]) {
+        if !runs.is_empty() {
+            let location = self.append_blob(&[BatchHeader::new(0, false).as_bytes(), runs]);
+            self.addresses.push_blob(location);
+        }
+    }
+
+    /// Appends a copy of `bytes` that a replay ignores, unless the journal is full.
+    pub fn spill(&mut self, bytes: &[u8]) -> Option<Extents> {
+        let usage = self.journals.usage();
+        (!usage.is_over_limit() && usage.backlog_bytes < usage.max_backlog_bytes / 32).then(|| {
+            let location = self.append_blob(&[&[SPILL_TAG], bytes]);
+            Extents::from_range(self.addresses.push_blob(location) + 1, bytes.len())
+        })
+    }
+
+    pub fn append_checkpoint(&mut self, body: Body) {
+        let location = self.journals.checkpoints.append(&[&encode_control(body)]);
+        self.checkpoint_bytes += u64::from(location.length);
+    }
+
+    /// Returns the next completion of either journal.
+    pub fn poll_event(&mut self, now: Timestamp) -> Option<Event> {
+        let event = self.journals.entries.poll_event();
+        if let Some(Event::Synced(_)) = event {
+            self.progress_at = now;
+        }
+        event.or_else(|| self.journals.checkpoints.poll_event())
+    }
+
+    /// Returns whether the appends before the previous call are still unsynced.
+    pub fn check_syncs(&mut self, now: Timestamp) -> bool {
+        let entries = &self.journals.entries;
+        let is_slow = entries.synced_position() < self.checked_position;
+        self.checked_position = entries.appended_position();
+        if !is_slow {
+            self.progress_at = now;
+        }
+        self.is_stalled = now >= self.progress_at + STALL_TIMEOUT;
+        is_slow
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.is_stalled
+    }
+
+    /// Starts a round of deletion, and returns the active segments, unless a round is pending.
+    pub fn begin_deletion(&mut self, now: Timestamp) -> Option<NeededSegments> {
+        if self.pending_deletion.is_some() {
+            return None;
+        }
+        let JournalPair {
+            entries,
+            checkpoints,
+        } = &mut self.journals;
+        if now >= self.seal_deadline {
+            self.seal_deadline = now + SEAL_INTERVAL;
+            entries.seal_segment();
+            checkpoints.seal_segment();
+        }
+        Some(NeededSegments {
+            entries: entries.active_segment(),
+            checkpoints: checkpoints.active_segment(),
+        })
+    }
+
+    /// Deletes the segments below `needed` once the checkpoints that replace them are synced.
+    pub fn schedule_deletion(&mut self, needed: NeededSegments) {
+        self.pending_deletion = Some((self.journals.checkpoints.commit(), needed));
+    }
+
+    pub fn delete_replaced_segments(&mut self) {
+        let JournalPair {
+            entries,
+            checkpoints,
+        } = &mut self.journals;
+        let synced_position = checkpoints.synced_position();
+        if let Some((_, needed)) = self
+            .pending_deletion
+            .take_if(|(position, _)| *position <= synced_position)
+        {
+            entries.delete_segments_before(needed.entries);
+            checkpoints.delete_segments_before(needed.checkpoints);
+            self.addresses.drop_segments_before(needed.entries);
+        }
+    }
+
+    fn append_blob(&mut self, slices: &[&[u8]]) -> Location {
+        let location = self.journals.entries.append(slices);
+        self.entry_bytes += u64::from(location.length);
+        location
+    }
+}

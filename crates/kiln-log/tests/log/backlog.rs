@@ -1,0 +1,108 @@
+//! Frames and records that wait for the archive on disk.
+
+use kiln_log::CallLog;
+use kiln_protocol::CallId;
+
+use crate::cluster::{Cluster, EntryKind, Owner, WRITERS};
+
+/// Returns three open calls and a closed one, none of which has archived its last 20 s.
+fn build_backlog() -> (Cluster, [Owner; 3], CallId) {
+    let mut cluster = Cluster::start(1);
+    let [closed_owner, open_owners @ ..] = [(); 4].map(|()| cluster.open_call(WRITERS[0]));
+    let owners = [&open_owners[..], &[closed_owner]].concat();
+    cluster.stream_entries(&owners, 2000);
+    cluster.archive.is_unavailable = true;
+    cluster.stream_entries(&owners, 20_000);
+    let closed_id = cluster.owners[&closed_owner].call_id;
+    cluster
+        .append_entry(closed_owner, EntryKind::Close)
+        .unwrap();
+    cluster.wait_until_durable(closed_owner);
+    cluster.release_call(closed_owner);
+    cluster.stream_entries(&open_owners, 5000);
+    (cluster, open_owners, closed_id)
+}
+
+fn finish_backlog(cluster: &mut Cluster, owners: [Owner; 3], closed_id: CallId) {
+    cluster.archive.is_unavailable = false;
+    cluster.stream_entries(&owners, 4000);
+    assert!(cluster.archive.archive.has_manifest(closed_id).unwrap());
+    cluster.check_archived_call(closed_id);
+    owners
+        .into_iter()
+        .for_each(|owner| cluster.finish_call(owner));
+}
+
+#[test]
+fn backlog_is_held_by_the_disk_and_uploaded_whole() {
+    let (mut cluster, owners, closed_id) = build_backlog();
+    cluster.run_for(300);
+    let read_calls = |cluster: &Cluster| -> Vec<CallLog> {
+        let call_ids = cluster.histories.keys();
+        call_ids
+            .filter_map(|&call_id| cluster.get_replica(0).read_call(call_id))
+            .collect()
+    };
+    assert_eq!(
+        read_calls(&cluster)
+            .iter()
+            .inspect(|log| cluster.check_call_log(log))
+            .count(),
+        4
+    );
+    cluster.disks[0].wipe();
+    assert!(
+        read_calls(&cluster).is_empty(),
+        "the backlog must not be in memory"
+    );
+    cluster.kill_node(0, false);
+    finish_backlog(&mut cluster, owners, closed_id);
+    assert!(cluster.get_replica(1).journals().usage().used_bytes < 200 << 10);
+}
+
+#[test]
+fn backlog_survives_the_replacement_of_every_disk_and_a_power_loss() {
+    let (mut cluster, owners, closed_id) = build_backlog();
+    for slot in 0..3 {
+        cluster.kill_node(slot, false);
+        cluster.disks[slot] = kiln_store::MemoryDisk::new(16 << 10, 8 << 20);
+        cluster.start_node(slot);
+        cluster.wait_until_ready();
+        cluster.stream_entries(&owners, 4000);
+    }
+    (0..3).for_each(|slot| cluster.kill_node(slot, false));
+    (0..3).for_each(|slot| cluster.start_node(slot));
+    cluster.run_for(4000);
+    finish_backlog(&mut cluster, owners, closed_id);
+}
+
+#[test]
+fn power_loss_at_any_point_of_the_drain_loses_nothing() {
+    for drain_ms in (200..2400).step_by(200) {
+        let (mut cluster, owners, closed_id) = build_backlog();
+        cluster.archive.is_unavailable = false;
+        cluster.stream_entries(&owners, drain_ms);
+        (0..3).for_each(|slot| cluster.kill_node(slot, false));
+        (0..3).for_each(|slot| cluster.start_node(slot));
+        finish_backlog(&mut cluster, owners, closed_id);
+    }
+}
+
+#[test]
+fn new_owner_reads_evicted_frames_during_the_outage() {
+    let (mut cluster, mut owners, closed_id) = build_backlog();
+    let call_id = cluster.owners[&owners[0]].call_id;
+    let owner = cluster
+        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
+        .unwrap();
+    cluster
+        .writers
+        .get_mut(&owner.0)
+        .unwrap()
+        .read_frames(owner.1, 333, cluster.now);
+    cluster.wait_until(100, |cluster| {
+        cluster.owners[&owner].first_frame_read == Some(333)
+    });
+    owners[0] = owner;
+    finish_backlog(&mut cluster, owners, closed_id);
+}
