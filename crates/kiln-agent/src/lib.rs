@@ -29,6 +29,8 @@
 //! ```
 
 mod heard;
+mod panics;
+mod prompt_texts;
 mod reply;
 pub mod spoken;
 mod streaming;
@@ -41,8 +43,11 @@ pub use kiln_protocol::dialogue::{
 pub use kiln_protocol::worker::WordLists;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 
 pub use crate::heard::HeardHistory;
+pub use crate::panics::{is_in_agent_code, mark_agent_thread};
+pub use crate::prompt_texts::PromptError;
 pub use crate::reply::{Action, Consent, Reply};
 pub use crate::streaming::{AgentError, AnyAgent, Speech, StreamingAgent};
 pub use crate::tool::{Tool, ToolCall, ToolOutcome, Toolbox};
@@ -52,6 +57,15 @@ pub trait Agent: Send + Sync + 'static {
     /// Everything that the agent remembers about a call. It is logged with each committed step,
     /// and survives the loss of any process.
     type State: Default + Serialize + DeserializeOwned;
+
+    /// Raise it when `State` or the tools change. A live call then stays on workers of its own
+    /// version while there are any, and never returns to an older one.
+    const VERSION: u32 = 0;
+
+    /// Converts the `state` that an earlier `version` wrote to the JSON of this version's `State`.
+    fn migrate_state(_version: u32, state: Value) -> Value {
+        state
+    }
 
     /// The texts that the platform plays without running a step.
     fn prompts(&self) -> Prompts;
@@ -104,6 +118,11 @@ pub trait Dialogue: Send + Sync + 'static {
     /// See [`Agent::prompts`].
     fn prompts(&self) -> Prompts;
 
+    /// See [`Agent::VERSION`].
+    fn get_version(&self) -> u32 {
+        0
+    }
+
     /// Runs one step. It has no side effects.
     fn run_step(&self, input: &StepInput) -> Result<StepOutput, StepError>;
 }
@@ -140,25 +159,42 @@ impl<A: Agent> Dialogue for A {
         Agent::prompts(self)
     }
 
+    fn get_version(&self) -> u32 {
+        A::VERSION
+    }
+
     fn run_step(&self, input: &StepInput) -> Result<StepOutput, StepError> {
-        let step = std::panic::AssertUnwindSafe(|| {
-            let mut state: A::State = parse_state(input)?;
+        let step = panics::catch_panic(|| {
+            let mut state: A::State = parse_state(input, A::VERSION, A::migrate_state)?;
             let reply = self.build_reply(&mut state, input);
-            finish_step(&state, reply)
+            finish_step(&state, A::VERSION, input, reply)
         });
-        std::panic::catch_unwind(step).unwrap_or(Err(StepError::Panic))
+        step.unwrap_or(Err(StepError::Panic))
     }
 }
 
-fn parse_state<S: Default + DeserializeOwned>(input: &StepInput) -> Result<S, StepError> {
+fn parse_state<S: Default + DeserializeOwned>(
+    input: &StepInput,
+    version: u32,
+    migrate_state: fn(u32, Value) -> Value,
+) -> Result<S, StepError> {
     match input.state.as_str() {
         "" => Ok(S::default()),
+        json if input.state_version() < version => serde_json::from_str(json)
+            .and_then(|state| serde_json::from_value(migrate_state(input.state_version(), state)))
+            .map_err(StepError::State),
         json => serde_json::from_str(json).map_err(StepError::State),
     }
 }
 
-fn finish_step(state: &impl Serialize, reply: Reply) -> Result<StepOutput, StepError> {
+fn finish_step(
+    state: &impl Serialize,
+    version: u32,
+    input: &StepInput,
+    reply: Reply,
+) -> Result<StepOutput, StepError> {
     let Reply { text, mut plan } = reply;
+    plan.agent_version = (version != input.state_version()).then_some(version);
     plan.next_state = serde_json::to_string(state).map_err(StepError::State)?;
     Ok(StepOutput { reply: text, plan })
 }

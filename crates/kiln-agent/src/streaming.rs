@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use kiln_protocol::dialogue::AgentId;
+use kiln_protocol::worker::AgentDescription;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 
 use crate::{Dialogue, Plan, Prompts, Reply, StepError, StepInput, finish_step, parse_state};
 
@@ -40,6 +43,14 @@ pub trait StreamingAgent: Send + Sync + 'static {
     /// Whether the agent continues from [`Speech::get_text`] instead of starting its reply again.
     /// Only then may the first clause play before the reply is complete.
     const CAN_CONTINUE: bool = false;
+
+    /// See [`Agent::VERSION`](crate::Agent::VERSION).
+    const VERSION: u32 = 0;
+
+    /// See [`Agent::migrate_state`](crate::Agent::migrate_state).
+    fn migrate_state(_version: u32, state: Value) -> Value {
+        state
+    }
 
     /// The texts that the platform plays without running a step.
     fn prompts(&self) -> Prompts;
@@ -115,12 +126,12 @@ impl<A: StreamingAgent> StreamingDialogue for A {
         speech: &'a mut Speech,
     ) -> BoxFuture<'a, Result<(String, Plan), StepError>> {
         Box::pin(async move {
-            let mut state: A::State = parse_state(input)?;
+            let mut state: A::State = parse_state(input, A::VERSION, A::migrate_state)?;
             let reply = self
                 .stream_reply(&mut state, input, speech)
                 .await
                 .map_err(StepError::Agent)?;
-            let output = finish_step(&state, reply)?;
+            let output = finish_step(&state, A::VERSION, input, reply)?;
             let last_words = format!("{} {}", &speech.text[speech.sent_length..], output.reply);
             Ok((join_words(&last_words), output.plan))
         })
@@ -131,6 +142,7 @@ impl<A: StreamingAgent> StreamingDialogue for A {
 #[derive(Clone)]
 pub struct AnyAgent {
     prompts: Arc<Prompts>,
+    version: u32,
     kind: AgentKind,
 }
 
@@ -148,6 +160,7 @@ impl AnyAgent {
     pub fn from_synchronous(agent: impl Dialogue) -> Self {
         Self {
             prompts: Arc::new(agent.prompts()),
+            version: agent.get_version(),
             kind: AgentKind::Synchronous(Arc::new(agent)),
         }
     }
@@ -156,6 +169,7 @@ impl AnyAgent {
     pub fn from_streaming<A: StreamingAgent>(agent: A) -> Self {
         Self {
             prompts: Arc::new(agent.prompts()),
+            version: A::VERSION,
             kind: AgentKind::Streaming {
                 dialogue: Arc::new(agent),
                 can_continue: A::CAN_CONTINUE,
@@ -168,12 +182,21 @@ impl AnyAgent {
         &self.prompts
     }
 
-    /// Returns the agent if it needs no runtime.
-    pub fn get_synchronous(&self) -> Option<Arc<dyn Dialogue>> {
-        match &self.kind {
-            AgentKind::Synchronous(dialogue) => Some(Arc::clone(dialogue)),
-            AgentKind::Streaming { .. } => None,
+    /// Builds what a worker tells its controllers when it serves the agent as `name`.
+    pub fn build_description(&self, name: &str) -> AgentDescription {
+        AgentDescription {
+            id: AgentId {
+                name: name.into(),
+                version: self.version,
+            },
+            prompts: self.prompts.list_texts(),
+            word_lists: Some(self.prompts.word_lists.clone()),
         }
+    }
+
+    /// Returns whether the agent needs no runtime, and so works as a [`Dialogue`].
+    pub fn is_synchronous(&self) -> bool {
+        matches!(self.kind, AgentKind::Synchronous(_))
     }
 
     /// See [`StreamingAgent::CAN_CONTINUE`].
@@ -199,10 +222,28 @@ impl AnyAgent {
                 .run_step(input)
                 .map(|output| (join_words(&output.reply), output.plan)),
             AgentKind::Streaming { dialogue, .. } => {
-                let step = std::panic::AssertUnwindSafe(dialogue.run_step(input, speech));
-                futures::FutureExt::catch_unwind(step)
+                crate::panics::catch_async_panic(dialogue.run_step(input, speech))
                     .await
                     .unwrap_or(Err(StepError::Panic))
+            }
+        }
+    }
+}
+
+impl Dialogue for AnyAgent {
+    fn prompts(&self) -> Prompts {
+        self.get_prompts().clone()
+    }
+
+    fn get_version(&self) -> u32 {
+        self.version
+    }
+
+    fn run_step(&self, input: &StepInput) -> Result<crate::StepOutput, StepError> {
+        match &self.kind {
+            AgentKind::Synchronous(dialogue) => dialogue.run_step(input),
+            AgentKind::Streaming { .. } => {
+                Err(StepError::Agent("a streaming agent needs a runtime".into()))
             }
         }
     }
@@ -217,6 +258,11 @@ mod tests {
     impl StreamingAgent for Spelling {
         type State = u32;
         const CAN_CONTINUE: bool = true;
+        const VERSION: u32 = 2;
+
+        fn migrate_state(_: u32, state: Value) -> Value {
+            state["count"].clone()
+        }
 
         fn prompts(&self) -> Prompts {
             Prompts::with_greeting("")
@@ -234,6 +280,27 @@ mod tests {
             }
             *state += 1;
             Ok(Reply::new("Goodbye."))
+        }
+    }
+
+    #[test]
+    fn state_of_an_earlier_version_is_migrated_once() {
+        for (state, state_version, expected_version) in
+            [(r#"{"count":4}"#, None, Some(2)), ("4", Some(2), None)]
+        {
+            let input = StepInput {
+                state: state.into(),
+                state_version,
+                ..Default::default()
+            };
+            let (_, plan) = futures::executor::block_on(
+                AnyAgent::from_streaming(Spelling).run_step(&input, &mut Speech::new("", drop)),
+            )
+            .unwrap();
+            assert_eq!(
+                (plan.next_state.as_str(), plan.agent_version),
+                ("5", expected_version)
+            );
         }
     }
 

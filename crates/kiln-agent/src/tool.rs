@@ -1,11 +1,9 @@
 //! Tools: the agent's side effects.
 
 use std::collections::BTreeMap;
-use std::panic::AssertUnwindSafe;
 use std::pin::Pin;
 use std::sync::Arc;
 
-use futures::FutureExt;
 use kiln_protocol::worker::{ToolResponse, ToolStatus};
 
 /// One attempt at a committed action.
@@ -89,13 +87,10 @@ impl Toolbox {
     pub async fn invoke(&self, call: ToolCall) -> ToolResponse {
         match self.tools.get(&call.tool) {
             Some(tool) => {
-                let attempt = AssertUnwindSafe(async { tool.invoke(call).await });
+                let outcome =
+                    crate::panics::catch_async_panic(async { tool.invoke(call).await }).await;
                 // The tool may have sent its request before it panicked.
-                attempt
-                    .catch_unwind()
-                    .await
-                    .unwrap_or(ToolOutcome::NeedsOperator)
-                    .into()
+                outcome.unwrap_or(ToolOutcome::NeedsOperator).into()
             }
             // Not a rejection: during an upgrade, another worker may have applied an earlier attempt.
             None => ToolOutcome::NeedsOperator.into(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use kiln_liveness::LoopMeter;
 use kiln_net::{Event, Node, read_clock, read_cpu_us};
 use kiln_protocol::node::NodeStatus;
-use kiln_protocol::worker::ToWorker;
+use kiln_protocol::worker::{AgentDescription, ToWorker};
 use kiln_protocol::{Lane, Message, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,9 @@ pub struct Settings {
     /// For `tool`: this worker's share of the external system's concurrency limit, which admission plans for.
     #[serde(skip)]
     pub external_slot_count: Option<u32>,
+    /// For `reasoning` and `tool`: the agent that this worker serves, if not version 0 of the default one.
+    #[serde(skip)]
+    pub agent: Option<AgentDescription>,
 }
 
 impl Default for Settings {
@@ -38,6 +41,7 @@ impl Default for Settings {
             zone_worker_count: 1,
             drain_timeout_ms: 15_000,
             external_slot_count: None,
+            agent: None,
         }
     }
 }
@@ -62,7 +66,11 @@ pub fn run(settings: Settings, mut node: Node, model: impl Model) -> io::Result<
     });
     loop {
         let now = read_clock();
+        let mut new_connections = Vec::new();
         while let Some(event) = node.next_event() {
+            if let Event::Connected { connection, .. } = event {
+                new_connections.push(connection);
+            }
             handle_event(now, event, &mut node, &mut dialer, &mut worker);
         }
         if drain_deadline.is_none() && node.is_draining() {
@@ -80,6 +88,13 @@ pub fn run(settings: Settings, mut node: Node, model: impl Model) -> io::Result<
             load.total_cpu_us = Some(cpu_us);
             load.loop_utilization = loop_utilization.map(|share| share as f32);
             load.external_slot_count = settings.external_slot_count;
+            if let Some(index) = new_connections
+                .iter()
+                .position(|other| *other == connection)
+            {
+                new_connections.swap_remove(index);
+                message.agent.clone_from(&settings.agent);
+            }
             node.send(connection, Lane::Bulk, &message);
         }
         if drain_deadline.is_some_and(|deadline| worker.is_idle() || deadline <= now) {

@@ -3,6 +3,7 @@
 //! A stage implements [`Model`]. [`Worker`] is the sans-IO scheduler around it, and [`run`] drives
 //! both on a node's event loop. `docs/worker-protocol.md` describes the messages.
 
+mod agent;
 mod clock_offset;
 mod dialer;
 mod driver;
@@ -12,6 +13,7 @@ mod subset;
 mod tool;
 mod worker;
 
+pub use agent::AgentModel;
 pub use driver::{Settings, run};
 pub use model::{JobEvent, JobId, Model};
 pub use tool::{ToolModel, build_tool_call};

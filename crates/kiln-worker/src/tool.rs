@@ -30,11 +30,7 @@ pub struct ToolModel {
 impl ToolModel {
     /// Starts the thread that runs `toolbox`. Each response wakes `node`.
     pub fn new(toolbox: Toolbox, node: NodeHandle) -> io::Result<Self> {
-        let runtime = Builder::new_multi_thread()
-            .worker_threads(1)
-            .thread_name("tool")
-            .enable_all()
-            .build()?;
+        let runtime = build_runtime("tool")?;
         let (sender, receiver) = sync_channel(SLOT_COUNT as usize);
         Ok(Self {
             toolbox,
@@ -45,6 +41,16 @@ impl ToolModel {
             finished_job: None,
         })
     }
+}
+
+/// Builds the runtime on which an agent's own code runs.
+pub(crate) fn build_runtime(thread_name: &str) -> io::Result<Runtime> {
+    Builder::new_multi_thread()
+        .worker_threads(1)
+        .thread_name(thread_name)
+        .on_thread_start(kiln_agent::mark_agent_thread)
+        .enable_all()
+        .build()
 }
 
 impl Model for ToolModel {

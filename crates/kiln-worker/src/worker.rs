@@ -173,6 +173,7 @@ impl<M: Model> Worker<M> {
         Some((
             controller,
             FromWorker {
+                agent: None,
                 load: Some(load),
                 responses,
                 echoed_clock_us: echoed_clock.map(Timestamp::as_micros),

@@ -66,6 +66,8 @@ enum Command {
     Log(NodeArguments),
     /// Run one worker
     Worker(nodes::worker::Arguments),
+    /// Serve this binary's agent and its tools under a name, on a running cluster
+    ServeAgent(nodes::agents::Arguments),
     /// Run the stand-in claims system
     ClaimsServer(NodeArguments),
     /// Run the web console and the admin API
@@ -126,14 +128,8 @@ fn run_command(command: Command, application: Application) -> Result<ExitCode> {
             application.agent.get_prompts().clone(),
         ),
         Command::Log(arguments) => nodes::log::run(&arguments.load_context("log", None)?),
-        Command::Worker(arguments) => nodes::worker::run(
-            &arguments,
-            anyhow::Context::context(
-                application.agent.get_synchronous(),
-                "a worker needs a synchronous agent",
-            )?,
-            build_toolbox,
-        ),
+        Command::Worker(arguments) => nodes::worker::run(&arguments, &application),
+        Command::ServeAgent(arguments) => nodes::agents::run(&arguments, &application),
         Command::ClaimsServer(arguments) => {
             nodes::claims_server::run(&arguments.load_context("claims-server", None)?)
         }

@@ -30,6 +30,10 @@ pub(crate) fn set_up_process() -> Result<()> {
             std::process::exit(128 + Signal::PIPE.as_raw());
         }
         default_hook(panic);
+        // A broken invariant of the platform ends the process, on whichever thread it is found.
+        if !kiln_agent::is_in_agent_code() {
+            std::process::abort();
+        }
     }));
     // Journals, the archive, the search index and exports hold what callers said.
     rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);

@@ -84,6 +84,13 @@ fn is_read_at_startup(kind: NodeKind, key: &str) -> bool {
         _ if kind == Console => false,
         "calls" | "host" | "console" => false,
         "gateway" => kind == Gateway,
+        "agent" => matches!(
+            kind,
+            Controller
+                | Worker {
+                    stage: Stage::Reasoning | Stage::Tool
+                }
+        ),
         "controller" => kind == Controller,
         "log" => matches!(kind, Log { .. }),
         "archive" => matches!(

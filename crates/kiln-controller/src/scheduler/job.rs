@@ -12,6 +12,7 @@ use super::Scheduler;
 use super::failure_budget::{FailureBudget, FailureCause};
 use super::latency::Quantiles;
 use super::worker::Health;
+use super::worker::Worker;
 
 /// The low bits of a wire request id are the job's index.
 pub(super) const JOB_INDEX_BITS: u32 = 24;
@@ -55,6 +56,7 @@ pub(super) enum JobState {
 pub(super) struct Job {
     pub call_index: usize,
     pub stage: Stage,
+    pub pool_index: usize,
     /// Has the call's request id, not a wire id.
     pub request: Request,
     pub dispatches: SmallVec<[Dispatch; 2]>,
@@ -88,6 +90,7 @@ impl Job {
         Self {
             call_index,
             stage,
+            pool_index: stage as usize,
             request,
             dispatches: SmallVec::new(),
             deadline: Timestamp::MAX,
@@ -157,7 +160,7 @@ impl Scheduler {
     /// Starts a new job. In a busy pool, one with slack is deferred, which leaves the free slots to urgent jobs.
     pub(super) fn submit_job(&mut self, job_index: usize, now: Timestamp) {
         let job = &mut self.jobs[job_index];
-        let pool = &mut self.pools[job.stage as usize];
+        let pool = &mut self.pools[job.pool_index];
         if job.budget.is_exhausted() {
             return self.set_job_deadline(job_index, now + REFUSAL_BACKOFF);
         } else if job.budget.is_suspect() && job.is_pure() {
@@ -190,7 +193,7 @@ impl Scheduler {
         if let JobState::Deferred { latest_start } =
             std::mem::replace(&mut job.state, JobState::Started)
         {
-            self.pools[job.stage as usize]
+            self.pools[job.pool_index]
                 .deferred_jobs
                 .remove(&(latest_start, job_index));
             job.started_at = now;
@@ -201,7 +204,7 @@ impl Scheduler {
         let job = &mut self.jobs[job_index];
         let deadline = if job.is_pure() {
             job.state = JobState::Waiting;
-            self.pools[job.stage as usize].waiting_jobs.push(job_index);
+            self.pools[job.pool_index].waiting_jobs.push(job_index);
             Timestamp::MAX
         } else {
             now + REFUSAL_BACKOFF
@@ -210,20 +213,20 @@ impl Scheduler {
     }
 
     /// Dispatches waiting jobs, most important first, while the stage has a worker for them.
-    pub(super) fn dispatch_waiting_jobs(&mut self, stage: Stage, now: Timestamp) {
-        while self.pools[stage as usize].get_available_count() > 0
-            && let Some((position, &job_index)) = self.pools[stage as usize]
+    pub(super) fn dispatch_waiting_jobs(&mut self, pool_index: usize, now: Timestamp) {
+        while self.pools[pool_index].get_available_count() > 0
+            && let Some((position, &job_index)) = self.pools[pool_index]
                 .waiting_jobs
                 .iter()
                 .enumerate()
                 .min_by_key(|(_, index)| self.jobs[**index].request.priority)
             && self.dispatch_job(job_index, false, now)
         {
-            self.pools[stage as usize].waiting_jobs.remove(position);
+            self.pools[pool_index].waiting_jobs.remove(position);
             self.jobs[job_index].state = JobState::Started;
         }
-        while let Some(&(_, job_index)) = self.pools[stage as usize].deferred_jobs.first()
-            && self.pools[stage as usize].is_below(self.settings.deferral_utilization)
+        while let Some(&(_, job_index)) = self.pools[pool_index].deferred_jobs.first()
+            && self.pools[pool_index].is_below(self.settings.deferral_utilization)
         {
             self.start_job(job_index, now);
         }
@@ -234,8 +237,32 @@ impl Scheduler {
         if job.budget.is_suspect() && !job.dispatches.is_empty() {
             return None;
         }
-        let pool = &self.pools[job.stage as usize];
+        let pool = &self.pools[job.pool_index];
         let has_copy = |index| job.find_dispatch(index).is_some();
+        // A call stays with its version while that has room, so that the first new worker is not
+        // swamped. It returns to an older version only if no other is connected, as after a rollback.
+        if pool.has_versions
+            && let Some(version) = job.get_agent_version()
+            && pool
+                .workers
+                .iter()
+                .any(|(_, worker)| worker.agent_version >= version && worker.is_available())
+        {
+            let is_preferred = |worker: &Worker| {
+                worker.agent_version == version
+                    && worker.has_spare_slots()
+                    && job.budget.last_worker != Some(worker.connection)
+            };
+            return pool
+                .choose_worker(now, |index| {
+                    has_copy(index) || !is_preferred(&pool.workers[index])
+                })
+                .or_else(|| {
+                    pool.choose_worker(now, |index| {
+                        has_copy(index) || pool.workers[index].agent_version < version
+                    })
+                });
+        }
         let owes_transcript = |index| {
             job.stage == Stage::Asr
                 && (self.jobs_by_call[&job.call_index].iter())
@@ -261,7 +288,7 @@ impl Scheduler {
             return false;
         };
         let job = &mut self.jobs[job_index];
-        let pool = &mut self.pools[job.stage as usize];
+        let pool = &mut self.pools[job.pool_index];
         assert!(
             job_index < 1 << JOB_INDEX_BITS,
             "the call limit bounds the job count"
@@ -338,7 +365,7 @@ impl Scheduler {
 
     pub(super) fn handle_job_deadline(&mut self, job_index: usize, now: Timestamp) {
         let job = &self.jobs[job_index];
-        let (pool_index, resend_at) = (job.stage as usize, job.resend_at);
+        let (pool_index, resend_at) = (job.pool_index, job.resend_at);
         if job.stage == Stage::Tool && !job.dispatches.is_empty() {
             self.check_late_tool_job(job_index, now);
         } else if job.state == JobState::Responding
@@ -373,7 +400,7 @@ impl Scheduler {
     /// until it is promoted and the pool has room.
     fn hedge_job(&mut self, job_index: usize, now: Timestamp) {
         let job = &self.jobs[job_index];
-        let (pool_index, mut deadline) = (job.stage as usize, job.resend_at);
+        let (pool_index, mut deadline) = (job.pool_index, job.resend_at);
         let can_retry = job.get_hedge_deadline(now).is_some();
         let awaits_promotion = can_retry && job.request.priority() == Priority::Speculative;
         if !awaits_promotion

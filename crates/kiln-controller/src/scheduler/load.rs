@@ -14,7 +14,9 @@ const TTS_SATURATED_UTILIZATION: f64 = 1.02;
 
 impl Scheduler {
     pub fn has_every_stage(&self) -> bool {
-        self.pools.iter().all(|pool| pool.get_available_count() > 0)
+        self.pools[..Stage::ALL.len()]
+            .iter()
+            .all(|pool| pool.get_available_count() > 0)
     }
 
     /// Samples each pool. `is_established` takes a call index.
@@ -23,7 +25,8 @@ impl Scheduler {
         controller_count: u32,
         is_established: impl Fn(usize) -> bool,
     ) -> PoolSamples {
-        let mut samples = self.pools.each_ref().map(|pool| {
+        let mut samples = Stage::ALL.map(|stage| {
+            let pool = &self.pools[stage as usize];
             let mut sample = PoolSample::default();
             for (_, worker) in pool
                 .workers
@@ -49,7 +52,7 @@ impl Scheduler {
         for (_, job) in self
             .jobs
             .iter()
-            .filter(|(_, job)| !job.dispatches.is_empty())
+            .filter(|(_, job)| !job.dispatches.is_empty() && job.pool_index < Stage::ALL.len())
         {
             let sample = &mut samples[job.stage as usize];
             sample.request_count += 1.0;
@@ -69,8 +72,14 @@ impl Scheduler {
     }
 
     pub fn add_to_status(&self, status: &mut NodeStatus) {
-        for (stage, pool) in Stage::ALL.into_iter().zip(&self.pools) {
-            let build_name = |name: &str| format!("{name}{{stage=\"{}\"}}", stage.name());
+        for pool in &self.pools {
+            let stage = pool.stage;
+            let agent_label = pool
+                .agent_name
+                .as_ref()
+                .map_or(String::new(), |name| format!(",agent={name:?}"));
+            let build_name =
+                |name: &str| format!("{name}{{stage=\"{}\"{agent_label}}}", stage.name());
             let metrics = &pool.metrics;
             let counters = [
                 ("requests", metrics.request_count),

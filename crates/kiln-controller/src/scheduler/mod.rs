@@ -1,5 +1,6 @@
 //! Runs the calls' stage requests on workers. `docs/scheduling.md` describes the policies.
 
+mod agents;
 mod failure_budget;
 mod health;
 mod job;
@@ -67,7 +68,7 @@ enum WorkerConnection {
         is_local: bool,
     },
     Registered {
-        stage: Stage,
+        pool_index: usize,
         index: usize,
     },
 }
@@ -78,7 +79,9 @@ type CallJobs = SmallVec<[(u64, usize); 4]>;
 pub(crate) struct Scheduler {
     settings: SchedulerSettings,
     rng: SmallRng,
-    pools: [Pool; Stage::ALL.len()],
+    /// One for each stage, and then those of the named agents.
+    pools: Vec<Pool>,
+
     connections: FxHashMap<ConnectionId, WorkerConnection>,
     jobs: Slab<Job>,
     jobs_by_call: FxHashMap<usize, CallJobs>,
@@ -101,7 +104,7 @@ impl Scheduler {
             settings,
             dispatch_count: rng.random::<u32>().into(),
             rng,
-            pools,
+            pools: pools.into(),
             connections: FxHashMap::default(),
             jobs: Slab::new(),
             jobs_by_call: FxHashMap::default(),
@@ -130,11 +133,15 @@ impl Scheduler {
             _ => None,
         };
         let mut job = Job::new(call_index, request, needed_at, now);
+        job.pool_index = self.get_pool_index(
+            job.stage,
+            job.request.agent.as_ref().map(|agent| agent.name.as_str()),
+        );
         if let Some(budget) = self.failure_budgets.get_mut(&(call_index, job.stage)) {
             job.budget = *budget;
             budget.last_worker = None;
         }
-        let pool = &mut self.pools[job.stage as usize];
+        let pool = &mut self.pools[job.pool_index];
         pool.metrics.request_count += 1;
         pool.add_hedge_tokens(self.settings.hedge_budget);
         let job_index = self.jobs.insert(job);
@@ -187,7 +194,7 @@ impl Scheduler {
             .iter()
             .filter(|dispatch| !dispatch.is_hedge || job.dispatches.len() == 1)
         {
-            let pool = &mut self.pools[job.stage as usize];
+            let pool = &mut self.pools[job.pool_index];
             // Only a later request could preempt this one, and that request's batch has the promotion.
             let flush_at = if pool.workers[dispatch.worker_index].is_uncontended() {
                 now + PROMOTION_LINGER
@@ -224,7 +231,7 @@ impl Scheduler {
                 continue;
             }
             let job = self.remove_job(job_index, now);
-            let pool = &mut self.pools[job.stage as usize];
+            let pool = &mut self.pools[job.pool_index];
             pool.metrics.fenced_count += 1;
             for dispatch in job.dispatches {
                 pool.get_batch(dispatch.worker_index, now)
@@ -266,11 +273,11 @@ impl Scheduler {
     }
 
     pub fn handle_disconnected(&mut self, connection: ConnectionId, now: Timestamp) {
-        if let Some(WorkerConnection::Registered { stage, index }) =
+        if let Some(WorkerConnection::Registered { pool_index, index }) =
             self.connections.remove(&connection)
         {
-            self.handle_worker_loss(stage, index, now);
-            self.pools[stage as usize].remove_worker(index);
+            self.handle_worker_loss(pool_index, index, now);
+            self.pools[pool_index].remove_worker(index);
         }
     }
 
@@ -284,30 +291,31 @@ impl Scheduler {
         let Some(state) = self.connections.get_mut(&connection) else {
             return Ok(());
         };
-        let (stage, index) = match state {
-            WorkerConnection::Registered { stage, index } => (*stage, *index),
+        let (pool_index, index) = match state {
+            WorkerConnection::Registered { pool_index, index } => (*pool_index, *index),
             WorkerConnection::Accepted { name, is_local } => {
                 let load = message.load.ok_or(ProtocolError::MissingLoad)?;
                 let stage = Stage::try_from(load.stage)
                     .map_err(|_| ProtocolError::UnknownStage(load.stage))?;
-                let pool = &mut self.pools[stage as usize];
-                let index = pool.workers.insert(Worker::new(
-                    connection,
-                    std::mem::take(name),
-                    *is_local,
-                    load,
-                    now,
-                ));
+                let mut worker =
+                    Worker::new(connection, std::mem::take(name), *is_local, load, now);
+                let (pool_index, agent_version) = self.register_agent(stage, message.agent);
+                worker.agent_version = agent_version;
+                let pool = &mut self.pools[pool_index];
+                let index = pool.workers.insert(worker);
                 pool.monitor.add_peer(index);
-                *state = WorkerConnection::Registered { stage, index };
-                (stage, index)
+                self.connections.insert(
+                    connection,
+                    WorkerConnection::Registered { pool_index, index },
+                );
+                (pool_index, index)
             }
         };
-        self.pools[stage as usize].monitor.read_clock(now);
+        self.pools[pool_index].monitor.read_clock(now);
         for response in message.responses {
-            self.handle_response(stage, index, response, now);
+            self.handle_response(pool_index, index, response, now);
         }
-        let pool = &mut self.pools[stage as usize];
+        let pool = &mut self.pools[pool_index];
         let round_trip = message
             .echoed_clock_us
             .map(|clock_us| now - Timestamp::from_micros(clock_us));
@@ -334,11 +342,11 @@ impl Scheduler {
         if now >= self.next_check_at {
             let probe_timeout = Duration::from_millis(self.settings.probe_timeout_ms);
             self.next_check_at = now + CHECK_INTERVAL;
-            for stage in Stage::ALL {
-                for index in self.pools[stage as usize].check_links(probe_timeout, now) {
-                    self.handle_worker_loss(stage, index, now);
+            for pool_index in 0..self.pools.len() {
+                for index in self.pools[pool_index].check_links(probe_timeout, now) {
+                    self.handle_worker_loss(pool_index, index, now);
                 }
-                self.pools[stage as usize].sample_utilization();
+                self.pools[pool_index].sample_utilization();
             }
         }
         while let Some(&Reverse((time, job_index))) = self.timers.peek()
@@ -359,8 +367,8 @@ impl Scheduler {
                 self.arm_job_timer(job_index);
             }
         }
-        for stage in Stage::ALL {
-            self.dispatch_waiting_jobs(stage, now);
+        for pool_index in 0..self.pools.len() {
+            self.dispatch_waiting_jobs(pool_index, now);
         }
     }
 

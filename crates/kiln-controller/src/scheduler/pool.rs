@@ -40,6 +40,11 @@ pub(super) struct PoolMetrics {
 }
 
 pub(super) struct Pool {
+    pub stage: Stage,
+    /// `None` for the default agent and for the stages that all agents share.
+    pub agent_name: Option<String>,
+    /// A worker has declared a version above 0.
+    pub has_versions: bool,
     pub workers: Slab<Worker>,
     /// Has the indexes of `workers`.
     pub monitor: LinkMonitor,
@@ -78,6 +83,9 @@ pub(super) struct Pool {
 impl Pool {
     pub fn new(stage: Stage, settings: &SchedulerSettings) -> Self {
         Self {
+            stage,
+            agent_name: None,
+            has_versions: false,
             workers: Slab::new(),
             monitor: LinkMonitor::new(Duration::from_millis(settings.probe_timeout_ms)),
             is_steering: settings.steering,

@@ -14,14 +14,16 @@ use super::{Job, Scheduler, StageResponse};
 impl Scheduler {
     pub(super) fn handle_response(
         &mut self,
-        stage: Stage,
+        pool_index: usize,
         worker_index: usize,
         response: Response,
         now: Timestamp,
     ) {
         let job_index = (response.request_id & ((1 << JOB_INDEX_BITS) - 1)) as usize;
         // Responses to fenced and cancelled requests may still be in flight.
-        let is_match = |job: &&mut Job| job.stage == stage && job.request.epoch == response.epoch;
+        let stage = self.pools[pool_index].stage;
+        let is_match =
+            |job: &&mut Job| job.pool_index == pool_index && job.request.epoch == response.epoch;
         let Some(job) = self.jobs.get_mut(job_index).filter(is_match) else {
             return;
         };
@@ -31,7 +33,7 @@ impl Scheduler {
         let (Some(dispatch_index), Some(mut kind)) = (dispatch_index, response.kind) else {
             return;
         };
-        let pool = &mut self.pools[stage as usize];
+        let pool = &mut self.pools[pool_index];
         let request = job.request.kind.as_ref().expect("a job has a request kind");
         if let Err(error) = job.validator.validate_response(request, &mut kind) {
             let worker = &pool.workers[worker_index];
@@ -82,7 +84,7 @@ impl Scheduler {
     /// Keeps the dispatch that responded first and cancels the others.
     fn select_winner(&mut self, job_index: usize, dispatch_index: usize, now: Timestamp) {
         let job = &mut self.jobs[job_index];
-        let pool = &mut self.pools[job.stage as usize];
+        let pool = &mut self.pools[job.pool_index];
         job.state = JobState::Responding;
         pool.metrics.first_response.record(now - job.started_at);
         pool.metrics.duplicate_win_count += u64::from(dispatch_index > 0);
@@ -111,20 +113,29 @@ impl Scheduler {
         let job = &self.jobs[job_index];
         // A request that has failed before says nothing about this worker.
         if reason != FailureReason::Preempted && !job.budget.has_failures() {
-            self.pools[job.stage as usize].record_result(worker_index, true, now);
+            self.pools[job.pool_index].record_result(worker_index, true, now);
         }
         self.remove_dispatch(job_index, worker_index, cause, reason, now);
     }
 
     /// Withdraws the dispatches of a worker that has disconnected or is `Down`.
-    pub(super) fn handle_worker_loss(&mut self, stage: Stage, worker_index: usize, now: Timestamp) {
-        let pool = &mut self.pools[stage as usize];
+    pub(super) fn handle_worker_loss(
+        &mut self,
+        pool_index: usize,
+        worker_index: usize,
+        now: Timestamp,
+    ) {
+        let pool = &mut self.pools[pool_index];
         pool.update_worker(worker_index, |worker| worker.health = Health::Down);
         if pool.workers[worker_index].in_flight_count == 0 {
             return;
         }
         let mut job_indexes = Vec::new();
-        for (job_index, job) in self.jobs.iter().filter(|(_, job)| job.stage == stage) {
+        for (job_index, job) in self
+            .jobs
+            .iter()
+            .filter(|(_, job)| job.pool_index == pool_index)
+        {
             if let Some(dispatch) = job.find_dispatch(worker_index) {
                 // A paused worker reads this when it resumes.
                 pool.cancel_dispatch(dispatch, now);
@@ -153,7 +164,7 @@ impl Scheduler {
         now: Timestamp,
     ) {
         let job = &mut self.jobs[job_index];
-        let pool = &mut self.pools[job.stage as usize];
+        let pool = &mut self.pools[job.pool_index];
         job.dispatches
             .retain(|dispatch| dispatch.worker_index != worker_index);
         job.budget.last_worker = Some(pool.workers[worker_index].connection);
@@ -188,7 +199,7 @@ impl Scheduler {
         now: Timestamp,
     ) {
         let job = &self.jobs[job_index];
-        let metrics = &mut self.pools[job.stage as usize].metrics;
+        let metrics = &mut self.pools[job.pool_index].metrics;
         metrics.failure_count += 1;
         let budget = self
             .failure_budgets
@@ -219,14 +230,14 @@ impl Scheduler {
     pub(super) fn cancel_job(&mut self, job_index: usize, now: Timestamp) {
         let job = self.remove_job(job_index, now);
         for dispatch in job.dispatches {
-            self.pools[job.stage as usize].cancel_dispatch(dispatch, now);
+            self.pools[job.pool_index].cancel_dispatch(dispatch, now);
         }
     }
 
     /// Removes a job without notifying its workers.
     pub(super) fn remove_job(&mut self, job_index: usize, now: Timestamp) -> Job {
         let mut job = self.jobs.remove(job_index);
-        let pool = &mut self.pools[job.stage as usize];
+        let pool = &mut self.pools[job.pool_index];
         for dispatch in &mut job.dispatches {
             pool.record_wait(dispatch, false, now);
             pool.add_in_flight(dispatch.worker_index, -1);

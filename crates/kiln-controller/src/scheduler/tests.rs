@@ -1,5 +1,6 @@
 //! The scheduler against scripted workers, in virtual time.
 
+mod agents;
 mod health;
 
 use kiln_protocol::node::WorkerLoad;
@@ -90,6 +91,7 @@ impl Fixture {
                 .distant_workers
                 .contains(&worker)
                 .then(|| self.now.as_micros() - 250_000),
+            ..Default::default()
         }
         .encode_to_vec();
         self.scheduler

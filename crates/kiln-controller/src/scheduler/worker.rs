@@ -26,6 +26,7 @@ pub(super) enum Health {
 pub(super) struct Worker {
     pub connection: ConnectionId,
     pub name: String,
+    pub agent_version: u32,
     /// The worker is in this controller's zone, so other controllers use it only as overflow.
     is_local: bool,
     /// The latest report.
@@ -62,6 +63,7 @@ impl Worker {
         Self {
             connection,
             name,
+            agent_version: 0,
             is_local,
             load,
             in_flight_count: 0,

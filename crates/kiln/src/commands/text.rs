@@ -12,10 +12,11 @@ use kiln_text::{Conversation, Event, Suite, Summary, TestSystem, Turn};
 use tokio::runtime::Runtime;
 
 use crate::Application;
+use crate::nodes::agents;
 
 #[derive(clap::Args)]
 struct AgentArguments {
-    /// A file with the `[agent]` and `[claims]` tables of a cluster file; the agent then calls its real tools
+    /// A cluster file. The agent then calls the real tools that it configures
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// The agent's name in that file
@@ -46,23 +47,25 @@ type SystemBuilder<'a> = Box<dyn Fn() -> Result<TestSystem> + 'a>;
 impl AgentArguments {
     fn load_agent<'a>(
         &self,
-        application: Application<'a>,
+        mut application: Application<'a>,
     ) -> Result<(AnyAgent, SystemBuilder<'a>)> {
         let config = self
             .config
             .as_deref()
             .map(|path| ClusterConfig::load(path, &[]))
             .transpose()?;
-        let backend = config
-            .as_ref()
-            .map(crate::nodes::worker::build_tool_backend)
-            .transpose()?;
+        let name = self.agent.clone();
+        if let Some(config) = &config {
+            agents::ensure_agent_exists(config, &name)?;
+            application = agents::load_language_model(config, &name)?.unwrap_or(application);
+        }
         let agent = application.agent.clone();
         Ok((
             agent,
-            Box::new(move || match (&backend, application.build_test_system) {
+            Box::new(move || match (&config, application.build_test_system) {
+                (Some(config), _) => Ok(agents::build_toolbox(config, &name, &application)?.into()),
                 (None, Some(build_system)) => Ok(build_system()),
-                _ => Ok((application.build_toolbox)(backend.clone(), &toml::Table::new())?.into()),
+                (None, None) => Ok((application.build_toolbox)(None, &toml::Table::new())?.into()),
             }),
         ))
     }

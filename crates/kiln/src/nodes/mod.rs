@@ -1,5 +1,6 @@
 //! Builds each role's settings from the cluster file and runs one node.
 
+pub(crate) mod agents;
 pub(crate) mod claims_server;
 pub(crate) mod console;
 pub(crate) mod controller;
@@ -122,6 +123,7 @@ impl NodeContext {
 /// Validates every role's section, so that a bad setting is reported before any node starts.
 pub(crate) fn check_settings(config: &ClusterConfig) -> Result<()> {
     console::load_settings(config)?;
+    agents::check_settings(config)?;
     let mut nodes = config.list_nodes();
     nodes.dedup_by_key(|node| node.kind);
     nodes.into_iter().try_for_each(|spec| {

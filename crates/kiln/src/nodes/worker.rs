@@ -4,14 +4,14 @@ use std::num::NonZeroU16;
 use std::sync::Arc;
 
 use anyhow::Result;
-use kiln_agent::{Dialogue, Toolbox};
 use kiln_cluster::{ClusterConfig, Host};
 use kiln_models::SimulatedModel;
+use kiln_protocol::DEFAULT_AGENT;
 use kiln_protocol::node::Stage;
-use kiln_worker::{Settings, ToolModel};
+use kiln_worker::{AgentModel, Settings, ToolModel};
 
-use super::{NodeArguments, NodeContext};
-use crate::ToolBackend;
+use super::{NodeArguments, NodeContext, agents};
+use crate::{Application, ToolBackend};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -45,11 +45,7 @@ pub(super) fn check_settings(NodeContext { config, .. }: &NodeContext) -> Result
     build_tool_backend(config).map(drop)
 }
 
-pub(crate) fn run(
-    arguments: &Arguments,
-    agent: Arc<dyn Dialogue>,
-    build_toolbox: &dyn Fn(ToolBackend) -> Result<Toolbox>,
-) -> Result<()> {
+pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()> {
     let stage = arguments.stage;
     let context = arguments.node.load_context("worker", Some(stage))?;
     let NodeContext { config, spec } = &context;
@@ -67,21 +63,30 @@ pub(crate) fn run(
             Stage::Tool => Some(build_tool_backend(config)?.max_in_flight.get().into()),
             _ => None,
         },
+        agent: matches!(stage, Stage::Reasoning | Stage::Tool)
+            .then(|| application.agent.build_description(DEFAULT_AGENT)),
         ..config.parse_section("worker", &config.file.worker)?
     };
-    let node = context.start_node()?;
+    let agent_threads = agents::spawn_language_model_workers(&context, stage)?;
+    let (node, agent) = (context.start_node()?, application.agent.clone());
     if stage == Stage::Tool {
-        let model = ToolModel::new(build_toolbox(build_tool_backend(config)?)?, node.handle())?;
+        let model = ToolModel::new(
+            agents::build_toolbox(config, DEFAULT_AGENT, application)?,
+            node.handle(),
+        )?;
+        kiln_worker::run(settings, node, model)?;
+    } else if stage == Stage::Reasoning && !agent.is_synchronous() {
+        let model = AgentModel::new(agent, node.handle())?;
         kiln_worker::run(settings, node, model)?;
     } else {
         crate::process::set_batch_scheduling();
         let model = SimulatedModel::new(
             stage,
             Arc::new(config.load_profile()?),
-            agent,
+            Arc::new(agent),
             context.derive_seed(),
         );
         kiln_worker::run(settings, node, model)?;
     }
-    Ok(())
+    agents::join_workers(agent_threads)
 }

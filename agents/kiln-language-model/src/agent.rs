@@ -1,0 +1,262 @@
+//! One step: updates the chat history, asks the model, and plans its tool call.
+
+use anyhow::{Context, Result, ensure};
+use kiln_agent::{
+    ActionResult, ActionStatus, AgentError, Consent, Ending, Prompts, Reply, Speech, StepInput,
+    StreamingAgent, Trigger,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::Settings;
+use crate::chat::{ChatClient, FunctionCall};
+
+/// The state is logged with every step, so older messages are dropped beyond this size.
+const MAX_HISTORY_BYTES: usize = 16 << 10;
+/// Completions in one step. Each after the first follows an invalid tool call.
+const MAX_COMPLETION_COUNT: usize = 2;
+/// Actions between two turns of the caller.
+const MAX_ACTION_COUNT: u32 = 6;
+const ENDING_TOOLS: [(&str, Ending, &str); 2] = [
+    (
+        "end_call",
+        Ending::HangUp,
+        "Hang up, after the caller has said goodbye.",
+    ),
+    (
+        "transfer_call",
+        Ending::Transfer,
+        "Transfer the caller to a person.",
+    ),
+];
+
+/// An agent that a language model drives.
+pub struct LanguageModelAgent {
+    settings: Settings,
+    prompts: Prompts,
+    client: ChatClient,
+    tool_declarations: Vec<Value>,
+}
+
+/// The state of one call.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct State {
+    /// Chat messages, in groups that are valid only together.
+    history: Vec<Vec<Value>>,
+    /// The calls whose results are outstanding; at most one for each tool.
+    pending_calls: Vec<FunctionCall>,
+    /// `caller_number`, and the last successful result of each tool.
+    trusted_values: Value,
+    /// Actions since the caller's last turn.
+    action_count: u32,
+    /// Tool calls in the whole call, which gives each its id.
+    exchange_count: u32,
+}
+
+impl LanguageModelAgent {
+    /// Validates `settings` and reads its API key. A step requires a Tokio runtime.
+    pub fn new(settings: Settings) -> Result<Self> {
+        settings.validate()?;
+        let ending_declarations = ENDING_TOOLS.map(|(name, _, description)| {
+            let function = json!({"name": name, "description": description, "parameters": {"type": "object", "properties": {}}});
+            json!({"type": "function", "function": function})
+        });
+        Ok(Self {
+            prompts: Prompts::from_texts(&settings.prompts)?,
+            client: ChatClient::new(&settings)?,
+            tool_declarations: settings
+                .tools
+                .iter()
+                .map(|(name, tool)| tool.build_declaration(name))
+                .chain(ending_declarations)
+                .collect(),
+            settings,
+        })
+    }
+
+    fn build_request(&self, state: &State) -> Value {
+        let instructions = json!({"role": "system", "content": self.settings.instructions});
+        let messages: Vec<&Value> = [&instructions]
+            .into_iter()
+            .chain(state.history.iter().flatten())
+            .collect();
+        let mut request = Value::from(self.settings.options.clone());
+        if request["max_completion_tokens"].is_null() && request["max_tokens"].is_null() {
+            request["max_tokens"] = 200.into();
+        }
+        request["model"] = self.settings.model.as_str().into();
+        request["messages"] = json!(messages);
+        request["tools"] = json!(self.tool_declarations);
+        request["stream"] = true.into();
+        request
+    }
+
+    /// Returns the reply that performs `call`. An error is a message for the model.
+    fn plan_call(&self, state: &mut State, call: &FunctionCall, has_spoken: bool) -> Result<Reply> {
+        let build_reply = |default_text| Reply::new(if has_spoken { "" } else { default_text });
+        if let Some(&(_, ending, _)) = ENDING_TOOLS.iter().find(|(name, ..)| *name == call.name) {
+            return Ok(build_reply(if ending == Ending::HangUp {
+                "Goodbye."
+            } else {
+                &self.prompts.transfer
+            })
+            .with_ending(ending));
+        }
+        let tool = self
+            .settings
+            .tools
+            .get(&call.name)
+            .context("no tool has this name")?;
+        ensure!(
+            state.action_count < MAX_ACTION_COUNT,
+            "answer the caller before calling another tool"
+        );
+        ensure!(
+            state
+                .pending_calls
+                .iter()
+                .all(|pending| pending.name != call.name),
+            "this tool is still running"
+        );
+        let action = tool.build_action(&call.name, &call.arguments, &state.trusted_values)?;
+        state.action_count += 1;
+        state.pending_calls.push(call.clone());
+        // Until this call succeeds, no other tool may use the result of an earlier one.
+        state.trusted_values[&call.name] = Value::Null;
+        Ok(match &tool.consent {
+            Some(templates) => {
+                Reply::new("").request_consent(action, Consent::from_templates(templates.clone()))
+            }
+            None => build_reply(&self.prompts.filler).with_action(action),
+        })
+    }
+}
+
+impl StreamingAgent for LanguageModelAgent {
+    type State = State;
+    const CAN_CONTINUE: bool = true;
+
+    fn prompts(&self) -> Prompts {
+        self.prompts.clone()
+    }
+
+    async fn stream_reply(
+        &self,
+        state: &mut State,
+        input: &StepInput,
+        speech: &mut Speech,
+    ) -> Result<Reply, AgentError> {
+        state.apply_input(input);
+        // The platform states the outcome of consent, and the model gets no chance to contradict it.
+        if input.trigger() == Trigger::ActionResult
+            && input
+                .results
+                .iter()
+                .all(|result| result.spoken_text.is_some())
+        {
+            return Ok(Reply::new(
+                self.settings
+                    .follow_up
+                    .as_deref()
+                    .unwrap_or("Is there anything else?"),
+            ));
+        }
+        for _ in 0..MAX_COMPLETION_COUNT {
+            let mut request = self.build_request(state);
+            if !speech.get_text().trim().is_empty()
+                && let Some(messages) = request["messages"].as_array_mut()
+            {
+                messages.push(json!({"role": "assistant", "content": speech.get_text().trim()}));
+                messages.push(json!({"role": "user", "content": "(Continue your reply from where it stopped, without repeating it.)"}));
+                speech.say_text(" ");
+            }
+            let call = self.client.stream_completion(&request, speech).await?;
+            let Some(mut call) = call else { break };
+            match self.plan_call(state, &call, !speech.get_text().trim().is_empty()) {
+                Ok(reply) => return Ok(reply),
+                Err(error) => {
+                    // Servers refuse a history with malformed arguments.
+                    call.arguments = "{}".into();
+                    state.add_exchange(&call, json!({"error": error.to_string()}));
+                }
+            }
+        }
+        Ok(Reply::new(if speech.get_text().trim().is_empty() {
+            &self.prompts.say_again
+        } else {
+            ""
+        }))
+    }
+}
+
+impl State {
+    fn apply_input(&mut self, input: &StepInput) {
+        self.trusted_values["caller_number"] = input.caller_number.as_str().into();
+        for result in &input.results {
+            self.apply_result(result);
+        }
+        if input.trigger() != Trigger::ActionResult {
+            let heard_words = input.heard.iter().flat_map(|reply| {
+                reply
+                    .text
+                    .split_whitespace()
+                    .take(reply.heard_word_count as usize)
+            });
+            self.add_message("assistant", heard_words.collect::<Vec<_>>().join(" "));
+            self.action_count = 0;
+        }
+        let warning = if input.has_gap {
+            " (The line lost part of this. Ask the caller to repeat it.)"
+        } else {
+            ""
+        };
+        self.add_message("user", format!("{}{warning}", input.transcript));
+        while self.history.len() > 1 && json!(self.history).to_string().len() > MAX_HISTORY_BYTES {
+            self.history.remove(0);
+        }
+    }
+
+    fn apply_result(&mut self, result: &ActionResult) {
+        let Some(index) = self
+            .pending_calls
+            .iter()
+            .position(|call| call.name == result.tool)
+        else {
+            return;
+        };
+        let call = match result.status() {
+            ActionStatus::Delayed => self.pending_calls[index].clone(),
+            _ => self.pending_calls.remove(index),
+        };
+        let body: Value = serde_json::from_str(&result.body).unwrap_or_default();
+        let status = match result.status() {
+            ActionStatus::Succeeded => {
+                self.trusted_values[&result.tool] = body.clone();
+                "done"
+            }
+            ActionStatus::Rejected => "not done",
+            ActionStatus::Delayed | ActionStatus::Parked => "the outcome is unknown",
+            ActionStatus::Withdrawn => "not done: the caller has not approved",
+            ActionStatus::Refused => "not done: the caller refused",
+            ActionStatus::Duplicate => "not done again: it was requested earlier",
+        };
+        self.add_exchange(&call, json!({"status": status, "result": body}));
+    }
+
+    fn add_message(&mut self, role: &str, content: String) {
+        if !content.is_empty() {
+            self.history
+                .push(vec![json!({"role": role, "content": content})]);
+        }
+    }
+
+    fn add_exchange(&mut self, call: &FunctionCall, result: Value) {
+        self.exchange_count += 1;
+        let id = format!("call{:05}", self.exchange_count);
+        self.history.push(vec![
+            json!({"role": "assistant", "content": "", "tool_calls": [{"id": id, "type": "function", "function": call}]}),
+            json!({"role": "tool", "tool_call_id": id, "content": result.to_string()}),
+        ]);
+    }
+}

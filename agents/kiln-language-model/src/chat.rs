@@ -1,0 +1,113 @@
+//! A streaming client of the Chat Completions API.
+
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail, ensure};
+use eventsource_stream::Eventsource;
+use futures::StreamExt;
+use kiln_agent::Speech;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::{Settings, build_client_builder, read_secret};
+
+const DEFAULT_TIMEOUT_MS: u32 = 10_000;
+/// Bounds the memory of a response that never ends.
+const MAX_RESPONSE_BYTES: usize = 4 << 20;
+
+/// A tool call as the model wrote it.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct FunctionCall {
+    pub name: String,
+    pub arguments: String,
+}
+
+pub(crate) struct ChatClient {
+    http: reqwest::Client,
+    url: String,
+    api_key: Option<String>,
+}
+
+impl ChatClient {
+    pub fn new(settings: &Settings) -> Result<Self> {
+        let timeout = Duration::from_millis(
+            settings
+                .timeout_ms
+                .map_or(DEFAULT_TIMEOUT_MS, u32::from)
+                .into(),
+        );
+        Ok(Self {
+            http: build_client_builder(&settings.url)
+                .connect_timeout(timeout)
+                .read_timeout(timeout)
+                .build()?,
+            url: format!("{}/chat/completions", settings.url.trim_end_matches('/')),
+            api_key: read_secret(settings.api_key_env.as_deref())?,
+        })
+    }
+
+    /// Streams the completion of `request` to `speech`, and returns its first tool call.
+    /// No error quotes the response, which may repeat the caller's words.
+    pub async fn stream_completion(
+        &self,
+        request: &Value,
+        speech: &mut Speech,
+    ) -> Result<Option<FunctionCall>> {
+        let mut builder = self.http.post(&self.url).json(request);
+        if let Some(api_key) = &self.api_key {
+            builder = builder.bearer_auth(api_key);
+        }
+        let response = builder.send().await?.error_for_status()?;
+        let chunks =
+            futures::stream::try_unfold((response, 0), |(mut response, byte_count)| async move {
+                ensure!(
+                    byte_count <= MAX_RESPONSE_BYTES,
+                    "it exceeds {MAX_RESPONSE_BYTES} bytes"
+                );
+                let chunk = response.chunk().await?;
+                Ok(chunk.map(|chunk| (chunk.clone(), (response, byte_count + chunk.len()))))
+            });
+        let mut events = std::pin::pin!(chunks.eventsource());
+        let (mut call, mut is_finished) = (FunctionCall::default(), false);
+        // Reading to the end lets the next request reuse the connection.
+        while let Some(event) = events.next().await {
+            let data = match event {
+                Ok(event) => event.data,
+                Err(eventsource_stream::EventStreamError::Transport(error)) => {
+                    bail!("the response of {} broke off: {error:#}", self.url)
+                }
+                Err(_) => bail!("the response of {} is not an event stream", self.url),
+            };
+            if data == "[DONE]" {
+                is_finished = true;
+                continue;
+            }
+            let chunk: Value = serde_json::from_str(&data)
+                .map_err(|_| anyhow!("an event of {} is not JSON", self.url))?;
+            ensure!(chunk["error"].is_null(), "{} sent an error event", self.url);
+            let choice = &chunk["choices"][0];
+            speech.say_text(choice["delta"]["content"].as_str().unwrap_or_default());
+            let deltas = choice["delta"]["tool_calls"]
+                .as_array()
+                .into_iter()
+                .flatten();
+            for delta in deltas
+                .filter(|delta| delta["index"].as_u64().unwrap_or(0) == 0)
+                .take(1)
+            {
+                call.name += delta["function"]["name"].as_str().unwrap_or_default();
+                call.arguments += delta["function"]["arguments"].as_str().unwrap_or_default();
+            }
+            is_finished |= choice["finish_reason"].is_string();
+        }
+        ensure!(
+            is_finished,
+            "the response of {} ended before its `finish_reason`",
+            self.url
+        );
+        if call.arguments.is_empty() {
+            call.arguments = "{}".into();
+        }
+        Ok((!call.name.is_empty()).then_some(call))
+    }
+}

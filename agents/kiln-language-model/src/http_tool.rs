@@ -1,0 +1,155 @@
+//! Tools that post their arguments to a URL.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use kiln_agent::{ToolCall, ToolOutcome, Toolbox};
+use serde_json::{Value, json};
+
+use crate::settings::ToolSettings;
+use crate::{Settings, build_client_builder, read_secret};
+
+/// The controller's limit for an attempt is 35 s.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A result is logged, and sent to the model in every later step.
+const MAX_RESULT_BYTES: usize = 8 << 10;
+
+/// Builds the tools of `settings`. A tool whose `url` is a path goes to `base_url` with `base_token`.
+pub fn build_toolbox(
+    settings: &Settings,
+    base_url: Option<&str>,
+    base_token: Option<&str>,
+) -> Result<Toolbox> {
+    settings
+        .tools
+        .iter()
+        .try_fold(Toolbox::default(), |toolbox, (name, settings)| {
+            let (mut url, mut token) = (
+                settings.url.clone(),
+                read_secret(settings.token_env.as_deref())?,
+            );
+            if url.starts_with('/') {
+                let base_url = base_url.with_context(|| {
+                    format!("`tool.{name}.url` is a path, but `claims.url` is not set")
+                })?;
+                url.insert_str(0, base_url.trim_end_matches('/'));
+                token = token.or(base_token.map(String::from));
+            }
+            let http = build_client_builder(&url)
+                .timeout(RESPONSE_TIMEOUT)
+                .build()?;
+            let tool = Arc::new(HttpTool {
+                http,
+                url,
+                token,
+                settings: settings.clone(),
+            });
+            Ok(toolbox.with_tool(name, move |call: ToolCall| {
+                let tool = Arc::clone(&tool);
+                async move {
+                    tool.send_request(call).await.unwrap_or_else(|error| {
+                        tracing::warn!(%error, "tool request failed");
+                        if error.is_builder() {
+                            ToolOutcome::NeedsOperator
+                        } else {
+                            ToolOutcome::Retry
+                        }
+                    })
+                }
+            }))
+        })
+}
+
+struct HttpTool {
+    http: reqwest::Client,
+    url: String,
+    token: Option<String>,
+    settings: ToolSettings,
+}
+
+impl HttpTool {
+    async fn send_request(&self, call: ToolCall) -> reqwest::Result<ToolOutcome> {
+        let mut request = (self.http.post(&self.url))
+            .header("content-type", "application/json")
+            .header("idempotency-key", format!("{:?}", call.idempotency_key))
+            .header("kiln-call-id", call.call_id)
+            .body(call.arguments);
+        if let Some(token) = &self.token {
+            request = request.bearer_auth(token);
+        }
+        let (mut response, mut body) = (request.send().await?, Vec::new());
+        while body.len() <= MAX_RESULT_BYTES
+            && let Some(chunk) = response.chunk().await?
+        {
+            body.extend(chunk);
+        }
+        let status = response.status().as_u16();
+        let outcome = parse_response(&self.settings, status, &body);
+        if !matches!(outcome, ToolOutcome::Succeeded(_)) {
+            tracing::warn!(
+                tool = call.tool,
+                status,
+                body_bytes = body.len(),
+                max_body_bytes = MAX_RESULT_BYTES,
+                "tool request did not succeed"
+            );
+        }
+        Ok(outcome)
+    }
+}
+
+fn parse_response(tool: &ToolSettings, status: u16, body: &[u8]) -> ToolOutcome {
+    let result: Value = match body.len() {
+        0 => json!({}),
+        1..=MAX_RESULT_BYTES => serde_json::from_slice(body).unwrap_or_default(),
+        _ => Value::Null,
+    };
+    // A write's `status` describes the write. A read's may describe what was read.
+    let write_status = tool.business_key.as_ref().and(result["status"].as_str());
+    let reports_failure = result.is_null()
+        || !result["error"].is_null()
+        || matches!(
+            write_status,
+            Some("failed" | "error" | "declined" | "rejected")
+        );
+    match status {
+        200 | 201 if matches!(write_status, Some("pending" | "processing")) => ToolOutcome::Retry,
+        200 | 201 | 204 if !reports_failure => ToolOutcome::Succeeded(result.to_string()),
+        _ if tool.rejection_statuses.contains(&status) => ToolOutcome::Rejected(result.to_string()),
+        202 | 401 | 403 | 408 | 409 | 425 | 429 | 500.. => ToolOutcome::Retry,
+        // The error may be a proxy's, which says nothing about an earlier attempt.
+        _ if tool.business_key.is_some() || (status < 300 && result.is_null()) => {
+            ToolOutcome::NeedsOperator
+        }
+        _ => ToolOutcome::Rejected(result.to_string()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn write_has_a_definite_outcome_only_with_proof() {
+        let tool = toml::from_str(
+            "description = ''\nurl = '/'\nbusiness_key = 'key'\nrejection_statuses = [402]",
+        )
+        .unwrap();
+        for (status, body, expected) in [
+            (204, "", ToolOutcome::Succeeded("{}".into())),
+            (402, "{}", ToolOutcome::Rejected("{}".into())),
+            (201, r#"{"status":"pending"}"#, ToolOutcome::Retry),
+            (504, "", ToolOutcome::Retry),
+            (200, r#"{"status":"failed"}"#, ToolOutcome::NeedsOperator),
+            (200, "<html>", ToolOutcome::NeedsOperator),
+            (404, r#"{"error":"no route"}"#, ToolOutcome::NeedsOperator),
+        ] {
+            assert_eq!(
+                parse_response(&tool, status, body.as_bytes()),
+                expected,
+                "{status} {body}"
+            );
+        }
+    }
+}

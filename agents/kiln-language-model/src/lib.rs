@@ -1,0 +1,35 @@
+//! An agent that is only configuration: instructions, an OpenAI-compatible endpoint and HTTP tools.
+//!
+//! The model's output is untrusted. It can name a tool and supply its declared parameters; whether
+//! the tool needs consent, its terms and its business key come from [`Settings`] and from tool results.
+
+mod agent;
+mod chat;
+mod http_tool;
+mod settings;
+mod tool_call;
+
+pub use agent::LanguageModelAgent;
+pub use http_tool::build_toolbox;
+pub use settings::Settings;
+
+fn build_client_builder(url: &str) -> reqwest::ClientBuilder {
+    let builder = reqwest::Client::builder()
+        .no_proxy()
+        .redirect(reqwest::redirect::Policy::none());
+    // Plain HTTP must not require, or spend memory on, the system's root certificates.
+    if url.starts_with("http:") {
+        builder.tls_certs_only([])
+    } else {
+        builder
+    }
+}
+
+/// Reads the secret in the environment variable `name`, if there is a name.
+fn read_secret(name: Option<&str>) -> anyhow::Result<Option<String>> {
+    name.map(|name| {
+        std::env::var(name)
+            .map_err(|_| anyhow::anyhow!("the environment variable {name} is not set"))
+    })
+    .transpose()
+}

@@ -1,0 +1,111 @@
+//! Converts the model's tool call into an action.
+
+use anyhow::{Context, Result, ensure};
+use kiln_agent::Action;
+use serde_json::{Map, Value, json};
+
+use crate::settings::{ParameterKind, ToolSettings};
+
+/// A longer string in the terms could change what the caller believes the question to be.
+const MAX_WORDS_IN_TERMS: usize = 3;
+
+impl ToolSettings {
+    /// Returns the tool's entry in a chat request's `tools`.
+    pub fn build_declaration(&self, name: &str) -> Value {
+        let required: Vec<_> = self
+            .parameters
+            .iter()
+            .filter(|(_, parameter)| !parameter.is_optional)
+            .map(|(name, _)| name)
+            .collect();
+        let schema = json!({"type": "object", "properties": self.parameters, "required": required});
+        json!({"type": "function", "function": {"name": name, "description": self.description, "parameters": schema}})
+    }
+
+    /// Builds the action from the model's `arguments` and the `trusted_values` of the call. An error
+    /// is a message for the model.
+    pub fn build_action(
+        &self,
+        name: &str,
+        arguments: &str,
+        trusted_values: &Value,
+    ) -> Result<Action> {
+        let supplied: Map<String, Value> =
+            serde_json::from_str(arguments).context("the arguments are not a JSON object")?;
+        let mut arguments = Map::new();
+        for (name, parameter) in &self.parameters {
+            let Some(value) = supplied.get(name).filter(|value| !value.is_null()) else {
+                ensure!(parameter.is_optional, "{name} is missing");
+                continue;
+            };
+            let has_valid_type = match parameter.kind {
+                ParameterKind::String => value.is_string(),
+                ParameterKind::Integer => value.is_i64(),
+                ParameterKind::Number => value.is_number(),
+                ParameterKind::Boolean => value.is_boolean(),
+            };
+            ensure!(
+                has_valid_type
+                    && (parameter.choices.is_empty() || parameter.choices.contains(value)),
+                "{name} does not match its schema"
+            );
+            if let (Some(_), Some(text), []) =
+                (&self.consent, value.as_str(), &parameter.choices[..])
+            {
+                let word_count = text
+                    .split(|character: char| !character.is_alphanumeric())
+                    .filter(|word| !word.is_empty())
+                    .count();
+                ensure!(
+                    (1..=MAX_WORDS_IN_TERMS).contains(&word_count),
+                    "{name} must have 1 to {MAX_WORDS_IN_TERMS} words"
+                );
+            }
+            arguments.insert(name.clone(), value.clone());
+        }
+        for (name, template) in &self.arguments {
+            let value = template.as_str().map_or(Ok(template.clone()), |template| {
+                render_value(template, trusted_values)
+            })?;
+            arguments.insert(name.clone(), value);
+        }
+        let mut action = Action::new(name, arguments.into());
+        if let Some(template) = &self.business_key {
+            action = action.with_business_key(render_text(template, trusted_values)?);
+        }
+        if let Some(template) = &self.idempotency_key {
+            action = action.with_idempotency_key(render_text(template, trusted_values)?);
+        }
+        Ok(action)
+    }
+}
+
+fn find_value<'a>(values: &'a Value, path: &str) -> Option<&'a Value> {
+    values
+        .pointer(&format!("/{}", path.replace('.', "/")))
+        .filter(|value| !value.is_null() && *value != "")
+}
+
+/// A template that is one placeholder keeps the type of its value.
+fn render_value(template: &str, values: &Value) -> Result<Value> {
+    let path = template
+        .strip_prefix('{')
+        .and_then(|rest| rest.strip_suffix('}'));
+    match path.and_then(|path| find_value(values, path)) {
+        Some(value) => Ok(value.clone()),
+        None => render_text(template, values).map(Value::from),
+    }
+}
+
+fn render_text(template: &str, values: &Value) -> Result<String> {
+    let find_text = |path: &str| {
+        find_value(values, path).map(|value| {
+            value
+                .as_str()
+                .map_or_else(|| value.to_string(), String::from)
+        })
+    };
+    kiln_consent::fill_placeholders(template, find_text).with_context(|| {
+        format!("{template} is not known yet; call the tool that returns it first")
+    })
+}

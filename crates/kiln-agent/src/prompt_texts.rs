@@ -1,0 +1,59 @@
+//! The fixed prompts by name, as configuration files and workers give them.
+
+use std::collections::BTreeMap;
+
+use crate::Prompts;
+
+/// A table of prompts is invalid.
+#[derive(Debug, thiserror::Error)]
+pub enum PromptError {
+    /// No prompt has this name.
+    #[error("unknown prompt {0:?}")]
+    UnknownName(String),
+    /// The table has no `greeting`.
+    #[error("`greeting` is required")]
+    MissingGreeting,
+}
+
+impl Prompts {
+    /// Builds prompts from `texts`, whose keys are the field names. Only `greeting` has no default.
+    pub fn from_texts<'a>(
+        texts: impl IntoIterator<Item = (&'a String, &'a String)>,
+    ) -> Result<Self, PromptError> {
+        let (mut prompts, mut has_greeting) = (Self::with_greeting(""), false);
+        for (name, text) in texts {
+            let field = prompts
+                .list_fields()
+                .into_iter()
+                .find(|(field_name, _)| field_name == name);
+            field
+                .ok_or_else(|| PromptError::UnknownName(name.clone()))?
+                .1
+                .clone_from(text);
+            has_greeting |= name == "greeting";
+        }
+        has_greeting
+            .then_some(prompts)
+            .ok_or(PromptError::MissingGreeting)
+    }
+
+    /// Returns the texts by their field names.
+    pub fn list_texts(&self) -> BTreeMap<String, String> {
+        self.clone()
+            .list_fields()
+            .map(|(name, text)| (name.into(), std::mem::take(text)))
+            .into()
+    }
+
+    fn list_fields(&mut self) -> [(&'static str, &mut String); 7] {
+        [
+            ("greeting", &mut self.greeting),
+            ("filler", &mut self.filler),
+            ("still_there", &mut self.still_there),
+            ("say_again", &mut self.say_again),
+            ("transfer", &mut self.transfer),
+            ("transfer_failed", &mut self.transfer_failed),
+            ("goodbye", &mut self.goodbye),
+        ]
+    }
+}

@@ -1,0 +1,159 @@
+//! The workers of named agents: `kiln serve-agent`, and the cluster file's language-model agents.
+
+use std::thread::JoinHandle;
+
+use anyhow::{Context, Result, ensure};
+use kiln_agent::Toolbox;
+use kiln_cluster::{ClusterConfig, NodeKind};
+use kiln_language_model::{LanguageModelAgent, Settings};
+use kiln_protocol::DEFAULT_AGENT;
+use kiln_protocol::node::Stage;
+use kiln_worker::{AgentModel, ToolModel};
+
+use super::NodeContext;
+use super::worker::build_tool_backend;
+use crate::Application;
+use crate::commands::ConfigArgument;
+
+pub(super) type WorkerThread = JoinHandle<std::io::Result<()>>;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The NAME of an `[agent.NAME]` table in the cluster file
+    name: String,
+    /// The zone of this machine
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..3))]
+    zone: u32,
+    #[command(flatten)]
+    config: ConfigArgument,
+}
+
+/// Runs `application` as a `reasoning` and a `tool` worker until both have drained.
+pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()> {
+    let (config, name) = (arguments.config.load_cluster()?.config, &arguments.name);
+    ensure_agent_exists(&config, name)?;
+    let mut spec = config.list_nodes().swap_remove(0);
+    spec.zone = arguments.zone;
+    let mut context = NodeContext { config, spec };
+    let mut threads = Vec::new();
+    for stage in [Stage::Reasoning, Stage::Tool] {
+        context.spec.name = format!("{}-{:08x}", stage.name(), rand::random::<u32>());
+        threads.push(spawn_worker(&context, stage, name, application)?);
+    }
+    join_workers(threads)
+}
+
+pub(crate) fn ensure_agent_exists(config: &ClusterConfig, name: &str) -> Result<()> {
+    ensure!(
+        name == DEFAULT_AGENT || config.file.agents.contains_key(name),
+        "{} has no [agent.{name}] table",
+        config.path.display()
+    );
+    Ok(())
+}
+
+/// Starts a worker of `stage` in this process for each language-model agent.
+pub(super) fn spawn_language_model_workers(
+    context: &NodeContext,
+    stage: Stage,
+) -> Result<Vec<WorkerThread>> {
+    let mut threads = Vec::new();
+    for name in context
+        .config
+        .file
+        .agents
+        .keys()
+        .filter(|_| matches!(stage, Stage::Reasoning | Stage::Tool))
+    {
+        if let Some(application) = load_language_model(&context.config, name)? {
+            threads.push(spawn_worker(context, stage, name, &application)?);
+        }
+    }
+    Ok(threads)
+}
+
+pub(super) fn join_workers(threads: Vec<WorkerThread>) -> Result<()> {
+    Ok(threads
+        .into_iter()
+        .try_for_each(|thread| thread.join().expect("a panic aborts the process"))?)
+}
+
+/// Starts a worker that serves every controller.
+fn spawn_worker(
+    parent: &NodeContext,
+    stage: Stage,
+    name: &str,
+    application: &Application,
+) -> Result<WorkerThread> {
+    let (config, mut spec) = (parent.config.clone(), parent.spec.clone());
+    (spec.name, spec.kind) = (format!("{}.{name}", spec.name), NodeKind::Worker { stage });
+    let toolbox = (stage == Stage::Tool)
+        .then(|| build_toolbox(&config, name, application))
+        .transpose()?;
+    let settings = kiln_worker::Settings {
+        agent: Some(application.agent.build_description(name)),
+        ..Default::default()
+    };
+    let (agent, node) = (
+        application.agent.clone(),
+        NodeContext { config, spec }.start_node()?,
+    );
+    let handle = node.handle();
+    Ok(std::thread::spawn(move || match toolbox {
+        Some(toolbox) => kiln_worker::run(settings, node, ToolModel::new(toolbox, handle)?),
+        None => kiln_worker::run(settings, node, AgentModel::new(agent, handle)?),
+    }))
+}
+
+pub(crate) fn build_toolbox(
+    config: &ClusterConfig,
+    name: &str,
+    application: &Application,
+) -> Result<Toolbox> {
+    let settings = config
+        .file
+        .agents
+        .get(name)
+        .map(|agent| agent.settings.clone())
+        .unwrap_or_default();
+    (application.build_toolbox)(Some(build_tool_backend(config)?), &settings)
+        .with_context(|| format!("{}: the tools of `agent.{name}`", config.path.display()))
+}
+
+/// Builds the agent `name` if the cluster file defines it with a `language_model` table.
+pub(crate) fn load_language_model(
+    config: &ClusterConfig,
+    name: &str,
+) -> Result<Option<Application<'static>>> {
+    let Some(table) = config
+        .file
+        .agents
+        .get(name)
+        .and_then(|agent| agent.language_model.as_ref())
+    else {
+        return Ok(None);
+    };
+    let key = format!("agent.{name}.language_model");
+    ensure!(
+        name != DEFAULT_AGENT,
+        "`{key}`: choose another name, and set `numbers = [\"*\"]`"
+    );
+    let settings: Settings = config.parse_section(&key, table)?;
+    let agent = LanguageModelAgent::new(settings.clone())
+        .with_context(|| format!("{}: `{key}`", config.path.display()))?;
+    let mut application = Application::from_streaming(agent);
+    application.build_toolbox = Box::new(move |backend, _| {
+        let (url, token) = backend.map(|backend| (backend.url, backend.token)).unzip();
+        kiln_language_model::build_toolbox(&settings, url.as_deref(), token.flatten().as_deref())
+    });
+    Ok(Some(application))
+}
+
+pub(super) fn check_settings(config: &ClusterConfig) -> Result<()> {
+    for name in config.file.agents.keys() {
+        if let Some(application) = load_language_model(config, name)? {
+            build_toolbox(config, name, &application)?;
+        }
+    }
+    Ok(())
+}
