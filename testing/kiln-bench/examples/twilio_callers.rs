@@ -41,7 +41,7 @@ fn main() -> Result<()> {
         address,
         link: Default::default(),
     });
-    let mut transport = Endpoints::Twilio(servers.collect(), None).connect()?;
+    let mut transport = Endpoints::Twilio(servers.collect(), Default::default()).connect()?;
     let mut generator = Generator::new(&GeneratorSettings {
         workload,
         schedule,

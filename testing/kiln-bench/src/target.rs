@@ -14,7 +14,7 @@ use kiln_protocol::node::Role;
 use serde::{Deserialize, Serialize};
 
 use crate::Shard;
-use crate::transport::{Endpoints, GatewayAddress, TwilioCredentials, select_gateways};
+use crate::transport::{Endpoints, GatewayAddress, TwilioAccount, select_gateways};
 
 /// Time that the platform has to finish its calls after the last hang-up.
 pub(crate) const SETTLE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -58,7 +58,7 @@ pub fn find_endpoints(
     Ok(match transport {
         TransportKind::Ingest => Endpoints::Ingest(cluster.access.clone()),
         TransportKind::Sip => Endpoints::Sip(gateways),
-        TransportKind::Twilio => Endpoints::Twilio(gateways, load_twilio_credentials(cluster)?),
+        TransportKind::Twilio => Endpoints::Twilio(gateways, load_twilio_account(cluster)?),
     })
 }
 
@@ -94,7 +94,7 @@ pub(crate) fn list_gateways(
     gateways.collect()
 }
 
-fn load_twilio_credentials(cluster: &Cluster) -> Result<Option<TwilioCredentials>> {
+fn load_twilio_account(cluster: &Cluster) -> Result<TwilioAccount> {
     let get_setting = |key| {
         cluster
             .config
@@ -105,7 +105,7 @@ fn load_twilio_credentials(cluster: &Cluster) -> Result<Option<TwilioCredentials
             .as_str()
     };
     let Some(path) = get_setting("auth_token_file") else {
-        return Ok(None);
+        return Ok(TwilioAccount::default());
     };
     let path = cluster.config.resolve_path(path.as_ref());
     let auth_token = std::fs::read_to_string(&path).with_context(|| {
@@ -114,10 +114,11 @@ fn load_twilio_credentials(cluster: &Cluster) -> Result<Option<TwilioCredentials
             path.display()
         )
     })?;
-    Ok(Some(TwilioCredentials {
-        auth_token: auth_token.trim().to_owned(),
+    Ok(TwilioAccount {
+        auth_token: Some(auth_token.trim().to_owned()),
+        api: None,
         public_url: get_setting("public_url").map(|url| url.trim_end_matches('/').to_owned()),
-    }))
+    })
 }
 
 /// Opens a reader of the cluster's live and archived calls.

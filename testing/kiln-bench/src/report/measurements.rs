@@ -50,6 +50,7 @@ pub(crate) struct RunDescription {
     pub workload: String,
     pub profile: String,
     pub transport: TransportKind,
+    pub redundant_media: bool,
     pub calls: u32,
     pub duration_scale: f64,
     /// Length of the run after warm-up.

@@ -12,7 +12,7 @@ mod sampler;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{OnceLock, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::{Scope, ScopedJoinHandle};
 use std::time::Duration;
 
@@ -36,7 +36,7 @@ use crate::metrics::Merge;
 use crate::report::{Measurements, RunDescription};
 use crate::schedule::Schedule;
 use crate::target::{TransportKind, check_running, find_endpoints, list_gateways, open_log_reader};
-use crate::transport::{Endpoints, GatewayAddress};
+use crate::transport::{Endpoints, GatewayAddress, TwilioApi};
 use crate::workload::Workload;
 
 /// Time for the generator threads to build their callers before the first one dials.
@@ -58,10 +58,18 @@ pub fn run_benchmark(
     if let Some(path) = &options.cluster {
         let cluster = Cluster::load(path)?;
         check_running(&cluster)?;
-        return Run::new(options, &workload, &cluster, None)?
+        return Run::new(options, &workload, &cluster, None, None)?
             .collect_measurements(save_measurements);
     }
     eprintln!("Starting a local cluster for {} calls", options.calls);
+    let twilio_api = (options.transport == TransportKind::Twilio && options.redundant_media)
+        .then(TwilioApi::start)
+        .transpose()?;
+    let mut overrides = match &twilio_api {
+        Some(api) => api.list_overrides(options.redundant_media)?,
+        None => Vec::new(),
+    };
+    overrides.extend_from_slice(&options.overrides);
     let local_options = LocalOptions {
         calls: options.calls,
         profile: options.profile.clone(),
@@ -70,7 +78,7 @@ pub fn run_benchmark(
         is_sip_only: options.transport == TransportKind::Sip,
         claims_server: toml::Table::try_from(workload.build_claims_behavior(options.calls))?,
         program: options.program.clone(),
-        overrides: options.overrides.clone(),
+        overrides,
         ..LocalOptions::default()
     };
     let test_cluster = TestCluster::start(&local_options, &workload.faults, &options.cores)?;
@@ -80,6 +88,7 @@ pub fn run_benchmark(
         &workload,
         &local_cluster.cluster,
         Some(&test_cluster),
+        twilio_api,
     )?
     .collect_measurements(save_measurements);
     if let Some(directory) = &options.dump {
@@ -114,7 +123,18 @@ impl<'a> Run<'a> {
         workload: &'a Workload,
         cluster: &'a Cluster,
         local_cluster: Option<&'a TestCluster>,
+        twilio_api: Option<TwilioApi>,
     ) -> Result<Self> {
+        let endpoints = match find_endpoints(cluster, options.transport, options.get_shard())? {
+            Endpoints::Sip(gateways) if options.redundant_media => {
+                Endpoints::RedundantSip(gateways)
+            }
+            Endpoints::Twilio(gateways, mut account) => {
+                account.api = twilio_api.map(Arc::new);
+                Endpoints::Twilio(gateways, account)
+            }
+            endpoints => endpoints,
+        };
         options.check_gateway_names(cluster)?;
         Ok(Self {
             options,
@@ -122,7 +142,7 @@ impl<'a> Run<'a> {
             cluster,
             local_cluster,
             schedule: options.build_schedule(workload),
-            endpoints: find_endpoints(cluster, options.transport, options.get_shard())?,
+            endpoints,
             all_gateways: list_gateways(cluster, options.transport)?,
             profile: cluster.config.load_profile()?,
         })
@@ -173,6 +193,7 @@ impl<'a> Run<'a> {
             workload: self.workload.name.clone(),
             profile: self.profile.name.clone(),
             transport: self.options.transport,
+            redundant_media: self.options.redundant_media,
             calls: self.options.calls,
             duration_scale: self.options.duration_scale,
             measured_s: (self.schedule.get_end() - self.schedule.get_warm_up_end()).as_secs_f64(),

@@ -41,6 +41,9 @@ pub struct RunOptions {
     /// The protocol that callers use
     #[arg(long, value_enum, default_value_t)]
     pub transport: TransportKind,
+    /// The carrier sends each caller's audio to two gateways: by SIPREC, or in a second Twilio stream
+    #[arg(long)]
+    pub redundant_media: bool,
     /// Multiplies phase and fault times, but not speech
     #[arg(long, value_name = "X", default_value_t = 1.0)]
     pub duration_scale: f64,
@@ -96,6 +99,16 @@ impl RunOptions {
     /// Loads the workload with the seed of this run, and checks that the options can play it.
     pub(super) fn load_workload(&self) -> Result<Workload> {
         check_range("--duration-scale", self.duration_scale, 0.001, 10_000.0)?;
+        ensure!(
+            !self.redundant_media || self.transport != TransportKind::Ingest,
+            "--redundant-media needs --transport twilio or sip"
+        );
+        ensure!(
+            !self.redundant_media
+                || self.transport != TransportKind::Twilio
+                || self.cluster.is_none(),
+            "--redundant-media: a running cluster asks for the second Twilio stream itself; set gateway.twilio.redundant_stream"
+        );
         let mut workload = Workload::load(&self.workload)?;
         workload.seed = self.seed.unwrap_or(workload.seed);
         for (index, fault) in workload.faults.iter().enumerate() {

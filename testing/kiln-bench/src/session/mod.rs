@@ -330,6 +330,9 @@ impl<B: Behavior> Session<B> {
                 self.note_failover(time, metrics);
             }
             TransportEventKind::GatewayAssigned(address) => observation.record_gateway(*address),
+            TransportEventKind::RedundantGatewayAssigned(address) => {
+                observation.record_redundant_gateway(*address)
+            }
             TransportEventKind::AgentDisconnected(cause) => {
                 caller
                     .timeline

@@ -103,11 +103,17 @@ impl Balancer {
 
     /// Returns the index of the least recently chosen healthy gateway, in `zone` if there is one.
     pub fn choose_gateway(&mut self, now: Timestamp, zone: Option<u32>) -> usize {
+        self.choose_by_zone(now, |other| {
+            zone.is_none_or(|zone| zone % ZONE_COUNT == other)
+        })
+    }
+
+    /// Like [`Self::choose_gateway`], for any set of preferred zones.
+    pub fn choose_by_zone(&mut self, now: Timestamp, is_preferred: impl Fn(u32) -> bool) -> usize {
         let get_rank = |gateway: &Gateway| {
-            let is_other_zone = zone.is_some_and(|zone| zone % ZONE_COUNT != gateway.listener.zone);
             (
                 gateway.avoid_until > now,
-                is_other_zone,
+                !is_preferred(gateway.listener.zone),
                 gateway.last_choice,
             )
         };
@@ -123,18 +129,29 @@ impl Balancer {
         self.gateways[index].listener.address
     }
 
+    pub fn get_zone(&self, index: usize) -> u32 {
+        self.gateways[index].listener.zone
+    }
+
+    pub fn count_gateways(&self) -> usize {
+        self.gateways.len()
+    }
+
+    /// Returns the index of the gateway that listens on `address`.
+    pub fn find_gateway(&self, address: SocketAddr) -> Option<usize> {
+        self.gateways
+            .iter()
+            .position(|gateway| gateway.listener.address == address)
+    }
+
     pub fn get_link(&self, index: usize) -> &CarrierLink {
         &self.gateways[index].listener.link
     }
 
     /// Returns the link to the gateway that listens on `address`, or an open one if none does.
     pub fn find_link(&self, address: SocketAddr) -> Arc<CarrierLink> {
-        let gateway = self
-            .gateways
-            .iter()
-            .find(|gateway| gateway.listener.address == address);
-        gateway
-            .map(|gateway| Arc::clone(&gateway.listener.link))
+        self.find_gateway(address)
+            .map(|index| Arc::clone(&self.gateways[index].listener.link))
             .unwrap_or_default()
     }
 

@@ -15,6 +15,7 @@ use kiln_protocol::{Audio, CallId, Epoch, Timestamp};
 
 pub(crate) use self::balancer::select_gateways;
 pub use self::balancer::{CarrierLink, GatewayAddress};
+pub use self::twilio::{TwilioAccount, TwilioApi};
 
 /// The addresses and credentials of one transport.
 #[derive(Clone)]
@@ -22,25 +23,20 @@ pub enum Endpoints {
     /// The ingest protocol, to the controllers.
     Ingest(ClusterAccess),
     /// Twilio's webhook and media streams, to the gateways' HTTP listeners.
-    Twilio(Vec<GatewayAddress>, Option<TwilioCredentials>),
+    Twilio(Vec<GatewayAddress>, TwilioAccount),
     /// SIP and RTP over UDP, to the gateways' signalling listeners.
     Sip(Vec<GatewayAddress>),
-}
-
-/// What signs requests to a gateway's Twilio listener.
-#[derive(Clone)]
-pub struct TwilioCredentials {
-    /// The signing key.
-    pub auth_token: String,
-    /// The base URL that signatures cover, if it is not the listener's own.
-    pub public_url: Option<String>,
+    /// The same, with a SIPREC copy of each caller's audio to a gateway in another zone.
+    RedundantSip(Vec<GatewayAddress>),
 }
 
 impl Endpoints {
     pub(crate) fn get_gateways(&self) -> &[GatewayAddress] {
         match self {
             Self::Ingest(_) => &[],
-            Self::Twilio(gateways, _) | Self::Sip(gateways) => gateways,
+            Self::Twilio(gateways, _) | Self::Sip(gateways) | Self::RedundantSip(gateways) => {
+                gateways
+            }
         }
     }
 
@@ -48,11 +44,11 @@ impl Endpoints {
     pub fn connect(&self) -> anyhow::Result<Box<dyn NetworkTransport>> {
         Ok(match self {
             Self::Ingest(cluster) => Box::new(ingest::IngestTransport::connect(cluster.clone())?),
-            Self::Twilio(gateways, credentials) => Box::new(twilio::TwilioTransport::new(
-                gateways,
-                credentials.as_ref(),
-            )?),
-            Self::Sip(gateways) => Box::new(sip::SipTransport::new(gateways)?),
+            Self::Twilio(gateways, account) => {
+                Box::new(twilio::TwilioTransport::new(gateways, account)?)
+            }
+            Self::Sip(gateways) => Box::new(sip::SipTransport::new(gateways, false)?),
+            Self::RedundantSip(gateways) => Box::new(sip::SipTransport::new(gateways, true)?),
         })
     }
 }
@@ -108,6 +104,8 @@ pub enum TransportEventKind {
     LegReplaced,
     /// The next frames go to the gateway with this listener. It follows `Answered` and `LegReplaced`.
     GatewayAssigned(SocketAddr),
+    /// A copy of the next frames goes to the gateway with this listener, or to none.
+    RedundantGatewayAssigned(Option<SocketAddr>),
     /// The agent hung up or transferred the call.
     AgentDisconnected(String),
     /// The last event of every call, with its cause. Before `Answered`, it is a refusal.

@@ -38,6 +38,8 @@ struct Stream {
     /// The highest sequence number received from `peer`.
     received_sequence_number: Option<u16>,
     key_press: Option<KeyPress>,
+    /// Where a copy of each packet goes.
+    copy: Option<(SocketAddr, Arc<CarrierLink>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -76,7 +78,14 @@ impl Stream {
             .sequence_number(self.sequence_number)
             .write_into(&mut buffer)
             .expect("one frame fits in MAX_PACKET_BYTES");
-        self.link.can_send() && socket.send_to(&buffer[..length], self.peer).is_ok()
+        let send_to = |peer, link: &CarrierLink| {
+            link.can_send() && socket.send_to(&buffer[..length], peer).is_ok()
+        };
+        send_to(self.peer, &self.link)
+            | self
+                .copy
+                .as_ref()
+                .is_some_and(|(peer, link)| send_to(*peer, link))
     }
 }
 
@@ -132,6 +141,7 @@ impl MediaSockets {
     pub fn set_peer(&mut self, key: CallKey, peer: SocketAddr, link: Arc<CarrierLink>) {
         let previous = self.take_stream(key);
         let key_press = previous.as_ref().and_then(|stream| stream.key_press);
+        let copy = previous.as_ref().and_then(|stream| stream.copy.clone());
         let (ssrc, sequence_number, timestamp) = previous.map_or_else(rand::random, |stream| {
             (stream.ssrc, stream.sequence_number, stream.timestamp)
         });
@@ -145,9 +155,16 @@ impl MediaSockets {
                 link,
                 received_sequence_number: None,
                 key_press,
+                copy,
             },
         );
         self.keys.insert((key.0 / CALLS_PER_SOCKET, peer), key);
+    }
+
+    pub fn set_copy(&mut self, key: CallKey, copy: Option<(SocketAddr, Arc<CarrierLink>)>) {
+        if let Some(stream) = self.streams.get_mut(key.0) {
+            stream.copy = copy;
+        }
     }
 
     pub fn stop_stream(&mut self, key: CallKey) {

@@ -106,6 +106,18 @@ pub(super) struct Dialog {
 }
 
 impl Dialog {
+    /// Creates the dialog of a new request from `contact` to `peer`.
+    pub fn new(contact: &str, peer: SocketAddr) -> Self {
+        let target_uri = build_target_uri(peer);
+        Self {
+            sip_call_id: format!("{:032x}", rand::random::<u128>()),
+            from: format!("{contact};tag={:08x}", rand::random::<u32>()),
+            to: format!("<{target_uri}>"),
+            target_uri,
+            peer,
+        }
+    }
+
     /// Creates the dialog that a final `response` to an INVITE describes.
     pub fn from_response(response: &Message, peer: SocketAddr) -> Result<Self> {
         Ok(Self {
@@ -143,7 +155,7 @@ impl Dialog {
     }
 }
 
-pub(super) fn build_target_uri(gateway: SocketAddr) -> String {
+fn build_target_uri(gateway: SocketAddr) -> String {
     format!("sip:claims@{gateway}")
 }
 

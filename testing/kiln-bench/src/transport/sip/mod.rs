@@ -2,6 +2,8 @@
 
 mod media;
 mod message;
+mod network;
+mod recording;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
@@ -10,11 +12,12 @@ use anyhow::{Context, Result};
 use kiln_net::read_clock;
 use kiln_protocol::{Audio, Timestamp, ZONE_COUNT};
 use mio::Token;
-use mio::net::UdpSocket;
 use rustc_hash::FxHashMap;
 
 use self::media::{MediaSockets, bind_socket};
-use self::message::{Dialog, Message, build_sdp, build_tail, build_target_uri};
+use self::message::{Dialog, Message, build_sdp, build_tail};
+use self::network::Network;
+use self::recording::Recordings;
 use super::balancer::Balancer;
 use super::carrier::{EventQueue, Poller};
 use super::{
@@ -27,6 +30,7 @@ const SIGNALLING_TOKEN: Token = Token(usize::MAX);
 const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(500);
 /// A request without a final response for this long has failed.
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(4);
+const RING_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_DATAGRAM_BYTES: usize = 8192;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,24 +54,22 @@ struct Call {
     /// When the outstanding INVITE or BYE was first and last sent.
     first_send_time: Timestamp,
     last_send_time: Timestamp,
+    request_timeout: Duration,
 }
 
 pub(super) struct SipTransport {
     poller: Poller,
-    signalling: UdpSocket,
-    local_address: SocketAddr,
-    media: MediaSockets,
-    balancer: Balancer,
+    network: Network,
+    recordings: Option<Recordings>,
     calls: DenseMap<Call>,
     /// By `Call-ID`.
     keys: FxHashMap<String, CallKey>,
-    events: EventQueue,
     /// A local failure that the next `exchange_io` returns.
     error: Option<anyhow::Error>,
 }
 
 impl SipTransport {
-    pub fn new(gateways: &[GatewayAddress]) -> Result<Self> {
+    pub fn new(gateways: &[GatewayAddress], has_redundant_media: bool) -> Result<Self> {
         let balancer = Balancer::new(gateways)?;
         // Connecting a UDP socket sends nothing, and selects the interface that reaches the gateway.
         let gateway = balancer.get_address(0);
@@ -84,13 +86,16 @@ impl SipTransport {
         let signalling = bind_socket(local_ip, poller.registry(), SIGNALLING_TOKEN)?;
         Ok(Self {
             poller,
-            local_address: signalling.local_addr()?,
-            signalling,
-            media: MediaSockets::new(local_ip),
-            balancer,
+            recordings: has_redundant_media.then(|| Recordings::new(balancer.count_gateways())),
+            network: Network {
+                local_address: signalling.local_addr()?,
+                signalling,
+                media: MediaSockets::new(local_ip),
+                balancer,
+                events: EventQueue::default(),
+            },
             calls: DenseMap::new(),
             keys: FxHashMap::default(),
-            events: EventQueue::default(),
             error: None,
         })
     }
@@ -103,17 +108,10 @@ impl SipTransport {
         attempt_count: u32,
     ) -> Result<()> {
         let now = read_clock();
-        let gateway_index = self.balancer.choose_gateway(now, zone);
-        let peer = self.balancer.get_address(gateway_index);
-        let contact = format!("<sip:{caller_number}@{}>", self.local_address);
-        let target_uri = build_target_uri(peer);
-        let dialog = Dialog {
-            sip_call_id: format!("{:032x}", rand::random::<u128>()),
-            from: format!("{contact};tag={:08x}", rand::random::<u32>()),
-            to: format!("<{target_uri}>"),
-            target_uri,
-            peer,
-        };
+        let gateway_index = self.network.balancer.choose_gateway(now, zone);
+        let peer = self.network.balancer.get_address(gateway_index);
+        let contact = format!("<sip:{caller_number}@{}>", self.network.local_address);
+        let dialog = Dialog::new(&contact, peer);
         self.keys.insert(dialog.sip_call_id.clone(), key);
         let call = Call {
             state: State::Inviting {
@@ -124,13 +122,15 @@ impl SipTransport {
             caller_number,
             contact,
             sdp: build_sdp(
-                self.media
+                self.network
+                    .media
                     .bind_call(key, self.poller.registry())
                     .context("cannot bind an RTP socket")?,
             ),
             remote_sequence: 0,
             first_send_time: now,
             last_send_time: now,
+            request_timeout: TRANSACTION_TIMEOUT,
         };
         self.calls.insert(key.0, call);
         self.send_request(key);
@@ -145,7 +145,7 @@ impl SipTransport {
         call.last_send_time = read_clock();
         let build_head = |method| {
             call.dialog
-                .build_request_head(method, method, self.local_address)
+                .build_request_head(method, method, self.network.local_address)
         };
         let text = match call.state {
             State::Inviting { .. } => {
@@ -157,18 +157,17 @@ impl SipTransport {
             }
             State::Established => return,
         };
-        send_datagram(&self.signalling, &self.balancer, &text, call.dialog.peer);
+        self.network.send_datagram(&text, call.dialog.peer);
     }
 
     fn read_signalling(&mut self) -> Result<()> {
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
-        while let Ok((length, source)) = self.signalling.recv_from(&mut buffer) {
-            if !self.balancer.find_link(source).can_receive() {
+        while let Ok((length, source)) = self.network.signalling.recv_from(&mut buffer) {
+            if !self.network.balancer.find_link(source).can_receive() {
                 continue;
             }
             let result =
                 Message::parse(&buffer[..length]).and_then(|message| match message.get_status() {
-                    Some(..200) => Ok(()),
                     Some(status) => self.handle_response(&message, status, source),
                     None => self.handle_request(&message, source),
                 });
@@ -184,6 +183,19 @@ impl SipTransport {
         source: SocketAddr,
     ) -> Result<()> {
         let key = self.keys.get(response.get_header("Call-ID")?).copied();
+        if let (Some(recordings), "OPTIONS") = (&mut self.recordings, response.get_sequence()?.1) {
+            recordings.handle_probe_response(source, &self.network);
+            return Ok(());
+        }
+        if status < 200 {
+            if let Some(call) = key.and_then(|key| self.calls.get_mut(key.0))
+                && status > 100
+                && matches!(call.state, State::Inviting { .. })
+            {
+                call.request_timeout = RING_TIMEOUT;
+            }
+            return Ok(());
+        }
         if response.get_sequence()?.1 == "BYE" {
             if let Some(key) = key {
                 self.release_call(key, format!("SIP {status}"));
@@ -192,31 +204,54 @@ impl SipTransport {
         }
         let dialog = Dialog::from_response(response, source)?;
         let is_accepted = status < 300;
-        let send_request = |method, transaction| {
-            let text = dialog.build_request_head(method, transaction, self.local_address)
-                + &build_tail(None);
-            send_datagram(&self.signalling, &self.balancer, &text, source);
-        };
-        send_request("ACK", if is_accepted { "ACK" } else { "INVITE" });
+        self.network
+            .send_plain_request(&dialog, "ACK", if is_accepted { "ACK" } else { "INVITE" });
+        if let Some(recordings) = &mut self.recordings
+            && let Some(key) = recordings.find_call(&dialog.sip_call_id)
+        {
+            if is_accepted {
+                recordings.confirm_dialog(
+                    key,
+                    dialog,
+                    response.get_media_address()?,
+                    &mut self.network,
+                );
+            } else {
+                recordings.remove_dialog(key, &mut self.network);
+            }
+            return Ok(());
+        }
         let Some((key, call)) = key.and_then(|key| Some((key, self.calls.get_mut(key.0)?))) else {
             if is_accepted {
                 // The INVITE had timed out.
-                send_request("BYE", "BYE");
+                self.network.send_plain_request(&dialog, "BYE", "BYE");
             }
             return Ok(());
         };
         match call.state {
             State::Inviting { .. } if is_accepted => {
                 (call.state, call.dialog) = (State::Established, dialog);
-                self.media.set_peer(
+                self.network.media.set_peer(
                     key,
                     response.get_media_address()?,
-                    self.balancer.find_link(source),
+                    self.network.balancer.find_link(source),
                 );
                 let call_id = response.get_header("X-Kiln-Call-Id")?.parse()?;
-                self.events.push(key, TransportEventKind::Answered(call_id));
-                self.events
+                self.network
+                    .events
+                    .push(key, TransportEventKind::Answered(call_id));
+                self.network
+                    .events
                     .push(key, TransportEventKind::GatewayAssigned(source));
+                if let Some(recordings) = &mut self.recordings {
+                    recordings.start_recording(
+                        key,
+                        call_id,
+                        (&call.contact, &call.sdp),
+                        source,
+                        &mut self.network,
+                    );
+                }
                 Ok(())
             }
             State::Inviting { .. } => self.handle_request_failure(key, format!("SIP {status}")),
@@ -227,13 +262,20 @@ impl SipTransport {
     fn handle_request(&mut self, request: &Message, source: SocketAddr) -> Result<()> {
         let (sequence, method) = request.get_sequence()?;
         let key = self.keys.get(request.get_header("Call-ID")?).copied();
+        if let Some(recordings) = &mut self.recordings
+            && let Some(key) = recordings.find_call(request.get_header("Call-ID")?)
+            && method != "ACK"
+        {
+            self.network
+                .send_datagram(&request.build_response("200 OK", None), source);
+            if method == "BYE" {
+                recordings.remove_dialog(key, &mut self.network);
+            }
+            return Ok(());
+        }
         let respond = |status_line: &str, answer: Option<(&str, &str)>| {
-            send_datagram(
-                &self.signalling,
-                &self.balancer,
-                &request.build_response(status_line, answer),
-                source,
-            )
+            self.network
+                .send_datagram(&request.build_response(status_line, answer), source)
         };
         match (
             method,
@@ -261,20 +303,27 @@ impl SipTransport {
                 call.dialog.target_uri = request.get_contact()?.to_owned();
                 call.dialog.peer = source;
                 if !is_retransmission {
-                    self.media.set_peer(
+                    self.network.media.set_peer(
                         key,
                         request.get_media_address()?,
-                        self.balancer.find_link(source),
+                        self.network.balancer.find_link(source),
                     );
-                    self.events.push(key, TransportEventKind::LegReplaced);
-                    self.events
+                    self.network
+                        .events
+                        .push(key, TransportEventKind::LegReplaced);
+                    self.network
+                        .events
                         .push(key, TransportEventKind::GatewayAssigned(source));
+                    if let Some(recordings) = &mut self.recordings {
+                        recordings.set_primary(key, source, &self.network);
+                    }
                 }
             }
             ("BYE", Some((key, _))) => {
                 respond("200 OK", None);
                 let cause = format!("BYE {}", request.get_header("Reason").unwrap_or_default());
-                self.events
+                self.network
+                    .events
                     .push(key, TransportEventKind::AgentDisconnected(cause.clone()));
                 self.release_call(key, cause);
             }
@@ -299,20 +348,28 @@ impl SipTransport {
     }
 
     fn read_media(&mut self, socket_index: usize) -> Result<()> {
-        while let Some(packet) = self.media.receive_packet(socket_index) {
-            if self.media.find_call(socket_index, packet.source).is_none() {
+        while let Some(packet) = self.network.media.receive_packet(socket_index) {
+            if self
+                .network
+                .media
+                .find_call(socket_index, packet.source)
+                .is_none()
+            {
                 // The message that announces this source may still be unread.
                 self.read_signalling()?;
             }
-            if let Some(call) = self.media.find_call(socket_index, packet.source)
-                && let Some(lost_count) = self.media.accept_packet(call, &packet)
+            if let Some(call) = self.network.media.find_call(socket_index, packet.source)
+                && let Some(lost_count) = self.network.media.accept_packet(call, &packet)
             {
                 if lost_count > 0 {
-                    self.events
+                    self.network
+                        .events
                         .push(call, TransportEventKind::AgentPacketsLost(lost_count));
                 }
                 if let Some(audio) = packet.audio {
-                    self.events.push_agent_frame(call, packet.time, audio);
+                    self.network
+                        .events
+                        .push_agent_frame(call, packet.time, audio);
                 }
             }
         }
@@ -327,15 +384,21 @@ impl SipTransport {
                 call.state != State::Established
                     && now - call.last_send_time >= RETRANSMISSION_INTERVAL
             })
-            .map(|(index, call)| (CallKey(index), call.state, now - call.first_send_time))
+            .map(|(index, call)| {
+                (
+                    CallKey(index),
+                    call.state,
+                    call.first_send_time + call.request_timeout,
+                )
+            })
             .collect();
-        for (key, state, age) in due {
-            if age < TRANSACTION_TIMEOUT {
+        for (key, state, deadline) in due {
+            if now < deadline {
                 self.send_request(key);
                 continue;
             }
             if let State::Inviting { gateway_index, .. } = state {
-                self.balancer.report_failure(now, gateway_index);
+                self.network.balancer.report_failure(now, gateway_index);
             }
             self.handle_request_failure(key, "the gateway timed out".to_owned())?;
         }
@@ -345,16 +408,14 @@ impl SipTransport {
     fn release_call(&mut self, key: CallKey, cause: String) {
         if let Some(call) = self.calls.remove(key.0) {
             self.keys.remove(&call.dialog.sip_call_id);
-            self.media.stop_stream(key);
-            self.events.push(key, TransportEventKind::Released(cause));
+            if let Some(recordings) = &mut self.recordings {
+                recordings.stop_recording(key, &mut self.network);
+            }
+            self.network.media.stop_stream(key);
+            self.network
+                .events
+                .push(key, TransportEventKind::Released(cause));
         }
-    }
-}
-
-/// A failed send is a lost datagram, which one side retransmits.
-fn send_datagram(socket: &UdpSocket, balancer: &Balancer, text: &str, destination: SocketAddr) {
-    if balancer.find_link(destination).can_send() {
-        let _ = socket.send_to(text.as_bytes(), destination);
     }
 }
 
@@ -366,26 +427,27 @@ impl Transport for SipTransport {
     }
 
     fn prefetch_calls(&mut self, calls: &mut dyn Iterator<Item = CallKey>) {
-        calls.for_each(|key| self.media.prefetch_stream(key));
+        calls.for_each(|key| self.network.media.prefetch_stream(key));
     }
 
     fn send_frame(&mut self, _now: Timestamp, key: CallKey, audio: Option<&Audio>) -> bool {
-        self.media.send_frame(key, audio)
+        self.network.media.send_frame(key, audio)
     }
 
     fn press_key(&mut self, call: CallKey, key: u8) {
-        self.media.press_key(call, key);
+        self.network.media.press_key(call, key);
     }
 
     fn disconnect(&mut self, key: CallKey, disconnection: Disconnection) {
         if let Some(call) = self.calls.get_mut(key.0) {
             (call.state, call.first_send_time) = (State::Closing(disconnection), read_clock());
+            call.request_timeout = TRANSACTION_TIMEOUT;
             self.send_request(key);
         }
     }
 
     fn poll_event(&mut self) -> Option<TransportEvent> {
-        self.events.pop()
+        self.network.events.pop()
     }
 }
 
@@ -409,6 +471,9 @@ impl NetworkTransport for SipTransport {
         }
         if self.poller.take_scan(now) {
             self.check_timeouts(now)?;
+            if let Some(recordings) = &mut self.recordings {
+                recordings.check_timeouts(now, &mut self.network);
+            }
         }
         Ok(())
     }

@@ -18,10 +18,11 @@ use tungstenite::ClientHandshake;
 use tungstenite::client::IntoClientRequest;
 use tungstenite::handshake::{HandshakeError, MidHandshake};
 
-use super::webhook::{SIGNATURE_HEADER, StreamTarget};
+use super::api::ACCOUNT_SID;
+use super::twiml::StreamTarget;
+use super::webhook::SIGNATURE_HEADER;
 use crate::transport::timestamping::{enable_timestamps, receive_with_timestamp};
 
-const ACCOUNT_SID: &str = "AC00000000000000000000000000000000";
 const ENCODED_FRAME_BYTES: usize = FRAME_BYTES.div_ceil(3) * 4;
 const STREAM_SID_BYTES: usize = 34;
 /// No `media` message is shorter.

@@ -1,0 +1,183 @@
+//! The two requests of Twilio's REST API that change a live call.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::{Arc, Mutex, mpsc};
+
+use anyhow::Result;
+use axum::extract::{Form, Path, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::routing::post;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use kiln_cluster::Override;
+use tokio::sync::oneshot;
+
+use super::twiml::{StreamTarget, Verb, parse_twiml};
+use crate::transport::CallKey;
+
+pub(super) const ACCOUNT_SID: &str = "AC00000000000000000000000000000000";
+
+pub(super) enum CallUpdate {
+    ReplaceTwiml(VecDeque<Verb>),
+    StartStream(StreamTarget),
+}
+
+pub(super) struct ApiRequest {
+    pub call: CallKey,
+    pub call_sid: String,
+    pub update: CallUpdate,
+    /// Dropped unsent if the request fails.
+    pub acceptance: oneshot::Sender<()>,
+}
+
+struct Registry {
+    authorization: String,
+    /// By transport index.
+    senders: Mutex<Vec<mpsc::Sender<ApiRequest>>>,
+}
+
+/// A stand-in for Twilio's REST API on a loopback port, for all generator threads of a run.
+pub struct TwilioApi {
+    address: SocketAddr,
+    token_file: tempfile::NamedTempFile,
+    registry: Arc<Registry>,
+    _runtime: tokio::runtime::Runtime,
+}
+
+impl TwilioApi {
+    pub(crate) fn start() -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name("twilio-api")
+            .enable_all()
+            .build()?;
+        let listener = runtime.block_on(tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)))?;
+        let address = listener.local_addr()?;
+        let token = format!("{:032x}", rand::random::<u128>());
+        let token_file = tempfile::NamedTempFile::new()?;
+        std::fs::write(&token_file, &token)?;
+        let registry = Arc::new(Registry {
+            authorization: format!(
+                "Basic {}",
+                BASE64_STANDARD.encode(format!("{ACCOUNT_SID}:{token}"))
+            ),
+            senders: Mutex::default(),
+        });
+        let router = axum::Router::new()
+            .route(
+                &format!("/2010-04-01/Accounts/{ACCOUNT_SID}/Calls/{{*resource}}"),
+                post(handle_request),
+            )
+            .with_state(Arc::clone(&registry));
+        runtime.spawn(axum::serve(listener, router).into_future());
+        Ok(Self {
+            address,
+            token_file,
+            registry,
+            _runtime: runtime,
+        })
+    }
+
+    /// Returns the settings with which a local cluster's gateways use this API.
+    pub(crate) fn list_overrides(&self, has_redundant_media: bool) -> Result<Vec<Override>> {
+        [
+            format!("account_sid={ACCOUNT_SID}"),
+            format!("api_url=http://{}", self.address),
+            format!("auth_token_file={}", self.token_file.path().display()),
+            format!("redundant_stream={has_redundant_media}"),
+        ]
+        .iter()
+        .map(|setting| {
+            format!("gateway.twilio.{setting}")
+                .parse()
+                .map_err(anyhow::Error::msg)
+        })
+        .collect()
+    }
+
+    /// Returns a new transport's index, and the receiver of the requests about its calls.
+    pub(super) fn register_transport(&self) -> (usize, mpsc::Receiver<ApiRequest>) {
+        let (sender, receiver) = mpsc::channel();
+        let mut senders = self
+            .registry
+            .senders
+            .lock()
+            .expect("no holder of the lock panics");
+        senders.push(sender);
+        (senders.len() - 1, receiver)
+    }
+}
+
+/// Creates a `CallSid` that leads the API to the call.
+pub(super) fn create_call_sid(transport_index: usize, call: CallKey) -> String {
+    format!(
+        "CA{transport_index:08x}{:08x}{:016x}",
+        call.0,
+        rand::random::<u64>()
+    )
+}
+
+async fn handle_request(
+    State(registry): State<Arc<Registry>>,
+    Path(resource): Path<String>,
+    headers: HeaderMap,
+    Form(form): Form<BTreeMap<String, String>>,
+) -> (StatusCode, &'static str) {
+    let status = if headers
+        .get(header::AUTHORIZATION)
+        .is_none_or(|value| *value != *registry.authorization)
+    {
+        StatusCode::UNAUTHORIZED
+    } else if let Some(acceptance) = registry.forward_request(&resource, &form)
+        && acceptance.await.is_ok()
+    {
+        StatusCode::OK
+    } else {
+        StatusCode::BAD_REQUEST
+    };
+    (status, "{}")
+}
+
+impl Registry {
+    fn forward_request(
+        &self,
+        resource: &str,
+        form: &BTreeMap<String, String>,
+    ) -> Option<oneshot::Receiver<()>> {
+        let (call_sid, update) = match resource.strip_suffix("/Streams.json") {
+            Some(call_sid) => (call_sid, CallUpdate::StartStream(parse_stream_form(form)?)),
+            None => (
+                resource.strip_suffix(".json")?,
+                CallUpdate::ReplaceTwiml(parse_twiml(form.get("Twiml")?).ok()?),
+            ),
+        };
+        let parse_index = |range| usize::from_str_radix(call_sid.get(range)?, 16).ok();
+        let (acceptance, receiver) = oneshot::channel();
+        let request = ApiRequest {
+            call: CallKey(parse_index(10..18)?),
+            call_sid: call_sid.to_owned(),
+            update,
+            acceptance,
+        };
+        self.senders
+            .lock()
+            .ok()?
+            .get(parse_index(2..10)?)?
+            .send(request)
+            .ok()?;
+        Some(receiver)
+    }
+}
+
+fn parse_stream_form(form: &BTreeMap<String, String>) -> Option<StreamTarget> {
+    let get_parameter = |number: u32| {
+        let [name, value] =
+            ["Name", "Value"].map(|field| form.get(&format!("Parameter{number}.{field}")).cloned());
+        name.zip(value)
+    };
+    Some(StreamTarget {
+        name: form.get("Name").cloned().unwrap_or_default(),
+        url: form.get("Url")?.clone(),
+        parameters: (1..).map_while(get_parameter).collect(),
+    })
+}

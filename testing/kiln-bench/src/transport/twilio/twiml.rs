@@ -1,0 +1,74 @@
+//! Parses TwiML into the verbs that Twilio would run.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use roxmltree::Node;
+
+const SPOKEN_WORD_DURATION: Duration = Duration::from_millis(350);
+
+#[derive(Debug)]
+pub(super) enum Verb {
+    /// Runs a two-way stream until it closes.
+    Connect(StreamTarget),
+    /// Starts a one-way stream, which outlives the document.
+    Start(StreamTarget),
+    /// Stops the one-way stream with this name.
+    Stop(String),
+    Redirect(String),
+    /// `Pause`, or `Say`, whose speech a simulated caller does not understand.
+    Wait(Duration),
+    /// `Reject`, `Hangup` or `Dial`.
+    End(String),
+}
+
+#[derive(Debug)]
+pub(super) struct StreamTarget {
+    pub name: String,
+    pub url: String,
+    pub parameters: BTreeMap<String, String>,
+}
+
+pub(super) fn parse_twiml(text: &str) -> Result<VecDeque<Verb>> {
+    let document = roxmltree::Document::parse(text)?;
+    document
+        .root_element()
+        .children()
+        .filter(Node::is_element)
+        .map(parse_verb)
+        .collect()
+}
+
+fn parse_verb(node: Node) -> Result<Verb> {
+    let text = node.text().unwrap_or_default().trim();
+    Ok(match node.tag_name().name() {
+        "Connect" => Verb::Connect(parse_stream(node)?),
+        "Start" => Verb::Start(parse_stream(node)?),
+        "Stop" => Verb::Stop(parse_stream(node)?.name),
+        "Redirect" => Verb::Redirect(text.to_owned()),
+        "Pause" => Verb::Wait(Duration::from_secs(
+            node.attribute("length").unwrap_or("1").parse()?,
+        )),
+        "Say" => Verb::Wait(SPOKEN_WORD_DURATION * text.split_whitespace().count() as u32),
+        name @ ("Reject" | "Hangup" | "Dial") => Verb::End(name.to_owned()),
+        name => bail!("the TwiML verb {name} is not supported"),
+    })
+}
+
+fn parse_stream(verb: Node) -> Result<StreamTarget> {
+    let stream = verb
+        .first_element_child()
+        .context("the verb has no Stream")?;
+    let parameters = stream.children().filter_map(|node| {
+        Some((
+            node.attribute("name")?.to_owned(),
+            node.attribute("value")?.to_owned(),
+        ))
+    });
+    Ok(StreamTarget {
+        name: stream.attribute("name").unwrap_or_default().to_owned(),
+        url: stream.attribute("url").unwrap_or_default().to_owned(),
+        parameters: parameters.collect(),
+    })
+}
