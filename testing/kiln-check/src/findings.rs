@@ -66,9 +66,6 @@ pub struct Violation {
     pub call: String,
     /// The evidence.
     pub explanation: String,
-    /// The promise may have been kept, within the uncertainty of the caller's timestamps.
-    #[serde(default)]
-    pub is_inconclusive: bool,
 }
 
 impl fmt::Display for Violation {
@@ -86,9 +83,7 @@ impl fmt::Display for Violation {
 pub struct Violations {
     /// Has every key.
     pub counts: BTreeMap<ViolationKey, u64>,
-    /// The part of `counts` for which [`Violation::is_inconclusive`] is set.
-    pub inconclusive_counts: BTreeMap<ViolationKey, u64>,
-    /// The first few conclusive and inconclusive violations of each key.
+    /// The first few violations of each key.
     pub examples: Vec<Violation>,
 }
 
@@ -96,7 +91,6 @@ impl Default for Violations {
     fn default() -> Self {
         Self {
             counts: ViolationKey::ALL.map(|key| (key, 0)).into(),
-            inconclusive_counts: BTreeMap::new(),
             examples: Vec::new(),
         }
     }
@@ -120,28 +114,7 @@ impl Violations {
             key,
             call: call.to_string(),
             explanation,
-            is_inconclusive: false,
         });
-    }
-
-    pub(crate) fn add_inconclusive(&mut self, key: ViolationKey, call: &str, explanation: String) {
-        *self.counts.entry(key).or_default() += 1;
-        *self.inconclusive_counts.entry(key).or_default() += 1;
-        self.add_example(Violation {
-            key,
-            call: call.to_owned(),
-            explanation,
-            is_inconclusive: true,
-        });
-    }
-
-    /// Removes the inconclusive violations, and returns their counts.
-    pub fn take_inconclusive(&mut self) -> BTreeMap<ViolationKey, u64> {
-        self.examples.retain(|example| !example.is_inconclusive);
-        for (key, count) in &mut self.counts {
-            *count -= self.inconclusive_counts.get(key).unwrap_or(&0);
-        }
-        std::mem::take(&mut self.inconclusive_counts)
     }
 
     fn add_example(&mut self, violation: Violation) {
@@ -149,7 +122,6 @@ impl Violations {
             .examples
             .iter()
             .filter(|example| example.key == violation.key)
-            .filter(|example| example.is_inconclusive == violation.is_inconclusive)
             .count()
             < MAX_EXAMPLES_PER_KEY
         {
@@ -192,6 +164,10 @@ pub enum Exemption {
     /// Agent frames that the log shows to have passed a gateway's fence in time, but that arrived
     /// after a cancellation or in a burst that began over the caller's speech.
     FramesHeldAfterFence,
+    /// Cancellations after which audio is stale at only one bound of an uncertain time.
+    InconclusiveStaleAudio,
+    /// Starts that are a talk-over at only one bound of an uncertain time.
+    InconclusiveTalkOvers,
     /// Agent RTP packets that the network lost.
     AgentPacketsLost,
     /// Backchannels and courtesies that are in no committed transcript.
@@ -283,9 +259,6 @@ impl Findings {
         self.unsettled_call_count += other.unsettled_call_count;
         for (key, count) in other.violations.counts {
             *self.violations.counts.entry(key).or_default() += count;
-        }
-        for (key, count) in other.violations.inconclusive_counts {
-            *self.violations.inconclusive_counts.entry(key).or_default() += count;
         }
         other
             .violations

@@ -46,7 +46,6 @@ impl Report {
             "checked": self.totals.checked,
             "excused": self.totals.excused,
             "violations": self.totals.violations,
-            "inconclusive": self.totals.inconclusive,
             "violation_examples": self.violation_examples,
             "unpaid_examples": self.unpaid_examples,
             "example_calls": self.totals.examples,

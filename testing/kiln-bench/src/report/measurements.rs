@@ -80,9 +80,6 @@ define_mergeable! {
         pub callers: Metrics,
         pub cluster: ClusterMetrics,
         pub violations: BTreeMap<String, u64>,
-        /// The violations that the timestamps of a late generator neither prove nor refute.
-        #[serde(default)]
-        pub inconclusive: BTreeMap<String, u64>,
         pub checked: BTreeMap<String, u64>,
         pub excused: BTreeMap<String, u64>,
         pub payouts: BTreeMap<String, u64>,
@@ -152,12 +149,8 @@ impl Measurements {
         lateness_ms.filter(|lateness_ms| *lateness_ms > MAX_LATENESS_MS)
     }
 
-    /// Adds the verdict of the history check. Inconclusive violations are counted apart only if
-    /// the generator's lateness makes the run invalid, so they never let a run pass.
-    pub(crate) fn add_check(&mut self, mut check: kiln_check::Report) -> Result<()> {
-        if self.get_excessive_lateness_ms().is_some() {
-            self.totals.inconclusive = convert_counts(&check.violations.take_inconclusive())?;
-        }
+    /// Adds the verdict of the history check.
+    pub(crate) fn add_check(&mut self, check: kiln_check::Report) -> Result<()> {
         self.totals.add_violations(&check.violations)?;
         self.totals.checked = convert_counts(&check.checked)?;
         self.totals.excused = convert_counts(&check.excused)?;

@@ -173,12 +173,6 @@ impl Report {
                 )?;
             }
         }
-        for (key, count) in &self.totals.inconclusive {
-            writeln!(
-                formatter,
-                "Inconclusive {key}: {count} (the generator was too late to time them)"
-            )?;
-        }
         for expected_key in ["dropped", "unanswered"] {
             if let Some((key, call_id)) = self
                 .totals

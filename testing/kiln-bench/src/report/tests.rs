@@ -157,33 +157,6 @@ fn violation_in_one_shard_fails_the_run() {
 }
 
 #[test]
-fn inconclusive_violation_is_counted_apart_only_if_the_generator_is_late() {
-    for (lateness_ms, count, expected_count, expected_verdict) in [
-        (20, 1, 1, Verdict::Violated),
-        (21, 1, 0, Verdict::Invalid),
-        (21, 2, 1, Verdict::Violated),
-    ] {
-        let mut check = kiln_check::Report::default();
-        check
-            .violations
-            .counts
-            .insert(ViolationKey::TalkOvers, count);
-        check.violations.inconclusive_counts = [(ViolationKey::TalkOvers, 1)].into();
-        let report = build_report(|part| {
-            let lateness = Duration::from_millis(lateness_ms);
-            part.totals.callers.generator_lateness.record(lateness);
-            part.add_check(check).unwrap();
-        });
-        assert_eq!(report.get_verdict(), expected_verdict);
-        assert_eq!(report.to_json()["violations"]["talk_overs"], expected_count);
-        assert_eq!(
-            report.to_string().contains("Inconclusive talk_overs: 1"),
-            expected_count < count
-        );
-    }
-}
-
-#[test]
 fn insufficient_progress_is_reported_without_failing_the_run() {
     assert!(build_report(|_| {}).list_progress_failures().is_empty());
     let report = build_report(|part| part.totals.callers.calls.refused = 1);

@@ -168,3 +168,52 @@ fn disconnected_trunk_ends_its_calls_without_counting_them_as_dropped() {
         [0, 1, 5, 6, 7, 8]
     );
 }
+
+#[test]
+fn callers_evade_press_the_invited_key_and_add_courtesies() {
+    let mut workload = build_fluent_workload();
+    for caller_type in workload.caller_types.values_mut() {
+        caller_type.payout_probability = 1.0;
+        (
+            caller_type.courtesy_probability,
+            caller_type.evasion_probability,
+        ) = (0.5, 0.3);
+    }
+    let outcome = play_workload(
+        &workload,
+        150,
+        Behavior {
+            invites_key: true,
+            ..build_behavior()
+        },
+    );
+    let [
+        mut offer_count,
+        mut key_count,
+        mut silence_count,
+        mut courtesy_count,
+    ] = [0.0; 4];
+    for call in &outcome.calls {
+        let mut offer_end = None;
+        for (time, event) in &call.timeline {
+            match event {
+                CallEvent::AgentSpoke { text, duration, .. } if text.ends_with("press 1.") => {
+                    offer_end = Some(*time + *duration)
+                }
+                CallEvent::TurnStarted(text) => {
+                    let Some(offer_end) = offer_end.take() else {
+                        continue;
+                    };
+                    offer_count += 1.0;
+                    key_count += f64::from(text == "1.");
+                    silence_count += f64::from((*time - offer_end).as_secs() >= 8);
+                }
+                CallEvent::Backchannel => courtesy_count += 1.0,
+                _ => {}
+            }
+        }
+    }
+    assert_near(key_count / offer_count, 0.8, 0.07);
+    assert_near(silence_count / offer_count, 0.1, 0.05);
+    assert_near(courtesy_count / key_count, 0.5, 0.1);
+}

@@ -35,6 +35,7 @@ pub struct Behavior {
     /// A two-word fixed prompt precedes each reply.
     pub has_filler: bool,
     pub refuses_calls: bool,
+    pub invites_key: bool,
 }
 
 #[derive(Default)]
@@ -78,6 +79,9 @@ impl Call {
             self.queue_speech("One moment.", None, 0);
         }
         let result = match classify_utterance(&std::mem::take(&mut self.transcript)) {
+            Intent::Payout if behavior.invites_key => {
+                "Our offer is 900 pounds. To approve, press 1."
+            }
             Intent::Payout => "Our offer is 900 pounds. Do you approve?",
             Intent::Approve => "900 pounds has been paid. Anything else?",
             Intent::Goodbye => {
@@ -187,6 +191,12 @@ impl Transport for Platform {
         }
         self.push_event(key, TransportEventKind::Acknowledged(acknowledged_count));
         true
+    }
+
+    fn press_key(&mut self, call: CallKey, key: u8) {
+        assert_eq!(key, b'1');
+        let call = self.calls.get_mut(&call.0).unwrap();
+        (call.transcript, call.silent_frames) = ("yes".to_owned(), 0);
     }
 
     fn disconnect(&mut self, key: CallKey, _disconnection: Disconnection) {

@@ -12,9 +12,11 @@ use super::frames::LogIndexes;
 use super::held::count_frames;
 use crate::findings::Exemption;
 use crate::findings::ViolationKey::{AudioDisorder, StaleAudio};
-use crate::observation::{HeardRun, Transport};
+use crate::observation::{HeardRun, MAX_FRAME_INTERVAL, Transport, WordKind};
 
 const MAX_STALE_TIME: Duration = Duration::from_millis(100);
+/// By this much continuous speech, any voice detector has reported a barge-in.
+const MAX_BARGE_IN_FRAMES: usize = 25;
 
 /// For each leg, the microseconds to add to its client's clock to get the caller's.
 type ClockOffsets = BTreeMap<u16, i64>;
@@ -112,13 +114,63 @@ impl CallCheck<'_> {
                     (last.last_arrival - cancelled_at).as_millis(),
                     self.observation.format_time(cancelled_at)
                 );
-                let min_arrival = last.get_min_last_arrival();
-                self.report_timing_violation(
-                    StaleAudio,
-                    explanation,
-                    last.last_arrival - min_arrival,
-                    min_arrival - cancelled_at > MAX_STALE_TIME,
+                if last.get_min_last_arrival() - cancelled_at
+                    > MAX_STALE_TIME + self.measure_clock_stall(record)
+                {
+                    self.report_violation(StaleAudio, explanation);
+                } else {
+                    self.findings
+                        .excused
+                        .add(Exemption::InconclusiveStaleAudio, 1);
+                }
+            }
+        }
+    }
+
+    /// A record echoes the newest clock value that its controller had. If the gateway stalled right
+    /// after that value, returns the rest of the stall, at any time of which the record can date.
+    fn measure_clock_stall(&self, record: &Record) -> Duration {
+        let (frames, echo) = (
+            &self.log.frames,
+            Timestamp::from_micros(record.client_clock_us),
+        );
+        frames
+            .iter_arrival_pairs(record.frame_count..frames.len())
+            .take_while(|[previous, next]| {
+                self.observation.transport == Transport::Carrier
+                    && previous.leg == next.leg
+                    && previous.clock <= echo + MAX_FRAME_INTERVAL
+            })
+            .find(|[previous, next]| next.clock - previous.clock > MAX_STALE_TIME)
+            .map_or(Duration::ZERO, |[_, next]| next.clock - echo)
+    }
+
+    /// Speech cancels the audio that is playing, whatever time the log gives or omits for that.
+    pub(super) fn check_barge_ins(&mut self, log_indexes: &LogIndexes) {
+        let observation = self.observation;
+        let speech_frames: Vec<u32> = (observation.spoken_words.iter())
+            .filter(|word| word.kind != WordKind::Backchannel)
+            .flat_map(|word| word.frames.clone())
+            .filter(|frame| log_indexes.get(*frame).is_some())
+            .collect();
+        for frames in speech_frames.chunk_by(|previous, next| previous + 1 == *next) {
+            let Some(&[first_frame, .., last_frame]) = frames.get(MAX_BARGE_IN_FRAMES..) else {
+                continue;
+            };
+            let period = observation.get_delivery_time(first_frame) + MAX_STALE_TIME
+                ..observation.get_delivery_time(last_frame);
+            let runs = observation.heard_runs.iter().filter(|run| {
+                run.get_min_last_arrival() > period.start && run.first_arrival < period.start
+            });
+            if let Some(run) = runs.clone().next().filter(|_| !period.is_empty())
+                && !self.exempt_audio_held_by_gateway(runs)
+            {
+                let explanation = format!(
+                    "{} played on after {MAX_BARGE_IN_FRAMES} frames of speech from frame {}",
+                    self.describe_run(run),
+                    frames[0]
                 );
+                self.report_violation(StaleAudio, explanation);
             }
         }
     }

@@ -10,8 +10,6 @@ mod replies;
 mod talk_over;
 mod words;
 
-use std::time::Duration;
-
 use kiln_protocol::record::StepCommitted;
 use kiln_protocol::record::record::Kind;
 
@@ -48,6 +46,7 @@ impl Findings {
         check.check_key_presses(&log_indexes);
         check.check_audio_order();
         check.check_stale_audio(&log_indexes);
+        check.check_barge_ins(&log_indexes);
         check.check_talk_overs(&log_indexes, &word_steps);
         let facts = CallFacts {
             call_id,
@@ -84,26 +83,6 @@ impl<'a> CallCheck<'a> {
 
     fn report_violation(&mut self, key: ViolationKey, explanation: String) {
         self.report_violations(key, 1, explanation);
-    }
-
-    /// Reports a violation at the recorded times. It `is_conclusive` if it also holds at the other
-    /// bound of their `uncertainty`.
-    fn report_timing_violation(
-        &mut self,
-        key: ViolationKey,
-        explanation: String,
-        uncertainty: Duration,
-        is_conclusive: bool,
-    ) {
-        if is_conclusive {
-            return self.report_violation(key, explanation);
-        }
-        let explanation = format!(
-            "{explanation}; inconclusive, because the caller's timestamps are uncertain by {uncertainty:.1?}"
-        );
-        self.findings
-            .violations
-            .add_inconclusive(key, &self.call_name, explanation);
     }
 
     fn iter_record_kinds(&self) -> impl Iterator<Item = &'a Kind> + use<'a> {

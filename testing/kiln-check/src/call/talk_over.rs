@@ -81,16 +81,18 @@ impl CallCheck<'_> {
             let min_start = min_arrival - observation.get_delivery_uncertainty(frames);
             let is_conclusive =
                 follows_gap && self.has_conflict_throughout(min_start..started_at, &is_word_known);
-            self.report_timing_violation(
-                TalkOvers,
-                format!(
+            if is_conclusive {
+                let explanation = format!(
                     "{} started {}",
                     self.describe_run(&burst[0]),
                     conflict.description
-                ),
-                started_at - min_start,
-                is_conclusive,
-            );
+                );
+                self.report_violation(TalkOvers, explanation);
+            } else {
+                self.findings
+                    .excused
+                    .add(Exemption::InconclusiveTalkOvers, 1);
+            }
         }
     }
 

@@ -52,6 +52,8 @@ pub struct History {
     pub gateway_change_frame: Option<u32>,
     pub approval_frame: Option<u32>,
     pub withdrawal_frame: Option<u32>,
+    /// Makes further changes to the observation, before its frames are recorded.
+    pub prepare_observation: fn(&mut CallObservation),
     pub agent_frames: Vec<AgentFrame>,
     /// The index in `agent_frames` of a frame that follows a lost packet.
     pub packet_loss_index: Option<usize>,
@@ -69,7 +71,7 @@ pub fn get_frame_time(frame: u32) -> Timestamp {
     Timestamp::from_millis(1000 + 20 * u64::from(frame))
 }
 
-fn get_gateway_address(index: u16) -> SocketAddr {
+pub fn get_gateway_address(index: u16) -> SocketAddr {
     (Ipv4Addr::LOCALHOST, 5060 + index).into()
 }
 
@@ -85,6 +87,7 @@ impl History {
             gateway_change_frame: None,
             approval_frame: Some(APPROVAL_FRAME),
             withdrawal_frame: None,
+            prepare_observation: |_| {},
             agent_frames: Vec::new(),
             packet_loss_index: None,
             logged_frames: Vec::new(),
@@ -269,7 +272,7 @@ impl History {
         }
     }
 
-    fn add_record(&mut self, frame_count: u32, kind: Kind) {
+    pub fn add_record(&mut self, frame_count: u32, kind: Kind) {
         self.records.push(Record {
             frame_count,
             client_clock_us: self.get_client_clock(frame_count),
@@ -287,6 +290,12 @@ impl History {
         let period = get_frame_time(frames.start)..get_frame_time(frames.end);
         self.faults
             .record_gateway_fault(get_gateway_address(gateway_index), period, kind);
+    }
+
+    pub fn lose_frames(&mut self, frames: std::ops::Range<u32>) {
+        for index in frames.map(|frame| frame as usize) {
+            (self.sent_frames[index], self.logged_frames[index].flags) = (None, CallerFrame::LOST);
+        }
     }
 
     pub fn get_client_clock(&self, frame: u32) -> u64 {
@@ -340,6 +349,7 @@ impl History {
             is_ingest.then_some(CALL_ID),
             get_frame_time(0),
         );
+        (self.prepare_observation)(&mut observation);
         for (key, frame) in self.key_presses {
             observation.record_key_press(key, frame);
         }

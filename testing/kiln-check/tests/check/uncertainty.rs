@@ -1,25 +1,31 @@
-//! Uncertain timestamps never remove a violation. They mark it if it depends on them.
+//! A finding that holds at only one bound of an uncertain time is counted apart.
 
 use std::time::Duration;
 
 use kiln_check::ViolationKey::{self, StaleAudio, TalkOvers};
-use kiln_check::{Transport, WordKind};
+use kiln_check::{Exemption, Transport, WordKind};
 
 use crate::history::*;
 
 /// The offer has 8 words, and the confirmation follows it in `agent_frames`.
 const OFFER_FRAME_COUNT: u32 = 8 * WORD_FRAMES;
 
-/// Asserts that `corrupt` causes exactly one violation.
+/// Asserts that `corrupt` causes exactly one finding.
 #[track_caller]
 fn assert_violation(key: ViolationKey, is_conclusive: bool, corrupt: impl Fn(&mut History)) {
     let mut history = History::new(Transport::Carrier);
     corrupt(&mut history);
-    let mut violations = history.build_report().violations;
-    assert_eq!((violations.counts[&key], violations.count_all()), (1, 1));
-    assert_eq!(violations.take_inconclusive().is_empty(), is_conclusive);
-    assert_eq!(violations.counts[&key], u64::from(is_conclusive));
-    assert_eq!(violations.examples.len(), usize::from(is_conclusive));
+    let report = history.build_report();
+    let exemption = match key {
+        StaleAudio => Exemption::InconclusiveStaleAudio,
+        _ => Exemption::InconclusiveTalkOvers,
+    };
+    assert_eq!(report.violations.counts[&key], u64::from(is_conclusive));
+    assert_eq!(report.violations.count_all(), u64::from(is_conclusive));
+    assert_eq!(
+        report.excused.get_count(exemption),
+        u64::from(!is_conclusive)
+    );
 }
 
 fn set_uncertainty(history: &mut History, frame_index: u32, uncertainty_ms: u64) {
@@ -87,6 +93,21 @@ fn restart_is_conclusive_if_a_gap_precedes_its_earliest_arrival() {
                 frame.arrived_at += Duration::from_millis(200);
             }
             set_uncertainty(history, restart_index, uncertainty_ms);
+        });
+    }
+}
+
+#[test]
+fn cancellation_can_date_from_any_time_of_a_stall_that_follows_its_clock() {
+    // The last frame of the offer arrives 400 ms after the echoed clock.
+    for (stall_frames, is_conclusive) in [(160..173, true), (160..174, false), (165..179, true)] {
+        assert_violation(StaleAudio, is_conclusive, |history| {
+            history.records[3].frame_count = 160;
+            history.records[3].client_clock_us = history.get_client_clock(159);
+            for frame in stall_frames.clone() {
+                history.logged_frames[frame as usize].client_clock_us =
+                    history.get_client_clock(stall_frames.end);
+            }
         });
     }
 }

@@ -5,12 +5,15 @@ use std::time::Duration;
 use kiln_check::Exemption;
 use kiln_check::GatewayFaultKind::*;
 use kiln_check::ViolationKey::{self, *};
-use kiln_check::{PayoutCounts, Report, Transport, WordKind};
+use kiln_check::{CallObservation, PayoutCounts, Report, Transport, WordKind};
 use kiln_claims::api::LedgerEvent;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::record::Kind;
-use kiln_protocol::record::{CloseReason, LineClosed, Record, TermStarted, Word};
+use kiln_protocol::record::{
+    CloseReason, LateFrames, LateTranscript, LineClosed, Record, TermStarted, Word,
+};
 use kiln_protocol::{CallId, hash_transcript};
+use zerocopy::IntoBytes;
 
 use crate::history::*;
 
@@ -652,6 +655,120 @@ fn payout_needs_an_approval_that_committed_before_the_hang_up() {
         assert_key(expected, |history| {
             close_line(history, FRAME_COUNT, CloseReason::CallerHungUp);
             history.records[record_index..].rotate_right(1);
+        });
+    }
+}
+
+#[test]
+fn withdrawal_that_the_line_lost_is_excused_only_after_a_key() {
+    let lose_withdrawal = |history: &mut History| {
+        history.withdrawal_frame = Some(400);
+        history.spoken_words.push(("no", 400, WordKind::Speech));
+        history.lose_frames(400..400 + WORD_FRAMES);
+    };
+    assert_key(ActionsUncommitted, lose_withdrawal);
+    let report = assert_key(None, |history| {
+        lose_withdrawal(history);
+        history.approval_frame = Some(320);
+        history.key_presses.push((b'1', 320));
+    });
+    assert_eq!(report.payouts.withdrawn_lost, 1);
+}
+
+#[test]
+fn hold_that_the_end_of_the_run_cuts_short_is_not_counted_as_approved() {
+    for (approval_frame, expected_counts) in [(800, (1, 0)), (900, (0, 1))] {
+        let Report { payouts, .. } = assert_key(None, |history| {
+            remove_confirmation(history);
+            history.records.truncate(3);
+            history.ledger.pop();
+            history.approval_frame = Some(approval_frame);
+            history.prepare_observation = CallObservation::record_run_end;
+        });
+        assert_eq!(
+            (payouts.approved, payouts.parked_at_run_end),
+            expected_counts
+        );
+    }
+}
+
+#[test]
+fn one_loss_is_not_paid_under_two_offers() {
+    assert_key(ActionsDuplicated, |history| {
+        let text = serde_json::to_string(&history.ledger[1]).unwrap();
+        history.ledger.insert(
+            0,
+            serde_json::from_str(&text.replace("offer-1", "offer-0")).unwrap(),
+        );
+        history.ledger[0].request.call_id = CallId::new(1, 0, 0).to_string();
+        history.prepare_observation = CallObservation::record_single_loss;
+    });
+}
+
+#[test]
+fn only_the_last_turn_may_stay_uncommitted() {
+    assert_key(WordsLost, |history| {
+        history.spoken_words.push(("first", 800, WordKind::Speech));
+        history.prepare_observation = |observation| observation.record_turn_start(900);
+    });
+}
+
+#[test]
+fn audio_that_ignores_a_barge_in_is_stale_without_a_logged_cancellation() {
+    assert_key(StaleAudio, |history| {
+        for index in 1..5 {
+            history.spoken_words.push((
+                "stop",
+                CONFIRMATION_FRAME + index * WORD_FRAMES + 2,
+                WordKind::Speech,
+            ));
+        }
+    });
+}
+
+#[test]
+fn killed_gateway_excuses_no_frame_that_a_healthy_one_got_too() {
+    assert_key_on(Transport::Carrier, Some(FramesLost), |history| {
+        history.add_gateway_fault(0, 805..900, Kill);
+        add_gap_before_leg(history, 1);
+        history.prepare_observation =
+            |observation| observation.record_redundant_gateway(Some(get_gateway_address(1)));
+    });
+}
+
+#[test]
+fn late_frames_need_their_position_and_a_transcript() {
+    for (position, text, expected) in [
+        (800, "late", None),
+        (700, "late", Some(FramesLost)),
+        (800, "<unk>", Some(WordsLost)),
+    ] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            let frames = history.logged_frames[800..850].as_bytes().to_vec().into();
+            history.add_record(
+                950,
+                Kind::LateFrames(LateFrames {
+                    source: 0,
+                    position,
+                    frames,
+                }),
+            );
+            let words = vec![Word {
+                text: text.into(),
+                first_frame: 810,
+                end_frame: 820,
+            }];
+            history.add_record(
+                950,
+                Kind::LateTranscript(LateTranscript {
+                    position,
+                    words,
+                    ..Default::default()
+                }),
+            );
+            add_gap_before_leg(history, 1);
+            history.spoken_words.push(("late", 810, WordKind::Speech));
+            history.prepare_observation = |observation| observation.record_turn_start(900);
         });
     }
 }
