@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use kiln_archive::{Archive, ArchiveWorker};
+use kiln_liveness::LoopMeter;
 use kiln_net::{Event, Node, read_clock};
 use kiln_protocol::node::{Histogram, Member, NodeStatus, Problem, Service};
 use kiln_protocol::{ConnectionId, Lane, Timestamp};
@@ -14,9 +15,6 @@ use crate::membership::{Identity, Membership};
 use crate::pacing::Pacing;
 use crate::{REPLICA_COUNT, Replay, Replica, ReplicaId, ReplicaSettings};
 
-/// A replica is busy if its event loop used more than this share of a core in `LOAD_INTERVAL`.
-const BUSY_CPU_SHARE: f64 = 0.8;
-const LOAD_INTERVAL: Duration = Duration::from_secs(1);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -161,7 +159,7 @@ pub fn run(
         reported_problems: Vec::new(),
         timed_append: None,
         sync_durations: Histogram::default(),
-        load_sample: (read_clock(), read_thread_cpu_time()),
+        loop_meter: LoopMeter::new(read_clock()),
     };
     driver.run_until_drained(Duration::from_millis(settings.drain_timeout_ms))
 }
@@ -204,11 +202,6 @@ impl Settings {
     }
 }
 
-fn read_thread_cpu_time() -> Duration {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-}
-
 struct PeerDialer {
     id: ReplicaId,
     connection: Option<ConnectionId>,
@@ -230,8 +223,7 @@ struct Driver {
     /// The append whose sync is being timed.
     timed_append: Option<(Position, Timestamp)>,
     sync_durations: Histogram,
-    /// The start of the load interval, and the CPU time of the thread by then.
-    load_sample: (Timestamp, Duration),
+    loop_meter: LoopMeter,
 }
 
 impl Driver {
@@ -255,9 +247,11 @@ impl Driver {
             self.pacing.finish_pass(position > previous_position, now);
             self.time_syncs(now);
             self.dial_peers(now);
+            if let Some(utilization) = self.loop_meter.poll_utilization(now) {
+                self.replica.record_loop_utilization(utilization, now);
+            }
             if now >= self.status_deadline {
                 self.status_deadline = now + STATUS_INTERVAL;
-                self.measure_load(now);
                 self.membership.update(self.replica.peers_mut(), now)?;
                 self.publish_status();
             }
@@ -327,10 +321,14 @@ impl Driver {
     fn wait_for_input(&mut self) -> std::io::Result<()> {
         if read_clock() < self.pacing.next_read_at {
             self.node.flush();
-            std::thread::park_timeout(self.pacing.next_read_at - read_clock());
+            let parked_at = read_clock();
+            std::thread::park_timeout(self.pacing.next_read_at - parked_at);
+            self.loop_meter
+                .record_wait(read_clock().min(self.pacing.next_read_at) - parked_at);
         }
         if read_clock() >= self.pacing.next_read_at {
             self.node.poll(self.replica.poll_timeout())?;
+            self.loop_meter.record_wait(self.node.take_wait_duration());
         }
         Ok(())
     }
@@ -385,17 +383,6 @@ impl Driver {
         if journal.appended_position() > journal.synced_position() {
             self.timed_append
                 .get_or_insert((journal.appended_position(), now));
-        }
-    }
-
-    fn measure_load(&mut self, now: Timestamp) {
-        let (started_at, start_cpu_time) = self.load_sample;
-        if now >= started_at + LOAD_INTERVAL {
-            let cpu_time = read_thread_cpu_time();
-            self.load_sample = (now, cpu_time);
-            self.replica.set_busy(
-                (cpu_time - start_cpu_time).div_duration_f64(now - started_at) > BUSY_CPU_SHARE,
-            );
         }
     }
 

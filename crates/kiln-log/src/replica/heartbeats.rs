@@ -170,7 +170,10 @@ impl Replica {
     pub(super) fn build_status(&self, now: Timestamp) -> ReplicaStatus {
         let is_serving = self.phase == Phase::Running && !self.disk.is_stalled();
         let is_ready = self.is_ready();
+        let load = self.call_limit.compute_load();
         ReplicaStatus {
+            call_limit: load.map(|load| load.limit),
+            is_full: load.map(|load| load.compute_headroom() == 0),
             group: self.id.group.into(),
             slot: self.id.slot.into(),
             incarnation: self.incarnation,
@@ -179,7 +182,9 @@ impl Replica {
             is_busy: self.is_busy(now),
             archive_id: self.peers.archive_id,
             slot_owners: self.peers.slot_owners.to_vec(),
-            has_capacity: is_serving && !self.is_busy(now) && self.has_disk_capacity(),
+            has_capacity: is_serving
+                && !self.archiver.throttle.is_slow(now)
+                && self.has_disk_capacity(),
             is_degraded: !is_serving || self.disk.journals.usage().is_over_limit() || !is_ready,
             is_recovery_blocked: !is_ready && self.peers.count_reachable(now) < PEER_COUNT,
             is_uploading_backlog: self.archiver.is_uploading_backlog(),

@@ -8,6 +8,7 @@ mod archive_throttle;
 mod archiver;
 mod archiving;
 mod backlog;
+mod call_limit;
 mod calls;
 mod catch_up;
 mod checkpoints;
@@ -97,6 +98,7 @@ pub struct Replica {
     announced_status: ReplicaStatus,
     deadlines: Deadlines,
     is_cpu_busy: bool,
+    call_limit: call_limit::CallLimit,
     statistics: ReplicaStatistics,
 }
 
@@ -151,6 +153,7 @@ impl Replica {
             announced_status: ReplicaStatus::default(),
             deadlines: Deadlines::default(),
             is_cpu_busy: false,
+            call_limit: Default::default(),
             statistics: ReplicaStatistics::default(),
         }
     }
@@ -272,10 +275,13 @@ impl Replica {
         self.outbox.poll_message()
     }
 
-    /// Declares that the event loop has little spare time. The replica then counts as full for new
-    /// calls, and catch-up in its group slows down.
-    pub fn set_busy(&mut self, is_busy: bool) {
-        self.is_cpu_busy = is_busy;
+    /// Records the event loop's utilization, every 250 ms. With the journal's growth it limits new
+    /// calls, and a busy loop also slows catch-up.
+    pub fn record_loop_utilization(&mut self, utilization: f64, now: Timestamp) {
+        self.is_cpu_busy = utilization > kiln_liveness::TARGET_UTILIZATION;
+        let (call_count, usage) = (self.open_call_count(), self.disk.journals.usage());
+        self.call_limit
+            .record_sample(call_count, utilization, &usage, now);
     }
 
     /// Makes writers prefer other groups. A group with two draining replicas gets no new calls.

@@ -29,6 +29,8 @@ const STRAINED_TURNOVER: Duration = Duration::from_secs(100);
 const STRAINED_BURST: Duration = Duration::from_secs(4);
 /// Fewer calls than this are not the cause of a group's latency.
 const MIN_STRAINED_CALL_COUNT: usize = 50;
+/// A group at its call limit gets a call only if all are.
+const FULL_GROUP_COST: usize = usize::MAX / 2;
 const SLOT_PAIRS: [(usize, usize); 3] = [(0, 1), (0, 2), (1, 2)];
 
 /// Runs that have not been sent yet.
@@ -321,6 +323,17 @@ impl Group {
             .min(MAX_QUEUE_DELAY)
     }
 
+    /// Returns the calls, of all writers, that a quorum of the reachable replicas can serve.
+    pub fn compute_call_limit(&self, now: Timestamp) -> u32 {
+        let mut limits = self.links.each_ref().map(|link| {
+            link.as_ref()
+                .filter(|link| link.is_reachable(now))
+                .map_or(0, |link| link.status.call_limit.unwrap_or(u32::MAX))
+        });
+        limits.sort_unstable();
+        limits[REPLICA_COUNT / 2]
+    }
+
     /// Whether two reachable replicas can vote together.
     pub fn has_quorum(&self, now: Timestamp) -> bool {
         let is_reachable = |slot: usize| {
@@ -383,6 +396,9 @@ impl Group {
         }
         if count_quorums(&|link| link.status.has_capacity) == 0 {
             return Err(OpenError::DiskFull);
+        }
+        if count_quorums(&|link| !link.status.is_full()) == 0 {
+            return Ok(FULL_GROUP_COST + self.call_count);
         }
         let is_healthy =
             count_quorums(&|link| link.status.has_capacity && !link.status.is_degraded)

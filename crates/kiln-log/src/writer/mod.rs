@@ -305,6 +305,14 @@ impl Writer {
         self.choose_group(false, now).is_ok()
     }
 
+    /// Returns the calls, of all writers, that the groups can serve.
+    pub fn compute_call_limit(&self, now: Timestamp) -> u32 {
+        self.groups
+            .iter()
+            .map(|group| group.compute_call_limit(now))
+            .fold(0, u32::saturating_add)
+    }
+
     /// Returns whether any group's replies are slow. A takeover then takes long and adds load.
     pub fn is_slow(&self, now: Timestamp) -> bool {
         self.groups.iter().any(|group| group.is_slow(now))
