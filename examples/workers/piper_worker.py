@@ -2,16 +2,16 @@
 
 import asyncio
 import itertools
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator
 from concurrent.futures import ThreadPoolExecutor
 
 import g711
-import node_pb2
 import soxr
 from huggingface_hub import hf_hub_download
-from kiln_worker import FRAME_BYTES, SAMPLE_RATE, Job, build_argument_parser, run_worker
+from kiln_voice import FRAME_BYTES, SAMPLE_RATE, Job, build_argument_parser, run_worker
+from kiln_voice.proto import node_pb2
+from kiln_voice.proto.worker_pb2 import AudioChunk, Response
 from piper_tts import PiperVoice
-from worker_pb2 import AudioChunk, Response
 
 
 def locate_voice(voice: str) -> str:
@@ -47,7 +47,7 @@ class Synthesizer:
         )
         return audio + b"\xff" * (-len(audio) % FRAME_BYTES)
 
-    async def synthesize_clause(self, job: Job) -> AsyncIterator[Response]:
+    async def synthesize_clause(self, job: Job) -> AsyncGenerator[Response, None]:
         text = job.request.tts.text
         audio = await asyncio.wrap_future(self.executor.submit(self.synthesize_frames, text))
         counts = estimate_word_frame_counts(text, len(audio) // FRAME_BYTES)

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import g711
 import numpy
-from kiln_worker import FRAME_BYTES, SAMPLE_RATE
+from kiln_voice import FRAME_BYTES, SAMPLE_RATE
 from piper_worker import Synthesizer
 from websockets.asyncio.client import ClientConnection, connect
 from websockets.exceptions import ConnectionClosed

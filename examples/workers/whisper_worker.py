@@ -2,17 +2,17 @@
 
 import asyncio
 import re
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import g711
-import node_pb2
 import soxr
 import torch
-from kiln_worker import FRAME_BYTES, SAMPLE_RATE, Job, build_argument_parser, run_worker
+from kiln_voice import FRAME_BYTES, SAMPLE_RATE, Job, build_argument_parser, run_worker
+from kiln_voice.proto import node_pb2
+from kiln_voice.proto.worker_pb2 import Response, Transcript, Word
 from transformers import pipeline
-from worker_pb2 import Response, Transcript, Word
 
 WHISPER_SAMPLE_RATE = 16_000
 ULAW_SILENCE = b"\xff"
@@ -51,7 +51,7 @@ class Recognizer:
         )
         return str(result["text"])
 
-    async def transcribe_stream(self, job: Job) -> AsyncIterator[Response]:
+    async def transcribe_stream(self, job: Job) -> AsyncGenerator[Response, None]:
         while True:
             message = await job.audio.get()
             first_frame, audio = message.first_frame, message.audio
