@@ -89,7 +89,9 @@ impl History {
     pub fn apply_record(&mut self, record: &Record) {
         match &record.kind {
             Some(Kind::CallOpened(opened)) => self.caller_number.clone_from(&opened.caller_number),
-            Some(Kind::LegStarted(_)) => self.add_gap(record.frame_count..record.frame_count),
+            Some(Kind::LegStarted(started)) if !started.is_continuous() => {
+                self.add_gap(record.frame_count..record.frame_count)
+            }
             Some(Kind::GapDetected(gap)) => self.add_gap(gap.first_frame..gap.end_frame),
             Some(Kind::UtteranceFinalized(utterance)) => self.add_utterance(utterance),
             Some(Kind::StepStarted(step)) => {

@@ -20,6 +20,7 @@ mod commit;
 mod context;
 mod heard;
 mod history;
+mod late_speech;
 mod line;
 mod metrics;
 mod playout;

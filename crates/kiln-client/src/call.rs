@@ -1,19 +1,13 @@
 //! The client's state for one call.
 
-use std::time::Duration;
-
-use kiln_protocol::ingest::{ConfirmLeg, Open, Resume, client_control};
+use kiln_protocol::ingest::{Attach, Open, Resume, SourceKind, client_control};
 use kiln_protocol::{Timestamp, prefetch_bytes};
 use smallvec::SmallVec;
 
 use crate::fence::PlayoutFence;
+use crate::lease::Lease;
 use crate::retention::{FrameQueue, Retention};
 use crate::{CallCredentials, ClientMetrics};
-
-/// No other gateway can have adopted a call this soon after its last durable frame.
-const MIN_ADOPTION_DELAY: Duration = Duration::from_millis(250);
-/// A carrier that has sent no audio for longer may be sending it to another gateway.
-const MAX_AUDIO_INTERVAL: Duration = Duration::from_millis(40);
 
 /// A stream on a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,8 +18,6 @@ pub(crate) struct Route {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum State {
-    /// The call has made no attempt yet. A handover stays here until `claim_leg`.
-    Unclaimed,
     /// The call has no stream, and makes its next attempt at `retry_at`.
     Backoff {
         retry_at: Timestamp,
@@ -51,7 +43,7 @@ pub(crate) enum Move {
 pub(crate) enum Identity {
     /// Not yet admitted.
     New {
-        caller_number: String,
+        open: Open,
         zone: u32,
     },
     Admitted(CallCredentials),
@@ -65,16 +57,10 @@ pub(crate) struct Call {
     pub stalled_since: Timestamp,
     /// The start of the wait for the current controller's next reply or acknowledgement.
     pub waiting_since: Timestamp,
-    /// The time of the last frame that was not suppressed.
-    pub audio_received_at: Timestamp,
-    /// Until this time, another client may move the carrier without this one being told in time.
-    pub move_expected_until: Timestamp,
+    pub lease: Lease,
     pub next_sequence: u32,
-    /// Absent until the log has granted an adopted call its leg.
+    /// The source's number. Absent until a controller has logged the source.
     pub leg: Option<u16>,
-    /// The leg was granted before the carrier moved, so another gateway may have earlier frames.
-    /// No frame and no close is sent until it is confirmed.
-    pub is_provisional: bool,
     pub is_closing: bool,
     pub is_playout_stopped: bool,
     /// No frame has been acknowledged since the call left a controller.
@@ -85,10 +71,10 @@ pub(crate) struct Call {
     pub fence: PlayoutFence,
     pub unacknowledged_frames: FrameQueue,
     pub identity: Identity,
-    /// See `Resume::carrier_sequence`.
-    pub carrier_sequence: Option<u32>,
-    /// Before the call's own claim: the highest competing `carrier_sequence`, and its first query's time.
-    pub competing_claim: (u32, Timestamp),
+    /// Present while the source is the owner, as far as this client knows. Only the owner moves the call.
+    pub owner_number: Option<u32>,
+    pub source_kind: SourceKind,
+    pub source_key: u64,
     pub pending_move: Move,
     /// Connections that failed since the last backoff.
     pub tried_connections: SmallVec<[usize; 2]>,
@@ -98,34 +84,25 @@ pub(crate) struct Call {
 impl Call {
     pub fn new(now: Timestamp, identity: Identity) -> Self {
         Self {
-            state: State::Unclaimed,
+            state: State::Backoff { retry_at: now },
+            owner_number: matches!(identity, Identity::New { .. }).then_some(0),
             leg: matches!(identity, Identity::New { .. }).then_some(0),
             identity,
-            carrier_sequence: None,
-            competing_claim: (0, Timestamp::ZERO),
+            source_kind: SourceKind::Stream,
+            source_key: 0,
             next_sequence: 0,
             unacknowledged_frames: FrameQueue::default(),
             unacknowledged_controls: Vec::new(),
-            is_provisional: false,
             is_closing: false,
             is_playout_stopped: false,
             pending_move: Move::None,
             fence: PlayoutFence::default(),
             waiting_since: now,
             stalled_since: now,
-            audio_received_at: Timestamp::ZERO,
-            move_expected_until: Timestamp::ZERO,
-
+            lease: Lease::default(),
             tried_connections: SmallVec::new(),
             resume_counter: 0,
             is_failing_over: false,
-        }
-    }
-
-    /// Makes the next attempt due at `now`, if the call is in a backoff.
-    pub fn end_backoff(&mut self, now: Timestamp) {
-        if let State::Backoff { retry_at } = &mut self.state {
-            *retry_at = now;
         }
     }
 
@@ -153,18 +130,9 @@ impl Call {
     pub fn is_waiting(&self) -> bool {
         match self.state {
             State::Attached(_) => self.has_pending_input(),
-            State::Unclaimed | State::Backoff { .. } | State::Requested(_) => true,
+            State::Backoff { .. } | State::Requested(_) => true,
             State::Ended => false,
         }
-    }
-
-    /// Returns whether a new leg may be playing audio. A controller that is cut off together with
-    /// this client would not know, and a carrier may still accept this leg's RTP.
-    #[inline]
-    pub fn may_have_moved(&self, now: Timestamp) -> bool {
-        let is_adoptable = now - self.stalled_since >= MIN_ADOPTION_DELAY && self.is_waiting();
-        (is_adoptable || now < self.move_expected_until)
-            && now - self.audio_received_at > MAX_AUDIO_INTERVAL
     }
 
     #[inline]
@@ -185,29 +153,30 @@ impl Call {
     /// Builds the open or the resume for the next attempt.
     pub fn build_request(&mut self) -> client_control::Kind {
         match &self.identity {
-            Identity::New { caller_number, .. } => client_control::Kind::Open(Open {
-                caller_number: caller_number.clone(),
-            }),
+            Identity::New { open, .. } => client_control::Kind::Open(open.clone()),
             Identity::Admitted(credentials) => {
+                let attach = Attach {
+                    kind: self.source_kind.into(),
+                    source_key: self.source_key,
+                    may_adopt: self.resume_counter > 0 && self.tried_connections.is_empty(),
+                };
                 self.resume_counter += 1;
                 client_control::Kind::Resume(Resume {
                     call_id: credentials.call_id,
                     resume_token: credentials.resume_token.clone(),
                     leg: self.leg.map(u32::from),
                     resume_counter: self.resume_counter,
-                    carrier_sequence: self.carrier_sequence,
+                    owner_number: self.owner_number,
+                    attach: self.owner_number.is_none().then_some(attach),
+                    acknowledged_count: Some(
+                        self.next_sequence - self.unacknowledged_frames.len() as u32,
+                    ),
                     played_epoch: self.fence.played_epoch,
                     played_frame_count: self.fence.played_frame_count,
                     ..Default::default()
                 })
             }
         }
-    }
-
-    pub fn build_confirmation_request(&self) -> client_control::Kind {
-        client_control::Kind::ConfirmLeg(ConfirmLeg {
-            carrier_sequence: self.carrier_sequence.unwrap_or(0),
-        })
     }
 
     /// Discards the frames below `next_sequence`. Returns whether there were any.
@@ -226,6 +195,7 @@ impl Call {
         while self.unacknowledged_frames.len() > remaining_count
             && let Some(received_at) = retention.pop_frame(&mut self.unacknowledged_frames)
         {
+            self.lease.extend_from(received_at);
             let wait = now - received_at;
             metrics.frame_ack.record(wait);
             if std::mem::take(&mut self.is_failing_over) {

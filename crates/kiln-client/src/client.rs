@@ -4,20 +4,19 @@
 mod downlink;
 mod failover;
 mod health;
-mod isolation;
-mod legs;
 mod placement;
+mod sources;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use kiln_liveness::LinkMonitor;
 use kiln_protocol::frame::{AgentFrame, CallerFrame, SILENCE};
-use kiln_protocol::ingest::{Close, GatewayReport, TransferFailed, Uplink, client_control};
+use kiln_protocol::ingest::{Close, GatewayReport, Open, TransferFailed, Uplink, client_control};
 use kiln_protocol::record::CloseReason;
-use kiln_protocol::{Audio, CallId, Timestamp};
-use rand::SeedableRng;
+use kiln_protocol::{Audio, Timestamp};
 use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use slab::Slab;
 
 use crate::call::{Call, Identity, Route, State};
@@ -25,10 +24,7 @@ use crate::connection::Connection;
 use crate::group_outages::GroupOutages;
 use crate::playout_buffer::{PlayoutBuffer, QueuedFrame};
 use crate::retention::Retention;
-use crate::{
-    CallCredentials, CallHandle, CallOutcome, ClientEvent, ClientMetrics, ClientSettings,
-    RESUME_TIMEOUT,
-};
+use crate::{CallHandle, CallOutcome, ClientEvent, ClientMetrics, ClientSettings, RESUME_TIMEOUT};
 
 /// 60 s of audio: a stall, then a gateway's wait for a pause, and its apology.
 const MAX_RETAINED_FRAME_COUNT: usize = 3000;
@@ -45,8 +41,9 @@ enum Output {
 pub struct Client<Id> {
     settings: ClientSettings,
     calls: Slab<Call>,
-    /// One call can have several handles, while a new leg replaces an old one on this client.
-    admitted_calls: BTreeSet<(CallId, CallHandle)>,
+    /// See `Uplink::instance_id`.
+    instance_id: u64,
+    source_count: u64,
     connections: Slab<Connection<Id>>,
     /// Has the indexes of `connections`.
     monitor: LinkMonitor,
@@ -61,11 +58,8 @@ pub struct Client<Id> {
     unreported_refusal_count: u32,
     next_report_at: Timestamp,
     gateway_report: Option<GatewayReport>,
-    /// When this client gave up each recently abandoned leg.
-    leg_release_times: BTreeMap<CallId, Timestamp>,
     /// The log groups in which some live controller has a quorum.
     quorum_group_mask: u64,
-    quorum_reported_at: Option<Timestamp>,
     group_outages: GroupOutages,
     /// How many more stalled calls may leave live controllers.
     trial_allowance: usize,
@@ -75,16 +69,18 @@ pub struct Client<Id> {
 impl<Id: Copy + Eq> Client<Id> {
     /// Creates a client with no connections. `seed` drives its choice of controllers.
     pub fn new(settings: ClientSettings, seed: u64) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
         Self {
             settings,
             calls: Slab::new(),
-            admitted_calls: BTreeSet::new(),
+            instance_id: rng.random_range(1..=u64::MAX),
+            source_count: 0,
             connections: Slab::new(),
             retention: Retention::default(),
             outputs: VecDeque::new(),
             playout_buffer: PlayoutBuffer::default(),
             metrics: ClientMetrics::default(),
-            rng: SmallRng::seed_from_u64(seed),
+            rng,
             last_scan_at: Timestamp::ZERO,
             monitor: LinkMonitor::new(failover::CONTROLLER_TIMEOUT),
             scan_count: 0,
@@ -92,10 +88,7 @@ impl<Id: Copy + Eq> Client<Id> {
             next_report_at: Timestamp::ZERO,
             gateway_report: None,
             quorum_group_mask: 0,
-            quorum_reported_at: None,
             group_outages: GroupOutages::default(),
-            leg_release_times: BTreeMap::new(),
-
             trial_allowance: 0,
             last_trial_at: Timestamp::ZERO,
         }
@@ -103,48 +96,18 @@ impl<Id: Copy + Eq> Client<Id> {
 
     /// Opens a call, on a controller in `zone` if one has room. `Opened` or `Ended` follows.
     pub fn open_call(&mut self, now: Timestamp, caller_number: &str, zone: u32) -> CallHandle {
-        let caller_number = caller_number.to_owned();
-        let handle = self.insert_call(
-            now,
-            Identity::New {
-                caller_number,
-                zone,
-            },
-        );
+        let open = Open {
+            caller_number: caller_number.to_owned(),
+            dialled_number: None,
+        };
+        self.send_open(now, open, zone)
+    }
+
+    /// The same with all fields of the request.
+    pub fn send_open(&mut self, now: Timestamp, open: Open, zone: u32) -> CallHandle {
+        let handle = self.insert_call(now, Identity::New { open, zone });
         self.start_attempt(now, handle);
         handle
-    }
-
-    /// Continues another client's call as a new leg. `Adopted` or `Ended` follows.
-    pub fn adopt_call(&mut self, now: Timestamp, credentials: CallCredentials) -> CallHandle {
-        let handle = self.prepare_adoption(now, credentials);
-        self.start_attempt(now, handle);
-        handle
-    }
-
-    /// The first half of [`Self::adopt_call`]: frames are retained, and the old leg continues.
-    pub fn prepare_adoption(&mut self, now: Timestamp, credentials: CallCredentials) -> CallHandle {
-        let call_id = credentials.call_id;
-        let handle = self.insert_call(now, Identity::Admitted(credentials));
-        self.admitted_calls.insert((call_id, handle));
-        handle
-    }
-
-    /// The second half of [`Self::adopt_call`], for a carrier that moves only on request.
-    ///
-    /// `carrier_sequence` is the sequence number of the request that moved it to this client, or 0
-    /// if there was none. A running client gives up its leg only to a higher number. Calling this
-    /// again updates the number.
-    ///
-    /// A leg that is granted to number 0 is provisional: send no frame before the carrier has moved.
-    /// If another client turns out to have earlier frames, `Adopted` is repeated with a later leg.
-    pub fn claim_leg(&mut self, now: Timestamp, handle: CallHandle, carrier_sequence: u32) {
-        if let Some(call) = self.calls.get_mut(handle.index())
-            && call.carrier_sequence.replace(carrier_sequence).is_none()
-            && call.state == State::Unclaimed
-        {
-            self.start_attempt(now, handle);
-        }
     }
 
     /// Prefetches the state that the next frame of each call in `handles` uses. With thousands of
@@ -199,18 +162,10 @@ impl<Id: Copy + Eq> Client<Id> {
             audio: *audio,
         };
         call.next_sequence += 1;
-        if !frame.has_flag(CallerFrame::SUPPRESSED) {
-            call.audio_received_at = now;
-        }
         self.retention
             .push_frame(&mut call.unacknowledged_frames, &frame, now);
         if let State::Attached(route) = call.state {
-            let connection = &mut self.connections[route.connection_index];
-            if !call.is_provisional {
-                connection.push_frames(route.stream, [&frame]);
-            } else if frame.sequence == 0 {
-                connection.push_control(route.stream, call.build_confirmation_request());
-            }
+            self.connections[route.connection_index].push_frames(route.stream, [&frame]);
         }
     }
 
@@ -230,14 +185,42 @@ impl<Id: Copy + Eq> Client<Id> {
 
     /// Closes the call after the frames sent so far. `Ended` follows once the close is durable.
     pub fn close_call(&mut self, now: Timestamp, handle: CallHandle, reason: CloseReason) {
+        self.send_close(now, handle, reason, None);
+    }
+
+    /// Closes the call as a hang-up, unless the controller has just asked for a redirect.
+    pub fn report_stream_stop(&mut self, now: Timestamp, handle: CallHandle) {
+        self.send_close(now, handle, CloseReason::CallerHungUp, Some(true));
+    }
+
+    fn send_close(
+        &mut self,
+        now: Timestamp,
+        handle: CallHandle,
+        reason: CloseReason,
+        may_be_redirect: Option<bool>,
+    ) {
+        self.send_last_control(now, handle, |frame_count| {
+            client_control::Kind::Close(Close {
+                frame_count,
+                reason: reason.into(),
+                may_be_redirect,
+            })
+        });
+    }
+
+    /// Sends the control that `build_control` makes of the source's frame count.
+    fn send_last_control(
+        &mut self,
+        now: Timestamp,
+        handle: CallHandle,
+        build_control: impl FnOnce(u32) -> client_control::Kind,
+    ) {
         let Some(call) = get_writable_call(&mut self.calls, now, handle) else {
             return;
         };
-        let close = Close {
-            frame_count: call.next_sequence,
-            reason: reason.into(),
-        };
-        self.send_control(now, handle, client_control::Kind::Close(close));
+        let control = build_control(call.next_sequence);
+        self.send_control(now, handle, control);
         self.calls[handle.index()].is_closing = true;
         self.set_playout_stopped(handle, true);
     }
@@ -247,14 +230,6 @@ impl<Id: Copy + Eq> Client<Id> {
     pub fn set_playout_stopped(&mut self, handle: CallHandle, is_stopped: bool) {
         if let Some(call) = self.calls.get_mut(handle.index()) {
             call.is_playout_stopped = is_stopped;
-        }
-    }
-
-    /// Until `deadline`, plays the call's audio only while the caller's arrives. Use it if another
-    /// client may move the carrier, so that her speech would no longer stop this leg's audio.
-    pub fn expect_move(&mut self, handle: CallHandle, deadline: Timestamp) {
-        if let Some(call) = self.calls.get_mut(handle.index()) {
-            call.move_expected_until = deadline;
         }
     }
 
@@ -277,8 +252,8 @@ impl<Id: Copy + Eq> Client<Id> {
     pub fn poll_event(&mut self, now: Timestamp) -> Option<ClientEvent> {
         match self.outputs.pop_front() {
             Some(Output::Event(event)) => {
-                if let ClientEvent::Ended { call, outcome } = *event {
-                    self.remove_call(now, call, outcome);
+                if let ClientEvent::Ended { call, .. } = *event {
+                    self.remove_call(call);
                 }
                 Some(*event)
             }
@@ -319,11 +294,19 @@ impl<Id: Copy + Eq> Client<Id> {
         }
     }
 
+    /// Iterates over the calls of the next agent frames, so that their state can be prefetched.
+    #[inline]
+    pub fn iter_next_played_calls(&self) -> impl Iterator<Item = CallHandle> + Clone {
+        self.playout_buffer.iter_next_calls()
+    }
+
     /// Returns the next batch or heartbeat that is due. Send the batches of a connection in order.
     pub fn poll_uplink(&mut self, now: Timestamp) -> Option<(Id, Uplink)> {
         let batch_interval = self.settings.batch_interval;
         self.connections.iter_mut().find_map(|(_, connection)| {
-            Some((connection.id, connection.poll_uplink(now, batch_interval)?))
+            let mut uplink = connection.poll_uplink(now, batch_interval)?;
+            uplink.instance_id = Some(self.instance_id);
+            Some((connection.id, uplink))
         })
     }
 
@@ -362,17 +345,11 @@ impl<Id: Copy + Eq> Client<Id> {
         CallHandle(self.calls.insert(Call::new(now, identity)) as u32)
     }
 
-    fn remove_call(&mut self, now: Timestamp, handle: CallHandle, outcome: CallOutcome) {
+    fn remove_call(&mut self, handle: CallHandle) {
         self.playout_buffer.discard_frames(handle);
         let mut call = self.calls.remove(handle.index());
         self.retention
             .gather_frames(&mut call.unacknowledged_frames);
-        if let Identity::Admitted(credentials) = call.identity {
-            self.admitted_calls.remove(&(credentials.call_id, handle));
-            if outcome == CallOutcome::Abandoned {
-                self.leg_release_times.insert(credentials.call_id, now);
-            }
-        }
     }
 
     fn send_control(&mut self, now: Timestamp, handle: CallHandle, kind: client_control::Kind) {
@@ -380,12 +357,7 @@ impl<Id: Copy + Eq> Client<Id> {
             return;
         };
         if let State::Attached(route) = call.state {
-            let connection = &mut self.connections[route.connection_index];
-            if !call.is_provisional || !matches!(kind, client_control::Kind::Close(_)) {
-                connection.push_control(route.stream, kind.clone());
-            } else if !call.has_pending_input() {
-                connection.push_control(route.stream, call.build_confirmation_request());
-            }
+            self.connections[route.connection_index].push_control(route.stream, kind.clone());
         }
         call.unacknowledged_controls
             .push((call.next_sequence, kind));

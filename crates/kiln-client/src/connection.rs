@@ -1,12 +1,12 @@
 //! One connection to a controller: its streams, its pending batch and its latest report.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::BytesMut;
 use kiln_liveness::Load;
 use kiln_protocol::frame::{CallerFrame, UplinkFrame};
-use kiln_protocol::ingest::{ClientControl, ClientReport, LegAnswer, Uplink, client_control};
+use kiln_protocol::ingest::{ClientControl, ClientReport, Uplink, client_control};
 use kiln_protocol::{Timestamp, prefetch_bytes};
 use slab::Slab;
 use zerocopy::IntoBytes;
@@ -26,19 +26,14 @@ pub(crate) struct Connection<Id> {
     /// The call on each stream. A detached or released stream has none.
     pub streams: Slab<Option<CallHandle>>,
     pub last_received_at: Timestamp,
-    /// Until this time, messages may be the backlog of a pause or a partition.
-    pub backlog_until: Timestamp,
     /// The controller's last report, less the opens sent since.
     pub free_call_count: u32,
-    pub has_reported: bool,
     pub is_draining: bool,
     pub is_overloaded: bool,
     pub is_ringing: bool,
     pub quorum_group_mask: u64,
     /// The controller's last report, plus the calls sent to it since.
     pub load: Load,
-    /// The names of the gateways that the controller hears.
-    pub live_gateways: BTreeSet<String>,
     /// Whether an agent frame has been late since the last report. `None` without any frame.
     pub has_late_audio: Option<bool>,
     /// Goes with the next batch.
@@ -46,7 +41,6 @@ pub(crate) struct Connection<Id> {
     /// Streams that become free once the pending batch, which may still name them, is sent.
     released_streams: Vec<u32>,
     controls: Vec<ClientControl>,
-    leg_answers: Vec<LegAnswer>,
     frames: BytesMut,
     full_batches: VecDeque<Uplink>,
     last_sent_at: Timestamp,
@@ -59,20 +53,16 @@ impl<Id> Connection<Id> {
             zone,
             streams: Slab::new(),
             last_received_at: now,
-            backlog_until: Timestamp::ZERO,
             free_call_count: u32::MAX,
-            has_reported: false,
             is_draining: false,
             is_overloaded: false,
             is_ringing: false,
             quorum_group_mask: 0,
             load: Load::UNKNOWN,
-            live_gateways: BTreeSet::new(),
             has_late_audio: None,
             report: None,
             released_streams: Vec::new(),
             controls: Vec::new(),
-            leg_answers: Vec::new(),
             frames: BytesMut::new(),
             full_batches: VecDeque::new(),
             last_sent_at: now,
@@ -103,10 +93,6 @@ impl<Id> Connection<Id> {
         self.split_full_batch();
     }
 
-    pub fn push_leg_answer(&mut self, answer: LegAnswer) {
-        self.leg_answers.push(answer);
-    }
-
     /// Appends `frames` to a single batch, so that the controller never sees half of a backlog.
     #[inline]
     pub fn push_frames<'a>(
@@ -124,10 +110,7 @@ impl<Id> Connection<Id> {
 
     /// Returns when the next batch or heartbeat is due.
     pub fn get_send_deadline(&self, batch_interval: Duration) -> Timestamp {
-        let interval = if !self.controls.is_empty()
-            || !self.leg_answers.is_empty()
-            || !self.full_batches.is_empty()
-        {
+        let interval = if !self.controls.is_empty() || !self.full_batches.is_empty() {
             Duration::ZERO
         } else if !self.frames.is_empty() {
             batch_interval
@@ -166,7 +149,6 @@ impl<Id> Connection<Id> {
         Uplink {
             clock_us: self.last_sent_at.as_micros(),
             controls: std::mem::take(&mut self.controls),
-            leg_answers: std::mem::take(&mut self.leg_answers),
             frames: self.frames.split().freeze(),
             downlink_age_us: Some((self.last_sent_at - self.last_received_at).as_micros() as u64),
             report: self.report.take(),

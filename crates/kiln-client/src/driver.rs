@@ -32,8 +32,13 @@ pub struct ClientDriver {
 impl ClientDriver {
     /// Creates a driver for a node whose first event has not been consumed.
     pub fn new(settings: ClientSettings) -> Self {
+        Self::with_seed(settings, rand::random())
+    }
+
+    /// The same with the `seed` of [`Client::new`].
+    pub fn with_seed(settings: ClientSettings, seed: u64) -> Self {
         Self {
-            client: Client::new(settings, rand::random()),
+            client: Client::new(settings, seed),
             controllers: BTreeMap::new(),
         }
     }

@@ -1,6 +1,7 @@
 //! What the client reports to its user.
 
 use bytes::Bytes;
+use kiln_protocol::ingest::SourceState;
 use kiln_protocol::node::{Histogram, NodeStatus};
 use kiln_protocol::record::CloseReason;
 use kiln_protocol::{Audio, CallId, Epoch};
@@ -38,6 +39,20 @@ impl std::fmt::Debug for CallCredentials {
     }
 }
 
+/// A controller's request that this gateway become the owner of a call.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Invitation {
+    /// The call.
+    pub credentials: CallCredentials,
+    /// The latest logged carrier state.
+    pub carrier_state: Bytes,
+    /// The owner has not answered, so a carrier that moves only by a redirect must be told to.
+    pub is_owner_silent: bool,
+    /// The owner still serves the call, so only a gateway with room should accept.
+    pub is_optional: bool,
+    pub(crate) connection_index: usize,
+}
+
 /// An output of [`crate::Client::poll_event`].
 #[derive(Clone, Debug, PartialEq)]
 #[allow(missing_docs, reason = "each variant describes its fields")]
@@ -47,18 +62,21 @@ pub enum ClientEvent {
         call: CallHandle,
         credentials: CallCredentials,
     },
-    /// The log granted `leg` to an adopted call. `carrier_state` is the latest logged, or empty.
-    /// The event repeats if a provisional leg is replaced.
-    Adopted {
+    /// A new source is logged. `carrier_state` is the latest logged, or empty.
+    Attached {
         call: CallHandle,
-        leg: u16,
         carrier_state: Bytes,
+    },
+    /// The source's role may have changed, or the line has closed. The event can repeat.
+    StateChanged {
+        call: CallHandle,
+        state: SourceState,
     },
     /// A carrier state is durable, so another gateway could adopt the call. The event can repeat.
     Adoptable { call: CallHandle },
     /// The call failed over to the controller that owns `term`.
     Resumed { call: CallHandle, term: u32 },
-    /// The first `frame_count` frames of the leg are durable.
+    /// The first `frame_count` frames of the source are durable.
     Acknowledged { call: CallHandle, frame_count: u32 },
     /// Frame `index` of `epoch` passed the fence. Play `audio` at once.
     AgentFrame {
@@ -75,37 +93,34 @@ pub enum ClientEvent {
         call: CallHandle,
         reason: CloseReason,
     },
-    /// Another client claims a new leg, and is refused until this call has ended. If the carrier has
-    /// left, call `abandon_call` once every frame is acknowledged. The event repeats with the claim.
-    LegRequested { call: CallHandle },
+    /// Another gateway is ready for the call. If the carrier moves only by a redirect, start one.
+    MoveRequested { call: CallHandle },
     /// The last event of every call.
     Ended {
         call: CallHandle,
         outcome: CallOutcome,
     },
-    /// A controller asks this gateway to adopt a call whose gateway failed.
-    AdoptionRequested {
-        credentials: CallCredentials,
-        carrier_state: Bytes,
-    },
+    /// Answer with `accept_invitation`, or ignore it.
+    Invited(Invitation),
 }
 
 impl ClientEvent {
-    /// The call that the event is about. An adoption request has none yet.
+    /// The call that the event is about. An invitation has none yet.
     #[inline]
     pub fn call(&self) -> Option<CallHandle> {
         match self {
             Self::Opened { call, .. }
-            | Self::Adopted { call, .. }
+            | Self::Attached { call, .. }
+            | Self::StateChanged { call, .. }
             | Self::Adoptable { call }
             | Self::Resumed { call, .. }
             | Self::Acknowledged { call, .. }
             | Self::AgentFrame { call, .. }
             | Self::AudioCancelled { call }
             | Self::EndRequested { call, .. }
-            | Self::LegRequested { call }
+            | Self::MoveRequested { call }
             | Self::Ended { call, .. } => Some(*call),
-            Self::AdoptionRequested { .. } => None,
+            Self::Invited(_) => None,
         }
     }
 }
@@ -117,7 +132,7 @@ pub enum CallOutcome {
     Refused,
     /// The call's close record is durable.
     Closed,
-    /// A newer leg owns the call.
+    /// The source has ended, and the call continues without it.
     Superseded,
     /// The call id or the resume token is wrong.
     UnknownCall,

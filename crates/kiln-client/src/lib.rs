@@ -12,6 +12,7 @@ mod driver;
 mod event;
 mod fence;
 mod group_outages;
+mod lease;
 mod playout_buffer;
 mod retention;
 
@@ -19,5 +20,5 @@ mod settings;
 
 pub use client::Client;
 pub use driver::ClientDriver;
-pub use event::{CallCredentials, CallHandle, CallOutcome, ClientEvent, ClientMetrics};
+pub use event::{CallCredentials, CallHandle, CallOutcome, ClientEvent, ClientMetrics, Invitation};
 pub use settings::{ClientSettings, MAX_STAMP_AGE, RESUME_TIMEOUT};

@@ -110,6 +110,13 @@ impl PlayoutBuffer {
         None
     }
 
+    /// Iterates over the calls of the current tick's frames.
+    #[inline]
+    pub fn iter_next_calls(&self) -> impl Iterator<Item = CallHandle> + Clone {
+        let slot = &self.slots[(self.next_tick % SLOT_COUNT) as usize];
+        slot.iter().map(|queued| queued.call)
+    }
+
     /// Returns when the next frame is due.
     pub fn get_deadline(&self) -> Timestamp {
         (self.next_tick..self.next_tick + SLOT_COUNT)

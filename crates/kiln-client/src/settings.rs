@@ -21,6 +21,8 @@ pub struct ClientSettings {
     /// The time without progress after which a call ends as lost. A user that must still deliver
     /// its frames sets a longer one, and acts on `is_stalled` instead.
     pub resume_timeout: Duration,
+    /// Whether audio plays only within a lease. A gateway needs this, because another can replace it.
+    pub needs_lease: bool,
 }
 
 impl Default for ClientSettings {
@@ -30,6 +32,7 @@ impl Default for ClientSettings {
             playout_lead: Duration::ZERO,
             open_timeout: Duration::from_secs(6),
             resume_timeout: RESUME_TIMEOUT,
+            needs_lease: false,
         }
     }
 }

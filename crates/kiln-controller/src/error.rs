@@ -17,11 +17,8 @@ pub(crate) enum ProtocolError {
     StreamOutOfRange(u32),
     #[error("stream {0} is already in use")]
     StreamInUse(u32),
-    #[error("received frame (leg, sequence) {actual:?}, expected {expected:?}")]
-    FrameGap {
-        expected: (u32, u32),
-        actual: (u32, u32),
-    },
+    #[error(transparent)]
+    FrameGap(#[from] kiln_media::SequenceError),
     #[error("{field} has {length} bytes, above the limit of {limit}")]
     FieldTooLong {
         field: &'static str,

@@ -43,6 +43,10 @@ impl Admission {
         self.last_iteration_end = end;
     }
 
+    pub fn get_limit(&self) -> u32 {
+        self.max_calls as u32
+    }
+
     pub fn has_capacity(&self, call_count: usize) -> bool {
         call_count < self.max_calls
             && (self.utilization < MAX_UTILIZATION || call_count < MIN_LOADED_CALL_COUNT)

@@ -3,24 +3,28 @@
 mod apology;
 mod commands;
 mod failure;
-mod handover;
+mod source;
 
-use std::cell::LazyCell;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kiln_client::{CallCredentials, CallHandle, CallOutcome, ClientDriver, ClientEvent};
-use kiln_net::read_clock;
-use kiln_protocol::frame::CallerFrame;
+use kiln_client::{
+    CallCredentials, CallHandle, CallOutcome, ClientDriver, ClientEvent, MAX_STAMP_AGE,
+};
+use kiln_protocol::frame::{CallerFrame, PLAYOUT_LEASE};
 use kiln_protocol::record::CloseReason;
 use kiln_protocol::{Audio, FRAME_DURATION, Timestamp};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 
 use self::apology::Apology;
-use crate::leg::{LegEvent, LegId, LegOutcome, StartedCall};
+use self::source::{Ending, IDLE_TIMEOUT, Role};
+use crate::leg::{CallSource, LegEvent, LegId, LegOutcome, StartedCall};
 use crate::media::{Media, MediaEnd};
 use crate::metrics::Metrics;
 use crate::timeline::Timeline;
+
+/// How long after a late iteration no silence is sent.
+const SHEDDING_PERIOD: Duration = Duration::from_secs(1);
 
 /// What all calls share.
 pub(crate) struct Context {
@@ -29,6 +33,33 @@ pub(crate) struct Context {
     pub apology: Vec<Audio>,
     /// The last time that this gateway was cut off or paused.
     pub last_cut_off_at: Option<Timestamp>,
+    /// The latest value read from the clock.
+    pub latest_time: Timestamp,
+    /// Until this time, the CPU goes to the callers' audio. The fence already drops late agent audio.
+    sheds_output_until: Timestamp,
+}
+
+impl Context {
+    pub fn new(driver: ClientDriver, apology: Vec<Audio>) -> Self {
+        Self {
+            driver,
+            metrics: Metrics::default(),
+            apology,
+            last_cut_off_at: None,
+            latest_time: Timestamp::ZERO,
+            sheds_output_until: Timestamp::ZERO,
+        }
+    }
+
+    /// Records that the sockets were last polled `interval` before `now`.
+    pub fn record_poll_interval(&mut self, now: Timestamp, interval: Duration) {
+        if interval > MAX_STAMP_AGE / 2 {
+            self.sheds_output_until = now + SHEDDING_PERIOD;
+        }
+        if interval > PLAYOUT_LEASE {
+            self.last_cut_off_at = Some(now);
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,55 +88,50 @@ pub(crate) struct Call {
     phase: Phase,
     /// Absent once the signalling task has been told of the end.
     events: Option<mpsc::Sender<LegEvent>>,
-    frame_notifier: Option<oneshot::Sender<()>>,
-    /// A controller has admitted the call or granted this leg.
+    role: Role,
+    /// A controller has admitted the call or logged this source.
     has_started: bool,
     is_ringing_transfer_target: bool,
     sent_frame_count: u32,
-    acknowledged_frame_count: u32,
-    carrier_state: Bytes,
+    has_carrier_state: bool,
     /// The value of `sent_frame_count` at a save of the carrier state that is not yet durable.
     unsaved_state_position: Option<u32>,
     /// The audio since the caller's last sound. Elapsed time would count a delay as silence.
     caller_silence: Duration,
-    last_agent_frame_at: Timestamp,
-    /// The later of the leg's start and the carrier's last audio.
-    idle_since: Timestamp,
-    /// When an RTP leg ends for another gateway's claim, unless audio arrives first.
-    yield_at: Timestamp,
-    handover_attempt_count: u32,
-    next_handover_at: Timestamp,
+    /// Why and when the source ends.
+    ending: Option<(Ending, Timestamp)>,
 }
 
 impl Call {
     pub fn new(
         leg_id: LegId,
         handle: CallHandle,
-        credentials: Option<CallCredentials>,
+        source: &CallSource,
         events: mpsc::Sender<LegEvent>,
     ) -> Self {
         Self {
             leg_id,
             media: Media::None,
             timeline: Timeline::default(),
-            credentials,
+            credentials: match source {
+                CallSource::New { .. } => None,
+                CallSource::Invited(invitation) => Some(invitation.credentials.clone()),
+                CallSource::Adopted(credentials) | CallSource::Redundant(credentials) => {
+                    Some(credentials.clone())
+                }
+            },
             handle,
             is_handle_released: false,
             phase: Phase::Active,
             events: Some(events),
-            frame_notifier: None,
+            role: Role::from_source(source),
             has_started: false,
             is_ringing_transfer_target: false,
             sent_frame_count: 0,
-            acknowledged_frame_count: 0,
-            carrier_state: Bytes::new(),
+            has_carrier_state: false,
             unsaved_state_position: None,
             caller_silence: Duration::MAX,
-            last_agent_frame_at: Timestamp::ZERO,
-            idle_since: Timestamp::ZERO,
-            yield_at: Timestamp::MAX,
-            handover_attempt_count: 0,
-            next_handover_at: Timestamp::ZERO,
+            ending: None,
         }
     }
 
@@ -143,13 +169,9 @@ impl Call {
                 context.driver.client.set_playout_stopped(self.handle, true)
             }
             ClientEvent::AudioCancelled { .. } if self.is_apologizing() => {}
-            ClientEvent::AgentFrame { audio, .. } => {
-                self.last_agent_frame_at = now;
-                self.media.play_frame(now, &audio);
-            }
+            ClientEvent::AgentFrame { audio, .. } => self.media.play_frame(now, &audio),
             ClientEvent::AudioCancelled { .. } => self.media.clear_audio(now),
             ClientEvent::Acknowledged { frame_count, .. } => {
-                self.acknowledged_frame_count = frame_count;
                 if self
                     .unsaved_state_position
                     .take_if(|position| *position < frame_count)
@@ -157,24 +179,17 @@ impl Call {
                 {
                     self.notify_leg(LegEvent::StateSaved);
                 }
-                self.abandon_if_disconnected(context);
             }
             ClientEvent::Opened { credentials, .. } => {
                 context.metrics.admitted_count += 1;
                 self.credentials = Some(credentials);
-                if self.carrier_state.is_empty() {
-                    self.notify_started(now, 0, Bytes::new());
+                if !self.has_carrier_state {
+                    self.notify_started(Bytes::new());
                 }
             }
-            ClientEvent::Adoptable { .. } if !self.has_started => {
-                self.notify_started(now, 0, Bytes::new())
-            }
-            ClientEvent::Adopted {
-                leg, carrier_state, ..
-            } => {
-                context.metrics.adopted_count += u64::from(!self.has_started);
-                self.notify_started(now, leg, carrier_state);
-            }
+            ClientEvent::Adoptable { .. } if !self.has_started => self.notify_started(Bytes::new()),
+            ClientEvent::Attached { carrier_state, .. } => self.notify_started(carrier_state),
+            ClientEvent::StateChanged { state, .. } => self.handle_state(now, context, state),
             ClientEvent::EndRequested { reason, .. } if self.phase == Phase::Active => match reason
             {
                 CloseReason::Transferred | CloseReason::PlatformFailure => {
@@ -183,12 +198,12 @@ impl Call {
                 }
                 _ => self.close(now, context, reason),
             },
-            ClientEvent::LegRequested { .. } => self.handle_leg_request(now, context),
+            ClientEvent::MoveRequested { .. } => self.redirect_stream(now),
             ClientEvent::Ended { outcome, .. } => self.handle_ended(now, context, outcome),
             ClientEvent::EndRequested { .. }
             | ClientEvent::Adoptable { .. }
             | ClientEvent::Resumed { .. }
-            | ClientEvent::AdoptionRequested { .. } => {}
+            | ClientEvent::Invited(_) => {}
         }
     }
 
@@ -212,12 +227,14 @@ impl Call {
         let Err(end) = result else { return };
         self.media = Media::None;
         match end {
+            MediaEnd::HungUp if self.is_open() => {
+                self.flush_frames(now, context);
+                self.phase = Phase::Closing(CloseReason::CallerHungUp);
+                context.driver.client.report_stream_stop(now, self.handle);
+            }
             MediaEnd::HungUp => self.close(now, context, CloseReason::CallerHungUp),
             MediaEnd::Failed => self.close(now, context, CloseReason::Lost),
-            MediaEnd::Disconnected if self.is_open() => {
-                self.phase = Phase::Disconnected;
-                self.abandon_if_disconnected(context);
-            }
+            MediaEnd::Disconnected if self.is_open() => self.end_source(now, context),
             MediaEnd::Disconnected => {}
         }
     }
@@ -256,15 +273,17 @@ impl Call {
 
     pub fn handle_timeout(&mut self, now: Timestamp, context: &mut Context) {
         self.timeline.handle_timeout(now);
-        let is_sending = self.is_open() || self.is_apologizing();
+        let is_sending = (self.is_open() || self.is_apologizing())
+            && self.role.serves_caller()
+            && now >= context.sheds_output_until;
         if let Media::Rtp(session, _) = &mut self.media {
             session.set_sending(is_sending);
         }
         let result = self.media.handle_timeout(now, &mut self.timeline);
         self.advance_apology(now, context);
         self.handle_media_result(now, context, result);
-        if now >= self.yield_at {
-            self.yield_leg(now, context);
+        if let Some((ending, _)) = self.ending.take_if(|(_, due_at)| now >= *due_at) {
+            self.complete_ending(now, context, ending);
         }
     }
 
@@ -274,7 +293,7 @@ impl Call {
             .media
             .poll_timeout()
             .min(self.timeline.poll_timeout())
-            .min(self.yield_at);
+            .min(self.ending.map_or(Timestamp::MAX, |(_, due_at)| due_at));
         match self.phase {
             Phase::Apologizing(apology) => deadline.min(apology.due_at),
             _ => deadline,
@@ -284,8 +303,8 @@ impl Call {
     #[inline]
     fn send_frames(&mut self, now: Timestamp, context: &mut Context) {
         let is_logging = self.is_logging();
-        // `now` is from the start of the iteration, and the frames may have arrived since.
-        let received_at = LazyCell::new(read_clock);
+        // A frame is logged with the playout position, so it must not predate the last agent frame.
+        let received_at = now.max(context.latest_time);
         for frame in self.timeline.drain_frames() {
             if frame.is_speech || frame.keypad != 0 {
                 self.caller_silence = Duration::ZERO;
@@ -295,20 +314,17 @@ impl Call {
             if !is_logging {
                 continue;
             }
-            if frame.flags & (CallerFrame::SUPPRESSED | CallerFrame::ON_HOLD) == 0 {
-                (self.idle_since, self.yield_at) = (now, Timestamp::MAX);
-            }
-            if self.sent_frame_count == 0
-                && let Some(notifier) = self.frame_notifier.take()
+            if frame.flags & (CallerFrame::SUPPRESSED | CallerFrame::ON_HOLD) == 0
+                && let Some((Ending::Retired, due_at)) = &mut self.ending
             {
-                let _ = notifier.send(());
+                *due_at = now + IDLE_TIMEOUT;
             }
             self.sent_frame_count += 1;
             context.metrics.caller_frame_count += 1;
             context.metrics.lost_frame_count += u64::from(frame.flags & CallerFrame::LOST != 0);
             context.driver.client.send_flagged_frame(
                 now,
-                *received_at,
+                received_at,
                 self.handle,
                 &frame.audio,
                 frame.flags,
@@ -325,12 +341,14 @@ impl Call {
                 context.metrics.refused_count += 1;
                 LegOutcome::Refused
             }
+            _ if self.is_redundant() => LegOutcome::Completed,
             (CallOutcome::Superseded | CallOutcome::Abandoned, _) | (_, Phase::Disconnected) => {
                 LegOutcome::Moved
             }
             (_, Phase::Closing(CloseReason::PlatformFailure)) => LegOutcome::Aborted,
             (_, Phase::Closing(_)) => LegOutcome::Completed,
             (_, Phase::Apologizing(_)) => return,
+            _ if self.has_started && !self.role.serves_caller() => LegOutcome::Moved,
             _ if has_media && self.has_started => return self.start_apology(now, context),
             (CallOutcome::Lost, _) => LegOutcome::Failed,
             (CallOutcome::Closed | CallOutcome::UnknownCall, _) => LegOutcome::Completed,
@@ -350,13 +368,11 @@ impl Call {
         }
     }
 
-    fn notify_started(&mut self, now: Timestamp, leg_number: u16, carrier_state: Bytes) {
+    fn notify_started(&mut self, carrier_state: Bytes) {
         self.has_started = true;
-        self.idle_since = now;
         if let Some(credentials) = self.credentials.clone() {
             self.notify_leg(LegEvent::Started(StartedCall {
                 credentials,
-                leg_number,
                 carrier_state,
             }));
         }

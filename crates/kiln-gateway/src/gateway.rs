@@ -1,210 +1,336 @@
-//! The event loop: it routes sockets, commands and ingest events to the calls.
+//! The sans-IO core: it routes packets, signalling commands and ingest events to the calls.
 
-mod drain;
-mod evacuation;
-mod input;
-mod isolation;
-mod peers;
-
-use std::net::Ipv4Addr;
+use std::net::SocketAddr;
+use std::rc::Rc;
 use std::time::Duration;
 
-use kiln_client::{CallCredentials, ClientDriver, ClientEvent, ClientSettings};
-use kiln_net::{Event, Node, read_clock};
-use kiln_protocol::node::{NodeStatus, Service};
-
-use kiln_protocol::{Audio, Timestamp};
-use mio::Token;
+use kiln_client::{ClientDriver, ClientEvent, ClientSettings, Invitation};
+use kiln_liveness::{LinkState, Load};
+use kiln_protocol::ingest::{GatewayReport, Open, SourceKind};
+use kiln_protocol::node::NodeStatus;
+use kiln_protocol::{Audio, Timestamp, prefetch_bytes};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use tokio::sync::mpsc;
 
+use crate::Settings;
 use crate::admission::Admission;
 use crate::call::{Call, Context};
-use crate::leg::{CallSource, CarrierState, Command, LegEvent, LegId, LegOutcome};
-use crate::media::Media;
-use crate::metrics::Metrics;
-use crate::rtp::{PortPool, RtpParameters, RtpSession};
-use crate::signalling::Signalling;
-use crate::{Listeners, Settings};
+use crate::isolation::Isolation;
+use crate::leg::{CallSource, Command, LegEvent, LegId, LegOutcome};
+use crate::media::{Media, MediaEnd, RtpPort, StreamSocket};
+use crate::rtp::{RtpParameters, RtpSession};
+use crate::twilio::TwilioStream;
 
-/// The minimum duration of an iteration, so that a wake-up handles many packets.
-const TICK: Duration = Duration::from_millis(4);
 /// Calls whose state is prefetched together, so that their cache misses overlap.
-const PREFETCH_BATCH_SIZE: usize = 16;
+pub(crate) const PREFETCH_BATCH_SIZE: usize = 16;
 /// How long a stalled call's frames and close are retried, long after its caller has gone.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(600);
 const TIMER_INTERVAL: Duration = Duration::from_millis(10);
-const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// At this time a draining gateway exits, and its remaining calls fail over as after a crash.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 
-pub(crate) struct Gateway {
-    node: Node,
+/// Serves many carrier calls. It owns no socket, clock or thread: a call writes to the [`RtpPort`] or
+/// [`StreamSocket`] that the driver gave it, so that nothing comes between the fence and the write.
+///
+/// In each iteration the driver notes the time, polls its sockets, passes the controllers' messages to
+/// [`Self::ingest`] and calls [`Self::start_iteration`]. It then passes in the carriers' input and the
+/// signalling commands, calls [`Self::finish_iteration`], and sends the uplinks with the noted time.
+pub struct Gateway {
+    zone: u32,
     context: Context,
-    signalling: Signalling,
-    commands: mpsc::Receiver<(LegId, Command)>,
-    /// A Twilio stream's token is its call's index.
     calls: Slab<Call>,
     /// Each call's next timeout, in a dense array that is cheap to scan.
     deadlines: Vec<Timestamp>,
     indexes_by_leg: FxHashMap<LegId, usize>,
     indexes_by_handle: Vec<usize>,
-    ports: PortPool,
-    input: input::CarrierInput,
-    client_events: Vec<ClientEvent>,
-    admission: Admission,
-    isolation: isolation::Isolation,
-    evacuation: evacuation::Evacuation,
-    peers: peers::Peers,
+    invitations: Vec<Invitation>,
+    removed_indexes: Vec<usize>,
+    pub(crate) admission: Admission,
+    isolation: Isolation,
+    /// The gateway is slow, and a controller has found a better one.
+    is_evacuating: bool,
+    rng: StdRng,
+    /// The iteration reads all carrier input that arrived before this time, so it is the time for
+    /// timeouts. With a later one, a pause would let the agent start over speech that is still in a socket.
+    polled_at: Timestamp,
+    next_timer_at: Timestamp,
+    next_check_at: Timestamp,
+    drain_deadline: Option<Timestamp>,
 }
 
 impl Gateway {
-    pub fn new(
-        settings: &Settings,
-        listeners: &Listeners,
-        node: Node,
-        signalling: Signalling,
-        commands: mpsc::Receiver<(LegId, Command)>,
-        apology: Vec<Audio>,
-    ) -> Self {
-        let rtp_ip = listeners
-            .sip
-            .map_or(Ipv4Addr::LOCALHOST.into(), |address| address.ip());
-        let mut ports = PortPool::new(rtp_ip, &settings.sip);
-        if listeners.sip.is_some() {
-            ports.open_spare_ports(read_clock(), node.registry(), 0);
-        }
+    /// Creates a gateway in `zone`. `apology` is the audio of [`crate::APOLOGY_TEXT`].
+    pub fn new(settings: &Settings, zone: u32, apology: Vec<Audio>, seed: [u8; 32]) -> Self {
+        let mut rng = StdRng::from_seed(seed);
+        let client_settings = ClientSettings {
+            resume_timeout: DELIVERY_TIMEOUT,
+            needs_lease: true,
+            ..Default::default()
+        };
         Self {
-            node,
-            context: Context {
-                driver: ClientDriver::new(ClientSettings {
-                    resume_timeout: DELIVERY_TIMEOUT,
-                    ..Default::default()
-                }),
-                metrics: Metrics::default(),
+            zone,
+            context: Context::new(
+                ClientDriver::with_seed(client_settings, rng.random()),
                 apology,
-                last_cut_off_at: None,
-            },
-            signalling,
-            commands,
+            ),
             calls: Slab::new(),
             deadlines: Vec::new(),
             indexes_by_leg: FxHashMap::default(),
             indexes_by_handle: Vec::new(),
-            ports,
-            input: Default::default(),
-            client_events: Vec::new(),
+            invitations: Vec::new(),
+            removed_indexes: Vec::new(),
             admission: Admission::new(settings),
-            isolation: Default::default(),
-            evacuation: Default::default(),
-            peers: Default::default(),
+            isolation: Isolation::default(),
+            is_evacuating: false,
+            rng,
+            polled_at: Timestamp::MAX,
+            next_timer_at: Timestamp::ZERO,
+            next_check_at: Timestamp::ZERO,
+            drain_deadline: None,
         }
     }
 
-    pub fn run(mut self) -> anyhow::Result<()> {
-        let (mut next_timer_at, mut next_status_at) = (Timestamp::ZERO, Timestamp::ZERO);
-        let mut drain_started_at = None;
-        let mut commands = Vec::new();
-        loop {
-            if self.calls.is_empty() && self.commands.is_empty() {
-                self.node
-                    .poll(next_status_at.min(self.context.driver.poll_timeout()))?;
-            }
-            // This iteration reads all carrier input that arrived before `polled_at`, so that is
-            // the time for timeouts and the uplinks' clock. With a later time, a pause of this
-            // process would let the agent start over speech that is still in a socket.
-            commands.extend(std::iter::from_fn(|| self.commands.try_recv().ok()));
-            let polled_at = read_clock();
-            self.node.poll(polled_at)?;
-            let now = read_clock();
-            // Agent audio is written before the carriers' sockets are read, because its stamps expire.
-            while let Some(event) = self.node.next_event() {
-                match event {
-                    Event::Socket {
-                        token, is_closed, ..
-                    } => self.input.ready_sockets.push((token, is_closed)),
-                    event => self.handle_node_event(now, event),
+    /// The ingest client and its connections.
+    pub fn ingest(&mut self) -> &mut ClientDriver {
+        &mut self.context.driver
+    }
+
+    /// Plays the agent audio that is due. It precedes the carriers' input, because its stamps expire.
+    pub fn start_iteration(&mut self, polled_at: Timestamp, read_clock: &impl Fn() -> Timestamp) {
+        let interval = polled_at - std::mem::replace(&mut self.polled_at, polled_at);
+        self.context.record_poll_interval(polled_at, interval);
+        self.handle_client_events(read_clock);
+    }
+
+    /// Runs the timers.
+    pub fn finish_iteration(&mut self, read_clock: &impl Fn() -> Timestamp) {
+        let now = self.polled_at;
+        self.context.driver.client.handle_timeout(read_clock());
+        self.handle_client_events(read_clock);
+        if now >= self.next_timer_at {
+            self.next_timer_at = now + TIMER_INTERVAL;
+            for index in 0..self.deadlines.len() {
+                if self.deadlines[index] <= now {
+                    self.update_call(index, |call, context| call.handle_timeout(now, context));
                 }
             }
-            self.handle_client_events();
-            self.read_carrier_sockets(now);
-            for (leg_id, command) in commands.drain(..) {
-                self.handle_command(now, leg_id, command);
-            }
-            self.context.driver.client.handle_timeout(now);
-            self.handle_client_events();
-            if now >= next_timer_at {
-                next_timer_at = now + TIMER_INTERVAL;
-                self.handle_timeouts(polled_at);
-            }
-            if now >= next_status_at {
-                next_status_at = now + STATUS_INTERVAL;
-                self.publish_status(now);
-                self.advance_evacuation(now);
-                self.check_isolation(now);
-                self.check_stalls(now);
-                if self.node.is_draining()
-                    && self.advance_drain(now, now - *drain_started_at.get_or_insert(now))
-                {
-                    break;
-                }
-            }
-            self.context.driver.flush(&mut self.node, polled_at);
-            let ended_at = read_clock();
-            self.admission.record_iteration(now, ended_at);
-            if self.commands.is_empty() && self.input.ready_sockets.is_empty() {
-                std::thread::sleep(now + TICK - ended_at);
-            }
         }
-        drop((self.calls, self.commands));
-        self.signalling.shut_down();
-        Ok(())
-    }
-
-    fn handle_node_event(&mut self, now: Timestamp, event: Event) {
-        if let Event::MembersChanged = event {
-            self.peers.update_members(&self.node);
-        }
-        match self.context.driver.handle_event(&mut self.node, now, event) {
-            Some(Event::Message {
-                connection,
-                service: Service::Admin,
-                payload,
-            }) => self.handle_peer_message(now, connection, payload),
-            Some(Event::Disconnected {
-                connection,
-                service: Service::Admin,
-                ..
-            }) => self.peers.handle_disconnected(connection),
-            _ => {}
+        if now >= self.next_check_at {
+            self.next_check_at = now + CHECK_INTERVAL;
+            self.check_health(self.context.latest_time);
         }
     }
 
-    fn handle_command(&mut self, now: Timestamp, leg_id: LegId, command: Command) {
-        match (command, self.indexes_by_leg.get(&leg_id).copied()) {
+    /// Returns the index of the call that `leg_id` controls.
+    pub fn find_call(&self, leg_id: LegId) -> Option<usize> {
+        self.indexes_by_leg.get(&leg_id).copied()
+    }
+
+    /// Handles a command other than `AttachStream` and `ConfigureRtp`, which need the driver's sockets.
+    pub fn handle_command(&mut self, now: Timestamp, leg_id: LegId, command: Command) {
+        match (command, self.find_call(leg_id)) {
             (Command::Start(source, events), _) => self.start_call(now, leg_id, source, events),
-            (_, None) => {}
-            (Command::AttachStream(stream), Some(index)) => {
-                let result = stream.register(self.node.registry(), Token(index));
-                self.update_call(now, index, |call, context| {
-                    call.media = Media::Twilio(stream);
-                    call.handle_media_result(now, context, result);
-                });
-                self.input.ready_sockets.push((Token(index), true));
-                self.read_carrier_sockets(now);
-            }
-            (Command::ConfigureRtp(parameters, reply), Some(index)) => {
-                match self.configure_rtp(now, index, *parameters) {
-                    Ok(port) => drop(reply.send(Some(port))),
-                    Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => {
-                        _ = reply.send(None)
-                    }
-                    Err(error) => tracing::warn!(%error, "cannot allocate an RTP port"),
-                }
-            }
-            (command, Some(index)) => self.update_call(now, index, |call, context| {
+            (command, Some(index)) => self.update_call(index, |call, context| {
                 call.handle_command(now, context, command)
             }),
+            (_, None) => {}
         }
+    }
+
+    /// Gives a call its Twilio stream, whose registration had `result`.
+    pub fn attach_stream(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        stream: Box<TwilioStream<dyn StreamSocket>>,
+        result: Result<(), MediaEnd>,
+    ) {
+        self.update_call(index, |call, context| {
+            call.media = Media::Twilio(stream);
+            call.handle_media_result(now, context, result);
+        });
+    }
+
+    /// Starts or changes a call's RTP session.
+    pub fn configure_rtp(
+        &mut self,
+        now: Timestamp,
+        unix_ms: u64,
+        index: usize,
+        port: Rc<dyn RtpPort>,
+        parameters: RtpParameters,
+    ) {
+        let seed = self.rng.random();
+        self.update_call(index, |call, context| {
+            match &mut call.media {
+                Media::Rtp(session, current_port) => {
+                    session.reconfigure(now, parameters);
+                    *current_port = port;
+                }
+                media => {
+                    *media = Media::Rtp(
+                        Box::new(RtpSession::new(now, unix_ms, seed, parameters)),
+                        port,
+                    )
+                }
+            }
+            call.update_hold(now, context);
+            call.handle_media_result(now, context, Ok(()));
+        });
+    }
+
+    /// Handles a datagram for the call at `index`, or for no call. `now` must not precede its arrival.
+    #[inline]
+    pub fn handle_packet(
+        &mut self,
+        now: Timestamp,
+        index: Option<usize>,
+        source: SocketAddr,
+        packet: &[u8],
+    ) {
+        if let Some(index) = index
+            && let Some(call) = self.calls.get_mut(index)
+            && let Media::Rtp(session, _) = &mut call.media
+            && session
+                .handle_packet(now, source, packet, &mut call.timeline)
+                .is_some()
+        {
+            call.handle_media_result(now, &mut self.context, Ok(()));
+            self.deadlines[index] = call.poll_timeout();
+        } else {
+            self.context.metrics.rejected_packet_count += 1;
+        }
+    }
+
+    /// Reads a call's Twilio stream. Returns whether more messages may be waiting.
+    #[inline]
+    pub fn read_stream(
+        &mut self,
+        index: usize,
+        must_exhaust: bool,
+        read_clock: &impl Fn() -> Timestamp,
+    ) -> bool {
+        let mut has_more = false;
+        self.update_call(index, |call, context| {
+            if let Media::Twilio(stream) = &mut call.media {
+                let result = stream.read_messages(
+                    context.latest_time,
+                    must_exhaust,
+                    &mut call.timeline,
+                    &mut context.metrics,
+                );
+                has_more = result == Ok(true);
+                context.latest_time = read_clock();
+                call.handle_media_result(context.latest_time, context, result.map(drop));
+            }
+        });
+        has_more
+    }
+
+    /// Prefetches the calls at `indexes`, and what their next frames are written to.
+    pub fn prefetch_receivers(&self, indexes: impl Iterator<Item = usize> + Clone) {
+        self.prefetch_calls(indexes.clone());
+        let calls = indexes.filter_map(|index| self.calls.get(index));
+        for call in calls.clone() {
+            call.timeline.prefetch_next_frame();
+        }
+        (self.context.driver.client).prefetch_calls(calls.map(|call| call.handle));
+    }
+
+    /// Returns an invitation that signalling should accept.
+    pub fn poll_invitation(&mut self) -> Option<Invitation> {
+        self.invitations.pop()
+    }
+
+    /// Returns the index of a call that has ended, whose RTP route must be freed before the index is reused.
+    pub fn poll_removed_call(&mut self) -> Option<usize> {
+        self.removed_indexes.pop()
+    }
+
+    /// Records that a controller's host refused a connection, which shows that the network works.
+    pub fn record_refused_connection(&mut self, now: Timestamp) {
+        let clock = self.context.driver.client.link_monitor().read_clock(now);
+        self.isolation.record_connectivity(clock);
+    }
+
+    /// Refuses new calls, and has the controllers move the others. Idempotent.
+    pub fn start_draining(&mut self, now: Timestamp) {
+        self.drain_deadline.get_or_insert(now + DRAIN_TIMEOUT);
+    }
+
+    /// Returns whether a drain has finished, so that the process may exit.
+    pub fn is_drained(&self, now: Timestamp) -> bool {
+        (self.drain_deadline).is_some_and(|deadline| self.calls.is_empty() || now >= deadline)
+    }
+
+    /// The number of calls, each source counted apart.
+    pub fn call_count(&self) -> usize {
+        self.calls.len()
+    }
+
+    /// Returns whether every request, even for an existing call, should go to another gateway.
+    pub fn is_cut_off(&self) -> bool {
+        self.isolation.is_unavailable() || self.is_evacuating
+    }
+
+    /// Returns whether a new call would probably be admitted.
+    pub fn has_capacity(&self, now: Timestamp) -> bool {
+        self.context.driver.client.has_capacity(now) && self.has_room()
+    }
+
+    /// Builds the status that the node publishes.
+    pub fn build_status(&self, now: Timestamp) -> NodeStatus {
+        let controller_count = self.context.driver.client.count_live_controllers(now);
+        let mut status = NodeStatus {
+            is_ready: controller_count > 0,
+            ..Default::default()
+        };
+        let gauges = [
+            ("carrier_calls", self.calls.len() as f64),
+            ("live_controllers", controller_count as f64),
+            ("gateway_utilization", self.admission.utilization),
+        ];
+        (status.gauges).extend(gauges.map(|(name, value)| (name.to_owned(), value)));
+        self.context.metrics.write_status(&mut status);
+        self.context.driver.write_status(&mut status);
+        status
+    }
+
+    fn is_slow(&self) -> bool {
+        self.context.driver.client.get_best_link_state() == LinkState::Slow
+    }
+
+    fn has_room(&self) -> bool {
+        self.drain_deadline.is_none()
+            && !self.is_slow()
+            && self.admission.has_capacity(self.calls.len())
+    }
+
+    fn admit_call(&mut self, now: Timestamp, source: &CallSource) -> Result<(), LegOutcome> {
+        let client = &self.context.driver.client;
+        let outcome = match source {
+            CallSource::Redundant(_) if self.drain_deadline.is_some() => {
+                return Err(LegOutcome::GatewayFull);
+            }
+            // Every live controller reports no room, so asking one only adds delay.
+            CallSource::New { .. }
+                if !client.has_capacity(now) && client.count_live_controllers(now) > 0 =>
+            {
+                LegOutcome::Refused
+            }
+            CallSource::New { .. }
+                if !self.has_room() || !self.admission.admit_call(now, self.calls.len()) =>
+            {
+                LegOutcome::GatewayFull
+            }
+            _ => return Ok(()),
+        };
+        self.context.metrics.refused_count += 1;
+        Err(outcome)
     }
 
     fn start_call(
@@ -214,47 +340,35 @@ impl Gateway {
         source: CallSource,
         events: mpsc::Sender<LegEvent>,
     ) {
-        let (handle, credentials) = match &source {
-            CallSource::New { .. } if self.is_cluster_full(now) => {
-                self.context.metrics.refused_count += 1;
-                return drop(events.try_send(LegEvent::Ended(LegOutcome::Refused)));
+        if let Err(outcome) = self.admit_call(now, &source) {
+            return drop(events.try_send(LegEvent::Ended(outcome)));
+        }
+        let client = &mut self.context.driver.client;
+        let handle = match &source {
+            CallSource::New {
+                caller_number,
+                dialled_number,
+                ..
+            } => {
+                let open = Open {
+                    caller_number: caller_number.clone(),
+                    dialled_number: dialled_number.clone(),
+                };
+                client.send_open(now, open, self.zone)
             }
-            CallSource::New { .. }
-                if self.is_shedding_calls()
-                    || !self.admission.admit_call(now, self.calls.len()) =>
-            {
-                self.context.metrics.refused_count += 1;
-                return drop(events.try_send(LegEvent::Ended(LegOutcome::GatewayFull)));
+            CallSource::Invited(invitation) => client.accept_invitation(now, invitation),
+            CallSource::Adopted(credentials) => {
+                client.attach_source(now, credentials.clone(), SourceKind::Stream)
             }
-            CallSource::New { caller_number, .. } => (
-                self.context
-                    .driver
-                    .client
-                    .open_call(now, caller_number, self.node.member().zone),
-                None,
-            ),
-            CallSource::Handover(credentials) => (
-                self.context
-                    .driver
-                    .client
-                    .prepare_adoption(now, credentials.clone()),
-                Some(credentials.clone()),
-            ),
-            CallSource::Adopted(credentials) => (
-                self.context
-                    .driver
-                    .client
-                    .adopt_call(now, credentials.clone()),
-                Some(credentials.clone()),
-            ),
+            CallSource::Redundant(credentials) => {
+                client.attach_source(now, credentials.clone(), SourceKind::Redundant)
+            }
         };
         let index = self
             .calls
-            .insert(Call::new(leg_id, handle, credentials, events));
-        self.deadlines
-            .resize(self.deadlines.len().max(index + 1), Timestamp::MAX);
-        self.indexes_by_handle
-            .resize(self.indexes_by_handle.len().max(handle.index() + 1), 0);
+            .insert(Call::new(leg_id, handle, &source, events));
+        (self.deadlines).resize(self.deadlines.len().max(index + 1), Timestamp::MAX);
+        (self.indexes_by_handle).resize(self.indexes_by_handle.len().max(handle.index() + 1), 0);
         self.indexes_by_handle[handle.index()] = index;
         self.indexes_by_leg.insert(leg_id, index);
         if let CallSource::New {
@@ -266,121 +380,87 @@ impl Gateway {
         }
     }
 
-    fn is_shedding_calls(&self) -> bool {
-        self.node.is_draining() || self.evacuation.is_active()
-    }
-
-    /// Returns whether every live controller reports no room, so that asking one only adds delay.
-    fn is_cluster_full(&self, now: Timestamp) -> bool {
-        let client = &self.context.driver.client;
-        !client.has_capacity(now) && client.count_live_controllers(now) > 0
-    }
-
-    fn configure_rtp(
-        &mut self,
-        now: Timestamp,
-        index: usize,
-        parameters: RtpParameters,
-    ) -> std::io::Result<u16> {
-        let port =
-            self.ports
-                .assign_port(now, self.node.registry(), index, parameters.remote.as_ref())?;
-        let port_number = port.number;
-        self.update_call(now, index, |call, context| {
-            match &mut call.media {
-                Media::Rtp(session, current_port) => {
-                    session.reconfigure(now, parameters);
-                    *current_port = port;
-                }
-                media => {
-                    let session =
-                        RtpSession::new(now, kiln_net::read_unix_ms(), rand::random(), parameters);
-                    *media = Media::Rtp(Box::new(session), port);
-                }
-            }
-            call.update_hold(now, context);
-            call.handle_media_result(now, context, Ok(()));
-        });
-        Ok(port_number)
-    }
-
-    fn handle_client_events(&mut self) {
-        let mut events = std::mem::take(&mut self.client_events);
+    fn handle_client_events(&mut self, read_clock: &impl Fn() -> Timestamp) {
+        let mut frame_count = 0;
         loop {
-            // The fence needs the time of these writes, not that of the iteration.
+            // The fence is checked directly before each write, so a pause can delay one frame only.
             let now = read_clock();
-            let client = &mut self.context.driver.client;
-            events.extend(std::iter::from_fn(|| client.poll_event(now)).take(PREFETCH_BATCH_SIZE));
-            if events.is_empty() {
-                break;
-            }
-            let handles = events.iter().filter_map(ClientEvent::call);
-            self.prefetch_calls(handles.map(|handle| self.indexes_by_handle[handle.index()]));
-            for event in events.drain(..) {
-                self.handle_client_event(now, event);
-            }
-        }
-        self.client_events = events;
-    }
-
-    fn handle_client_event(&mut self, now: Timestamp, event: ClientEvent) {
-        if let ClientEvent::AdoptionRequested {
-            credentials,
-            carrier_state,
-        } = event
-        {
-            self.handle_adoption_request(credentials, &carrier_state, None);
-        } else if let Some(handle) = event.call() {
-            let index = self.indexes_by_handle[handle.index()];
-            self.update_call(now, index, |call, context| {
+            self.context.latest_time = now;
+            let event = match self.context.driver.client.poll_event(now) {
+                None => return,
+                Some(ClientEvent::Invited(invitation)) => {
+                    if self.drain_deadline.is_none() && (!invitation.is_optional || self.has_room())
+                    {
+                        self.invitations.push(invitation);
+                    }
+                    continue;
+                }
+                Some(event) => event,
+            };
+            self.is_evacuating |= matches!(event, ClientEvent::MoveRequested { .. });
+            let is_frame = matches!(event, ClientEvent::AgentFrame { .. });
+            let handle = event.call().expect("only an invitation has no call");
+            self.update_call(self.indexes_by_handle[handle.index()], |call, context| {
                 call.handle_client_event(now, context, event)
             });
-        }
-    }
-
-    fn check_stalls(&mut self, now: Timestamp) {
-        for index in 0..self.deadlines.len() {
-            if let Some(call) = self.calls.get(index)
-                && call.is_stalled(now, &self.context)
-            {
-                self.update_call(now, index, |call, context| call.handle_stall(now, context));
+            if is_frame && frame_count % PREFETCH_BATCH_SIZE == 0 {
+                let handles = self
+                    .context
+                    .driver
+                    .client
+                    .iter_next_played_calls()
+                    .take(PREFETCH_BATCH_SIZE);
+                self.prefetch_calls(handles.map(|handle| self.indexes_by_handle[handle.index()]));
             }
+            frame_count += usize::from(is_frame);
         }
     }
 
-    /// Adopts a SIP call. Twilio brings its calls back itself, by redirect.
-    fn handle_adoption_request(
-        &self,
-        credentials: CallCredentials,
-        carrier_state: &[u8],
-        handover_attempt: Option<u32>,
-    ) {
-        if let Some(CarrierState::Sip(state)) = CarrierState::decode(carrier_state)
-            && !self.is_shedding_calls()
-        {
-            self.signalling
-                .adopt_sip_call(credentials, *state, handover_attempt);
+    fn prefetch_calls(&self, indexes: impl Iterator<Item = usize> + Clone) {
+        let calls = indexes.filter_map(|index| self.calls.get(index));
+        for call in calls.clone() {
+            prefetch_bytes(call, size_of::<Call>());
         }
+        calls.for_each(|call| call.media.prefetch_state());
     }
 
-    fn handle_timeouts(&mut self, now: Timestamp) {
-        for index in 0..self.deadlines.len() {
-            if self.deadlines[index] <= now {
-                self.update_call(now, index, |call, context| {
-                    call.handle_timeout(now, context)
-                });
+    /// Reports to the controllers, and lets go of the calls that this gateway cannot serve.
+    fn check_health(&mut self, now: Timestamp) {
+        let report = GatewayReport {
+            load: Load {
+                call_count: self.calls.len() as u32,
+                limit: self.admission.get_limit(),
             }
+            .into(),
+            is_draining: self.drain_deadline.is_some(),
+            is_slow: self.is_slow(),
+        };
+        self.is_evacuating &= report.is_slow;
+        let client = &mut self.context.driver.client;
+        client.set_gateway_report(report);
+        self.isolation.update_state(now, client, self.zone);
+        if self.isolation.is_unavailable() {
+            self.context.last_cut_off_at = Some(now);
+        }
+        // The copies protect their calls for as long as the drain has other work.
+        let ends_copies =
+            report.is_draining && self.calls.iter().all(|(_, call)| call.is_redundant());
+        let is_partitioned = self.isolation.is_partitioned();
+        for index in 0..self.deadlines.len() {
+            self.update_call(index, |call, context| {
+                if ends_copies {
+                    call.end_source(now, context);
+                } else if is_partitioned && !call.is_redundant() {
+                    call.redirect_stream(now);
+                }
+                call.check_stall(now, context);
+            });
         }
     }
 
     /// Applies `update` to a call, then records its next timeout or removes it.
     #[inline]
-    fn update_call(
-        &mut self,
-        now: Timestamp,
-        index: usize,
-        update: impl FnOnce(&mut Call, &mut Context),
-    ) {
+    fn update_call(&mut self, index: usize, update: impl FnOnce(&mut Call, &mut Context)) {
         let Some(call) = self.calls.get_mut(index) else {
             return;
         };
@@ -388,35 +468,9 @@ impl Gateway {
         if call.is_finished() {
             self.deadlines[index] = Timestamp::MAX;
             self.indexes_by_leg.remove(&self.calls.remove(index).leg_id);
-            self.ports.release_port(now, index);
+            self.removed_indexes.push(index);
         } else {
             self.deadlines[index] = call.poll_timeout();
         }
-    }
-
-    fn publish_status(&self, now: Timestamp) {
-        let client = &self.context.driver.client;
-        let controller_count = client.count_live_controllers(now);
-        self.signalling.link.set_capacity(
-            client.has_capacity(now)
-                && self.admission.has_capacity(self.calls.len())
-                && !self.is_shedding_calls(),
-        );
-        let mut status = NodeStatus {
-            is_ready: controller_count > 0,
-            ..Default::default()
-        };
-        status
-            .gauges
-            .insert("carrier_calls".to_owned(), self.calls.len() as f64);
-        status
-            .gauges
-            .insert("live_controllers".to_owned(), controller_count as f64);
-        status
-            .gauges
-            .insert("gateway_utilization".to_owned(), self.admission.utilization);
-        self.context.metrics.write_status(&mut status);
-        client.metrics().write_status(&mut status);
-        self.node.publish_status(status);
     }
 }

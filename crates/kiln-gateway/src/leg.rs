@@ -2,12 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
 
 use bytes::Bytes;
-use kiln_client::CallCredentials;
-use kiln_net::{NodeHandle, read_clock};
-use kiln_protocol::Timestamp;
+use kiln_client::{CallCredentials, Invitation};
+use kiln_net::NodeHandle;
 use kiln_protocol::record::CloseReason;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -18,9 +16,10 @@ use crate::twilio::TwilioStream;
 
 const COMMAND_QUEUE_LENGTH: usize = 4096;
 /// One slot is reserved for `Ended`; each other kind of event is outstanding at most twice.
-const EVENT_QUEUE_LENGTH: usize = 8;
+pub const EVENT_QUEUE_LENGTH: usize = 16;
 
-pub(crate) type LegId = u64;
+/// Names a call between signalling and the event loop.
+pub type LegId = u64;
 
 /// What a gateway logs so that another can continue the call. It never holds an SRTP key.
 #[derive(Deserialize, Serialize)]
@@ -45,25 +44,37 @@ impl CarrierState {
     }
 }
 
-pub(crate) enum CallSource {
+/// How a call reaches the gateway.
+#[allow(
+    missing_docs,
+    reason = "the names describe the undocumented variants and fields"
+)]
+pub enum CallSource {
     /// The call starts once `carrier_state` is durable. That is logged only after the admission,
     /// because an open that was retried leaves a second call, which must not be adopted.
     New {
         caller_number: String,
+        dialled_number: Option<String>,
         carrier_state: Option<Bytes>,
     },
+    /// The carrier has chosen this gateway for a call in progress. Its stream becomes the owner.
     Adopted(CallCredentials),
-    /// A SIP call of another gateway. Its audio is retained, and it is adopted at `ClaimLeg`.
-    Handover(CallCredentials),
+    /// A controller has chosen this gateway. Ask the carrier to move at `OwnershipChanged`.
+    Invited(Invitation),
+    /// A copy of a call's audio. The resume token may be empty. Attach the media without a wait.
+    Redundant(CallCredentials),
 }
 
-pub(crate) enum Command {
+/// From signalling to the event loop.
+#[allow(
+    missing_docs,
+    reason = "the names describe the undocumented variants and fields"
+)]
+pub enum Command {
     Start(CallSource, mpsc::Sender<LegEvent>),
     AttachStream(Box<TwilioStream>),
     /// Starts or changes the RTP session. The reply is the local port, or `None` if none is ready yet.
     ConfigureRtp(Box<RtpParameters>, oneshot::Sender<Option<u16>>),
-    /// Replies at the call's first frame. The sender is dropped if the leg ends first.
-    NotifyOnFrame(oneshot::Sender<()>),
     SaveState(Bytes),
     /// A key from a SIP `INFO` request.
     PressKey(u8),
@@ -71,18 +82,23 @@ pub(crate) enum Command {
     StartTransfer,
     FailTransfer,
     Close(CloseReason),
-    /// See [`kiln_client::Client::claim_leg`].
-    ClaimLeg {
-        carrier_sequence: u32,
-    },
+    /// Stops receiving and leaves the call to its other sources.
+    EndSource,
     /// Abandons a call that is not yet carrying audio.
     Cancel,
     /// Closes a Twilio stream and leaves the call open, so that Twilio follows the redirect.
     Redirect,
 }
 
-pub(crate) enum LegEvent {
+/// From the event loop to signalling.
+#[allow(
+    missing_docs,
+    reason = "the names describe the undocumented variants and fields"
+)]
+pub enum LegEvent {
     Started(StartedCall),
+    /// Only the owner sends requests to the carrier. A new call is owner 0 without this event.
+    OwnershipChanged(Option<Ownership>),
     /// The state of the last `SaveState` is durable.
     StateSaved,
     /// Answer with `Close` and the same reason, or with `FailTransfer`.
@@ -90,14 +106,27 @@ pub(crate) enum LegEvent {
     Ended(LegOutcome),
 }
 
-pub(crate) struct StartedCall {
-    pub credentials: CallCredentials,
-    pub leg_number: u16,
+/// The right to play and to signal, which the call's log has granted.
+pub struct Ownership {
+    /// Higher than that of every earlier owner.
+    pub number: u16,
+    /// The last state that an earlier owner logged.
     pub carrier_state: Bytes,
 }
 
+/// A call that a controller has admitted, or a source that it has logged.
+#[allow(
+    missing_docs,
+    reason = "the names describe the undocumented variants and fields"
+)]
+pub struct StartedCall {
+    pub credentials: CallCredentials,
+    pub carrier_state: Bytes,
+}
+
+/// How a call left the event loop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum LegOutcome {
+pub enum LegOutcome {
     /// The cluster has no room for the call.
     Refused,
     /// This gateway has no room for the call, but another may.
@@ -120,7 +149,6 @@ pub(crate) struct MediaLink {
     next_leg_id: Arc<AtomicU64>,
     has_capacity: Arc<AtomicBool>,
     is_cut_off: watch::Sender<bool>,
-    last_outage_at_us: Arc<AtomicU64>,
 }
 
 impl MediaLink {
@@ -133,7 +161,6 @@ impl MediaLink {
                 next_leg_id: Arc::default(),
                 has_capacity: Arc::default(),
                 is_cut_off: watch::Sender::new(false),
-                last_outage_at_us: Arc::default(),
             },
             receiver,
         )
@@ -172,17 +199,6 @@ impl MediaLink {
     pub async fn wait_until_cut_off(&self) {
         // Waiting fails only without a sender, and `self` is one.
         _ = self.is_cut_off.subscribe().wait_for(|value| *value).await;
-    }
-
-    pub fn record_outage(&self, now: Timestamp) {
-        self.last_outage_at_us
-            .store(now.as_micros(), Ordering::Relaxed);
-    }
-
-    /// Returns whether this gateway lacked a controller with a quorum in the last `duration`.
-    pub fn had_outage_within(&self, duration: Duration) -> bool {
-        let last_outage_at = Timestamp::from_micros(self.last_outage_at_us.load(Ordering::Relaxed));
-        read_clock() - last_outage_at < duration
     }
 
     pub fn set_capacity(&self, has_capacity: bool) {
@@ -231,7 +247,7 @@ impl Leg {
             match self.next_event().await {
                 LegEvent::Started(call) => return Ok(call),
                 LegEvent::Ended(outcome) => return Err(outcome),
-                LegEvent::StateSaved | LegEvent::TransferRequested(_) => {}
+                _ => {}
             }
         }
     }

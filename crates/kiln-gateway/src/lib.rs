@@ -1,14 +1,17 @@
 //! The carrier gateway: Twilio Media Streams and SIP with RTP, as adapters over the ingest client.
 //!
-//! Media runs on the node's event loop (`gateway`), with one protocol-neutral state machine for
-//! each call (`call`). HTTP and SIP signalling run on a Tokio thread, where a task controls its
-//! call through a `leg::Leg`. `docs/telephony.md` describes the external behaviour.
+//! Media runs in the sans-IO [`core::Gateway`], with one protocol-neutral state machine for each call
+//! (`call`), and `driver` runs that on the node's event loop. HTTP and SIP signalling run on a Tokio
+//! thread, where a task controls its call through a `leg::Leg`. `docs/telephony.md` describes the
+//! external behaviour.
 
 mod admission;
 mod call;
+mod driver;
 #[cfg(test)]
 mod fuzz;
 mod gateway;
+mod isolation;
 mod leg;
 mod listener;
 mod media;
@@ -29,6 +32,18 @@ use kiln_protocol::Audio;
 pub use settings::{Listeners, Settings, SipCredentials, SipSettings, TlsSettings, TwilioSettings};
 pub use twilio::signature::sign_request;
 
+/// The sans-IO gateway and the types that its driver exchanges with it.
+pub mod core {
+    pub use crate::gateway::Gateway;
+    pub use crate::leg::{
+        CallSource, Command, EVENT_QUEUE_LENGTH, LegEvent, LegId, LegOutcome, Ownership,
+        StartedCall,
+    };
+    pub use crate::media::{MediaEnd, RtpPort, StreamSocket};
+    pub use crate::rtp::{Datagram, RtpParameters};
+    pub use crate::twilio::TwilioStream;
+}
+
 /// What the gateway says before it ends or transfers a call that no controller can continue.
 pub const APOLOGY_TEXT: &str =
     "I am sorry, we have a technical problem and I cannot continue this call.";
@@ -44,5 +59,6 @@ pub fn run(
     let (link, commands) = leg::MediaLink::new(node.handle());
     let signalling =
         signalling::Signalling::start(&settings, &listeners, &node.member().name, link)?;
-    gateway::Gateway::new(&settings, &listeners, node, signalling, commands, apology).run()
+    let gateway = gateway::Gateway::new(&settings, node.member().zone, apology, rand::random());
+    driver::Driver::new(&settings, &listeners, gateway, node, signalling, commands).run()
 }

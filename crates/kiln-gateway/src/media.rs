@@ -4,13 +4,13 @@ use std::rc::Rc;
 
 use kiln_protocol::{Audio, Timestamp, prefetch_bytes};
 
-use crate::rtp::{Port, RtpSession};
+use crate::rtp::{Datagram, RtpSession};
 use crate::timeline::Timeline;
 use crate::twilio::TwilioStream;
 
 /// Why a media path ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum MediaEnd {
+pub enum MediaEnd {
     /// The carrier reported that the caller hung up.
     HungUp,
     /// The stream failed or was closed, and the carrier may reconnect through any gateway.
@@ -19,17 +19,43 @@ pub(crate) enum MediaEnd {
     Failed,
 }
 
+/// A call's pair of UDP ports.
+pub trait RtpPort {
+    /// Sends `datagram`. A failure is a lost packet.
+    fn send_datagram(&self, datagram: Datagram);
+}
+
+/// A non-blocking WebSocket.
+pub trait StreamSocket {
+    /// Passes the text messages that have arrived to `handle_message`, until it fails. Returns whether
+    /// more may be waiting. With `must_exhaust`, an end of stream that came with data is found too.
+    fn read_texts(
+        &mut self,
+        must_exhaust: bool,
+        handle_message: &mut dyn FnMut(&str) -> Result<(), MediaEnd>,
+    ) -> Result<bool, MediaEnd>;
+
+    /// Sends one message that consists of `parts`. Returns false if the write buffer is full.
+    fn write_text(&mut self, parts: &[&[u8]]) -> bool;
+
+    /// Starts the closing handshake. Idempotent.
+    fn write_close(&mut self);
+}
+
 pub(crate) enum Media {
     None,
-    Twilio(Box<TwilioStream>),
-    Rtp(Box<RtpSession>, Rc<Port>),
+    Twilio(Box<TwilioStream<dyn StreamSocket>>),
+    Rtp(Box<RtpSession>, Rc<dyn RtpPort>),
 }
 
 impl Media {
     pub fn prefetch_state(&self) {
         match self {
             Self::None => {}
-            Self::Twilio(stream) => prefetch_bytes(&**stream, size_of::<TwilioStream>()),
+            Self::Twilio(stream) => prefetch_bytes(
+                (&raw const **stream).cast::<u8>(),
+                size_of::<TwilioStream>(),
+            ),
             Self::Rtp(session, _) => prefetch_bytes(&**session, size_of::<RtpSession>()),
         }
     }
@@ -39,6 +65,7 @@ impl Media {
             Self::None => {}
             Self::Twilio(stream) => stream.play_frame(now, audio),
             Self::Rtp(session, port) => {
+                session.set_sending(true);
                 session.play_frame(now, audio, &mut |datagram| port.send_datagram(datagram))
             }
         }

@@ -16,8 +16,8 @@ use std::net::{IpAddr, SocketAddr};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use events::EVENT_KEYS;
-pub(crate) use ports::{FIRST_PORT_TOKEN, PORT_OBSERVATION_PERIOD, Port, PortPool};
-pub(crate) use sender::Datagram;
+pub(crate) use ports::{FIRST_PORT_TOKEN, PORT_OBSERVATION_PERIOD, PortPool};
+pub use sender::Datagram;
 pub(crate) use session::RtpSession;
 pub(crate) use srtp::{CryptoSuite, SrtpKey};
 
@@ -48,8 +48,7 @@ impl RemoteMedia {
         std::iter::once(self.rtp_address.ip()).chain(self.nat_ip)
     }
 
-    #[cfg(test)]
-    fn for_test(address: SocketAddr) -> Self {
+    fn for_plain_audio(address: SocketAddr) -> Self {
         Self {
             rtp_address: address,
             rtcp_address: address,
@@ -64,16 +63,30 @@ impl RemoteMedia {
 
 /// What signalling has negotiated so far.
 #[derive(Clone)]
-pub(crate) struct RtpParameters {
+pub struct RtpParameters {
     /// Absent until the answer to our first offer.
-    pub remote: Option<RemoteMedia>,
+    pub(crate) remote: Option<RemoteMedia>,
     /// Present if the session uses SRTP.
-    pub local_key: Option<SrtpKey>,
-    pub remote_key: Option<SrtpKey>,
+    pub(crate) local_key: Option<SrtpKey>,
+    pub(crate) remote_key: Option<SrtpKey>,
     /// The carrier knows our address, so an absence of packets counts as silence.
-    pub is_established: bool,
+    pub(crate) is_established: bool,
     /// The carrier's stream began before this leg.
-    pub is_adopted: bool,
+    pub(crate) is_adopted: bool,
     /// Frames of silence fill the pauses in the agent's audio.
-    pub sends_silence: bool,
+    pub(crate) sends_silence: bool,
+}
+
+impl RtpParameters {
+    /// Describes unencrypted μ-law with a carrier at `address`, without keys or silence frames.
+    pub fn for_plain_audio(address: SocketAddr, is_established: bool, is_adopted: bool) -> Self {
+        Self {
+            remote: Some(RemoteMedia::for_plain_audio(address)),
+            local_key: None,
+            remote_key: None,
+            is_established,
+            is_adopted,
+            sends_silence: false,
+        }
+    }
 }

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiln_client::CallCredentials;
+use kiln_client::Invitation;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::leg::MediaLink;
-use crate::sip::{SessionState, SipServer};
+use crate::leg::{CarrierState, MediaLink};
+use crate::sip::SipServer;
 use crate::{Listeners, Settings, twilio};
 
 /// The time allowed for each of a connect, a TLS handshake, a request and a stream's `start`.
@@ -54,18 +54,13 @@ impl Signalling {
         })
     }
 
-    pub fn adopt_sip_call(
-        &self,
-        credentials: CallCredentials,
-        state: SessionState,
-        handover_attempt: Option<u32>,
-    ) {
-        if let Some(server) = &self.sip_server {
-            self.runtime.spawn(
-                server
-                    .clone()
-                    .adopt_call(credentials, state, handover_attempt),
-            );
+    /// Adopts a SIP call. Twilio brings its calls back itself, by redirect.
+    pub fn adopt_call(&self, invitation: Invitation) {
+        if let Some(CarrierState::Sip(state)) = CarrierState::decode(&invitation.carrier_state)
+            && let Some(server) = &self.sip_server
+        {
+            self.runtime
+                .spawn(server.clone().adopt_call(invitation, *state));
         }
     }
 

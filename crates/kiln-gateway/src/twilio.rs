@@ -12,4 +12,4 @@ mod urls;
 mod webhook;
 
 pub(crate) use http::start_server;
-pub(crate) use stream::TwilioStream;
+pub use stream::TwilioStream;

@@ -23,6 +23,9 @@ pub const FRAME_BYTES: usize = 160;
 /// The duration of one frame.
 pub const FRAME_DURATION: Duration = Duration::from_millis(20);
 
+/// How long a gateway may play after a clock value of its own that preceded a round of the log's quorum.
+pub const PLAYOUT_LEASE: Duration = Duration::from_millis(500);
+
 /// One frame of μ-law samples.
 pub type Audio = [u8; FRAME_BYTES];
 
@@ -31,13 +34,13 @@ pub const SILENCE: Audio = [0xFF; FRAME_BYTES];
 
 /// 20 ms of the caller's line, as sent by the client and as logged.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned,
+    Clone, Copy, Debug, PartialEq, Eq, Hash, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned,
 )]
 #[repr(C, packed)]
 pub struct CallerFrame {
-    /// Index of the frame in its leg, from 0.
+    /// Index of the frame in its source, from 0.
     pub sequence: u32,
-    /// 0 for the client that opened the call; higher for each replacement gateway.
+    /// The number of the source: 0 for the client that opened the call.
     pub leg: u16,
     /// A combination of the flag constants of this type.
     pub flags: u8,
@@ -92,7 +95,7 @@ pub struct UplinkFrame {
 pub struct FrameAck {
     /// The call's stream on the connection.
     pub stream: u32,
-    /// Every frame of the leg below this sequence number is synced on a quorum.
+    /// Every frame of the source below this sequence number is synced on a quorum.
     pub next_sequence: u32,
 }
 

@@ -12,10 +12,10 @@ use kiln_protocol::{Timestamp, ZONE_COUNT};
 use kiln_store::{DiskSnapshot, MemoryDisk};
 use rand::{Rng, SeedableRng};
 
+use crate::carrier::network::CarrierNetwork;
 use crate::fault::ActiveFaults;
 use crate::network::EndpointId;
-use crate::process::Carrier;
-use crate::{Action, NodeKind, Outcome, Scenario, TraceEntry, TraceEvent, Trigger};
+use crate::{NodeKind, Outcome, Scenario, TraceEntry, TraceEvent, Trigger};
 
 pub(crate) type SimulationRng = rand::rngs::SmallRng;
 
@@ -50,7 +50,9 @@ pub(crate) struct Environment<'a> {
     pub(crate) archive: Archive,
     pub(crate) ledger: Vec<LedgerEntry>,
     pub(crate) finished_calls: Vec<FinishedCall>,
-    pub(crate) carrier: Carrier,
+    pub(crate) carrier_network: CarrierNetwork,
+    /// The deaths of gateways. No other fault excuses a lost frame.
+    pub(crate) gateway_deaths: kiln_check::FaultHistory,
     pub(crate) outcome: Outcome,
     events: BinaryHeap<Reverse<(Timestamp, Event)>>,
     /// Indexes of the scenario's faults whose trigger has not occurred.
@@ -73,7 +75,8 @@ impl<'a> Environment<'a> {
             archive: Archive::in_memory(),
             ledger: Vec::new(),
             finished_calls: Vec::new(),
-            carrier: Carrier::default(),
+            carrier_network: CarrierNetwork::default(),
+            gateway_deaths: Default::default(),
             outcome: Outcome::new(scenario.seed, scenario.class),
             events: BinaryHeap::new(),
             untriggered_faults: (0..scenario.faults.len()).collect(),
@@ -115,44 +118,6 @@ impl<'a> Environment<'a> {
 
     pub(crate) fn get_elapsed_time(&self) -> Duration {
         self.true_time - Timestamp::ZERO
-    }
-
-    /// Returns whether a fault of `gateway` that can make it count as failed was in effect at any
-    /// time from `start` until now. A delay cannot, and neither can a short pause or partition.
-    pub(crate) fn may_have_failed_since(&self, gateway: NodeKind, start: Timestamp) -> bool {
-        /// With a heartbeat interval and a retransmission, this can silence a gateway for 500 ms.
-        const MIN_FAULT_DURATION: Duration = Duration::from_millis(200);
-        let start = start - Timestamp::ZERO;
-        // Overlapping faults count as one.
-        let (mut active_count, mut started_at) = (0, Duration::ZERO);
-        for entry in self
-            .outcome
-            .trace
-            .iter()
-            .filter(|entry| entry.node == gateway)
-        {
-            match entry.event {
-                TraceEvent::FaultStarted(Action::ResetConnections) if entry.time >= start => {
-                    return true;
-                }
-                TraceEvent::FaultStarted(Action::Delay | Action::ResetConnections)
-                | TraceEvent::FaultEnded(Action::Delay | Action::ResetConnections) => {}
-                TraceEvent::FaultStarted(_) => {
-                    if active_count == 0 {
-                        started_at = entry.time;
-                    }
-                    active_count += 1;
-                }
-                TraceEvent::FaultEnded(_)
-                    if entry.time >= start.max(started_at + MIN_FAULT_DURATION) =>
-                {
-                    return true;
-                }
-                TraceEvent::FaultEnded(_) => active_count -= 1,
-                _ => {}
-            }
-        }
-        active_count > 0 && self.get_elapsed_time() >= started_at + MIN_FAULT_DURATION
     }
 
     pub(crate) fn record_event(&mut self, node: NodeKind, event: TraceEvent) {

@@ -8,7 +8,7 @@ use rand::seq::IteratorRandom;
 use crate::clock::Clock;
 use crate::environment::Event;
 use crate::world::World;
-use crate::{Action, Fault, NodeKind, Target, TraceEvent};
+use crate::{Action, Fault, NodeKind, Protocol, Target, TraceEvent};
 
 impl World<'_> {
     pub(crate) fn start_fault(&mut self, index: usize) {
@@ -64,7 +64,12 @@ impl World<'_> {
             )
         };
         match target {
-            Target::Nodes(nodes) => nodes.clone(),
+            Target::Nodes(nodes) => (nodes.iter())
+                .map(|node| match (node, self.environment.scenario.protocol) {
+                    (NodeKind::Client, Protocol::Sip | Protocol::Twilio) => NodeKind::Gateway(0),
+                    _ => *node,
+                })
+                .collect(),
             Target::BusiestController => (0..ZONE_COUNT)
                 .map(NodeKind::Controller)
                 .max_by_key(count_calls)
@@ -90,7 +95,9 @@ impl World<'_> {
         }
         let node = &mut self.nodes[kind.index()];
         match action {
-            Action::PowerLoss => node.clock = Clock::new(&mut self.environment.rng, true),
+            Action::PowerLoss => {
+                node.clock = Clock::new(&mut self.environment.rng, kind.has_skewed_clock())
+            }
             Action::ClockStep => node.clock.step_wall_clock(&mut self.environment.rng),
             Action::Drain => node.is_draining = node.process.is_some(),
             Action::ResetConnections => self.network.reset_connections(&mut self.environment, kind),

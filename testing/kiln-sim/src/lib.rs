@@ -1,10 +1,11 @@
 //! Deterministic simulation of a whole cluster under faults.
 //!
-//! The production client, controller, log replica and worker state machines exchange encoded
+//! The production client, gateway, controller, log replica and worker state machines exchange encoded
 //! messages over a simulated network, with simulated disks and clocks. The benchmark's callers
 //! place the calls and the history checker judges them. A [`Scenario`] determines everything, so
 //! a seed replays exactly. `docs/simulation.md` describes the faults and the checks.
 
+mod carrier;
 mod clock;
 mod environment;
 mod fault;
@@ -25,7 +26,7 @@ use std::thread;
 
 pub use fault::{Action, Fault, Target, Trigger};
 pub use outcome::{Coverage, Failure, Outcome, TraceEntry, TraceEvent};
-pub use scenario::{Scenario, ScenarioClass};
+pub use scenario::{Protocol, Scenario, ScenarioClass};
 pub use topology::NodeKind;
 
 /// Runs `scenario` to its end and checks the result.

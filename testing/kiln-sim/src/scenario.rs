@@ -34,6 +34,17 @@ pub enum ScenarioClass {
     LogStress,
 }
 
+/// How the callers reach the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protocol {
+    /// Through one ingest client, without gateways.
+    Ingest,
+    /// By SIP and RTP.
+    Sip,
+    /// By Twilio Media Streams.
+    Twilio,
+}
+
 /// Everything that determines a simulation.
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -47,8 +58,10 @@ pub struct Scenario {
     pub fault_period: Duration,
     /// Concurrent calls.
     pub call_count: u32,
-    /// Whether the gateways compete for one more call.
-    pub has_carrier_call: bool,
+    /// How the callers reach the cluster. With a carrier, the client's faults go to a gateway.
+    pub protocol: Protocol,
+    /// Whether the carrier sends each call's audio to a second gateway too.
+    pub has_redundant_media: bool,
     /// The callers, their lines and the claims system.
     pub workload: Workload,
     /// The simulated models.
@@ -82,7 +95,8 @@ impl Scenario {
             faults: Vec::new(),
             fault_period,
             call_count: 1,
-            has_carrier_call: false,
+            protocol: Protocol::Ingest,
+            has_redundant_media: false,
             workload,
             profile: Arc::new(profile),
             replica_settings: ReplicaSettings::default(),
@@ -118,13 +132,20 @@ impl Scenario {
         if class == ScenarioClass::Overlapping && rng.random() {
             scenario.degrade_dependencies(&mut rng);
         }
-        scenario.has_carrier_call = rng.random();
-        if scenario.has_carrier_call {
-            scenario
-                .faults
-                .extend(draw_gateway_faults(&mut rng, scenario.fault_period));
-        }
         scenario
+    }
+
+    /// Makes the callers use a random carrier, and adds faults of gateways.
+    pub fn add_carrier(&mut self) {
+        let mut rng = SimulationRng::seed_from_u64(self.seed.rotate_left(32));
+        self.protocol = if rng.random() {
+            Protocol::Sip
+        } else {
+            Protocol::Twilio
+        };
+        self.has_redundant_media = rng.random();
+        self.faults
+            .extend(draw_gateway_faults(&mut rng, self.fault_period));
     }
 
     /// Raises the error rates of the lines, the models and the claims system.

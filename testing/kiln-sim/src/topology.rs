@@ -5,16 +5,16 @@ use std::fmt;
 use kiln_protocol::ZONE_COUNT;
 use kiln_protocol::node::{Member, Role, Stage};
 
-pub(crate) const GATEWAY_COUNT: u32 = 2;
+pub(crate) const GATEWAY_COUNT: u32 = ZONE_COUNT;
 
 /// Identifies a simulated process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum NodeKind {
-    /// The ingest client and all callers.
+    /// All callers, and their ingest client or carrier.
     Client,
     /// The claims system.
     Claims,
-    /// The ingest client of a gateway.
+    /// The gateway of a zone.
     Gateway(u32),
     /// The controller of a zone.
     Controller(u32),
@@ -33,7 +33,7 @@ impl NodeKind {
             .flat_map(|stage| (0..ZONE_COUNT).map(move |zone| Self::Worker(stage, zone)));
         [Self::Client, Self::Claims]
             .into_iter()
-            .chain((0..GATEWAY_COUNT).map(Self::Gateway))
+            .chain(zones.clone().map(Self::Gateway))
             .chain(zones.clone().map(Self::Controller))
             .chain(zones.map(Self::Log))
             .chain(workers)
@@ -48,14 +48,22 @@ impl NodeKind {
             Self::Log(zone) => (1, zone),
             Self::Worker(stage, zone) => (2 + stage as u32, zone),
         };
-        (2 + GATEWAY_COUNT + row * ZONE_COUNT + zone) as usize
+        (2 + ZONE_COUNT + row * ZONE_COUNT + zone) as usize
+    }
+
+    /// Violations are defined on the clocks of the ingest clients, so those run at the true rate.
+    pub(crate) fn has_skewed_clock(self) -> bool {
+        !matches!(self, Self::Client | Self::Gateway(_))
     }
 
     /// The node's zone, or `None` outside the cluster.
     pub(crate) fn zone(self) -> Option<u32> {
         match self {
-            Self::Client | Self::Claims | Self::Gateway(_) => None,
-            Self::Controller(zone) | Self::Log(zone) | Self::Worker(_, zone) => Some(zone),
+            Self::Client | Self::Claims => None,
+            Self::Gateway(zone)
+            | Self::Controller(zone)
+            | Self::Log(zone)
+            | Self::Worker(_, zone) => Some(zone),
         }
     }
 

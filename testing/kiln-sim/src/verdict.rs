@@ -5,7 +5,7 @@ use std::time::Duration;
 use kiln_archive::Archive;
 use kiln_bench::FinishedCall;
 use kiln_bench::timeline::CallEvent;
-use kiln_check::{FaultHistory, Findings, LoggedCall, Report};
+use kiln_check::{Findings, LoggedCall, Report};
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::Record;
 use kiln_protocol::{CallId, Message};
@@ -26,6 +26,7 @@ pub(crate) fn check_history(environment: Environment, log_invariant: &LogInvaria
         archive,
         ledger,
         finished_calls,
+        gateway_deaths,
         mut outcome,
         ..
     } = environment;
@@ -44,7 +45,7 @@ pub(crate) fn check_history(environment: Environment, log_invariant: &LogInvaria
         findings.check_call(
             &observation,
             log.as_ref().map(|(log, _)| log),
-            &FaultHistory::default(),
+            &gateway_deaths,
         );
         if let Some((log, frame_count)) = log {
             log_invariant.check_archived_log(call_id, &log.records, frame_count, &mut outcome);

@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
+use kiln_check::GatewayFaultKind;
 use kiln_protocol::Timestamp;
 
+use crate::carrier::network::get_gateway_address;
 use crate::clock::Clock;
 use crate::environment::{Environment, Event};
 use crate::log_invariant::LogInvariant;
 use crate::network::Network;
 use crate::process::{Context, Process, start_process};
 use crate::verdict::check_history;
-use crate::{Action, NodeKind, Outcome, Scenario, Trigger};
+use crate::{Action, NodeKind, Outcome, Scenario, ScenarioClass, Trigger};
 
 /// Time after the last fault by which the callers are gone and every node is idle and ready.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -22,6 +24,8 @@ pub(crate) struct Node {
     pub(crate) is_draining: bool,
     /// The true time of the node's valid [`Event::Wake`]. Other wake events are stale.
     wake_at: Timestamp,
+    /// A starved node does not run before this true time.
+    runnable_at: Timestamp,
 }
 
 pub(crate) struct World<'a> {
@@ -38,13 +42,13 @@ impl<'a> World<'a> {
         while environment.fire_trigger(Trigger::Start) {}
         let create_node = |kind| {
             environment.schedule_event(Timestamp::ZERO, Event::Wake(kind));
-            // Violations are defined on the client's clock, so it runs at the true rate.
-            let clock = Clock::new(&mut environment.rng, kind != NodeKind::Client);
+            let clock = Clock::new(&mut environment.rng, kind.has_skewed_clock());
             Node {
                 process: None,
                 clock,
                 is_draining: false,
                 wake_at: Timestamp::ZERO,
+                runnable_at: Timestamp::ZERO,
             }
         };
         let nodes = NodeKind::list_all().map(create_node).collect();
@@ -98,8 +102,10 @@ impl<'a> World<'a> {
 
     /// Wakes `kind` a random scheduling delay after the true time `deadline`, unless it wakes earlier.
     pub(crate) fn schedule_wake(&mut self, kind: NodeKind, deadline: Timestamp) {
-        let wake_at =
-            deadline.max(self.environment.true_time) + self.environment.draw_delay(20..1500);
+        let wake_at = deadline
+            .max(self.environment.true_time)
+            .max(self.nodes[kind.index()].runnable_at)
+            + self.environment.draw_delay(20..1500);
         let node = &mut self.nodes[kind.index()];
         if wake_at < node.wake_at {
             node.wake_at = wake_at;
@@ -167,7 +173,37 @@ impl<'a> World<'a> {
                 &mut self.environment.outcome.coverage,
             );
             self.network.remove_process(&mut self.environment, kind);
+            if let NodeKind::Gateway(zone) = kind {
+                self.environment.carrier_network.reset_gateway(zone);
+                if process.describe_pending_work(Timestamp::ZERO).is_some() {
+                    self.excuse_lost_frames(zone);
+                }
+            }
         }
+    }
+
+    /// Lets the checker accept the loss of a dead gateway's unacknowledged frames, unless a copy has them.
+    fn excuse_lost_frames(&mut self, zone: u32) {
+        let Environment {
+            scenario,
+            true_time,
+            gateway_deaths,
+            ..
+        } = &mut self.environment;
+        let now = self.nodes[NodeKind::Client.index()]
+            .clock
+            .convert_to_local(*true_time);
+        let start = match scenario.class {
+            ScenarioClass::SingleZone if scenario.has_redundant_media => return,
+            ScenarioClass::SingleZone => now,
+            // Another fault may have delayed the acknowledgements.
+            _ => now - scenario.fault_period,
+        };
+        gateway_deaths.record_gateway_fault(
+            get_gateway_address(zone),
+            start..now,
+            GatewayFaultKind::Kill,
+        );
     }
 
     fn describe_pending_work(&self) -> Option<String> {

@@ -64,6 +64,7 @@ impl Call {
     /// Keeps the log open until `deadline`, so that the call gets a new owner if this one fails.
     pub fn defer_log_close(&mut self, deadline: Timestamp) {
         self.log_open_until = deadline;
+        self.wakeup.wake_at(deadline);
     }
 
     /// Handles the client's report that a transfer failed and the caller is still on the line.
@@ -108,8 +109,12 @@ impl Call {
     }
 
     pub(super) fn detect_lost_client(&mut self, context: &mut Context) {
-        let timeout_at = self.last_frame_at.max(context.last_outage_at)
-            + to_duration(context.settings.resume_timeout_ms);
+        let served_at = match self.client {
+            Client::Suspended { since } => since,
+            _ => self.last_frame_at,
+        };
+        let timeout_at =
+            served_at.max(context.last_outage_at) + to_duration(context.settings.resume_timeout_ms);
         if !self.phase.is_line_closed() && self.wakeup.has_passed(timeout_at, context.now) {
             self.close_line(CloseReason::Lost, context);
         }
@@ -217,7 +222,10 @@ impl Call {
         while let Some(parked) = self.actions.poll_unanswered() {
             self.append_record(parked, context);
         }
-        if self.actions.is_empty() && self.wakeup.has_passed(self.log_open_until, context.now) {
+        if self.actions.is_empty()
+            && self.late_speech.is_idle()
+            && self.wakeup.has_passed(self.log_open_until, context.now)
+        {
             self.append_record(
                 Kind::CallClosed(CallClosed {
                     reason: reason.into(),

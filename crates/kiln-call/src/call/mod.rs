@@ -8,6 +8,7 @@ mod attempt;
 mod ending;
 mod frames;
 mod hold;
+mod media;
 mod silence;
 mod speech;
 mod streaming;
@@ -29,6 +30,7 @@ use self::turn::Wait;
 use crate::actions::Actions;
 use crate::commit::{Durable, DurableStep};
 use crate::history::History;
+use crate::late_speech::LateSpeech;
 use crate::line::Line;
 use crate::playout::Playout;
 use crate::recognizer::Recognizer;
@@ -63,6 +65,7 @@ pub struct Call {
     /// The wait of the last committed turn, which outlasts its commit by `commit_lead_ms`.
     committed_wait: Option<Wait>,
     silence: Silence,
+    late_speech: LateSpeech,
     /// A prompt to queue once the client is streaming.
     owed_prompt: Option<PromptKind>,
 }
@@ -74,6 +77,10 @@ enum Client {
     /// The client opened or resumed the call at this position and has sent no frame since.
     Connecting(PlayoutPosition),
     Streaming,
+    /// Frames may arrive, but no client can play.
+    Suspended {
+        since: Timestamp,
+    },
 }
 
 impl Call {
@@ -111,6 +118,7 @@ impl Call {
             durable_step: None,
             committed_wait: None,
             silence: Silence::default(),
+            late_speech: LateSpeech::default(),
             owed_prompt: None,
         }
     }
@@ -148,6 +156,7 @@ impl Call {
     ) {
         match response {
             response::Kind::Transcript(transcript) => {
+                self.log_late_transcript(id, &transcript, context);
                 self.recognizer.handle_transcript(id, transcript, context)
             }
             response::Kind::Score(score) => self.recognizer.handle_score(id, Some(score)),
@@ -240,6 +249,8 @@ impl Call {
             }
             self.playout.remove_played_clips();
             self.log_final_utterances(context);
+            self.late_speech
+                .advance_request(&mut self.requester, &mut self.wakeup, context);
             self.detect_lost_client(context);
             self.advance_actions(context);
             if self.client == Client::Streaming {
@@ -291,6 +302,7 @@ impl Call {
 
     fn apply_record(&mut self, record: &Record) {
         self.history.apply_record(record);
+        self.late_speech.apply_record(record);
         if let Some(kind) = &record.kind {
             self.actions.apply_record(kind, self.history.word_end_frame);
             self.phase.apply_record(kind);

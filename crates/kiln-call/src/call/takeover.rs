@@ -2,19 +2,17 @@
 
 use std::time::Duration;
 
-use kiln_protocol::CallId;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::{EpochCause, PlayoutPosition, Record, record::Kind};
+use kiln_protocol::{CallId, Timestamp};
 
 use super::{Call, Client, Phase};
 use crate::line::Line;
-use crate::timing::{to_duration, to_frame_count};
+use crate::timing::to_duration;
 use crate::{Context, Output, PromptKind, Receipt};
 
 /// An interrupted reply has this long to continue under the new owner before a filler plays.
 const REPLY_RESTART_MS: u32 = 400;
-/// A failed gateway may have reported this much audio as played that never reached the carrier.
-const UNDELIVERED_FRAMES: u32 = to_frame_count(500);
 
 /// What a new owner has recovered of a call's log. All of it is durable on a quorum.
 #[derive(Clone, Copy, Debug)]
@@ -25,6 +23,8 @@ pub struct RestoredLog<'a> {
     pub term: u32,
     /// Wall-clock time since [`CallId::unix_ms`]. It only limits how long actions are retried.
     pub age: Duration,
+    /// A gateway may still deliver frames, so the log stays open until [`Call::defer_log_close`].
+    pub has_open_source: bool,
     /// Every control record, in order.
     pub records: &'a [Record],
     /// The index in the call of the first of `frames`. It is at most a value that
@@ -81,14 +81,16 @@ impl Call {
     /// Rebuilds a call under a new term.
     ///
     /// `played` is the position of the client that resumes it. Without one the call is an orphan:
-    /// it parks its held actions, finishes the others and closes after `resume_timeout_ms`. For a
-    /// replacement gateway, also call [`Self::handle_new_leg`].
+    /// it parks its held actions, finishes the others and closes after `resume_timeout_ms`.
     pub fn restore(
         log: RestoredLog,
         played: Option<PlayoutPosition>,
         context: &mut Context,
     ) -> Self {
         let mut call = Self::new(log.call_id, log.term, log.age, context);
+        if log.has_open_source {
+            call.log_open_until = Timestamp::MAX;
+        }
         for record in log.records {
             call.apply_record(record);
             if let Some(receipt) = record.kind.as_ref().and_then(Receipt::for_record) {
@@ -108,24 +110,6 @@ impl Call {
         }
         call.advance_state(context);
         call
-    }
-
-    /// Handles a replacement gateway, after [`Self::restore`]. The host
-    /// has appended `LegStarted`. Speech since the last frame never reached the log.
-    pub fn handle_new_leg(&mut self, context: &mut Context) {
-        let frame_count = self.line.frame_count;
-        // The current utterance goes on, because a short gap may fall inside a word.
-        // The previous gateway can no longer report a loss in its suppressed frames.
-        self.log_gap(self.line.verified_frame_count..frame_count, context);
-        self.silence.note_gap(frame_count);
-        let played = &mut self.playout.played;
-        if (self.history.replies.iter())
-            .any(|reply| reply.count_heard_words(*played) < reply.word_count)
-        {
-            played.frame_count = played.frame_count.saturating_sub(UNDELIVERED_FRAMES);
-        }
-        self.needs_takeover_epoch = true;
-        self.advance_state(context);
     }
 
     /// Starts the conversation with a client whose first frames have arrived.

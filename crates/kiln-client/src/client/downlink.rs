@@ -11,12 +11,11 @@ use kiln_protocol::{CallId, Timestamp};
 use super::{Client, Output};
 use crate::call::{Identity, Move, Route, State};
 use crate::fence::Verdict;
-use crate::{CallCredentials, CallHandle, CallOutcome, ClientEvent, MAX_STAMP_AGE};
+use crate::{CallCredentials, CallHandle, CallOutcome, ClientEvent, Invitation, MAX_STAMP_AGE};
 
 /// An `Adopt` that may be this old is ignored, because the controller will have asked another
 /// gateway by now. The controller repeats a request that still stands.
 const ADOPTION_LIFETIME: Duration = Duration::from_millis(700);
-const BACKLOG_DURATION: Duration = Duration::from_millis(200);
 /// Acknowledgements whose calls are prefetched together.
 const PREFETCH_BATCH_SIZE: usize = 16;
 
@@ -33,18 +32,13 @@ impl<Id: Copy + Eq> Client<Id> {
         let Some(connection_index) = self.find_connection(id) else {
             return Ok(());
         };
-        let connection = &mut self.connections[connection_index];
-        if now - connection.last_received_at >= ADOPTION_LIFETIME {
-            connection.backlog_until = now + BACKLOG_DURATION;
-        }
-        let is_backlog = now < connection.backlog_until;
         self.record_controller_status(now, connection_index, downlink);
 
         // Controls that end playout, a call or a stream follow the batch's acknowledgements and audio.
         let is_ending = |control: &&ControllerControl| {
             matches!(
                 control.kind,
-                Some(Kind::Pause(_) | Kind::EndCall(_) | Kind::Released(_))
+                Some(Kind::Pause(_) | Kind::EndCall(_) | Kind::Refused(_) | Kind::Released(_))
             )
         };
         for control in downlink
@@ -77,18 +71,19 @@ impl<Id: Copy + Eq> Client<Id> {
         for control in downlink.controls.iter().filter(is_ending) {
             self.handle_control(now, connection_index, control);
         }
-        if let Some(gateways) = &downlink.live_gateways {
-            self.connections[connection_index].live_gateways =
-                gateways.names.iter().cloned().collect();
-        }
-        if !downlink.leg_queries.is_empty() {
-            self.answer_leg_queries(now, connection_index, &downlink.leg_queries);
-        }
-        for adoption in downlink.adoptions.iter().filter(|_| !is_backlog) {
-            self.push_event(ClientEvent::AdoptionRequested {
+        let age = now - downlink.echoed_clock_us.map_or(now, Timestamp::from_micros);
+        for adoption in downlink
+            .adoptions
+            .iter()
+            .filter(|_| age < ADOPTION_LIFETIME)
+        {
+            self.push_event(ClientEvent::Invited(Invitation {
                 credentials: copy_credentials(adoption.call_id, &adoption.resume_token),
                 carrier_state: adoption.carrier_state.clone(),
-            });
+                is_owner_silent: adoption.is_owner_silent(),
+                is_optional: adoption.is_optional(),
+                connection_index,
+            }));
         }
         Ok(())
     }
@@ -103,9 +98,10 @@ impl<Id: Copy + Eq> Client<Id> {
         frame: &AgentFrame,
     ) -> bool {
         let call = &mut self.calls[handle.index()];
+        let has_lease = !self.settings.needs_lease || call.lease.is_valid(now);
         let verdict = if call.state == State::Attached(route) && !call.is_playout_stopped {
             let age = now - Timestamp::from_micros(frame.stamp_us) + self.settings.playout_lead;
-            let is_current = age <= MAX_STAMP_AGE && !call.may_have_moved(now);
+            let is_current = age <= MAX_STAMP_AGE && has_lease;
             call.fence.check_frame(frame.epoch, frame.index, is_current)
         } else {
             Verdict::Drop
@@ -114,6 +110,16 @@ impl<Id: Copy + Eq> Client<Id> {
             self.metrics.dropped_frame_count += 1;
             return false;
         };
+        if self.settings.needs_lease
+            && verdict != Verdict::Drop
+            && call.unacknowledged_frames.is_empty()
+            && call.lease.start_renewal(now)
+        {
+            connection.push_control(
+                route.stream,
+                client_control::Kind::RenewLease(now.as_micros()),
+            );
+        }
         match verdict {
             Verdict::Play => {
                 connection.has_late_audio.get_or_insert(false);
@@ -123,7 +129,7 @@ impl<Id: Copy + Eq> Client<Id> {
             Verdict::Drop => {}
             Verdict::Rewind(rewind) => {
                 self.metrics.rewind_count += 1;
-                if !call.may_have_moved(now) {
+                if has_lease {
                     connection.has_late_audio = Some(true);
                 }
                 connection.push_control(route.stream, client_control::Kind::Rewind(rewind));
@@ -155,9 +161,20 @@ impl<Id: Copy + Eq> Client<Id> {
             (Kind::Resumed(resumed), State::Requested(route)) => {
                 self.handle_resumed(now, handle, route, resumed)
             }
-            (Kind::LegConfirmed(_), State::Attached(route)) if call.is_provisional => {
-                call.is_provisional = false;
-                self.send_pending_input(handle, route);
+            (Kind::SourceState(state), _) => {
+                call.owner_number = state.owner_number;
+                let mut state = state.clone();
+                state.carrier_state = state.carrier_state.as_deref().map(Bytes::copy_from_slice);
+                self.push_event(ClientEvent::StateChanged {
+                    call: handle,
+                    state,
+                });
+            }
+            (Kind::LeaseRenewed(clock_us), _) => {
+                call.lease.extend_from(Timestamp::from_micros(*clock_us))
+            }
+            (Kind::MoveRequested(_), _) => {
+                self.push_event(ClientEvent::MoveRequested { call: handle })
             }
             (Kind::Adoptable(_), _) => self.push_event(ClientEvent::Adoptable { call: handle }),
             (Kind::Refused(refused), _) => self.handle_refusal(now, handle, refused.reason()),
@@ -190,8 +207,9 @@ impl<Id: Copy + Eq> Client<Id> {
 
     fn handle_opened(&mut self, now: Timestamp, handle: CallHandle, route: Route, opened: &Opened) {
         let credentials = copy_credentials(opened.call_id, &opened.resume_token);
-        self.calls[handle.index()].identity = Identity::Admitted(credentials.clone());
-        self.admitted_calls.insert((opened.call_id, handle));
+        let call = &mut self.calls[handle.index()];
+        call.identity = Identity::Admitted(credentials.clone());
+        call.lease.extend_from(call.lease.requested_at);
         self.push_event(ClientEvent::Opened {
             call: handle,
             credentials,
@@ -208,6 +226,9 @@ impl<Id: Copy + Eq> Client<Id> {
     ) {
         self.complete_trial(now, handle);
         let call = &mut self.calls[handle.index()];
+        if call.owner_number.is_some() {
+            call.lease.extend_from(call.lease.requested_at);
+        }
         if call.leg.is_some() {
             self.push_event(ClientEvent::Resumed {
                 call: handle,
@@ -217,7 +238,6 @@ impl<Id: Copy + Eq> Client<Id> {
         } else {
             let leg = resumed.leg as u16;
             call.leg = Some(leg);
-            call.is_provisional = resumed.is_provisional();
             for frame in self
                 .retention
                 .gather_frames(&mut call.unacknowledged_frames)
@@ -225,9 +245,8 @@ impl<Id: Copy + Eq> Client<Id> {
                 frame.leg = leg;
             }
             let carrier_state = Bytes::copy_from_slice(resumed.carrier_state());
-            self.push_event(ClientEvent::Adopted {
+            self.push_event(ClientEvent::Attached {
                 call: handle,
-                leg,
                 carrier_state,
             });
         }
@@ -244,25 +263,7 @@ impl<Id: Copy + Eq> Client<Id> {
         call.fence.clear_rewind();
         let connection = &mut self.connections[route.connection_index];
         for (_, control) in &call.unacknowledged_controls {
-            if !matches!(control, client_control::Kind::Close(_)) {
-                connection.push_control(route.stream, control.clone());
-            }
-        }
-        if !call.is_provisional {
-            self.send_pending_input(handle, route);
-        } else if call.has_pending_input() {
-            connection.push_control(route.stream, call.build_confirmation_request());
-        }
-    }
-
-    /// Sends the call's unacknowledged frames, and its close if it has one.
-    fn send_pending_input(&mut self, handle: CallHandle, route: Route) {
-        let call = &mut self.calls[handle.index()];
-        let connection = &mut self.connections[route.connection_index];
-        if let Some((_, close @ client_control::Kind::Close(_))) =
-            call.unacknowledged_controls.last()
-        {
-            connection.push_control(route.stream, close.clone());
+            connection.push_control(route.stream, control.clone());
         }
         let frames = self
             .retention

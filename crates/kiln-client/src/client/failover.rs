@@ -48,8 +48,6 @@ impl<Id: Copy + Eq> Client<Id> {
             return;
         }
         self.last_scan_at = now;
-        self.leg_release_times
-            .retain(|_, time| now - *time < RESUME_TIMEOUT);
         let pause = self.monitor.update_links(now);
         if !pause.is_zero() {
             for (_, call) in &mut self.calls {
@@ -142,16 +140,12 @@ impl<Id: Copy + Eq> Client<Id> {
         if !call.is_waiting() {
             call.restart_timers(now);
         }
-        if let State::Attached(_) = call.state {
+        if matches!(call.state, State::Attached(_)) && call.owner_number.is_some() {
             call.is_failing_over = true;
             self.metrics.failover_count += 1;
         }
         if let State::Attached(route) | State::Requested(route) = call.state {
             call.tried_connections.push(route.connection_index);
-        }
-        if call.is_provisional && call.has_pending_input() {
-            // No frame was sent, so all can go into a leg that follows another gateway's.
-            (call.is_provisional, call.leg) = (false, None);
         }
         call.state = State::Backoff { retry_at: now };
     }
@@ -170,17 +164,29 @@ impl<Id: Copy + Eq> Client<Id> {
         handle: CallHandle,
         reason: RefusalReason,
     ) {
-        let requested_leg = self.calls[handle.index()].leg;
+        let call = &mut self.calls[handle.index()];
+        if matches!(
+            (call.state, reason),
+            (State::Attached(_), RefusalReason::Superseded)
+        ) {
+            call.state = State::Backoff { retry_at: now };
+            return self.end_call(handle, CallOutcome::Superseded);
+        }
         self.clear_route(now, handle);
         if !self.calls[handle.index()].is_admitted() {
             return self.retry_open(now, handle);
         }
         match reason {
-            RefusalReason::Overloaded => self.start_attempt(now, handle),
+            RefusalReason::Overloaded | RefusalReason::NotHosted => self.start_attempt(now, handle),
             RefusalReason::Unavailable => self.start_backoff(now, handle),
             RefusalReason::UnknownCall => self.end_call(handle, CallOutcome::UnknownCall),
-            // The refusal concerns a provisional leg that `clear_route` has dropped.
-            RefusalReason::Superseded if self.calls[handle.index()].leg != requested_leg => {
+            // The call has another owner, but it still needs this source's frames.
+            RefusalReason::Superseded if self.calls[handle.index()].owner_number.is_some() => {
+                self.calls[handle.index()].owner_number = None;
+                self.push_event(ClientEvent::StateChanged {
+                    call: handle,
+                    state: Default::default(),
+                });
                 self.start_attempt(now, handle)
             }
             RefusalReason::Superseded => self.end_call(handle, CallOutcome::Superseded),
@@ -191,7 +197,7 @@ impl<Id: Copy + Eq> Client<Id> {
     pub(super) fn end_call(&mut self, handle: CallHandle, outcome: CallOutcome) {
         match std::mem::replace(&mut self.calls[handle.index()].state, State::Ended) {
             State::Requested(route) | State::Attached(route) => self.detach_stream(route),
-            State::Unclaimed | State::Backoff { .. } => {}
+            State::Backoff { .. } => {}
             State::Ended => return,
         }
         self.unreported_refusal_count += u32::from(outcome == CallOutcome::Refused);
@@ -222,6 +228,7 @@ impl<Id: Copy + Eq> Client<Id> {
             connection.free_call_count = connection.free_call_count.saturating_sub(1);
         }
         connection.load = connection.load.add_calls(1);
+        call.lease.requested_at = now;
         connection.push_control(stream, call.build_request());
         call.state = State::Requested(Route {
             connection_index,

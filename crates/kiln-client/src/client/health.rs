@@ -29,6 +29,12 @@ impl<Id: Copy + Eq> Client<Id> {
         self.iter_live_connections().count()
     }
 
+    /// Returns whether messages pass to and from a controller outside `zone`.
+    pub fn reaches_other_zone(&self, zone: u32) -> bool {
+        self.iter_live_connections()
+            .any(|connection| connection.zone != zone)
+    }
+
     /// Returns the best state among the controllers that have a log quorum.
     pub fn get_best_link_state(&self) -> LinkState {
         (self.connections.iter())
@@ -68,10 +74,6 @@ impl<Id: Copy + Eq> Client<Id> {
             downlink.quorum_group_mask.unwrap_or(u64::MAX)
         };
         connection.last_received_at = now;
-        connection.has_reported = true;
-        if group_mask != 0 {
-            self.quorum_reported_at = Some(now);
-        }
         connection.free_call_count = downlink.free_call_count.unwrap_or(u32::MAX);
         connection.load = downlink.load.map_or(Load::UNKNOWN, Load::from);
         connection.is_ringing = downlink.is_ringing();

@@ -15,6 +15,9 @@ impl<Id: Copy + Eq> Client<Id> {
     /// Draws a controller that the call has not tried since its last backoff.
     pub(super) fn choose_connection(&mut self, handle: CallHandle) -> Option<usize> {
         let call = &self.calls[handle.index()];
+        if call.owner_number.is_none() {
+            return self.choose_possible_host(handle);
+        }
         let mut candidates = self.list_candidates();
         // Retrying a live controller after a backoff is quicker than a timeout on a silent one.
         if self.iter_live_connections().next().is_some() {
@@ -52,6 +55,7 @@ impl<Id: Copy + Eq> Client<Id> {
             let source = &mut self.connections[route.connection_index];
             let purpose = match self.monitor.get_state(route.connection_index) {
                 LinkState::Slow => Purpose::Evacuation,
+                _ if self.calls[index].owner_number.is_none() => continue,
                 LinkState::Healthy if source.load.compute_ratio() > total_load.compute_ratio() => {
                     Purpose::Rebalance(source.load)
                 }

@@ -2,9 +2,8 @@ use std::time::Duration;
 
 use kiln_client::{CallOutcome, ClientEvent, RESUME_TIMEOUT};
 use kiln_protocol::ingest::controller_control::Kind;
-use kiln_protocol::ingest::{Downlink, LegQuery, Released};
+use kiln_protocol::ingest::{Downlink, Released};
 use kiln_protocol::record::CloseReason;
-use kiln_protocol::{CallId, Timestamp};
 
 use crate::harness::Harness;
 
@@ -163,7 +162,9 @@ fn adoption_starts_a_new_leg_and_supersedes_the_old_one() {
     let ClientEvent::Opened { credentials, .. } = harness.events[0].clone() else {
         panic!("expected Opened, found {:?}", harness.events[0]);
     };
-    let adopted = harness.client.adopt_call(harness.now, credentials);
+    let adopted = harness
+        .client
+        .attach_source(harness.now, credentials, Default::default());
     harness.send_audio(&[adopted], 2);
     harness.controllers[0].push_control(0, Kind::Released(Released { is_closed: false }));
     harness.advance_ms(100);
@@ -179,12 +180,13 @@ fn adoption_starts_a_new_leg_and_supersedes_the_old_one() {
 #[test]
 fn adoption_request_in_a_backlog_is_ignored() {
     let mut harness = Harness::new(1, 10);
-    let downlink = Downlink {
-        adoptions: vec![Default::default()],
-        ..Default::default()
-    };
-    for (delay_ms, expected) in [(20, true), (3000, false), (1, false), (300, true)] {
-        harness.now += Duration::from_millis(delay_ms);
+    harness.advance_ms(3000);
+    for (age_ms, expected) in [(20, true), (3000, false), (690, true)] {
+        let downlink = Downlink {
+            adoptions: vec![Default::default()],
+            echoed_clock_us: Some((harness.now - Duration::from_millis(age_ms)).as_micros()),
+            ..Default::default()
+        };
         harness
             .client
             .handle_downlink(harness.now, 0, &downlink)
@@ -257,36 +259,6 @@ fn stalled_calls_reach_a_working_controller_in_time_although_all_are_overloaded(
                 .all(|log| log.frames.len() == frame_count)
         );
     }
-}
-
-#[test]
-fn adoption_query_that_predates_the_release_of_the_leg_gets_an_objection() {
-    let mut harness = Harness::new(1, 10);
-    let calls = harness.open_calls(1);
-    let earlier = harness.now;
-    harness.client.abandon_call(calls[0]);
-    harness.advance_ms(10);
-    let build_query = |stamp: Timestamp| LegQuery {
-        call_id: CallId::from_u128(0),
-        carrier_sequence: Some(0),
-        stamp_us: stamp.as_micros(),
-        ..Default::default()
-    };
-    let downlink = Downlink {
-        leg_queries: [earlier, harness.now].map(build_query).into(),
-        ..Default::default()
-    };
-    harness
-        .client
-        .handle_downlink(harness.now, 0, &downlink)
-        .unwrap();
-    let (_, uplink) = harness.client.poll_uplink(harness.now).unwrap();
-    let objections: Vec<_> = uplink
-        .leg_answers
-        .iter()
-        .map(|answer| answer.objection.is_some())
-        .collect();
-    assert_eq!(objections, [true, false]);
 }
 
 #[test]

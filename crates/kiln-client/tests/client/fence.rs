@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use kiln_client::ClientEvent;
 use kiln_protocol::Epoch;
-use kiln_protocol::frame::{AgentFrame, CallerFrame, SILENCE};
+use kiln_protocol::frame::{AgentFrame, SILENCE};
 use kiln_protocol::ingest::Rewind;
 use kiln_protocol::ingest::controller_control::Kind;
 
@@ -35,25 +35,37 @@ fn deliver_frame(harness: &mut Harness, epoch: Epoch, index: u32, age_ms: u64) -
 }
 
 #[test]
-fn playout_stops_without_acknowledgements_and_caller_audio() {
-    for (is_log_stalled, flags, expected) in [
-        (false, CallerFrame::SUPPRESSED, true),
-        (true, 0, true),
-        (true, CallerFrame::SUPPRESSED, false),
-    ] {
-        let harness = &mut Harness::new(2, 10);
+fn playout_stops_when_the_lease_of_the_last_acknowledged_frame_ends() {
+    for (is_log_stalled, frame_count, expected) in
+        [(false, 60, true), (true, 20, true), (true, 26, false)]
+    {
+        let harness = &mut Harness::new(1, 10);
         let call = harness.open_calls(1)[0];
         harness.controllers[0].is_log_unavailable = is_log_stalled;
-        for _ in 0..15 {
+        for _ in 0..frame_count {
             harness.advance_ms(20);
-            harness
-                .client
-                .send_flagged_frame(harness.now, harness.now, call, &SILENCE, flags, 0);
+            harness.client.send_frame(harness.now, call, &SILENCE);
         }
         assert_eq!(
             deliver_frame(harness, EPOCH, 0, 1),
             expected,
-            "flags {flags}"
+            "frame_count {frame_count}"
+        );
+    }
+}
+
+#[test]
+fn call_without_frames_renews_its_lease_only_through_the_log() {
+    for is_log_stalled in [false, true] {
+        let harness = &mut start_call();
+        harness.controllers[0].is_log_unavailable = is_log_stalled;
+        let played_count = (0..60)
+            .take_while(|index| deliver_frame(harness, EPOCH, *index, 20))
+            .count();
+        assert_eq!(
+            played_count == 60,
+            !is_log_stalled,
+            "played_count {played_count}"
         );
     }
 }
@@ -223,19 +235,4 @@ fn only_the_next_frame_of_the_epoch_renews_a_late_stamp() {
         send_frames(harness, next_index..next_index + 1, 0);
         assert_eq!(count_played_after(harness, 60), expected_count);
     }
-}
-
-#[test]
-fn playout_needs_caller_audio_while_a_move_is_expected() {
-    let harness = &mut Harness::new(1, 10);
-    let calls = harness.open_calls(1);
-    harness
-        .client
-        .expect_move(calls[0], harness.now + Duration::from_millis(200));
-    harness.send_audio(&calls, 1);
-    assert!(deliver_frame(harness, EPOCH, 0, 1));
-    harness.advance_ms(20);
-    assert!(!deliver_frame(harness, EPOCH, 1, 1));
-    harness.advance_ms(200);
-    assert!(deliver_frame(harness, EPOCH, 1, 1));
 }

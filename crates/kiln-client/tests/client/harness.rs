@@ -64,7 +64,14 @@ pub struct Harness {
 
 impl Harness {
     pub fn new(controller_count: usize, capacity: usize) -> Self {
-        Self::with_settings(controller_count, capacity, ClientSettings::default())
+        Self::with_settings(
+            controller_count,
+            capacity,
+            ClientSettings {
+                needs_lease: true,
+                ..Default::default()
+            },
+        )
     }
 
     pub fn with_settings(
@@ -237,9 +244,12 @@ impl Controller {
             Request::Detach(_) | Request::RequestRelease(_) => {
                 return Some(Reply::Released(Released { is_closed: false }));
             }
-            Request::Close(_) => self.closing_streams.push(stream),
+            Request::Close(_) | Request::EndSource(_) => self.closing_streams.push(stream),
             Request::Rewind(rewind) => self.rewinds.push(rewind),
-            Request::CarrierState(_) | Request::TransferFailed(_) | Request::ConfirmLeg(_) => {}
+            Request::RenewLease(clock_us) if !self.is_log_unavailable => {
+                return Some(Reply::LeaseRenewed(clock_us));
+            }
+            Request::CarrierState(_) | Request::TransferFailed(_) | Request::RenewLease(_) => {}
         }
         None
     }

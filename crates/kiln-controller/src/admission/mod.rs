@@ -21,8 +21,8 @@ pub use self::cpu::{CpuSample, MachineSample};
 use self::pools::PoolLimits;
 pub(crate) use self::pools::{PoolSample, PoolSamples};
 pub(crate) use self::reservations::Reservations;
-use crate::clients::Route;
 use crate::settings::AdmissionSettings;
+use kiln_media::Route;
 
 /// A caller's replacement often arrives before the hang-up, so a cluster without slack would refuse
 /// calls at its rating.

@@ -44,6 +44,10 @@ impl Reservations {
         );
     }
 
+    pub fn has_slot(&self, call_index: usize) -> bool {
+        matches!(self.start_times.get(call_index), Some(Some(_)))
+    }
+
     pub fn is_established(&self, call_index: usize, now: Timestamp) -> bool {
         matches!(self.start_times.get(call_index), Some(&Some(time)) if now - time > ESTABLISHED_AGE)
     }

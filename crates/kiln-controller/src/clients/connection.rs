@@ -1,13 +1,10 @@
 //! One ingest connection: its stream table and outgoing batch.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use bytes::BytesMut;
 use kiln_protocol::frame::{AgentFrame, FrameAck};
-use kiln_protocol::ingest::{
-    Adopt, ClientReport, ControllerControl, Downlink, LegQuery, LiveGateways, controller_control,
-};
+use kiln_protocol::ingest::{Adopt, ClientReport, ControllerControl, Downlink, controller_control};
 use kiln_protocol::{ConnectionId, Lane, Timestamp};
 use zerocopy::IntoBytes;
 
@@ -20,26 +17,12 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 /// The interval between batches of acknowledgements, fences and audio that continues a segment.
 const BATCH_INTERVAL: Duration = Duration::from_millis(8);
 
-/// A call's stream on an ingest connection.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Route {
-    pub client_index: u32,
-    pub stream: u32,
-}
-
-/// A gateway's part in the claims of new legs.
-#[derive(Default)]
-pub(crate) struct GatewayLink {
-    pub name: String,
-    /// Whether the gateway is in the latest `LiveGateways`.
-    pub is_listed: bool,
-    /// The ids of the unanswered queries are in this range.
-    pub unanswered_query_ids: Range<u64>,
-}
-
 pub(crate) struct ClientConnection {
     pub connection: ConnectionId,
-    pub gateway: Option<GatewayLink>,
+    pub gateway_name: Option<String>,
+    /// See `Uplink::instance_id`; 0 without one.
+    pub instance_id: u64,
+    pub draining_since: Option<Timestamp>,
     /// The clock of the latest uplink.
     pub clock_us: u64,
     pub last_heard_at: Timestamp,
@@ -50,8 +33,6 @@ pub(crate) struct ClientConnection {
     streams: Vec<Option<u32>>,
     controls: Vec<ControllerControl>,
     adoptions: Vec<Adopt>,
-    leg_queries: Vec<LegQuery>,
-    live_gateways: Option<LiveGateways>,
     acks: BytesMut,
     frames: BytesMut,
     flushed_at: Timestamp,
@@ -62,10 +43,9 @@ impl ClientConnection {
     pub fn new(connection: ConnectionId, gateway_name: Option<String>, now: Timestamp) -> Self {
         Self {
             connection,
-            gateway: gateway_name.map(|name| GatewayLink {
-                name,
-                ..Default::default()
-            }),
+            gateway_name,
+            instance_id: 0,
+            draining_since: None,
             clock_us: 0,
             last_heard_at: now,
             is_live: true,
@@ -73,8 +53,6 @@ impl ClientConnection {
             streams: Vec::new(),
             controls: Vec::new(),
             adoptions: Vec::new(),
-            leg_queries: Vec::new(),
-            live_gateways: None,
             acks: BytesMut::new(),
             frames: BytesMut::new(),
             flushed_at: Timestamp::ZERO,
@@ -126,30 +104,6 @@ impl ClientConnection {
         self.flush_at = Timestamp::ZERO;
     }
 
-    /// Does nothing unless the client is a listed gateway.
-    pub fn push_leg_query(&mut self, query: LegQuery) {
-        if let Some(GatewayLink {
-            is_listed: true,
-            unanswered_query_ids: ids,
-            ..
-        }) = &mut self.gateway
-        {
-            if Range::is_empty(ids) {
-                ids.start = query.query_id;
-            }
-            ids.end = query.query_id + 1;
-            self.leg_queries.push(query);
-            self.flush_at = Timestamp::ZERO;
-        }
-    }
-
-    pub fn push_live_gateways(&mut self, gateways: &LiveGateways) {
-        if self.gateway.is_some() {
-            self.live_gateways = Some(gateways.clone());
-            self.flush_at = Timestamp::ZERO;
-        }
-    }
-
     #[inline]
     pub fn push_ack(&mut self, ack: FrameAck) {
         self.acks.extend_from_slice(ack.as_bytes());
@@ -180,8 +134,6 @@ impl ClientConnection {
             acks: self.acks.split().freeze(),
             frames: self.frames.split().freeze(),
             adoptions: std::mem::take(&mut self.adoptions),
-            leg_queries: std::mem::take(&mut self.leg_queries),
-            live_gateways: self.live_gateways.take(),
             ..status.clone()
         };
         outputs.push_message(self.connection, Lane::Bulk, &downlink);

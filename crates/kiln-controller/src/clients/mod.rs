@@ -1,12 +1,15 @@
 //! The ingest connections, their health, and the choice of a gateway for a call.
 
 mod connection;
+mod gateways;
 
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use kiln_liveness::{Candidate, Heartbeat, LinkMonitor, LinkState, Load, Purpose, place_call};
-use kiln_protocol::ingest::{ClientReport, GatewayReport, Uplink};
+use kiln_media::Route;
+use kiln_protocol::ingest::controller_control::Kind as Control;
+use kiln_protocol::ingest::{ClientReport, GatewayReport, RefusalReason, Refused, Uplink};
 use kiln_protocol::node::NodeStatus;
 use kiln_protocol::{ConnectionId, Timestamp};
 use rand::SeedableRng;
@@ -14,7 +17,8 @@ use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-pub(crate) use self::connection::{ClientConnection, GatewayLink, MAX_STREAM, Route};
+pub(crate) use self::connection::{ClientConnection, MAX_STREAM};
+pub(crate) use self::gateways::GatewayView;
 
 /// The silence after which a client is `Down`.
 pub(crate) const CLIENT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -69,6 +73,24 @@ impl Clients {
         self.connections.iter_mut()
     }
 
+    pub fn send_control(&mut self, route: Route, control: Control) {
+        self[route.client_index as usize].push_control(route.stream, control);
+    }
+
+    /// Sends the terminal message of a stream, and frees the stream.
+    pub fn release_stream(&mut self, route: Route, terminal: Control) {
+        self[route.client_index as usize].set_call_index(route.stream, None);
+        self.send_control(route, terminal);
+    }
+
+    pub fn refuse_stream(&mut self, route: Route, reason: RefusalReason) {
+        let refused = Refused {
+            reason: reason.into(),
+            ..Default::default()
+        };
+        self.release_stream(route, Control::Refused(refused));
+    }
+
     pub fn record_uplink(&mut self, index: usize, uplink: &Uplink, now: Timestamp) {
         let client = &mut self.connections[index];
         client.last_heard_at = now;
@@ -76,6 +98,9 @@ impl Clients {
             (client.report, self.has_new_report) = (Some(report), true);
             self.refused_call_count += u64::from(report.refused_call_count);
         }
+        client.instance_id = uplink.instance_id();
+        client.draining_since =
+            (get_gateway_report(client).is_draining).then(|| client.draining_since.unwrap_or(now));
         let heartbeat = Heartbeat {
             outbound_silence: Duration::from_micros(uplink.downlink_age_us()),
             is_late: get_gateway_report(client).is_slow,
@@ -122,7 +147,7 @@ impl Clients {
         is_excluded: impl Fn(usize) -> bool,
     ) -> Option<usize> {
         let candidates = (self.connections.iter())
-            .filter(|(index, client)| client.gateway.is_some() && !is_excluded(*index))
+            .filter(|(index, client)| client.gateway_name.is_some() && !is_excluded(*index))
             .map(|(index, client)| (index, get_gateway_report(client)))
             .filter(|(_, report)| !report.is_draining)
             .map(|(index, report)| Candidate {
@@ -137,10 +162,10 @@ impl Clients {
 
     pub fn write_status(&self, status: &mut NodeStatus) {
         for (index, client) in &self.connections {
-            if let Some(gateway) = &client.gateway {
+            if let Some(name) = &client.gateway_name {
                 status
                     .problems
-                    .extend(self.monitor.build_problem(index, &gateway.name));
+                    .extend(self.monitor.build_problem(index, name));
             }
         }
     }

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
+use kiln_liveness::Purpose;
 use kiln_protocol::ingest::Adopt;
 use kiln_protocol::record::CloseReason;
 use kiln_protocol::{ConnectionId, Timestamp};
 
 use super::Controller;
-use super::handover::build_adoption;
 use super::table::HostedCall;
 
 /// A gateway that still sends this long after a close has received it and told the carrier.
@@ -30,10 +30,12 @@ impl Controller {
     /// orphan's new owner then records the hang-up.
     pub(super) fn prepare_hang_up(&mut self, index: usize, reason: CloseReason) {
         let hosted = &mut self.calls[index];
-        if needs_hang_up(hosted, reason)
-            && let Some(call) = &mut hosted.call
-        {
-            call.defer_log_close(self.context.now + CONFIRMATION_DELAY);
+        if needs_hang_up(hosted, reason) {
+            hosted.hang_up_confirmed_at = self.context.now + CONFIRMATION_DELAY;
+        }
+        let deadline = hosted.compute_log_close_time();
+        if let Some(call) = &mut hosted.call {
+            call.defer_log_close(deadline);
         }
     }
 
@@ -43,9 +45,9 @@ impl Controller {
         if needs_hang_up(hosted, reason) {
             self.pending_hang_ups.push(PendingHangUp {
                 closed_at: self.context.now,
-                connection: (hosted.route)
+                connection: (hosted.paths.get_feed_route())
                     .map(|route| self.clients[route.client_index as usize].connection),
-                adoption: build_adoption(hosted),
+                adoption: hosted.build_adoption(),
             });
             hosted.carrier_state = None;
         }
@@ -74,5 +76,15 @@ impl Controller {
             }
         });
         self.pending_hang_ups = hang_ups;
+    }
+
+    /// Sends `adoption` to a gateway other than `excluded_index`, and returns that gateway's index.
+    fn send_adoption(&mut self, adoption: Adopt, excluded_index: Option<usize>) -> Option<usize> {
+        let index = self
+            .clients
+            .choose_gateway(Purpose::Failover, |index| Some(index) == excluded_index)?;
+        self.clients[index].push_adoption(adoption);
+        self.metrics.adoption_requests += 1;
+        Some(index)
     }
 }

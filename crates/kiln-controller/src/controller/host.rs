@@ -2,7 +2,6 @@
 
 use kiln_call::{Call, Context, Output};
 use kiln_log::{AppendError, Flush, LogLength};
-use kiln_protocol::frame::FrameAck;
 use kiln_protocol::ingest::controller_control::Kind as Control;
 use kiln_protocol::ingest::{Adoptable, EndCall, Opened, Pause, Released};
 use kiln_protocol::node::Stage;
@@ -11,45 +10,39 @@ use kiln_protocol::worker::StreamAudio;
 use kiln_protocol::{Message, Timestamp};
 
 use super::Controller;
-use super::table::{Continuation, HostedCall};
+use super::table::Continuation;
 use crate::scheduler::Urgency;
 
 /// The call is no longer hosted, so its index must not be used.
 pub(super) struct Removed;
 
 impl Controller {
-    pub(super) fn insert_call(&mut self, hosted: HostedCall) -> usize {
-        let route = hosted.route;
-        let index = self.calls.insert(hosted);
-        if let Some(route) = route {
+    /// Counts the call against this controller's capacity while its caller is on the line.
+    pub(super) fn reserve_slot(&mut self, index: usize) {
+        if !self.admission.reservations.has_slot(index)
+            && (self.calls[index].call.as_ref()).is_none_or(|call| !call.is_line_closed())
+        {
             let age_ms = self
                 .unix_ms
                 .saturating_sub(self.calls[index].call_id.unix_ms());
             let started_at = self.context.now - std::time::Duration::from_millis(age_ms);
             self.admission.reservations.reserve_slot(index, started_at);
-            self.clients[route.client_index as usize].set_call_index(route.stream, Some(index));
-        }
-        index
-    }
-
-    /// Sends the stream's terminal message and frees the call's reservation.
-    pub(super) fn release_stream(&mut self, index: usize, terminal: Control) {
-        let hosted = &mut self.calls[index];
-        self.admission.reservations.release_slot(index);
-        hosted.accepts_frames = false;
-        if let Some(route) = hosted.route.take() {
-            let client = &mut self.clients[route.client_index as usize];
-            hosted.detached_clock_us = client.clock_us;
-            client.set_call_index(route.stream, None);
-            client.push_control(route.stream, terminal);
         }
     }
 
     /// Stops hosting a call. Its client resumes it elsewhere; without one, an unclosed call becomes an orphan.
     pub(super) fn remove_call(&mut self, index: usize) -> Removed {
-        self.release_stream(index, Control::Released(Released { is_closed: false }));
-        self.adoption_deadlines.remove(&index);
-        self.leg_claims.remove_claim(self.calls[index].leg_query_id);
+        self.release_call(index, false)
+    }
+
+    fn release_call(&mut self, index: usize, is_closed: bool) -> Removed {
+        let hosted = &self.calls[index];
+        let claimant = hosted.takeover.as_ref().and_then(|takeover| takeover.route);
+        for route in hosted.paths.iter_routes().chain(claimant) {
+            self.clients
+                .release_stream(route, Control::Released(Released { is_closed }));
+        }
+        self.admission.reservations.release_slot(index);
         self.scheduler.remove_call(index, self.context.now);
         self.writer.release_call(self.calls.remove(index).handle);
         Removed
@@ -60,14 +53,12 @@ impl Controller {
     /// An uplink is handled as a whole, so a connection's clock holds for all its calls.
     #[inline]
     pub(super) fn select_call(&mut self, index: usize) {
-        let hosted = &self.calls[index];
-        (self.context.stream, self.context.client_clock_us) = match hosted.route {
-            Some(route) => (
-                route.stream,
-                self.clients[route.client_index as usize].clock_us,
-            ),
-            None => (0, hosted.detached_clock_us),
-        };
+        let hosted = &mut self.calls[index];
+        if let Some(route) = hosted.paths.get_feed_route() {
+            self.context.stream = route.stream;
+            hosted.client_clock_us = self.clients[route.client_index as usize].clock_us;
+        }
+        self.context.client_clock_us = hosted.client_clock_us;
     }
 
     /// Passes one input to a call whose takeover, if any, has completed.
@@ -83,11 +74,11 @@ impl Controller {
             return Ok(());
         };
         input(call, &mut self.context);
-        let (deadline, route) = (call.get_deadline(), hosted.route);
+        let deadline = call.get_deadline().min(hosted.paths.get_deadline());
         self.calls.set_deadline(index, deadline);
         if !self.context.frames.is_empty() {
             // A downlink's fences are handled before its frames, whatever the order here.
-            if let Some(route) = route {
+            if let Some(route) = self.calls[index].paths.record_playout(self.context.now) {
                 // A segment's first frame comes with its `SegmentStarted` record.
                 let starts_segment = !self.context.outputs.is_empty();
                 self.clients[route.client_index as usize]
@@ -116,6 +107,9 @@ impl Controller {
         let now = self.context.now;
         match output {
             Output::Append { record, receipt } => {
+                if let Some(record::Kind::LineClosed(_)) = record.kind {
+                    self.calls[index].paths.close_line(None);
+                }
                 self.append_record(index, &record, receipt.map(Continuation::Redeem))?
             }
             Output::Fence {
@@ -172,21 +166,22 @@ impl Controller {
             ),
             Output::LineClosed(reason) => {
                 self.record_hang_up(index, reason);
-                self.release_stream(index, Control::Released(Released { is_closed: true }))
+                self.admission.reservations.release_slot(index);
+                self.calls[index].paths.close_line(Some(reason));
+                self.calls.set_deadline(index, now);
             }
             Output::Closed(reason) => {
                 self.record_hang_up(index, reason);
                 self.metrics.calls_closed += 1;
-                self.release_stream(index, Control::Released(Released { is_closed: true }));
-                return Err(self.remove_call(index));
+                return Err(self.release_call(index, true));
             }
         }
         Ok(())
     }
 
     pub(super) fn send_control(&mut self, index: usize, control: Control) {
-        if let Some(route) = self.calls[index].route {
-            self.clients[route.client_index as usize].push_control(route.stream, control);
+        if let Some(route) = self.calls[index].paths.get_playout_route() {
+            self.clients.send_control(route, control);
         }
     }
 
@@ -200,7 +195,7 @@ impl Controller {
         self.select_call(index);
         let hosted = &self.calls[index];
         let record = Record {
-            frame_count: hosted.leg_first_frame + hosted.next_sequence,
+            frame_count: hosted.frame_count,
             client_clock_us: self.context.client_clock_us,
             kind: Some(kind),
             ..Default::default()
@@ -256,17 +251,8 @@ impl Controller {
         index: usize,
         length: LogLength,
     ) -> Result<(), Removed> {
-        let hosted = &self.calls[index];
-        if let Some(route) = hosted.route
-            && length.frame_count > hosted.leg_first_frame
-            && hosted.accepts_frames
-        {
-            let ack = FrameAck {
-                stream: route.stream,
-                next_sequence: length.frame_count - hosted.leg_first_frame,
-            };
-            self.clients[route.client_index as usize].push_ack(ack);
-        }
+        self.calls[index].durable_frame_count = length.frame_count;
+        self.send_acknowledgements(index);
         while let Some((_, continuation)) = self.calls[index]
             .continuations
             .pop_front_if(|(record_count, _)| *record_count <= length.record_count)
@@ -287,7 +273,22 @@ impl Controller {
                 Continuation::Redeem(receipt) => {
                     self.drive_call(index, |call, context| call.handle_durable(receipt, context))?
                 }
-                Continuation::RequestAdoption => self.request_adoption(index),
+                Continuation::ConfirmMediaRecord { owner_number } => {
+                    let hosted = &mut self.calls[index];
+                    hosted.paths.handle_durable_record();
+                    if let Some(number) = owner_number {
+                        self.writer
+                            .raise_claim(hosted.handle, hosted.call_id, number);
+                    }
+                    self.send_acknowledgements(index);
+                    self.advance_paths(index)?
+                }
+                Continuation::RenewLease { route, clock_us } => {
+                    if self.calls[index].paths.is_owner(route) {
+                        self.clients
+                            .send_control(route, Control::LeaseRenewed(clock_us));
+                    }
+                }
             }
         }
         Ok(())

@@ -2,21 +2,19 @@
 
 use bytes::Bytes;
 use kiln_call::Call;
-use kiln_protocol::Message;
+use kiln_media::Route;
 use kiln_protocol::frame::{CallerFrame, UplinkFrame, parse_packed};
 use kiln_protocol::ingest::client_control::Kind;
-use kiln_protocol::ingest::{RefusalReason, Refused, Uplink, controller_control};
+use kiln_protocol::ingest::{Uplink, controller_control};
 use kiln_protocol::record::{CloseReason, TermStarted, record};
+use kiln_protocol::{ConnectionId, Message};
 
 use super::Controller;
 use super::host::Removed;
 use super::table::{Continuation, HostedCall};
-use crate::clients::Route;
 use crate::error::ProtocolError;
 
 const MAX_CALLER_NUMBER_BYTES: usize = 256;
-/// Frames between updates of the point from which a new owner reads the call's audio.
-const REPLAY_START_INTERVAL: u32 = 8;
 const MAX_RESUME_TOKEN_BYTES: usize = 256;
 const MAX_CARRIER_STATE_BYTES: usize = 64 << 10;
 /// Calls handled between two prefetch stages of a call; this takes about one memory latency.
@@ -93,13 +91,6 @@ fn check_length(field: &'static str, length: usize, limit: usize) -> Result<(), 
     }
 }
 
-pub(super) fn build_refusal(reason: RefusalReason) -> controller_control::Kind {
-    controller_control::Kind::Refused(Refused {
-        reason: reason.into(),
-        ..Default::default()
-    })
-}
-
 impl Controller {
     pub(super) fn handle_uplink(
         &mut self,
@@ -110,9 +101,6 @@ impl Controller {
         let frames = parse_packed::<UplinkFrame>(&uplink.frames)?;
         self.clients
             .record_uplink(client_index, &uplink, self.context.now);
-        for answer in uplink.leg_answers {
-            self.handle_leg_answer(client_index, answer);
-        }
         for control in uplink.controls {
             if let Some(kind) = control.kind {
                 self.handle_control(
@@ -132,7 +120,10 @@ impl Controller {
         for head_index in 0..groups.heads.len() {
             self.prefetch_calls(&groups.heads, head_index);
             let (call_index, position) = groups.heads[head_index];
-            self.handle_frames(call_index as usize, groups.get_group(frames, position))?;
+            let group = groups.get_group(frames, position);
+            for run in group.chunk_by(|left, right| left.leg == right.leg) {
+                self.handle_frames(call_index as usize, client_index, run)?;
+            }
         }
         self.frame_groups = groups;
         Ok(())
@@ -194,16 +185,35 @@ impl Controller {
             (Kind::Detach(_), None) => self.cancel_ringing_call(route),
             // The stream's terminal message is still in flight.
             (_, None) => {}
-            (Kind::Detach(_), Some(index)) => _ = self.detach_call(index),
+            (Kind::Detach(_), Some(index)) => _ = self.detach_stream(index, route),
             // The client repeats these after `Resumed`.
             (_, Some(index)) if self.calls[index].takeover.is_some() => {}
             (Kind::RequestRelease(_), Some(index)) => self.handle_release_request(index),
-            (Kind::ConfirmLeg(request), Some(index)) => {
-                self.start_leg_query(index, Some(request.carrier_sequence), self.context.now)
-            }
             (Kind::Close(close), Some(index)) => {
-                self.calls[index].pending_close = Some(close);
-                _ = self.close_if_complete(index);
+                let paths = &mut self.calls[index].paths;
+                let is_redirect =
+                    close.may_be_redirect() && paths.is_redirect_possible(self.context.now);
+                paths.end_source(
+                    route,
+                    close.frame_count,
+                    (!is_redirect).then_some(close.reason()),
+                );
+                _ = self.advance_paths(index);
+            }
+            (Kind::EndSource(end), Some(index)) => {
+                self.calls[index]
+                    .paths
+                    .end_source(route, end.frame_count, None);
+                _ = self.advance_paths(index);
+            }
+            (_, Some(index)) if !self.calls[index].paths.can_signal(route) => {}
+            (Kind::RenewLease(clock_us), Some(index)) => {
+                let kind = record::Kind::LeaseRenewed(Default::default());
+                _ = self.append_host_record(
+                    index,
+                    kind,
+                    Some(Continuation::RenewLease { route, clock_us }),
+                );
             }
             (Kind::Rewind(rewind), Some(index)) => {
                 _ = self.drive_call(index, |call, context| {
@@ -237,7 +247,38 @@ impl Controller {
         self.append_host_record(index, record::Kind::TermStarted(started), None)
     }
 
-    fn detach_call(&mut self, index: usize) -> Result<(), Removed> {
+    /// Removes a closed connection. Its calls stay hosted until they are resumed or their resume deadline passes.
+    pub(super) fn remove_client(&mut self, connection: ConnectionId) {
+        let Some((client_index, client)) = self.clients.remove_client(connection) else {
+            return;
+        };
+        let is_lost = |route: Route| route.client_index as usize == client_index;
+        self.admission
+            .ringing_calls
+            .retain(|call| !is_lost(call.route));
+        for index in client.list_call_indexes() {
+            if let Some(hosted) = self.calls.get_mut(index) {
+                // A takeover continues, because the replicas take seconds to report a removed call.
+                if let Some(takeover) = &mut hosted.takeover {
+                    takeover.route.take_if(|route| is_lost(*route));
+                }
+                hosted.paths.detach_routes(is_lost);
+                _ = self.advance_paths(index);
+            }
+        }
+    }
+
+    /// The owner detaches in order to move the call. Any other source leaves it here.
+    fn detach_stream(&mut self, index: usize, route: Route) -> Result<(), Removed> {
+        let hosted = &mut self.calls[index];
+        if hosted.takeover.is_none() && !hosted.paths.is_owner(route) {
+            hosted.paths.detach_routes(|other| other == route);
+            self.clients.release_stream(
+                route,
+                controller_control::Kind::Released(Default::default()),
+            );
+            return self.advance_paths(index);
+        }
         if let Some((_, Continuation::ConfirmOpen)) = self.calls[index].continuations.front() {
             // Without the resume token, no client can continue the call.
             self.drive_call(index, |call, context| {
@@ -246,71 +287,5 @@ impl Controller {
         }
         self.metrics.calls_detached += 1;
         Err(self.remove_call(index))
-    }
-
-    /// Appends a call's new frames to its log, then passes them to the call.
-    #[inline]
-    fn handle_frames(&mut self, index: usize, frames: &[CallerFrame]) -> Result<(), ProtocolError> {
-        let hosted = &mut self.calls[index];
-        let repeated_count = frames
-            .iter()
-            .take_while(|frame| frame.sequence < hosted.next_sequence)
-            .count();
-        let frames = &frames[repeated_count..];
-        if frames.is_empty() || !hosted.accepts_frames {
-            return Ok(());
-        }
-        for (expected, frame) in (hosted.next_sequence..).zip(frames) {
-            let (expected, actual) = (
-                (hosted.leg, expected),
-                (u32::from(frame.leg), frame.sequence),
-            );
-            if actual != expected {
-                return Err(ProtocolError::FrameGap { expected, actual });
-            }
-        }
-        if let Err(error) = self.writer.append_frames(hosted.handle, frames) {
-            self.handle_append_failure(index, error);
-            return Ok(());
-        }
-        hosted.next_sequence += frames.len() as u32;
-        self.metrics.caller_frames += frames.len() as u64;
-        let is_closing = hosted.pending_close.is_some();
-        let updates_replay_start =
-            hosted.next_sequence % REPLAY_START_INTERVAL < frames.len() as u32;
-        if self
-            .drive_call(index, |call, context| call.handle_frames(frames, context))
-            .is_err()
-        {
-            return Ok(());
-        }
-        // After the call's records are appended, because the replay start depends on them.
-        if updates_replay_start
-            && let HostedCall {
-                handle,
-                call: Some(call),
-                ..
-            } = &self.calls[index]
-        {
-            self.writer
-                .set_replay_start(*handle, call.get_replay_start());
-        }
-        if is_closing {
-            _ = self.close_if_complete(index);
-        }
-        Ok(())
-    }
-
-    fn close_if_complete(&mut self, index: usize) -> Result<(), Removed> {
-        let hosted = &mut self.calls[index];
-        let Some(close) =
-            (hosted.pending_close).take_if(|close| close.frame_count <= hosted.next_sequence)
-        else {
-            return Ok(());
-        };
-        self.prepare_hang_up(index, close.reason());
-        self.drive_call(index, |call, context| {
-            call.handle_close(close.reason(), context)
-        })
     }
 }

@@ -4,13 +4,13 @@ mod handover;
 mod hang_ups;
 mod host;
 mod ingest;
-mod legs;
 mod opening;
+mod sources;
 mod status;
 mod table;
 mod takeover;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,7 +24,6 @@ use rand::{Rng, SeedableRng};
 
 use self::handover::{Drain, SCAN_INTERVAL};
 use self::ingest::FrameGroups;
-use self::legs::LegClaims;
 use self::status::Metrics;
 use self::table::CallTable;
 use self::takeover::AdoptedLog;
@@ -56,13 +55,12 @@ pub struct Controller {
     scheduler: Scheduler,
     prompts: PromptSynthesis,
     admission: Admission,
-    /// For each call whose gateway is presumed to have failed, when to ask another to adopt it.
-    adoption_deadlines: BTreeMap<usize, Timestamp>,
+    /// Shared by all calls, and empty between inputs.
+    media_effects: Vec<kiln_media::Effect>,
     /// Indexes of the calls whose term has started and whose records are not decoded yet.
     restoration_queue: VecDeque<usize>,
     /// When the restorations so far would end if they got only their share of the event loop.
     restoration_backlog_end: Timestamp,
-    leg_claims: LegClaims,
     pending_hang_ups: Vec<hang_ups::PendingHangUp>,
     drain: Option<Drain>,
     drain_timeout: Duration,
@@ -101,10 +99,9 @@ impl Controller {
             prompts: PromptSynthesis::start(prompts, &mut scheduler, now),
             scheduler,
             admission: Admission::new(settings.admission, now),
-            adoption_deadlines: BTreeMap::new(),
+            media_effects: Vec::new(),
             restoration_queue: VecDeque::new(),
             restoration_backlog_end: now,
-            leg_claims: LegClaims::default(),
             pending_hang_ups: Vec::new(),
             drain: None,
             drain_timeout: Duration::from_millis(settings.process.drain_timeout_ms),
@@ -122,7 +119,6 @@ impl Controller {
     /// Sets the cluster's members, of which the controller dials the log replicas.
     pub fn set_members(&mut self, members: &[Member]) {
         self.log_dialer.set_members(members);
-        self.leg_claims.set_members(members);
     }
 
     /// Calls `connect` with the address of each log replica that is due a connection attempt.
@@ -194,23 +190,7 @@ impl Controller {
     ) {
         self.context.now = now;
         match service {
-            Service::Ingest => {
-                let Some((client_index, client)) = self.clients.remove_client(connection) else {
-                    return;
-                };
-                self.admission
-                    .ringing_calls
-                    .retain(|call| call.route.client_index as usize != client_index);
-
-                for index in client.list_call_indexes() {
-                    let hosted = &mut self.calls[index];
-                    (hosted.route, hosted.detached_clock_us) = (None, client.clock_us);
-                    self.handle_client_loss(index);
-                }
-                if let Some(gateway) = client.gateway {
-                    self.handle_gateway_disconnected(gateway);
-                }
-            }
+            Service::Ingest => self.remove_client(connection),
             Service::Worker => self.scheduler.handle_disconnected(connection, now),
             Service::Log => {
                 self.log_dialer.handle_disconnected(connection, now);
@@ -236,16 +216,17 @@ impl Controller {
             .iter()
             .for_each(|index| self.calls.prefetch_call(*index));
         for index in due_indexes {
-            _ = self.drive_call(index, Call::handle_timeout);
+            if self.calls[index].paths.get_deadline() > now || self.advance_paths(index).is_ok() {
+                _ = self.drive_call(index, Call::handle_timeout);
+            }
         }
         if now >= self.next_scan_at {
             self.next_scan_at = now + SCAN_INTERVAL;
-            self.advance_adoptions();
+            self.check_gateways();
             self.advance_hang_ups();
             self.advance_drain();
         }
         self.advance_admission();
-        self.advance_leg_claims();
         self.advance_restorations();
         self.writer.handle_timeout(now);
         self.deliver_log_events();
@@ -284,11 +265,10 @@ impl Controller {
                     self.metrics.calls_fenced += 1;
                     self.remove_call(handle.index());
                 }
-                WriterEvent::LegProposed { handle } => self.handle_leg_proposed(handle.index()),
+                WriterEvent::LegProposed { .. } => {}
                 WriterEvent::TakenOver {
                     handle,
                     term,
-                    leg,
                     length,
                     records,
                     last_frame,
@@ -298,7 +278,6 @@ impl Controller {
                         handle.index(),
                         AdoptedLog {
                             term,
-                            leg,
                             length,
                             records,
                             last_frame,

@@ -1,15 +1,14 @@
 //! Lets new calls ring, and opens or refuses them as admission decides.
 
 use kiln_call::Call;
+use kiln_media::{MediaPaths, Route};
 use kiln_protocol::ingest::{Open, RefusalReason, Released, controller_control};
 use kiln_protocol::record::{CallOpened, record};
 
 use super::Controller;
 use super::host::Removed;
-use super::ingest::build_refusal;
 use super::table::{Continuation, HostedCall};
 use crate::admission::{CpuSample, Refusal, RingingCall};
-use crate::clients::Route;
 use crate::settings::AdmissionSettings;
 
 impl Controller {
@@ -100,8 +99,8 @@ impl Controller {
             Refusal::Log => RefusalReason::Unavailable,
             _ => RefusalReason::Overloaded,
         };
-        let client = &mut self.clients[route.client_index as usize];
-        client.push_control(route.stream, build_refusal(reason));
+        self.clients.refuse_stream(route, reason);
+        let client = &self.clients[route.client_index as usize];
         // A client that sends reports says which of its calls every controller has refused.
         self.clients.refused_call_count += u64::from(client.report.is_none());
     }
@@ -113,12 +112,16 @@ impl Controller {
         caller_number: String,
     ) -> Result<(), Removed> {
         self.metrics.calls_admitted += 1;
-        let index = self.insert_call(HostedCall::new(
+        let attachment = self.build_attachment(route, &Default::default());
+        let paths = MediaPaths::open(self.context.now, &attachment);
+        let index = (self.calls).insert(HostedCall::new(
             opened.handle,
             opened.call_id,
             opened.resume_token,
-            Some(route),
+            paths,
         ));
+        self.clients[route.client_index as usize].set_call_index(route.stream, Some(index));
+        self.reserve_slot(index);
         let call_opened = CallOpened {
             caller_number: caller_number.clone(),
             ..Default::default()
@@ -129,13 +132,18 @@ impl Controller {
             Some(Continuation::ConfirmOpen),
         )?;
         self.append_term_start(index, opened.term)?;
-        self.calls[index].accepts_frames = true;
+        if !attachment.gateway.is_empty() {
+            self.append_carrier_state(index, None)?;
+        }
         self.calls[index].call = Some(Box::new(Call::open(
             opened.call_id,
             opened.term,
             caller_number,
             &mut self.context,
         )));
-        self.drive_call(index, |_, _| {})
+        self.calls[index]
+            .paths
+            .log_first_source(&mut self.media_effects);
+        self.advance_paths(index)
     }
 }

@@ -37,6 +37,9 @@ define_metrics! {
     takeover_failures,
     orphans_adopted,
     adoption_requests,
+    owner_changes,
+    source_changes,
+    late_frames,
     append_failures,
     protocol_errors,
 }

@@ -8,12 +8,12 @@ use std::ops::{Index, IndexMut};
 use bytes::Bytes;
 use kiln_call::{Call, Receipt};
 use kiln_log::CallHandle;
-use kiln_protocol::ingest::Close;
+use kiln_media::{MediaPaths, Route};
 use kiln_protocol::{CallId, Timestamp};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::takeover::Takeover;
-use crate::clients::Route;
 
 /// What follows once a record is durable.
 pub(super) enum Continuation {
@@ -23,40 +23,35 @@ pub(super) enum Continuation {
     ConfirmAdoptable,
     /// Pass the receipt to the call.
     Redeem(Receipt),
-    /// Ask another gateway to adopt the call, which this controller evidently still owns.
-    RequestAdoption,
+    /// Tell the media paths, and for an `OwnerChanged` the replicas.
+    ConfirmMediaRecord { owner_number: Option<u32> },
+    /// Return the clock value of a `renew_lease`.
+    RenewLease { route: Route, clock_us: u64 },
 }
 
 // The fields that each frame touches come first.
 #[repr(C, align(64))]
 pub(super) struct HostedCall {
     pub handle: CallHandle,
-    /// `None` without a client.
-    pub route: Option<Route>,
-    /// True from the open or the end of the takeover until the stream is released.
-    pub accepts_frames: bool,
-    pub leg: u32,
-    /// The sequence number of the leg's next frame.
-    pub next_sequence: u32,
-    /// The index in the log of the leg's frame 0.
-    pub leg_first_frame: u32,
-    /// The client's `Close`, until its last frame has arrived.
-    pub pending_close: Option<Close>,
+    /// The number of frames in the log, and how many of them are durable.
+    pub frame_count: u32,
+    pub durable_frame_count: u32,
+    /// The latest clock of the client that feeds the log.
+    pub client_clock_us: u64,
     /// Each with the record count at which it is due, in log order.
     pub continuations: VecDeque<(u32, Continuation)>,
     /// `None` until a takeover completes.
     pub call: Option<Box<Call>>,
+    pub paths: MediaPaths,
     pub takeover: Option<Box<Takeover>>,
-    /// The id of the latest `LegQuery`, or 0.
-    pub leg_query_id: u64,
     pub call_id: CallId,
-    /// The client clock for records while there is no `route`.
-    pub detached_clock_us: u64,
     pub resume_token: Bytes,
     /// The latest dialog state of a call that another gateway can adopt.
     pub carrier_state: Option<Bytes>,
-    /// The latest `carrier_sequence` that is logged with the carrier state.
-    pub carrier_sequence: Option<u32>,
+    /// A gateway may still deliver frames.
+    pub has_open_source: bool,
+    /// When the gateway will have told the carrier of the agent's hang-up.
+    pub hang_up_confirmed_at: Timestamp,
 }
 
 impl HostedCall {
@@ -64,25 +59,22 @@ impl HostedCall {
         handle: CallHandle,
         call_id: CallId,
         resume_token: Bytes,
-        route: Option<Route>,
+        paths: MediaPaths,
     ) -> Self {
         Self {
             handle,
-            route,
-            accepts_frames: false,
-            leg: 0,
-            next_sequence: 0,
-            leg_first_frame: 0,
-            pending_close: None,
+            frame_count: 0,
+            durable_frame_count: 0,
+            client_clock_us: 0,
+            paths,
             continuations: VecDeque::new(),
             call: None,
             takeover: None,
-            leg_query_id: 0,
             call_id,
-            detached_clock_us: 0,
             resume_token,
             carrier_state: None,
-            carrier_sequence: None,
+            has_open_source: false,
+            hang_up_confirmed_at: Timestamp::ZERO,
         }
     }
 }
@@ -96,7 +88,7 @@ pub(super) struct CallTable {
     /// A lower bound of `deadlines`.
     earliest_deadline: Timestamp,
     /// A call that resumes on its own controller has two entries until the older term is fenced.
-    entry_counts: FxHashMap<CallId, u32>,
+    indexes_by_id: FxHashMap<CallId, SmallVec<[u32; 2]>>,
     call_count: usize,
 }
 
@@ -107,7 +99,10 @@ impl CallTable {
             self.calls.resize_with(index + 1, || None);
             self.deadlines.resize(index + 1, Timestamp::MAX);
         }
-        *self.entry_counts.entry(hosted.call_id).or_default() += 1;
+        self.indexes_by_id
+            .entry(hosted.call_id)
+            .or_default()
+            .push(index as u32);
         self.call_count += 1;
         self.calls[index] = Some(hosted);
         index
@@ -117,9 +112,9 @@ impl CallTable {
         let hosted = self.calls[index].take().expect("the call is hosted");
         self.deadlines[index] = Timestamp::MAX;
         self.call_count -= 1;
-        if let Entry::Occupied(mut entry) = self.entry_counts.entry(hosted.call_id) {
-            *entry.get_mut() -= 1;
-            if *entry.get() == 0 {
+        if let Entry::Occupied(mut entry) = self.indexes_by_id.entry(hosted.call_id) {
+            entry.get_mut().retain(|other| *other as usize != index);
+            if entry.get().is_empty() {
                 entry.remove();
             }
         }
@@ -132,7 +127,10 @@ impl CallTable {
 
     #[inline]
     pub fn prefetch_entry(&self, index: usize) {
-        kiln_protocol::prefetch_bytes(&self.calls[index], offset_of!(HostedCall, takeover));
+        kiln_protocol::prefetch_bytes(
+            &self.calls[index],
+            offset_of!(HostedCall, paths) + MediaPaths::HOT_BYTES,
+        );
     }
 
     /// Starts to load all of a call's state, so that the cache misses of an event overlap.
@@ -150,8 +148,9 @@ impl CallTable {
         self.call_count
     }
 
-    pub fn contains(&self, call_id: CallId) -> bool {
-        self.entry_counts.contains_key(&call_id)
+    /// Returns the index of the call's newest entry.
+    pub fn find_index(&self, call_id: CallId) -> Option<usize> {
+        Some(*self.indexes_by_id.get(&call_id)?.last()? as usize)
     }
 
     pub fn find_indexes(&self, predicate: impl Fn(&HostedCall) -> bool) -> Vec<usize> {

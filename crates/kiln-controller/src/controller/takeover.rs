@@ -5,16 +5,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use kiln_call::{Call, RestoredLog};
 use kiln_log::{Claim, LogLength, LoggedRecord, TakeoverError};
+use kiln_media::{MediaPaths, Route};
 use kiln_protocol::frame::{CallerFrame, parse_packed};
-use kiln_protocol::ingest::{Adopt, Adoptable, RefusalReason, Resume, Resumed, controller_control};
-use kiln_protocol::record::{LegStarted, PlayoutPosition, Record, record::Kind};
+use kiln_protocol::ingest::{Adopt, RefusalReason, Resume};
+use kiln_protocol::record::{Record, record::Kind};
 use kiln_protocol::{CallId, FRAME_DURATION, Message, Timestamp};
 
 use super::Controller;
 use super::host::Removed;
-use super::ingest::build_refusal;
 use super::table::HostedCall;
-use crate::clients::Route;
 
 /// Limits the restoration in one pass of the event loop to about 10 ms. Otherwise a burst of
 /// takeovers would delay the hosted calls' audio, and their clients would fail over too.
@@ -28,12 +27,9 @@ const MAX_RESTORATION_BACKLOG: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(super) struct Takeover {
     pub started_at: Timestamp,
-    /// From the `Resume`.
-    pub carrier_sequence: Option<u32>,
-    /// The resuming client's position; `None` for an orphan.
-    played: Option<PlayoutPosition>,
-    /// The client is a replacement gateway, which needs the carrier state.
-    is_replacement: bool,
+    /// The stream of `resume`. `None` for an orphan that the log reported, or if the client is gone.
+    pub route: Option<Route>,
+    resume: Resume,
     /// Present while the call is in `restoration_queue`.
     adopted_log: Option<AdoptedLog>,
     term: u32,
@@ -43,7 +39,6 @@ pub(super) struct Takeover {
 /// The log that a takeover adopted.
 pub(super) struct AdoptedLog {
     pub term: u32,
-    pub leg: u32,
     pub length: LogLength,
     pub records: Vec<LoggedRecord>,
     pub last_frame: Option<CallerFrame>,
@@ -60,58 +55,74 @@ impl Controller {
             && self.calls.len() < self.admission.get_takeover_limit()
     }
 
-    pub(super) fn start_resume(&mut self, route: Route, resume: Resume) {
-        if !self.can_take_over() {
-            return self.clients[route.client_index as usize]
-                .push_control(route.stream, build_refusal(RefusalReason::Overloaded));
-        }
-        let token = Bytes::copy_from_slice(&resume.resume_token);
-        let claim = match resume.leg {
-            Some(leg) => Claim::Resume {
-                token: token.clone(),
-                leg,
+    /// The owner's `Resume` takes the call over. Any other source attaches where the call is hosted.
+    pub(super) fn start_resume(&mut self, route: Route, mut resume: Resume) {
+        let claimed_number = resume.leg.filter(|_| resume.attach.is_none());
+        // A slice would keep the receive buffer allocated.
+        resume.resume_token = Bytes::copy_from_slice(&resume.resume_token);
+        let claim = match (claimed_number, self.calls.find_index(resume.call_id)) {
+            (Some(_), _) if !self.can_take_over() => Err(RefusalReason::Overloaded),
+            (Some(source), _) => Ok(Claim::Resume {
+                token: resume.resume_token.clone(),
+                leg: resume.owner_number.unwrap_or(source),
                 resume_counter: resume.resume_counter,
-            },
-            None => Claim::NewLeg {
-                token: token.clone(),
-            },
-        };
-        let takeover = Takeover {
-            played: Some(PlayoutPosition {
-                epoch: resume.played_epoch,
-                frame_count: resume.played_frame_count,
             }),
-            is_replacement: resume.leg.is_none(),
-            carrier_sequence: resume.carrier_sequence,
-            ..Takeover::default()
+            (None, Some(index)) if self.calls[index].takeover.is_some() => {
+                Err(RefusalReason::Unavailable)
+            }
+            (None, Some(index)) => {
+                _ = self.attach_source(index, route, &resume);
+                return;
+            }
+            (None, None)
+                if self.can_take_over() && resume.attach.is_none_or(|attach| attach.may_adopt) =>
+            {
+                Ok(Claim::Orphan)
+            }
+            (None, None) => Err(get_unhosted_reason(&resume)),
         };
-        let handle = self
-            .writer
-            .take_over(resume.call_id, claim, self.context.now);
-        self.insert_takeover(
-            HostedCall::new(handle, resume.call_id, token, Some(route)),
-            takeover,
-        );
+        match claim {
+            Ok(claim) => self.start_takeover(claim, Some(route), resume),
+            Err(reason) => self.clients.refuse_stream(route, reason),
+        }
     }
 
     pub(super) fn adopt_orphan(&mut self, call_id: CallId) {
-        if self.can_take_over() && !self.calls.contains(call_id) {
-            let handle = self
-                .writer
-                .take_over(call_id, Claim::Orphan, self.context.now);
-            self.insert_takeover(
-                HostedCall::new(handle, call_id, Bytes::new(), None),
-                Takeover::default(),
+        if self.can_take_over() && self.calls.find_index(call_id).is_none() {
+            self.start_takeover(
+                Claim::Orphan,
+                None,
+                Resume {
+                    call_id,
+                    ..Default::default()
+                },
             );
         }
     }
 
-    fn insert_takeover(&mut self, hosted: HostedCall, takeover: Takeover) {
-        let takeover = Some(Box::new(Takeover {
-            started_at: self.context.now,
-            ..takeover
+    fn start_takeover(&mut self, claim: Claim, route: Option<Route>, resume: Resume) {
+        let (now, call_id) = (self.context.now, resume.call_id);
+        // The replicas verify the token of a resume. An orphan's is in its log.
+        let token = match &claim {
+            Claim::Resume { token, .. } => token.clone(),
+            _ => Bytes::new(),
+        };
+        let is_resume = matches!(claim, Claim::Resume { .. });
+        let handle = self.writer.take_over(call_id, claim, now);
+        let mut hosted = HostedCall::new(handle, call_id, token, MediaPaths::restore(now, &[], 0));
+        hosted.takeover = Some(Box::new(Takeover {
+            started_at: now,
+            route,
+            resume,
+            ..Default::default()
         }));
-        self.insert_call(HostedCall { takeover, ..hosted });
+        let index = self.calls.insert(hosted);
+        if let Some(route) = route {
+            self.clients[route.client_index as usize].set_call_index(route.stream, Some(index));
+        }
+        if is_resume {
+            self.reserve_slot(index);
+        }
     }
 
     pub(super) fn handle_takeover_failure(
@@ -121,13 +132,17 @@ impl Controller {
     ) -> Removed {
         tracing::debug!(call_id = %self.calls[index].call_id, %error, "takeover failed");
         self.metrics.takeover_failures += 1;
+        let takeover = (self.calls[index].takeover.as_mut()).expect("only a takeover can fail");
         let reason = match error {
             TakeoverError::NotFound | TakeoverError::InvalidToken => RefusalReason::UnknownCall,
             TakeoverError::Closed => RefusalReason::CallClosed,
             TakeoverError::StaleClaim => RefusalReason::Superseded,
-            TakeoverError::NotOrphaned | TakeoverError::Unavailable => RefusalReason::Unavailable,
+            TakeoverError::NotOrphaned => get_unhosted_reason(&takeover.resume),
+            TakeoverError::Unavailable => RefusalReason::Unavailable,
         };
-        self.release_stream(index, build_refusal(reason));
+        if let Some(route) = takeover.route.take() {
+            self.clients.refuse_stream(route, reason);
+        }
         self.remove_call(index)
     }
 
@@ -174,15 +189,14 @@ impl Controller {
                 return Err(self.handle_takeover_failure(index, TakeoverError::Unavailable));
             }
         };
-        hosted.leg = log.leg;
-        hosted.next_sequence = log
-            .last_frame
-            .filter(|frame| u32::from(frame.leg) == log.leg)
-            .map_or(0, |frame| frame.sequence + 1);
-        hosted.leg_first_frame = log.length.frame_count - hosted.next_sequence;
-        hosted.detached_clock_us = log.last_frame.map_or(0, |frame| frame.client_clock_us);
-        let first_frame =
-            Call::find_replay_start(&records).max(self.writer.get_replay_start(hosted.handle));
+        (hosted.frame_count, hosted.durable_frame_count) =
+            (log.length.frame_count, log.length.frame_count);
+        hosted.paths = MediaPaths::restore(self.context.now, &records, hosted.frame_count);
+        hosted.has_open_source = hosted.paths.has_open_source();
+        hosted.client_clock_us = log.last_frame.map_or(0, |frame| frame.client_clock_us);
+        let first_frame = Call::find_replay_start(&records)
+            .min(hosted.paths.merger().get_replay_start())
+            .max(self.writer.get_replay_start(hosted.handle));
         let takeover = hosted
             .takeover
             .as_mut()
@@ -212,70 +226,38 @@ impl Controller {
             .takeover
             .take()
             .expect("frames are read only during a takeover");
-        let summary = LogSummary::from_records(
-            &takeover.records,
-            hosted.leg_first_frame + hosted.next_sequence,
-        );
-        if let Some(adoption) = summary.adoption {
-            hosted.resume_token = adoption.resume_token;
-            hosted.carrier_state = Some(adoption.carrier_state).filter(|state| !state.is_empty());
-            hosted.carrier_sequence = adoption.carrier_sequence;
-        }
-        // The gateway that logged the later audio may have failed, and so raised no objection.
-        let precedes_logged_audio = takeover.is_replacement
-            && takeover.carrier_sequence > Some(0)
-            && takeover.carrier_sequence < summary.last_frame_carrier_sequence;
-        let (call_id, leg, term) = (hosted.call_id, hosted.leg, takeover.term);
-        let age = Duration::from_millis(self.unix_ms.saturating_sub(call_id.unix_ms()));
-        let logged_duration =
-            FRAME_DURATION * (hosted.leg_first_frame + hosted.next_sequence) + summary.gap_duration;
-        let resumed = Resumed {
-            term,
-            leg,
-            next_sequence: hosted.next_sequence,
-            carrier_state: hosted
-                .carrier_state
-                .clone()
-                .filter(|_| takeover.is_replacement),
-            is_provisional: (takeover.is_replacement && takeover.carrier_sequence == Some(0))
-                .then_some(true),
-            ..Default::default()
-        };
-        // The owner that granted this leg may have failed before it logged the leg's start.
-        let starts_leg = takeover.played.is_some() && leg > summary.leg && !summary.is_line_closed;
-        self.append_term_start(index, term)?;
-        if summary.is_line_closed {
-            self.release_stream(index, build_refusal(RefusalReason::CallClosed));
-        } else if precedes_logged_audio {
-            self.release_stream(index, build_refusal(RefusalReason::Superseded));
-        } else {
-            self.append_carrier_sequence(index, takeover.carrier_sequence)?;
-            self.calls[index].accepts_frames = true;
-            self.send_control(index, controller_control::Kind::Resumed(resumed));
-            if self.calls[index].carrier_state.is_some() && !takeover.is_replacement {
-                self.send_control(index, controller_control::Kind::Adoptable(Adoptable {}));
+        let mut logged_duration = FRAME_DURATION * hosted.frame_count;
+        for kind in takeover
+            .records
+            .iter()
+            .filter_map(|record| record.kind.as_ref())
+        {
+            if let Kind::LegStarted(started) = kind {
+                logged_duration += Duration::from_millis(started.gap_ms.into());
+            } else if let Kind::CarrierState(state) = kind
+                && let Ok(adoption) = Adopt::decode(state.clone())
+            {
+                hosted.resume_token = adoption.resume_token;
+                hosted.carrier_state =
+                    Some(adoption.carrier_state).filter(|state| !state.is_empty());
             }
         }
-        if starts_leg {
-            // An estimate from wall clocks; the call treats every change of leg as a gap.
-            let gap_ms = age
-                .saturating_sub(logged_duration)
-                .as_millis()
-                .try_into()
-                .unwrap_or(u32::MAX);
-            self.append_host_record(
-                index,
-                Kind::LegStarted(LegStarted {
-                    leg,
-                    gap_ms,
-                    ..Default::default()
-                }),
-                None,
-            )?;
+        let (call_id, term) = (hosted.call_id, takeover.term);
+        let age = Duration::from_millis(self.unix_ms.saturating_sub(call_id.unix_ms()));
+        // An estimate from wall clocks, for the length of a gap.
+        let appended_at = self.context.now - age.saturating_sub(logged_duration);
+        hosted
+            .paths
+            .restore_frames(appended_at, &takeover.records, frames);
+        let feed = hosted.paths.merger().get_feed();
+        if let Some(route) = takeover.route.filter(|_| takeover.resume.leg == Some(feed)) {
+            hosted.client_clock_us = self.clients[route.client_index as usize].clock_us;
         }
+        self.append_term_start(index, term)?;
         tracing::debug!(%call_id, elapsed = ?(self.context.now - takeover.started_at), frame_count = frames.len(), "call restored");
         self.metrics.takeovers += 1;
-        self.metrics.orphans_adopted += u64::from(takeover.played.is_none());
+        self.metrics.orphans_adopted +=
+            u64::from(takeover.resume.leg.is_none() || takeover.resume.attach.is_some());
         self.metrics
             .takeover_duration
             .record(self.context.now - takeover.started_at);
@@ -284,63 +266,33 @@ impl Controller {
             call_id,
             term,
             age,
+            has_open_source: self.calls[index].has_open_source,
             records: &takeover.records,
             first_frame,
             frames,
         };
         self.select_call(index);
-        self.calls[index].call = Some(Box::new(Call::restore(
+        let mut call = Call::restore(
             log,
-            takeover.played,
+            takeover.route.map(|_| Default::default()),
             &mut self.context,
-        )));
-        match takeover.played {
-            Some(_) => self.schedule_adoption(index),
-            None => self.request_orphan_adoption(index),
+        );
+        if takeover.route.is_some() {
+            call.suspend_playout(&mut self.context);
         }
-        self.drive_call(index, |call, context| {
-            if starts_leg {
-                call.handle_new_leg(context);
-            }
-        })
+        self.calls[index].call = Some(Box::new(call));
+        self.drive_call(index, |_, _| {})?;
+        match takeover.route {
+            Some(route) => self.attach_source(index, route, &takeover.resume),
+            None => self.advance_paths(index),
+        }
     }
 }
 
-/// What the controller itself needs from a call's records.
-#[derive(Default)]
-struct LogSummary {
-    /// The latest leg whose start is logged.
-    leg: u32,
-    /// The total of the gaps between legs.
-    gap_duration: Duration,
-    adoption: Option<Adopt>,
-    /// The `carrier_sequence` of the leg that logged the last frame.
-    last_frame_carrier_sequence: Option<u32>,
-    is_line_closed: bool,
-}
-
-impl LogSummary {
-    fn from_records(records: &[Record], frame_count: u32) -> Self {
-        let mut summary = Self::default();
-        for record in records {
-            let Some(kind) = &record.kind else { continue };
-            match kind {
-                Kind::LegStarted(started) => {
-                    summary.leg = started.leg;
-                    summary.gap_duration += Duration::from_millis(started.gap_ms.into());
-                }
-                Kind::CarrierState(state) => {
-                    summary.adoption = Adopt::decode(state.clone()).ok();
-                    if let Some(adoption) = &summary.adoption
-                        && record.frame_count < frame_count
-                    {
-                        summary.last_frame_carrier_sequence = adoption.carrier_sequence;
-                    }
-                }
-                Kind::LineClosed(_) => summary.is_line_closed = true,
-                _ => {}
-            }
-        }
-        summary
+/// A client that sends no `Attach` does not know the more exact reason.
+fn get_unhosted_reason(resume: &Resume) -> RefusalReason {
+    match resume.attach {
+        Some(_) => RefusalReason::NotHosted,
+        None => RefusalReason::Unavailable,
     }
 }

@@ -13,8 +13,7 @@ use kiln_protocol::frame::{AgentFrame, CallerFrame, FrameAck, SILENCE, UplinkFra
 pub use kiln_protocol::ingest::client_control::Kind as Request;
 pub use kiln_protocol::ingest::controller_control::Kind as Response;
 use kiln_protocol::ingest::{
-    Adopt, ClientControl, Downlink, LegAnswer, Open, Opened, RefusalReason, Refused, Released,
-    Resume, Uplink,
+    Adopt, ClientControl, Downlink, Open, Opened, RefusalReason, Refused, Released, Resume, Uplink,
 };
 use kiln_protocol::node::{Hello, Member, Role, Service, Stage, WorkerLoad};
 use kiln_protocol::worker::FromWorker;
@@ -342,23 +341,8 @@ impl Cluster {
         }
         for client in 0..self.clients.len() {
             if !self.clients[client].is_paused {
-                let queries = self.clients[client]
-                    .downlinks
-                    .drain(..)
-                    .flat_map(|downlink| downlink.leg_queries);
-                let leg_answers = queries
-                    .map(|query| LegAnswer {
-                        query_id: query.query_id,
-                        objection: None,
-                    })
-                    .collect();
-                self.send_uplink(
-                    client,
-                    Uplink {
-                        leg_answers,
-                        ..Default::default()
-                    },
-                );
+                self.clients[client].downlinks.clear();
+                self.send_uplink(client, Uplink::default());
             }
         }
     }

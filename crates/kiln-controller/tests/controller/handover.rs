@@ -50,7 +50,10 @@ fn another_gateway_is_asked_to_adopt_a_call_without_a_live_gateway() {
             (call.call_id, &call.resume_token, DIALOG_STATE)
         );
         assert_eq!(cluster.clients[load_generator].adoptions, []);
-        let response = cluster.run_request(spares[1], 0, build_resume(&call, None, 1));
+        let invited = spares
+            .into_iter()
+            .find(|spare| !cluster.clients[*spare].adoptions.is_empty());
+        let response = cluster.run_request(invited.unwrap(), 0, build_resume(&call, None, 1));
         assert!(
             matches!(&response, Response::Resumed(resumed) if resumed.carrier_state() == DIALOG_STATE),
             "{response:?}"
@@ -93,25 +96,12 @@ fn carrier_state_is_durable_before_the_call_is_reported_adoptable() {
         Response::Adoptable(_)
     ));
     cluster.send_request(gateway, 0, Request::Detach(Detach::default()));
+    cluster.run_request(spare, 1, build_resume(&call, Some(0), 1));
     let response = cluster.run_request(spare, 0, build_resume(&call, None, 1));
     assert!(
         matches!(&response, Response::Resumed(resumed) if resumed.carrier_state() == DIALOG_STATE),
         "{response:?}"
     );
-}
-
-#[test]
-fn fenced_owner_requests_no_adoption() {
-    let (mut cluster, gateway, call) = start_carrier_call();
-    let [spare, reconnected] =
-        [0, 1].map(|controller| cluster.connect_client(controller, Role::Gateway));
-    cluster.disconnect_client(gateway);
-    assert!(matches!(
-        cluster.run_request(reconnected, 0, build_resume(&call, Some(0), 1)),
-        Response::Resumed(_)
-    ));
-    cluster.advance_time(5000);
-    assert_eq!(cluster.clients[spare].adoptions, []);
 }
 
 #[test]
@@ -168,6 +158,7 @@ fn new_owner_completes_a_hang_up_that_its_predecessor_had_not_confirmed() {
     let spare = cluster.connect_client(1, Role::Gateway);
     let close = kiln_protocol::ingest::Close {
         frame_count: 0,
+        may_be_redirect: None,
         reason: kiln_protocol::record::CloseReason::AgentHungUp.into(),
     };
     assert_eq!(

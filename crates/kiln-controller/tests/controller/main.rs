@@ -2,7 +2,8 @@
 
 mod admission;
 mod cluster;
+mod gateways;
 mod handover;
 mod ingest;
-mod legs;
+mod sources;
 mod takeover;

@@ -84,7 +84,9 @@ fn invalid_resumes_are_refused_and_leave_the_owner_running() {
 
 #[test]
 fn new_leg_numbers_its_frames_from_zero_and_supersedes_the_old_leg() {
-    let (mut cluster, [first, second], call) = start_call();
+    let (mut cluster, [first, _], call) = start_call();
+    cluster.run_request(first, 0, Request::CarrierState("dialog".into()));
+    let second = cluster.connect_client(0, Role::Client);
     let Response::Resumed(Resumed {
         leg: leg @ 1..,
         next_sequence: 0,
@@ -94,7 +96,7 @@ fn new_leg_numbers_its_frames_from_zero_and_supersedes_the_old_leg() {
         panic!("expected a new leg");
     };
     cluster.send_frames(second, (0..2).map(|sequence| (0, leg as u16, sequence)));
-    cluster.advance_time(200);
+    cluster.advance_time(500);
     assert_eq!(cluster.get_acknowledged_count(second, 0), 2);
     assert_eq!(
         cluster.run_request(first, 1, build_resume(&call, Some(0), 9)),
@@ -171,17 +173,4 @@ fn pending_takeover_of_a_lost_client_does_not_supersede_the_live_leg() {
     cluster.advance_time(200);
     cluster.send_frames(first, [(0, 0, 5)]);
     cluster.wait_until(|cluster| cluster.get_acknowledged_count(first, 0) == 6);
-}
-
-#[test]
-fn pending_takeover_of_a_silent_client_is_abandoned() {
-    let (mut cluster, [_, second], call) = start_call();
-    cluster.send_request(second, 0, build_resume(&call, None, 1));
-    cluster.clients[second].is_paused = true;
-    // A gateway that is live but does not answer keeps the claim pending.
-    let gateway = cluster.connect_client(1, Role::Gateway);
-    cluster.clients[gateway].is_paused = true;
-    cluster.advance_time(300);
-    cluster.send_uplink(gateway, Default::default());
-    assert_eq!(cluster.receive_response(second, 0), build_release(false));
 }

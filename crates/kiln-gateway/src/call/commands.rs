@@ -12,7 +12,6 @@ impl Call {
     pub fn handle_command(&mut self, now: Timestamp, context: &mut Context, command: Command) {
         match command {
             Command::SaveState(state) => self.save_state(now, context, state),
-            Command::NotifyOnFrame(sender) => self.frame_notifier = Some(sender),
             Command::PressKey(key) => {
                 if let Media::Rtp(session, _) = &mut self.media {
                     session.handle_info_key(now, key, &mut self.timeline)
@@ -22,14 +21,12 @@ impl Call {
             Command::FailTransfer => self.fail_transfer(now, context),
             Command::Close(reason) => self.close(now, context, reason),
             Command::Redirect => self.redirect_stream(now),
-            Command::ClaimLeg { carrier_sequence } if !self.is_handle_released => context
-                .driver
-                .client
-                .claim_leg(now, self.handle, carrier_sequence),
-            Command::Cancel
-                if self.is_open() && (!self.has_started || matches!(self.media, Media::None)) =>
-            {
+            Command::EndSource => self.end_source(now, context),
+            Command::Cancel if self.is_open() && self.credentials.is_none() => {
                 context.driver.client.abandon_call(self.handle)
+            }
+            Command::Cancel if self.is_open() && matches!(self.media, Media::None) => {
+                self.end_source(now, context)
             }
             // The event loop handles the commands that need its sockets.
             _ => {}
@@ -41,8 +38,8 @@ impl Call {
             context
                 .driver
                 .client
-                .save_carrier_state(now, self.handle, state.clone());
-            self.carrier_state = state;
+                .save_carrier_state(now, self.handle, state);
+            self.has_carrier_state = true;
             self.unsaved_state_position = Some(self.sent_frame_count);
         }
     }

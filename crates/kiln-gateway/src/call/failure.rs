@@ -20,18 +20,18 @@ const UNCERTAIN_OWNERSHIP_PERIOD: Duration = Duration::from_secs(60);
 const MOVED_CALL_TIMEOUT: Duration = Duration::from_secs(40);
 
 impl Call {
-    pub fn is_stalled(&self, now: Timestamp, context: &Context) -> bool {
-        !self.is_handle_released && context.driver.client.is_stalled(now, self.handle)
-    }
-
     /// Lets the caller of a stalled call go. The call stays until its frames are logged.
-    pub fn handle_stall(&mut self, now: Timestamp, context: &mut Context) {
+    pub fn check_stall(&mut self, now: Timestamp, context: &mut Context) {
+        if self.is_handle_released || !context.driver.client.is_stalled(now, self.handle) {
+            return;
+        }
         match self.phase {
-            // A handover that has retained audio continues to claim its leg.
+            // A source that has retained audio continues to look for the call.
             _ if !self.has_started && self.sent_frame_count == 0 => {
                 self.end_leg(LegOutcome::Failed);
                 context.driver.client.abandon_call(self.handle);
             }
+            Phase::Active | Phase::Transferring(_) if !self.role.serves_caller() => {}
             Phase::Active | Phase::Transferring(_) => self.start_apology(now, context),
             Phase::Closing(CloseReason::PlatformFailure) => {
                 self.release_carrier(LegOutcome::Aborted)
@@ -59,6 +59,7 @@ impl Call {
             .last_cut_off_at
             .is_some_and(|time| now - time < UNCERTAIN_OWNERSHIP_PERIOD);
         if let Media::Rtp(session, _) = &self.media
+            && self.events.is_some()
             && apology.may_have_moved(
                 now,
                 session.last_received_at,

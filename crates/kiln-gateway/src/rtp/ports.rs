@@ -19,6 +19,7 @@ use socket2::SockRef;
 
 use super::{Datagram, RemoteMedia};
 use crate::SipSettings;
+use crate::media::RtpPort;
 
 /// Tokens below this one belong to Twilio streams.
 pub(crate) const FIRST_PORT_TOKEN: usize = 1 << 30;
@@ -50,9 +51,9 @@ pub(crate) struct Port {
     pub rtcp_socket: UdpSocket,
 }
 
-impl Port {
+impl RtpPort for Port {
     /// A failed send is a lost packet, which the peer sees in the sequence numbers.
-    pub fn send_datagram(&self, datagram: Datagram) {
+    fn send_datagram(&self, datagram: Datagram) {
         let socket = if datagram.is_rtcp_port {
             &self.rtcp_socket
         } else {
@@ -365,7 +366,7 @@ mod tests {
         let mut poll = Poll::new().unwrap();
         let carrier = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
         let address = carrier.local_addr().unwrap();
-        let remote = RemoteMedia::for_test(address);
+        let remote = RemoteMedia::for_plain_audio(address);
         let settings = SipSettings {
             share_rtp_ports,
             ..Default::default()

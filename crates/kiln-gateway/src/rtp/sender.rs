@@ -21,7 +21,8 @@ pub(super) const TALKSPURT_GAP: Duration = Duration::from_millis(60);
 const NTP_EPOCH_OFFSET_MS: u64 = 2_208_988_800_000;
 
 /// A packet for the carrier.
-pub(crate) struct Datagram<'a> {
+#[allow(missing_docs, reason = "the names describe the fields")]
+pub struct Datagram<'a> {
     /// The packet leaves from the port above the call's RTP port.
     pub is_rtcp_port: bool,
     pub destination: SocketAddr,

@@ -9,7 +9,7 @@ use super::address::{build_verbatim_uri, extract_uri};
 use super::build_header;
 
 const TAG_LENGTH: usize = 16;
-const SEQUENCES_PER_LEG: u32 = 1 << 15;
+const SEQUENCES_PER_OWNER: u32 = 1 << 15;
 
 /// The Call-ID, the local tag and the remote tag.
 pub(super) type DialogKey = (String, String, String);
@@ -57,26 +57,11 @@ impl Dialog {
         })
     }
 
-    /// Gives each leg its own range of CSeq numbers. The carrier then rejects requests from a
+    /// Gives each owner its own range of CSeq numbers. The carrier then rejects requests from a
     /// gateway that has lost the call, whatever that gateway sent after its last saved state.
-    pub fn start_leg(&mut self, leg_number: u16) {
-        let first_sequence = u32::from(leg_number) * SEQUENCES_PER_LEG;
+    pub fn start_owner(&mut self, owner_number: u16) {
+        let first_sequence = u32::from(owner_number) * SEQUENCES_PER_OWNER;
         self.local_sequence = self.local_sequence.max(first_sequence);
-    }
-
-    /// Returns whether a leg before `leg_number` has higher CSeq numbers than our latest request.
-    pub fn has_skipped_leg(&self, leg_number: u16) -> bool {
-        self.local_sequence / SEQUENCES_PER_LEG + 1 < u32::from(leg_number)
-    }
-
-    /// Skips the CSeq numbers that the draining gateway and earlier attempts may have used.
-    pub fn start_handover(&mut self, attempt: u32) {
-        self.local_sequence += 100 * attempt;
-    }
-
-    /// The CSeq of our latest request.
-    pub fn local_sequence(&self) -> u32 {
-        self.local_sequence
     }
 
     /// Leaves the next CSeq for a repeat of our latest request with credentials.

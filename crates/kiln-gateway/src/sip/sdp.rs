@@ -154,9 +154,9 @@ impl Negotiation {
         format!("v=0\r\no={origin}\r\n{}\r\n", self.last_description).into_bytes()
     }
 
-    /// Skips versions that other gateways may have used, because a carrier ignores a repeated one.
-    pub fn skip_versions(&mut self, count: u64) {
-        self.version += count;
+    /// Gives each owner its own range of versions, because a carrier ignores a repeated one.
+    pub fn start_owner(&mut self, owner_number: u16) {
+        self.version = self.version.max(u64::from(owner_number) << 15);
     }
 
     fn build_audio_lines(&self, port: u16, is_offer: bool) -> Vec<String> {

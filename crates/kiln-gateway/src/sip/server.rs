@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use kiln_client::CallCredentials;
+use kiln_client::Invitation;
 use rsipstack::dialog::authenticate::Credential;
 use rsipstack::sip::prelude::*;
 use rsipstack::sip::{Header, Method, Request, SipMessage, StatusCode};
@@ -100,19 +100,9 @@ impl SipServer {
     }
 
     /// Continues another gateway's call, unless this gateway already has its dialog.
-    pub async fn adopt_call(
-        self: Arc<Self>,
-        credentials: CallCredentials,
-        state: SessionState,
-        handover_attempt: Option<u32>,
-    ) {
+    pub async fn adopt_call(self: Arc<Self>, invitation: Invitation, state: SessionState) {
         if let Some(queue) = self.register_dialog(&state.dialog.key) {
-            match handover_attempt {
-                Some(attempt) => {
-                    session::receive_handover(self, queue, credentials, state, attempt).await
-                }
-                None => session::adopt_call(self, queue, credentials, state).await,
-            }
+            session::adopt_call(self, queue, invitation, state).await;
         }
     }
 

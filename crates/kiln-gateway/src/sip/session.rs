@@ -17,7 +17,7 @@ use rsipstack::transport::SipConnection;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
-pub(super) use self::adoption::{adopt_call, receive_handover};
+pub(super) use self::adoption::adopt_call;
 pub(super) use self::answer::answer_call;
 use self::transfer::Transfer;
 use super::build_header;
@@ -69,8 +69,8 @@ struct Session {
     is_offer_pending: bool,
     /// When to send a re-INVITE, for a session refresh or after a collision.
     reinvite_at: Option<Instant>,
-    /// When to take the audio back from a superseded gateway that may have diverted it.
-    reclaim_at: Option<Instant>,
+    /// Only the owner sends re-INVITEs.
+    is_owner: bool,
     expires_at: Option<Instant>,
     /// Present until the ACK of the call's answer.
     pending_invite: Option<PendingInvite>,
@@ -127,7 +127,7 @@ impl Session {
             is_established: false,
             is_offer_pending: false,
             reinvite_at: None,
-            reclaim_at: None,
+            is_owner: true,
             expires_at: None,
             pending_invite: None,
             phase: Phase::Active,
@@ -140,7 +140,6 @@ impl Session {
                 Some(input) = self.queue.receiver.recv() => self.handle_input(input).await,
                 event = self.leg.next_event(), if self.phase.has_leg() => self.handle_leg_event(event).await,
                 () = wait_until(self.reinvite_at) => self.send_reinvite().await,
-                () = wait_until(self.reclaim_at), if self.phase.has_leg() => self.reclaim_media().await,
                 () = wait_until(self.phase.get_transfer().map(|transfer| transfer.expires_at)) => self.finish_transfer(false).await,
                 () = wait_until(self.expires_at) => {
                     self.expires_at = None;
@@ -212,8 +211,8 @@ impl Session {
             LegEvent::Ended(LegOutcome::Failed) => self.rescue_call(),
             LegEvent::Ended(LegOutcome::Moved) => self.phase = Phase::Ended,
             LegEvent::Ended(outcome) => self.send_bye(outcome != LegOutcome::Completed),
-            LegEvent::Started(call) => self.fence_earlier_legs(call.leg_number).await,
-            LegEvent::StateSaved => {}
+            LegEvent::OwnershipChanged(ownership) => self.handle_ownership(ownership).await,
+            LegEvent::Started(_) | LegEvent::StateSaved => {}
         }
     }
 

@@ -38,7 +38,7 @@ impl Write for EdgeTriggeredStream {
     }
 }
 
-pub(super) struct Socket {
+pub struct Socket {
     tcp: EdgeTriggeredStream,
     tls: Option<Box<ServerConnection>>,
 }

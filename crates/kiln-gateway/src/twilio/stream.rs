@@ -14,16 +14,53 @@ use mio::{Interest, Registry, Token};
 use super::message::{CustomParameters, EventKind, InboundMessage, Start};
 use super::protocol::StreamProtocol;
 use super::socket::Socket;
-use crate::media::MediaEnd;
+use crate::media::{MediaEnd, StreamSocket};
 use crate::metrics::Metrics;
 use crate::timeline::Timeline;
 
 const MAX_UNSENT_BYTES: usize = 16 * 1024;
 const MAX_STREAM_SID_LENGTH: usize = 128;
 
-pub(crate) struct TwilioStream {
-    websocket: WebSocket<Socket>,
+/// A Twilio media stream on the socket `S`.
+pub struct TwilioStream<S: StreamSocket + ?Sized = WebSocket<Socket>> {
     protocol: StreamProtocol,
+    websocket: S,
+}
+
+impl StreamSocket for WebSocket<Socket> {
+    fn read_texts(
+        &mut self,
+        must_exhaust: bool,
+        handle_message: &mut dyn FnMut(&str) -> Result<(), MediaEnd>,
+    ) -> Result<bool, MediaEnd> {
+        self.stream.set_readable(must_exhaust);
+        let outcome = self.read_messages(|_, text, _| convert_to_flow(handle_message(text).err()));
+        // The event may also mean that the socket is writable again.
+        let _ = self.flush();
+        match outcome.map_err(|_| MediaEnd::Disconnected)? {
+            ReadOutcome::Stopped(end) => Err(end),
+            outcome => Ok(outcome == ReadOutcome::LimitReached),
+        }
+    }
+
+    fn write_text(&mut self, parts: &[&[u8]]) -> bool {
+        self.send_text(parts).is_ok()
+    }
+
+    fn write_close(&mut self) {
+        // If the close frame cannot be written, the stream ends at the protocol's timeout.
+        let _ = self.send_close();
+    }
+}
+
+impl<S: StreamSocket> TwilioStream<S> {
+    /// Continues a stream whose `start` message has been read.
+    pub fn new(now: Timestamp, stream_sid: &str, websocket: S) -> Self {
+        Self {
+            protocol: StreamProtocol::new(now, stream_sid),
+            websocket,
+        }
+    }
 }
 
 impl TwilioStream {
@@ -52,14 +89,11 @@ impl TwilioStream {
             start.stream_sid.len() <= MAX_STREAM_SID_LENGTH,
             "streamSid is over {MAX_STREAM_SID_LENGTH} bytes"
         );
-        let stream = Self {
-            websocket,
-            protocol: StreamProtocol::new(read_clock(), &start.stream_sid),
-        };
+        let stream = Self::new(read_clock(), &start.stream_sid, websocket);
         Ok((stream, start.custom_parameters))
     }
 
-    pub fn register(&self, registry: &Registry, token: Token) -> Result<(), MediaEnd> {
+    pub(crate) fn register(&self, registry: &Registry, token: Token) -> Result<(), MediaEnd> {
         registry
             .register(
                 &mut SourceFd(&self.websocket.stream.as_raw_fd()),
@@ -68,53 +102,43 @@ impl TwilioStream {
             )
             .map_err(|_| MediaEnd::Disconnected)
     }
+}
 
+impl<S: StreamSocket + ?Sized> TwilioStream<S> {
     /// Handles the messages that have arrived. Returns whether more may be waiting.
-    pub fn read_messages(
+    pub(crate) fn read_messages(
         &mut self,
         now: Timestamp,
         must_exhaust: bool,
         timeline: &mut Timeline,
         metrics: &mut Metrics,
     ) -> Result<bool, MediaEnd> {
-        self.websocket.stream.set_readable(must_exhaust);
-        let outcome = self.websocket.read_messages(|_, text, _| {
-            convert_to_flow(
-                self.protocol
-                    .handle_message(now, text, timeline, metrics)
-                    .err(),
-            )
-        });
-        // The event may also mean that the socket is writable again.
-        let _ = self.websocket.flush();
-        match outcome.map_err(|_| MediaEnd::Disconnected)? {
-            ReadOutcome::Stopped(end) => Err(end),
-            outcome => Ok(outcome == ReadOutcome::LimitReached),
-        }
+        self.websocket.read_texts(must_exhaust, &mut |text| {
+            self.protocol.handle_message(now, text, timeline, metrics)
+        })
     }
 
-    pub fn play_frame(&mut self, now: Timestamp, audio: &Audio) {
+    pub(crate) fn play_frame(&mut self, now: Timestamp, audio: &Audio) {
         self.send_messages(now, |protocol, mut send| {
             protocol.play_frame(now, audio, &mut send)
         })
     }
 
-    pub fn clear_audio(&mut self, now: Timestamp) {
+    pub(crate) fn clear_audio(&mut self, now: Timestamp) {
         self.send_messages(now, |protocol, mut send| protocol.clear_audio(&mut send))
     }
 
-    pub fn is_closing(&self) -> bool {
+    pub(crate) fn is_closing(&self) -> bool {
         self.protocol.is_closing()
     }
 
     /// Starts the closing handshake. Audio is still read until Twilio completes it.
-    pub fn start_close(&mut self, now: Timestamp) {
+    pub(crate) fn start_close(&mut self, now: Timestamp) {
         self.protocol.start_close(now);
-        // If the close frame cannot be written, the stream ends at the protocol's timeout.
-        let _ = self.websocket.send_close();
+        self.websocket.write_close();
     }
 
-    pub fn handle_timeout(
+    pub(crate) fn handle_timeout(
         &mut self,
         now: Timestamp,
         timeline: &mut Timeline,
@@ -124,7 +148,7 @@ impl TwilioStream {
         })
     }
 
-    pub fn poll_timeout(&self) -> Timestamp {
+    pub(crate) fn poll_timeout(&self) -> Timestamp {
         self.protocol.poll_timeout()
     }
 
@@ -137,7 +161,7 @@ impl TwilioStream {
     ) -> T {
         let mut is_full = false;
         let result = operation(&mut self.protocol, &mut |parts| {
-            is_full |= self.websocket.send_text(parts).is_err()
+            is_full |= !self.websocket.write_text(parts)
         });
         if is_full {
             self.start_close(now);
@@ -146,10 +170,9 @@ impl TwilioStream {
     }
 }
 
-impl Drop for TwilioStream {
+impl<S: StreamSocket + ?Sized> Drop for TwilioStream<S> {
     fn drop(&mut self) {
-        // The socket closes next, whether or not the close frame could be written.
-        let _ = self.websocket.send_close();
+        self.websocket.write_close();
     }
 }
 

@@ -149,8 +149,10 @@ impl Webhooks {
             // If the call has just ended, the stream closes and Twilio follows the redirect.
             return drop(pending_call.stream_sender.send(stream));
         }
+        // An adopted call's audio is retained while its source is being logged.
+        let is_adopted = matches!(source, CallSource::Adopted(_));
         let mut leg = self.link.start_leg(source).await;
-        if leg.wait_until_started().await.is_ok() {
+        if is_adopted || leg.wait_until_started().await.is_ok() {
             self.control_call(leg, stream).await;
         }
     }
@@ -214,7 +216,7 @@ impl Webhooks {
                 LegEvent::StateSaved if is_transferring => {
                     leg.send_command(Command::Redirect).await
                 }
-                LegEvent::StateSaved | LegEvent::Started(_) => {}
+                LegEvent::StateSaved | LegEvent::Started(_) | LegEvent::OwnershipChanged(_) => {}
                 LegEvent::Ended(_) => return,
             }
         }
@@ -239,6 +241,7 @@ impl Webhooks {
 
 fn build_new_source(caller_number: &str) -> Option<CallSource> {
     (caller_number.len() <= MAX_CALLER_NUMBER_LENGTH).then(|| CallSource::New {
+        dialled_number: None,
         caller_number: caller_number.to_owned(),
         carrier_state: None,
     })

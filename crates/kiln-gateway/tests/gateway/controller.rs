@@ -1,27 +1,52 @@
-//! A controller that hosts one call at a time, acknowledges at once and records its input.
+//! A controller that hosts one call at a time on the real media paths, acknowledges at once and records its input.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
+use kiln_media::{Attachment, Effect, GatewayHealth, Gateways, MediaPaths, Route};
 use kiln_net::{ConnectionId, Event, Lane, Node, read_clock};
-use kiln_protocol::frame::{AgentFrame, CallerFrame, FrameAck, UplinkFrame, parse_packed};
+use kiln_protocol::frame::{AgentFrame, CallerFrame, UplinkFrame, parse_packed};
 use kiln_protocol::ingest::client_control::Kind as Request;
 use kiln_protocol::ingest::controller_control::Kind as Reply;
 use kiln_protocol::ingest::*;
-use kiln_protocol::record::CloseReason;
+use kiln_protocol::record::{CloseReason, SourceStarted, record};
 use kiln_protocol::{Audio, CallId, Epoch, Message};
 use zerocopy::IntoBytes;
 
 pub const CALL_ID: CallId = CallId::from_u128(42);
 const TOKEN: Bytes = Bytes::from_static(b"secret");
 
+struct Link {
+    connection: ConnectionId,
+    name: String,
+    downlink: Downlink,
+    health: GatewayHealth,
+}
+
+#[derive(Default)]
+struct Links(Vec<Link>);
+
+impl Gateways for Links {
+    fn get_health(&self, route: Route) -> GatewayHealth {
+        self.0[route.client_index as usize].health
+    }
+
+    fn has_restarted(&self, _: &SourceStarted) -> bool {
+        false
+    }
+
+    fn is_in_grace_period(&self) -> bool {
+        false
+    }
+}
+
 #[derive(Default)]
 pub struct ControllerState {
     pub is_full: bool,
     /// An open is answered only after this is cleared.
     pub is_open_delayed: bool,
-    delayed_open: Option<((ConnectionId, u32), Request)>,
+    delayed_open: Option<(Route, Request)>,
     pub free_call_count: Option<u32>,
     /// Frames are recorded but not acknowledged.
     pub is_log_stalled: bool,
@@ -32,24 +57,22 @@ pub struct ControllerState {
     pub carrier_state: Bytes,
     /// The gateway to which the controller reports that it has no quorum.
     pub gateway_without_quorum: String,
-    /// The gateway that the controller omits from `LiveGateways`.
+    /// The gateway to which the controller reports that it hears nothing.
     pub unheard_gateway: String,
     /// The gateway to which the controller reports a round trip of 150 ms.
     pub slow_gateway: String,
-    leg_query_count: u64,
-    /// The gateway that must agree to a new leg.
-    leg_holder: Option<ConnectionId>,
-    pending_claim: Option<((ConnectionId, u32), Resume)>,
-    leg: u32,
-    owner: Option<(ConnectionId, u32)>,
-    /// Each gateway's connection, name and pending batch.
-    gateways: Vec<(ConnectionId, String, Downlink)>,
+    paths: Option<MediaPaths>,
+    /// The records that wait for the end of `is_log_stalled`.
+    unsynced_record_count: usize,
+    links: Links,
+    /// The gateway that gets the invitations. Default: any healthy one.
+    adopter_name: Option<String>,
     pub next_frame_index: u32,
 }
 
 impl ControllerState {
     pub fn send_control(&mut self, kind: Reply) {
-        self.push_control(self.owner.unwrap(), kind);
+        self.push_control(self.paths.as_ref().unwrap().get_feed_route().unwrap(), kind);
     }
 
     /// Tells the gateway that its call is closed, although it sent no close.
@@ -65,40 +88,28 @@ impl ControllerState {
 
     /// The stamp never expires, so that these tests do not depend on scheduling.
     pub fn play_frame(&mut self, audio: Audio) {
-        let Some((connection, stream)) = self.owner else {
+        let Some(route) = self.paths.as_ref().and_then(MediaPaths::get_playout_route) else {
             return;
         };
         let frame = AgentFrame {
-            stream,
+            stream: route.stream,
             epoch: Epoch::new(1, 1),
             index: self.next_frame_index,
             stamp_us: u64::MAX,
             audio,
         };
         self.next_frame_index += 1;
-        if let Some(downlink) = self.find_downlink(connection) {
-            downlink.frames = [&downlink.frames, frame.as_bytes()].concat().into();
-        }
+        let downlink = &mut self.links.0[route.client_index as usize].downlink;
+        downlink.frames = [&downlink.frames, frame.as_bytes()].concat().into();
     }
 
-    /// Acts as if the call's gateway had failed, so that the next claim is granted without a query.
-    pub fn fail_leg_holder(&mut self) {
-        self.leg_holder = None;
-    }
-
+    /// Takes the gateway that feeds the call for failed, and invites another.
     pub fn request_adoption(&mut self, gateway_name: &str) {
-        self.fail_leg_holder();
-        let (_, _, downlink) = self
-            .gateways
-            .iter_mut()
-            .find(|(_, name, _)| name == gateway_name)
-            .unwrap();
-        downlink.adoptions.push(Adopt {
-            call_id: CALL_ID,
-            resume_token: TOKEN,
-            carrier_state: self.carrier_state.clone(),
-            ..Default::default()
-        });
+        self.adopter_name = Some(gateway_name.to_owned());
+        match self.paths.as_ref().and_then(MediaPaths::get_feed_route) {
+            Some(route) => self.links.0[route.client_index as usize].health = GatewayHealth::Down,
+            None => _ = self.send_invitation(true),
+        }
     }
 
     /// Returns the leg and first sample of each frame that holds received audio.
@@ -110,166 +121,249 @@ impl ControllerState {
             .collect()
     }
 
-    fn find_downlink(&mut self, connection: ConnectionId) -> Option<&mut Downlink> {
-        self.gateways
-            .iter_mut()
-            .find(|(id, ..)| *id == connection)
-            .map(|(_, _, downlink)| downlink)
+    fn push_control(&mut self, route: Route, kind: Reply) {
+        let control = ControllerControl {
+            stream: route.stream,
+            kind: Some(kind),
+        };
+        self.links.0[route.client_index as usize]
+            .downlink
+            .controls
+            .push(control);
     }
 
-    fn push_control(&mut self, (connection, stream): (ConnectionId, u32), kind: Reply) {
-        if let Some(downlink) = self.find_downlink(connection) {
-            downlink.controls.push(ControllerControl {
+    /// Returns `None` if there is no gateway to invite.
+    fn send_invitation(&mut self, is_owner_silent: bool) -> Option<()> {
+        let link = self.links.0.iter_mut().find(|link| {
+            link.health == GatewayHealth::Healthy
+                && self
+                    .adopter_name
+                    .as_ref()
+                    .is_none_or(|name| *name == link.name)
+        })?;
+        link.downlink.adoptions.push(Adopt {
+            call_id: CALL_ID,
+            resume_token: TOKEN,
+            carrier_state: self.carrier_state.clone(),
+            is_owner_silent: Some(is_owner_silent),
+            ..Default::default()
+        });
+        Some(())
+    }
+
+    fn handle_uplink(&mut self, client_index: u32, uplink: Uplink) {
+        let link = &mut self.links.0[client_index as usize];
+        if let Some(report) = uplink.report.and_then(|report| report.gateway)
+            && link.health != GatewayHealth::Down
+        {
+            link.health = match report.is_draining || report.is_slow {
+                true => GatewayHealth::Leaving {
+                    may_interrupt: true,
+                },
+                false => GatewayHealth::Healthy,
+            };
+        }
+        for ClientControl { stream, kind } in uplink.controls.clone() {
+            let route = Route {
+                client_index,
                 stream,
-                kind: Some(kind),
-            });
+            };
+            if let Err(reason) = self.handle_request(route, uplink.instance_id(), kind.unwrap()) {
+                self.push_control(
+                    route,
+                    Reply::Refused(Refused {
+                        reason: reason.into(),
+                    }),
+                );
+            }
+            self.advance_paths(Vec::new());
         }
-    }
-
-    fn release_owner(&mut self, is_closed: bool) {
-        if let Some(owner) = self.owner.take() {
-            self.push_control(owner, Reply::Released(Released { is_closed }));
-        }
-    }
-
-    fn handle_uplink(&mut self, connection: ConnectionId, uplink: Uplink) {
-        for &UplinkFrame { stream, frame } in parse_packed(&uplink.frames).unwrap() {
-            if self.owner == Some((connection, stream)) {
-                self.frames.push(frame);
-                if self.is_log_stalled {
-                    continue;
-                }
-                let ack = FrameAck {
+        for UplinkFrame { stream, frame } in parse_packed::<UplinkFrame>(&uplink.frames)
+            .unwrap()
+            .iter()
+            .copied()
+        {
+            let (route, mut effects) = (
+                Route {
+                    client_index,
                     stream,
-                    next_sequence: frame.sequence + 1,
-                };
-                self.find_downlink(connection).unwrap().acks = ack.as_bytes().to_vec().into();
-            }
-        }
-        for ClientControl { stream, kind } in uplink.controls {
-            let result = self.handle_request((connection, stream), kind.unwrap());
-            self.send_refusal_on_error((connection, stream), result);
-        }
-        for answer in uplink.leg_answers {
-            if answer.query_id == self.leg_query_count
-                && let Some((route, resume)) = self.pending_claim.take()
-            {
-                let result = if answer.objection.is_some() {
-                    Err(answer.objection())
-                } else {
-                    self.leg_holder = None;
-                    self.handle_request(route, Request::Resume(resume))
-                };
-                self.send_refusal_on_error(route, result);
-            }
-        }
-    }
-
-    fn send_refusal_on_error(
-        &mut self,
-        route: (ConnectionId, u32),
-        result: Result<(), RefusalReason>,
-    ) {
-        if let Err(reason) = result {
-            self.push_control(
-                route,
-                Reply::Refused(Refused {
-                    reason: reason.into(),
-                }),
+                },
+                Vec::new(),
             );
-        }
-    }
-
-    fn refuse_pending_claim(&mut self) {
-        if let Some((route, _)) = self.pending_claim.take() {
-            self.send_refusal_on_error(route, Err(RefusalReason::Unavailable));
+            if let Some(paths) = &mut self.paths
+                && paths.iter_routes().any(|other| other == route)
+            {
+                self.frames.extend(
+                    paths
+                        .push_frames(
+                            read_clock(),
+                            client_index,
+                            &[frame],
+                            &self.links,
+                            &mut effects,
+                        )
+                        .unwrap(),
+                );
+                self.advance_paths(effects);
+            }
         }
     }
 
     fn handle_request(
         &mut self,
-        route: (ConnectionId, u32),
+        route: Route,
+        instance_id: u64,
         request: Request,
     ) -> Result<(), RefusalReason> {
-        match request {
-            Request::Open(_) if self.is_full => return Err(RefusalReason::Overloaded),
-            Request::Open(_) if self.is_open_delayed => self.delayed_open = Some((route, request)),
-            Request::Open(open) => {
-                (self.owner, self.caller_number) = (Some(route), open.caller_number);
-                self.leg_holder = Some(route.0);
+        let build_attachment = |resume: Resume| Attachment {
+            route,
+            source: resume.leg,
+            kind: resume.attach.unwrap_or_default().kind(),
+            gateway: self.links.0[route.client_index as usize].name.clone(),
+            instance_id,
+            source_key: resume.attach.unwrap_or_default().source_key,
+            resume_counter: resume.resume_counter,
+            acknowledged_count: resume.acknowledged_count(),
+            played: Default::default(),
+        };
+        match (request, &mut self.paths) {
+            (Request::Open(_), _) if self.is_full => return Err(RefusalReason::Overloaded),
+            (request @ Request::Open(_), _) if self.is_open_delayed => {
+                self.delayed_open = Some((route, request))
+            }
+            (Request::Open(open), _) => {
+                self.paths = Some(MediaPaths::open(
+                    read_clock(),
+                    &build_attachment(Resume::default()),
+                ));
+                self.caller_number = open.caller_number;
                 self.send_control(Reply::Opened(Opened {
                     call_id: CALL_ID,
                     resume_token: TOKEN,
                 }));
             }
-            Request::Resume(resume) if resume.resume_token != TOKEN => {
+            (Request::Resume(resume), _)
+                if ![TOKEN, Bytes::new()].contains(&resume.resume_token) =>
+            {
                 return Err(RefusalReason::UnknownCall);
             }
-            Request::Resume(_) if self.is_log_stalled => return Err(RefusalReason::Unavailable),
-            Request::Resume(_) if self.close_reason.is_some() => {
+            (Request::Resume(_), _) if self.is_log_stalled => {
+                return Err(RefusalReason::Unavailable);
+            }
+            (Request::Resume(_), _) if self.close_reason.is_some() => {
                 return Err(RefusalReason::CallClosed);
             }
-            Request::Resume(resume) if resume.leg.is_some_and(|leg| leg < self.leg) => {
-                return Err(RefusalReason::Superseded);
+            (Request::Resume(resume), Some(paths)) if resume.call_id == CALL_ID => {
+                let mut effects = Vec::new();
+                paths.attach_source(
+                    read_clock(),
+                    &build_attachment(resume),
+                    &self.links,
+                    &mut effects,
+                )?;
+                self.advance_paths(effects);
             }
-            Request::Resume(resume) if resume.leg.is_none() && self.leg_holder.is_some() => {
-                self.refuse_pending_claim();
-                self.leg_query_count += 1;
-                let connection = self.leg_holder.unwrap();
-                let query = LegQuery {
-                    query_id: self.leg_query_count,
-                    call_id: CALL_ID,
-                    stamp_us: u64::MAX,
-                    carrier_sequence: resume.carrier_sequence,
-                    claimant_stream: (route.0 == connection).then_some(route.1),
-                };
-                self.find_downlink(connection)
-                    .unwrap()
-                    .leg_queries
-                    .push(query);
-                self.pending_claim = Some((route, resume));
+            (Request::Resume(_), _) | (_, None) => return Err(RefusalReason::UnknownCall),
+            (Request::Close(close), Some(paths)) => {
+                paths.end_source(route, close.frame_count, Some(close.reason()))
             }
-            Request::Resume(resume) => {
-                self.release_owner(false);
-                (self.owner, self.next_frame_index) = (Some(route), resume.played_frame_count);
-                self.leg_holder = Some(route.0);
-                self.leg += u32::from(resume.leg.is_none());
-                let next_sequence = self
-                    .frames
-                    .iter()
-                    .filter(|frame| u32::from(frame.leg) == self.leg)
-                    .count() as u32;
-                self.send_control(Reply::Resumed(Resumed {
-                    leg: self.leg,
-                    next_sequence,
-                    carrier_state: Some(self.carrier_state.clone()),
-                    is_provisional: Some(resume.carrier_sequence == Some(0)),
-                    ..Default::default()
-                }));
+            (Request::EndSource(end), Some(paths)) => {
+                paths.end_source(route, end.frame_count, None)
             }
-            Request::Detach(_)
-                if self
-                    .pending_claim
-                    .as_ref()
-                    .is_some_and(|claim| claim.0 == route) =>
-            {
-                self.refuse_pending_claim()
+            (Request::Detach(_), Some(paths)) => {
+                paths.detach_routes(|other| other == route);
+                self.push_control(route, Reply::Released(Released { is_closed: false }));
             }
-            _ if self.owner != Some(route) => {}
-            Request::Close(close) => {
-                self.close_reason = Some(close.reason());
-                self.release_owner(true);
-            }
-            Request::Detach(_) => self.release_owner(false),
-            Request::CarrierState(state) => {
+            (_, Some(paths)) if !paths.can_signal(route) => {}
+            (Request::CarrierState(state), _) => {
                 self.carrier_state = state;
-                self.send_control(Reply::Adoptable(Adoptable {}));
+                self.push_control(route, Reply::Adoptable(Adoptable {}));
             }
-            Request::TransferFailed(_) => self.transfer_failure_count += 1,
-            Request::ConfirmLeg(_) => self.send_control(Reply::LegConfirmed(Default::default())),
-            Request::Rewind(_) | Request::RequestRelease(_) => {}
+            (Request::TransferFailed(_), _) => self.transfer_failure_count += 1,
+            (Request::Rewind(_) | Request::RequestRelease(_) | Request::RenewLease(_), _) => {}
         }
         Ok(())
+    }
+
+    fn advance_paths(&mut self, mut effects: Vec<Effect>) {
+        while let Some(paths) = &mut self.paths {
+            if !self.is_log_stalled {
+                (0..std::mem::take(&mut self.unsynced_record_count))
+                    .for_each(|_| paths.handle_durable_record());
+                paths.acknowledge_frames(
+                    paths.merger().get_mark().frame_count,
+                    |client_index, ack| {
+                        let downlink = &mut self.links.0[client_index as usize].downlink;
+                        downlink.acks = [&downlink.acks, ack.as_bytes()].concat().into();
+                    },
+                );
+            }
+            paths.advance(read_clock(), &self.links, &mut effects);
+            if effects.is_empty() {
+                return;
+            }
+            effects
+                .drain(..)
+                .for_each(|effect| self.apply_effect(effect));
+        }
+    }
+
+    fn apply_effect(&mut self, effect: Effect) {
+        let carrier_state = Some(self.carrier_state.clone());
+        match effect {
+            Effect::AppendFrames(frames) => self.frames.extend(frames),
+            Effect::AppendRecord(kind) => {
+                self.unsynced_record_count += 1;
+                if let record::Kind::LateFrames(late) = *kind {
+                    self.frames
+                        .extend(parse_packed::<CallerFrame>(&late.frames).unwrap());
+                    self.frames.sort_by_key(|frame| frame.leg);
+                }
+            }
+            Effect::Accept {
+                route,
+                source,
+                next_sequence,
+            } => self.push_control(
+                route,
+                Reply::Resumed(Resumed {
+                    leg: source,
+                    next_sequence,
+                    carrier_state,
+                    term: 1,
+                }),
+            ),
+            Effect::Announce(route, state) => self.push_control(
+                route,
+                Reply::SourceState(SourceState {
+                    carrier_state,
+                    ..state
+                }),
+            ),
+            Effect::Release(route, terminal) => self.push_control(route, terminal),
+            Effect::ResumePlayout {
+                is_new_owner: true, ..
+            } => self.next_frame_index = 0,
+            Effect::InviteOwner {
+                owner,
+                has_owner_failed,
+                is_owner_silent,
+                ..
+            } => {
+                if let (Some(()), Some(route), false) = (
+                    self.send_invitation(is_owner_silent),
+                    owner,
+                    has_owner_failed,
+                ) {
+                    self.push_control(route, Reply::MoveRequested(MoveRequested {}));
+                }
+            }
+            Effect::CloseLine(reason) => {
+                self.close_reason = Some(reason);
+                self.paths.as_mut().unwrap().close_line(Some(reason));
+            }
+            Effect::ResumePlayout { .. } | Effect::SuspendPlayout | Effect::KeepLogOpen(_) => {}
+        }
     }
 }
 
@@ -277,33 +371,51 @@ pub fn run_controller(mut node: Node, state: Arc<Mutex<ControllerState>>) {
     while !node.is_draining() {
         node.poll(read_clock() + Duration::from_millis(5)).unwrap();
         let Ok(mut state) = state.lock() else { return };
+        let state = &mut *state;
         while let Some(event) = node.next_event() {
+            let find_link = |connection| {
+                (state.links.0.iter())
+                    .position(|link| link.connection == connection)
+                    .unwrap()
+            };
             match event {
-                Event::Accepted { connection, hello } => {
-                    state
-                        .gateways
-                        .push((connection, hello.name, Downlink::default()))
-                }
+                Event::Accepted { connection, hello } => state.links.0.push(Link {
+                    connection,
+                    name: hello.name,
+                    downlink: Downlink::default(),
+                    health: GatewayHealth::Healthy,
+                }),
                 Event::Message {
                     connection,
                     payload,
                     ..
-                } => state.handle_uplink(connection, Uplink::decode(payload).unwrap()),
-                Event::Disconnected { connection, .. } if state.leg_holder == Some(connection) => {
-                    state.leg_holder = None;
-                    state.refuse_pending_claim();
+                } => state.handle_uplink(
+                    find_link(connection) as u32,
+                    Uplink::decode(payload).unwrap(),
+                ),
+                Event::Disconnected { connection, .. } => {
+                    let index = find_link(connection);
+                    state.links.0[index].health = GatewayHealth::Down;
                 }
                 _ => {}
             }
         }
-        let state = &mut *state;
         if let Some((route, open)) = state.delayed_open.take_if(|_| !state.is_open_delayed) {
-            state.handle_request(route, open).unwrap();
+            state.handle_request(route, 0, open).unwrap();
         }
-        for (connection, name, downlink) in &mut state.gateways {
-            downlink.live_gateways = Some(LiveGateways {
-                names: Vec::from_iter((*name != state.unheard_gateway).then(|| name.clone())),
-            });
+        state.advance_paths(Vec::new());
+        // Like the stamps, the lease never expires.
+        if let Some(route) = state.paths.as_ref().and_then(MediaPaths::get_playout_route) {
+            state.push_control(route, Reply::LeaseRenewed(u64::MAX));
+        }
+        for Link {
+            connection,
+            name,
+            downlink,
+            ..
+        } in &mut state.links.0
+        {
+            downlink.uplink_age_us = (*name == state.unheard_gateway).then_some(60_000_000);
             downlink.free_call_count = state.free_call_count;
             downlink.lacks_quorum = Some(*name == state.gateway_without_quorum);
             downlink.echoed_clock_us = Some(if *name == state.slow_gateway {

@@ -2,7 +2,6 @@
 
 mod cluster;
 mod controller;
-mod isolation;
 mod sip;
 mod sip_carrier;
 mod sip_peers;

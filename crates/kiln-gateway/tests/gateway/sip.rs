@@ -36,33 +36,8 @@ fn receive_apology(gateway: &Gateway, carrier: &Carrier, answer: &str) {
     assert_eq!(carrier.receive_rtp().0[12..], [APOLOGY_SAMPLE; 160]);
 }
 
-/// Plays agent audio, which lets a draining gateway move its call, until `target` has the call.
-fn wait_for_handover(cluster: &Cluster, target: &Gateway) {
-    wait_until(|| {
-        cluster.lock_controller().play_frame([9; 160]);
-        target.node.get_status().gauges["carrier_calls"] == 1.0
-    });
-}
-
-/// Grants leg 2 to a handover, while the re-INVITE of leg 1's adopter has not reached the carrier.
-/// Returns the re-INVITEs of the handover and of the adopter.
-fn supersede_adopter(cluster: &mut Cluster) -> (Carrier, String, String) {
-    let gateways = [(); 2].map(|()| cluster.start_gateway());
-    let (mut carrier, _) = start_call(cluster, &gateways[1]);
-    gateways[1].node.request_drain();
-    wait_for_handover(cluster, &gateways[0]);
-    let handover = carrier.receive_message();
-
-    let adopter = cluster.start_gateway();
-    cluster.lock_controller().request_adoption(&adopter.name);
-    let adoption = carrier.receive_message();
-
-    cluster.lock_controller().fail_leg_holder();
-    carrier.gateway_address = gateways[0].sip_address;
-    carrier.send_response(&handover, "200 OK", &carrier.build_sdp("sendrecv"));
-    carrier.send_audio(parse_media_address(&handover), 1, 2);
-    cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (2, 2)]);
-    (carrier, handover, adoption)
+fn wait_for_handover(target: &Gateway) {
+    wait_until(|| target.node.get_status().gauges["carrier_calls"] == 1.0);
 }
 
 fn create_srtp_context(description: &str) -> Context {
@@ -302,7 +277,7 @@ fn adopting_gateway_moves_the_call_with_a_reinvite_and_retries_after_a_loss_and_
     assert_eq!(find_line(&reinvite, "From: "), find_line(&answer, "To: "));
     assert_eq!(
         find_line(&reinvite, "o="),
-        find_line(&answer, "o=").replace(" 1 IN", " 2 IN")
+        find_line(&answer, "o=").replace(" 1 IN", " 32769 IN")
     );
     assert!(find_line(&reinvite, "Contact: ").contains(&gateways[1].sip_address.to_string()));
     carrier.send_audio(parse_media_address(&reinvite), 50, 2);
@@ -463,7 +438,7 @@ fn draining_gateway_hands_its_call_to_another_gateway() {
         response.starts_with("SIP/2.0 503") && response.contains("Retry-After"),
         "{response}"
     );
-    wait_for_handover(&cluster, &gateways[0]);
+    wait_for_handover(&gateways[0]);
     // The re-INVITE is unanswered, so the old leg must still be logging.
     carrier.send_audio(parse_media_address(&answer), 1, 2);
     cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (0, 2)]);
@@ -506,35 +481,11 @@ fn handover_logs_the_audio_of_a_late_acceptance_whose_response_is_lost() {
     let gateways = [(); 2].map(|()| cluster.start_gateway());
     let (mut carrier, _) = start_call(&cluster, &gateways[1]);
     gateways[1].node.request_drain();
-    wait_for_handover(&cluster, &gateways[0]);
-    // The carrier gets the fourth transmission, after 3.5 s.
-    let transmissions = [(); 4].map(|()| carrier.drop_message());
+    wait_for_handover(&gateways[0]);
+    // The carrier gets the second transmission.
+    let transmissions = [(); 2].map(|()| carrier.drop_message());
     carrier.send_audio(parse_media_address(&transmissions[0]), 1, 2);
     cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (1, 2)]);
-}
-
-#[test]
-fn late_reinvite_of_a_superseded_adopter_is_out_of_order_at_the_carrier() {
-    let mut cluster = Cluster::start();
-    let (mut carrier, _, adoption) = supersede_adopter(&mut cluster);
-    let fence = carrier.answer_request("OPTIONS", "200 OK", "");
-    assert!(parse_sequence(&fence) > parse_sequence(&adoption));
-}
-
-#[test]
-fn audio_that_a_superseded_adopter_has_diverted_returns_to_the_leg() {
-    let mut cluster = Cluster::start();
-    let (mut carrier, handover, adoption) = supersede_adopter(&mut cluster);
-    carrier.answer_request("OPTIONS", "200 OK", "");
-    let reinvite = carrier.answer_request("INVITE", "200 OK", &carrier.build_sdp("sendrecv"));
-    assert!(parse_sequence(&reinvite) > parse_sequence(&adoption));
-    assert_ne!(find_line(&reinvite, "o="), find_line(&adoption, "o="));
-    assert_eq!(
-        parse_media_address(&reinvite),
-        parse_media_address(&handover)
-    );
-    carrier.send_audio(parse_media_address(&reinvite), 2, 3);
-    cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (2, 2), (2, 3)]);
 }
 
 #[test]
@@ -666,4 +617,25 @@ fn lost_call_does_not_stop_the_playout_of_the_call_that_reuses_its_handle() {
     assert!(response.starts_with("SIP/2.0 200"), "{response}");
     cluster.lock_controller().play_frame([9; 160]);
     assert_eq!(carrier.receive_rtp().0[12..], [9; 160]);
+}
+
+#[test]
+fn former_owner_takes_the_call_back_after_a_rejected_or_unanswered_handover() {
+    for status in [Some("488 Not Acceptable Here"), None] {
+        let mut cluster = Cluster::start();
+        let gateways = [(); 2].map(|()| cluster.start_gateway());
+        let (mut carrier, answer) = start_call(&cluster, &gateways[1]);
+        gateways[1].node.request_drain();
+        let handover = match status {
+            Some(status) => carrier.answer_request("INVITE", status, ""),
+            None => carrier.receive_message(),
+        };
+        // A carrier rejects the handover's re-INVITE if it arrives after this one.
+        let reinvite = carrier.answer_request("INVITE", "200 OK", &carrier.build_sdp("sendrecv"));
+        assert!(parse_sequence(&reinvite) > parse_sequence(&handover));
+        assert_ne!(find_line(&reinvite, "o="), find_line(&handover, "o="));
+        assert_eq!(parse_media_address(&reinvite), parse_media_address(&answer));
+        carrier.send_audio(parse_media_address(&answer), 1, 2);
+        cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (0, 2)]);
+    }
 }

@@ -359,9 +359,7 @@ fn gateway_that_reaches_no_other_node_gives_up_its_streams() {
     let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
     let gateways = [(); 2].map(|()| cluster.start_gateway());
     let (mut stream, redirect) = twilio.start_call(&cluster, &gateways[1]);
-    for node in &cluster.nodes[..2] {
-        node.request_drain();
-    }
+    cluster.lock_controller().unheard_gateway = gateways[1].name.clone();
     assert_eq!(stream.receive_audio(), None);
     assert_redirect_refused(&twilio, &gateways[1], &redirect);
 }
@@ -494,20 +492,19 @@ fn gateway_that_reaches_only_a_controller_without_a_quorum_gives_up_its_streams(
 }
 
 #[test]
-fn claim_closes_a_stream_only_after_its_audio_has_stopped() {
+fn newer_stream_closes_the_older_one_only_after_its_audio_has_stopped() {
     let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
     let gateways = [(); 2].map(|()| cluster.start_gateway());
     let (mut stream, redirect) = twilio.start_call(&cluster, &gateways[0]);
-    // The leg must be older than the idle timeout of 200 ms.
-    std::thread::sleep(std::time::Duration::from_millis(250));
+    let twiml = twilio.post_form(&gateways[1], &redirect, VOICE_FORM);
+    let mut newer_stream = twilio.open_stream(&gateways[1], &twiml).unwrap();
     let sent_at = std::time::Instant::now();
     stream.send_audio(20, &[2; 160]);
-    cluster.wait_for_controller(|state| state.frames.len() == 2);
-    std::thread::scope(|scope| {
-        scope.spawn(|| Twilio::default().post_form(&gateways[1], &redirect, VOICE_FORM));
-        assert!(stream.0.read().unwrap().is_close());
-        assert!(sent_at.elapsed().as_millis() >= 150);
-    });
+    cluster.wait_for_controller(|state| state.list_audio().len() == 2);
+    newer_stream.send_audio(0, &[3; 160]);
+    assert_eq!(stream.receive_audio(), None);
+    assert!(sent_at.elapsed().as_millis() >= 140);
+    cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (0, 2), (1, 3)]);
 }
 
 #[test]

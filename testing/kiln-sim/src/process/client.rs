@@ -1,4 +1,4 @@
-//! The ingest client, with the benchmark's callers on it.
+//! The benchmark's callers, on an ingest client or a carrier.
 
 use std::time::Duration;
 
@@ -10,11 +10,13 @@ use rand::Rng;
 
 use super::ingest::IngestConnections;
 use super::{Context, Process};
-use crate::Coverage;
+use crate::carrier::{Calls, Carrier};
 use crate::network::Input;
+use crate::{Coverage, Protocol};
 
 /// When the workload starts. By then the controllers have usually synthesized their prompts.
 pub(crate) const CALLER_START_TIME: Duration = Duration::from_millis(1500);
+const CARRIER_POLL_INTERVAL: Duration = Duration::from_millis(8);
 
 struct SimulatedHost {
     client: Client<ConnectionId>,
@@ -37,6 +39,7 @@ pub(super) struct ClientProcess {
     generator: Generator,
     transport: IngestTransport<SimulatedHost>,
     connections: IngestConnections,
+    carrier_calls: Calls,
 }
 
 impl ClientProcess {
@@ -58,6 +61,7 @@ impl ClientProcess {
                 now: context.now,
             }),
             connections: IngestConnections::new(),
+            carrier_calls: Calls::default(),
         }
     }
 }
@@ -69,13 +73,31 @@ impl Process for ClientProcess {
     }
 
     fn run_iteration(&mut self, context: &mut Context) -> Option<Timestamp> {
-        self.transport.host.now = context.now;
-        self.transport.host.client.handle_timeout(context.now);
-        self.generator.advance(&mut self.transport);
+        let has_carrier = context.environment.scenario.protocol != Protocol::Ingest;
+        if has_carrier {
+            let mut carrier = Carrier {
+                now: context.now,
+                state: &mut self.carrier_calls,
+                environment: context.environment,
+            };
+            carrier.advance();
+            self.generator.advance(&mut carrier);
+        } else {
+            self.transport.host.now = context.now;
+            self.transport.host.client.handle_timeout(context.now);
+            self.generator.advance(&mut self.transport);
+        }
         while let Some(output) = self.generator.poll_output() {
             if let GeneratorOutput::Finished(call) = output {
                 context.environment.finished_calls.push(*call);
             }
+        }
+        if has_carrier {
+            return Some(
+                self.generator
+                    .get_deadline()
+                    .min(context.now + CARRIER_POLL_INTERVAL),
+            );
         }
         let client = &mut self.transport.host.client;
         Some(

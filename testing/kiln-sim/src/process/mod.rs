@@ -16,10 +16,9 @@ use kiln_protocol::node::{Service, Stage};
 use kiln_protocol::{ConnectionId, Lane, Timestamp};
 
 pub(crate) use self::client::CALLER_START_TIME;
-pub(crate) use self::gateway::Carrier;
 use crate::environment::Environment;
 use crate::network::{Input, Network};
-use crate::{Coverage, NodeKind};
+use crate::{Coverage, NodeKind, Protocol};
 
 /// One run of a node's program, from its start to its crash or exit.
 pub(crate) trait Process {
@@ -92,7 +91,10 @@ impl Context<'_, '_> {
 pub(crate) fn start_process(context: &mut Context) -> Box<dyn Process> {
     match context.node {
         NodeKind::Client => Box::new(client::ClientProcess::new(context)),
-        NodeKind::Gateway(_) => Box::new(gateway::GatewayProcess::new(context)),
+        NodeKind::Gateway(_) if context.environment.scenario.protocol == Protocol::Ingest => {
+            Box::new(gateway::IdleProcess)
+        }
+        NodeKind::Gateway(zone) => Box::new(gateway::GatewayProcess::new(context, zone)),
         NodeKind::Claims => Box::new(claims::ClaimsProcess::new(context)),
         NodeKind::Controller(_) => Box::new(controller::ControllerProcess::new(context)),
         NodeKind::Log(zone) => Box::new(replica::ReplicaProcess::new(context, zone)),

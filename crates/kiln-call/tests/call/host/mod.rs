@@ -208,6 +208,7 @@ impl Host {
         self.send_fence(Epoch::new(term, 0), now);
         let frames = &self.frames[first_frame as usize..end_frame as usize];
         let log = RestoredLog {
+            has_open_source: false,
             call_id: self.call_id,
             term,
             age: now - self.records[0].0,
@@ -222,7 +223,10 @@ impl Host {
     pub fn replace_gateway(&mut self) {
         self.played = PlayoutPosition::default();
         self.take_over(true, false);
-        self.call.handle_new_leg(&mut self.context);
+        let started = kiln_protocol::record::record::Kind::LegStarted(Default::default());
+        self.call.handle_media_record(&started, &mut self.context);
+        self.call
+            .resume_playout(self.played, true, &mut self.context);
     }
 
     pub fn build_log(&self) -> LoggedCall {

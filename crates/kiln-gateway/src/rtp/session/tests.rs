@@ -20,7 +20,7 @@ struct TestCall {
 
 fn build_parameters() -> RtpParameters {
     RtpParameters {
-        remote: Some(RemoteMedia::for_test(NEGOTIATED.parse().unwrap())),
+        remote: Some(RemoteMedia::for_plain_audio(NEGOTIATED.parse().unwrap())),
         local_key: None,
         remote_key: None,
         is_established: true,

@@ -81,6 +81,7 @@ async fn admit_call(
         .negotiation
         .build_description((server.transport.public_ip, 0).into(), false);
     let source = CallSource::New {
+        dialled_number: None,
         caller_number,
         carrier_state: Some(CarrierState::Sip(answered_state).encode()),
     };

@@ -10,7 +10,7 @@ use rsipstack::transaction::Transaction;
 use tokio::time::Instant;
 
 use super::{Input, Session, SessionState, is_success};
-use crate::leg::CarrierState;
+use crate::leg::{CarrierState, Command};
 use crate::rtp::RtpParameters;
 use crate::sip::hosts::resolve_hosts;
 use crate::sip::sdp::extract_description;
@@ -151,12 +151,19 @@ impl Session {
 
     pub(super) async fn handle_reinvite_response(&mut self, response: Option<&Response>) {
         self.is_offer_pending = false;
+        let code = response.map(|response| response.status_code.code());
         match response {
             Some(response) if is_success(response) => {
                 self.state.dialog.refresh_target(response);
                 self.state.timer = SessionTimer::from_response(response);
                 self.restart_session_timer();
                 self.apply_answer(&response.body).await;
+            }
+            // The controller returns the call to its former owner, or chooses another.
+            _ if !self.is_established
+                && !matches!((code, self.is_owner), (Some(481), _) | (Some(491), true)) =>
+            {
+                self.leg.send_command(Command::EndSource).await
             }
             Some(response) if !matches!(response.status_code.code(), 408 | 481) => {
                 self.schedule_retry()

@@ -1,0 +1,94 @@
+//! Follows the call's media paths: changes of source, and whether any source can play.
+
+use kiln_protocol::record::record::Kind;
+use kiln_protocol::record::{PlayoutPosition, Record};
+use kiln_protocol::worker::Transcript;
+
+use super::{Call, Client, Phase};
+use crate::timing::to_frame_count;
+use crate::{Context, PromptKind, RequestId};
+
+/// A failed gateway may have reported this much audio as played that never reached the carrier.
+const UNDELIVERED_FRAME_COUNT: u32 = to_frame_count(500);
+
+impl Call {
+    /// Stops the conversation until [`Self::resume_playout`]. The caller's frames are still recognized.
+    pub fn suspend_playout(&mut self, context: &mut Context) {
+        if !self.phase.is_line_closed() {
+            self.client = Client::Suspended { since: context.now };
+            self.needs_takeover_epoch = true;
+            self.advance_state(context);
+        }
+    }
+
+    /// Continues the conversation at the next frame, with a client whose position is `played`.
+    pub fn resume_playout(
+        &mut self,
+        played: PlayoutPosition,
+        is_new_owner: bool,
+        context: &mut Context,
+    ) {
+        if self.phase.is_line_closed() {
+            return;
+        }
+        let position = &mut self.playout.played;
+        if is_new_owner
+            && (self.history.replies.iter())
+                .any(|reply| reply.count_heard_words(*position) < reply.word_count)
+        {
+            position.frame_count = position.frame_count.saturating_sub(UNDELIVERED_FRAME_COUNT);
+        }
+        self.client = Client::Connecting(played);
+        self.needs_takeover_epoch = true;
+        self.advance_state(context);
+    }
+
+    /// Returns whether a change of gateway now would fall in neither an utterance nor a payout.
+    pub fn is_caller_silent(&self) -> bool {
+        self.recognizer.is_idle() && self.actions.is_empty()
+    }
+
+    /// The same, while the agent speaks, so that the caller is unlikely to start.
+    pub fn is_caller_listening(&self) -> bool {
+        self.is_caller_silent() && self.playout.is_running()
+    }
+
+    /// Handles a record of the media paths, which the host has appended.
+    pub fn handle_media_record(&mut self, kind: &Kind, context: &mut Context) {
+        let frame_count = self.line.frame_count;
+        if matches!(kind, Kind::LegStarted(started) if !started.is_continuous()) {
+            // The current utterance goes on, because a short gap may fall inside a word.
+            // The previous source can no longer report a loss in its suppressed frames.
+            self.log_gap(self.line.verified_frame_count..frame_count, context);
+            self.silence.note_gap(frame_count);
+        }
+        self.apply_record(&Record {
+            frame_count,
+            kind: Some(kind.clone()),
+            ..Default::default()
+        });
+        self.advance_state(context);
+    }
+
+    /// Logs the words of late frames, and asks the caller again unless the gap has already caused that.
+    pub(super) fn log_late_transcript(
+        &mut self,
+        id: RequestId,
+        transcript: &Transcript,
+        context: &mut Context,
+    ) {
+        let Some(late) = self.late_speech.handle_transcript(id, transcript) else {
+            return;
+        };
+        if !late
+            .words
+            .iter()
+            .all(|word| context.prompts.lexicon.is_backchannel(&word.text))
+            && self.phase == Phase::Talking
+            && self.late_speech.repeat_frame < late.position
+        {
+            self.owed_prompt = Some(PromptKind::SayAgain);
+        }
+        self.append_record(Kind::LateTranscript(late), context);
+    }
+}

@@ -1,0 +1,229 @@
+//! Three gateways, each a real ingest client with at most one source of the same call.
+
+use std::time::Duration;
+
+use kiln_client::{CallCredentials, CallHandle, CallOutcome, ClientEvent, ClientSettings};
+use kiln_protocol::frame::SILENCE;
+use kiln_protocol::ingest::{SourceKind, SourceRole, Uplink};
+use kiln_protocol::node::Role;
+
+use crate::cluster::Cluster;
+
+pub struct Gateway {
+    pub client: kiln_client::Client<usize>,
+    pub connections: Vec<usize>,
+    pub call: Option<CallHandle>,
+    /// The carrier sends this gateway a frame every 20 ms.
+    pub has_media: bool,
+    pub accepts_invitations: bool,
+    pub is_sending_blocked: bool,
+    pub is_receiving_blocked: bool,
+    blocked_uplinks: Vec<(usize, Uplink)>,
+    pub sent_count: u32,
+    pub acknowledged_count: u32,
+    pub owner_number: Option<u32>,
+    is_retired: bool,
+    pub outcome: Option<CallOutcome>,
+}
+
+impl Gateway {
+    pub fn new(seed: u64) -> Self {
+        let settings = ClientSettings {
+            resume_timeout: Duration::from_secs(600),
+            needs_lease: true,
+            ..Default::default()
+        };
+        Self {
+            client: kiln_client::Client::new(settings, seed),
+            connections: Vec::new(),
+            call: None,
+            has_media: false,
+            accepts_invitations: false,
+            is_sending_blocked: false,
+            is_receiving_blocked: false,
+            blocked_uplinks: Vec::new(),
+            sent_count: 0,
+            acknowledged_count: 0,
+            owner_number: None,
+            is_retired: false,
+            outcome: None,
+        }
+    }
+}
+
+pub struct Harness {
+    pub cluster: Cluster,
+    pub gateways: [Gateway; 3],
+    pub credentials: Option<CallCredentials>,
+    step_count: u32,
+}
+
+impl Harness {
+    /// Gateway 0 has a call with media and a carrier state.
+    pub fn start() -> Self {
+        let mut harness = Self {
+            cluster: Cluster::start(10),
+            gateways: [0, 1, 2].map(Gateway::new),
+            credentials: None,
+            step_count: 0,
+        };
+        (0..3).for_each(|index| harness.connect_gateway(index));
+        harness.run_for(100);
+        let (now, gateway) = (harness.cluster.now, &mut harness.gateways[0]);
+        let call = gateway.client.open_call(now, "+15550100", 0);
+        gateway
+            .client
+            .save_carrier_state(now, call, "dialog".into());
+        (gateway.call, gateway.has_media) = (Some(call), true);
+        harness.run_for(500);
+        harness
+    }
+
+    pub fn connect_gateway(&mut self, index: usize) {
+        for controller_index in 0..2 {
+            let connection = self.cluster.connect_named_client(
+                controller_index,
+                Role::Gateway,
+                &index.to_string(),
+            );
+            // The client sends its own heartbeats.
+            self.cluster.clients[connection].is_paused = true;
+            let gateway = &mut self.gateways[index];
+            gateway
+                .client
+                .handle_connected(self.cluster.now, connection, 0);
+            gateway.connections.push(connection);
+        }
+    }
+
+    pub fn disconnect_gateway(&mut self, index: usize) {
+        let gateway = &mut self.gateways[index];
+        gateway.blocked_uplinks.clear();
+        for connection in gateway.connections.drain(..) {
+            self.cluster.disconnect_client(connection);
+            gateway
+                .client
+                .handle_disconnected(self.cluster.now, connection);
+        }
+    }
+
+    pub fn attach_source(&mut self, index: usize, kind: SourceKind) {
+        let (gateway, credentials) = (&mut self.gateways[index], self.credentials.clone().unwrap());
+        gateway.call = Some(
+            gateway
+                .client
+                .attach_source(self.cluster.now, credentials, kind),
+        );
+    }
+
+    /// Moves the carrier's audio to one gateway.
+    pub fn move_media(&mut self, index: usize) {
+        for (other_index, gateway) in self.gateways.iter_mut().enumerate() {
+            gateway.has_media = other_index == index;
+        }
+    }
+
+    /// Advances by 4 ms.
+    fn run_step(&mut self) {
+        self.cluster.advance_time(4);
+        self.step_count += 1;
+        let now = self.cluster.now;
+        // Quiet, but different in each frame.
+        let audio =
+            std::array::from_fn(|index| SILENCE[0] ^ (self.step_count >> (index % 32)) as u8 & 1);
+        for gateway in &mut self.gateways {
+            let client = &mut gateway.client;
+            for &connection in gateway
+                .connections
+                .iter()
+                .filter(|_| !gateway.is_receiving_blocked)
+            {
+                for downlink in self.cluster.clients[connection].downlinks.drain(..) {
+                    client.handle_downlink(now, connection, &downlink).unwrap();
+                }
+            }
+            match gateway.call {
+                Some(call) if gateway.has_media && self.step_count.is_multiple_of(5) => {
+                    client.send_frame(now, call, &audio);
+                    gateway.sent_count += 1;
+                }
+                Some(call) if gateway.is_retired && !gateway.has_media => {
+                    client.end_source(now, call)
+                }
+                _ => {}
+            }
+            client.handle_timeout(now);
+            while let Some(event) = client.poll_event(now) {
+                match event {
+                    ClientEvent::Opened { credentials, .. } => self.credentials = Some(credentials),
+                    ClientEvent::Invited(invitation)
+                        if gateway.accepts_invitations && gateway.call.is_none() =>
+                    {
+                        gateway.call = Some(client.accept_invitation(now, &invitation))
+                    }
+                    ClientEvent::StateChanged { state, .. } => {
+                        gateway.owner_number = state.owner_number;
+                        gateway.is_retired =
+                            state.role() == SourceRole::Retired || state.close_reason.is_some();
+                    }
+                    ClientEvent::Acknowledged { frame_count, .. } => {
+                        gateway.acknowledged_count = frame_count
+                    }
+                    ClientEvent::Ended { outcome, .. } => {
+                        (gateway.call, gateway.outcome) = (None, Some(outcome))
+                    }
+                    _ => {}
+                }
+            }
+            gateway
+                .blocked_uplinks
+                .extend(std::iter::from_fn(|| client.poll_uplink(now)));
+            if !gateway.is_sending_blocked {
+                for (connection, uplink) in gateway.blocked_uplinks.drain(..) {
+                    self.cluster.send_uplink(connection, uplink);
+                }
+            }
+        }
+    }
+
+    pub fn run_for(&mut self, duration_ms: u64) {
+        (0..duration_ms / 4).for_each(|_| self.run_step());
+    }
+
+    /// Returns the first gateway after 0 to become the owner, and the time that took.
+    #[track_caller]
+    pub fn wait_for_new_owner(&mut self) -> (usize, Duration) {
+        let start = self.cluster.now;
+        loop {
+            let elapsed = self.cluster.now - start;
+            if let Some(index) = (1..3).find(|index| self.gateways[*index].owner_number.is_some()) {
+                return (index, elapsed);
+            }
+            assert!(
+                elapsed < Duration::from_secs(5),
+                "the call has no new owner after 5 s"
+            );
+            self.run_step();
+        }
+    }
+
+    #[track_caller]
+    pub fn assert_all_frames_logged(
+        &mut self,
+        index: usize,
+        expected_outcome: Option<CallOutcome>,
+    ) {
+        self.gateways[index].has_media = false;
+        self.run_for(200);
+        let gateway = &self.gateways[index];
+        assert!(gateway.sent_count > 0);
+        assert_eq!(
+            (gateway.acknowledged_count, gateway.outcome),
+            (gateway.sent_count, expected_outcome)
+        );
+    }
+
+    pub fn get_counters<const N: usize>(&self, names: [&str; N]) -> [u64; N] {
+        names.map(|name| self.cluster.sum_counter(name))
+    }
+}

@@ -1,0 +1,127 @@
+//! Follows the role that the controller gives this source of a call, and ends the source.
+
+use std::time::Duration;
+
+use kiln_protocol::Timestamp;
+use kiln_protocol::ingest::{SourceRole, SourceState};
+use kiln_protocol::record::CloseReason;
+
+use super::{Call, Context, Phase};
+use crate::leg::{CallSource, LegEvent, Ownership};
+use crate::media::Media;
+
+/// After the carrier has moved, its last audio has arrived once none does for this long.
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_millis(150);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Role {
+    /// The owner with this number.
+    Owner(u32),
+    /// The carrier's newest stream, which becomes the owner with its first frame.
+    NewStream,
+    /// A source that is not the owner yet, or no longer.
+    Standby,
+    /// A copy of the audio.
+    Redundant,
+}
+
+impl Role {
+    pub fn from_source(source: &CallSource) -> Self {
+        match source {
+            CallSource::New { .. } => Self::Owner(0),
+            CallSource::Adopted(_) => Self::NewStream,
+            CallSource::Invited(_) => Self::Standby,
+            CallSource::Redundant(_) => Self::Redundant,
+        }
+    }
+
+    /// Returns whether the caller depends on this source, as far as the gateway knows.
+    pub fn serves_caller(self) -> bool {
+        matches!(self, Self::Owner(_) | Self::NewStream)
+    }
+}
+
+/// Why a source is about to end. The wait also lets a gateway that was paused read its sockets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Ending {
+    /// The carrier has moved to another source. Any audio restarts the wait.
+    Retired,
+    LineClosed(CloseReason),
+}
+
+impl Call {
+    pub fn is_redundant(&self) -> bool {
+        self.role == Role::Redundant
+    }
+
+    /// Closes a Twilio stream, so that Twilio follows the redirect.
+    pub fn redirect_stream(&mut self, now: Timestamp) {
+        if let Media::Twilio(stream) = &mut self.media {
+            stream.start_close(now);
+        }
+    }
+
+    /// Ends the media path. The source ends once its frames are logged.
+    pub fn end_source(&mut self, now: Timestamp, context: &mut Context) {
+        if self.is_logging() {
+            self.flush_frames(now, context);
+            (self.media, self.phase) = (Media::None, Phase::Disconnected);
+            context.driver.client.end_source(now, self.handle);
+        }
+    }
+
+    pub(super) fn handle_state(
+        &mut self,
+        now: Timestamp,
+        context: &mut Context,
+        state: SourceState,
+    ) {
+        let role = match (state.owner_number, self.role) {
+            (Some(number), _) => Role::Owner(number),
+            (None, Role::Owner(_)) => Role::Standby,
+            (None, role) => role,
+        };
+        if std::mem::replace(&mut self.role, role) != role {
+            let ownership = state.owner_number.map(|number| Ownership {
+                number: number as u16,
+                carrier_state: state.carrier_state.clone().unwrap_or_default(),
+            });
+            context.metrics.adopted_count += u64::from(ownership.is_some());
+            if self.is_apologizing() && self.events.is_some() {
+                self.phase = Phase::Active;
+            }
+            if let Media::Rtp(session, _) = &mut self.media {
+                session.set_sending(role.serves_caller());
+            }
+            self.update_hold(now, context);
+            self.notify_leg(LegEvent::OwnershipChanged(ownership));
+        }
+        let ending = match state.close_reason {
+            Some(_) => Some(Ending::LineClosed(state.close_reason())),
+            None => (state.role() == SourceRole::Retired).then_some(Ending::Retired),
+        };
+        self.ending = ending.map(|ending| (ending, now + IDLE_TIMEOUT));
+    }
+
+    pub(super) fn complete_ending(
+        &mut self,
+        now: Timestamp,
+        context: &mut Context,
+        ending: Ending,
+    ) {
+        match (ending, &self.media) {
+            _ if !self.is_logging() => {}
+            // The closing handshake delivers any audio that is still in flight.
+            (Ending::Retired, Media::Twilio(_)) => self.redirect_stream(now),
+            (Ending::LineClosed(reason), _) if self.role.serves_caller() => {
+                self.flush_frames(now, context);
+                context.driver.client.end_source(now, self.handle);
+                // After a loss the caller may still be on the line, and gets the apology.
+                if reason != CloseReason::Lost {
+                    self.phase = Phase::Closing(reason);
+                }
+            }
+            _ => self.end_source(now, context),
+        }
+    }
+}

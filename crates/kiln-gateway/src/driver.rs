@@ -1,0 +1,146 @@
+//! Runs a [`Gateway`] on a node's event loop, with real sockets and the signalling thread.
+
+mod input;
+
+use std::io::ErrorKind;
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use kiln_net::{Event, Node, read_clock, read_unix_ms};
+use kiln_protocol::Timestamp;
+use mio::Token;
+use tokio::sync::mpsc;
+
+use self::input::CarrierInput;
+use crate::gateway::Gateway;
+use crate::leg::{Command, LegId};
+use crate::rtp::PortPool;
+use crate::signalling::Signalling;
+use crate::{Listeners, Settings};
+
+/// The minimum duration of an iteration, so that a wake-up handles many packets.
+const TICK: Duration = Duration::from_millis(4);
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) struct Driver {
+    gateway: Gateway,
+    node: Node,
+    signalling: Signalling,
+    commands: mpsc::Receiver<(LegId, Command)>,
+    input: CarrierInput,
+}
+
+impl Driver {
+    pub fn new(
+        settings: &Settings,
+        listeners: &Listeners,
+        gateway: Gateway,
+        node: Node,
+        signalling: Signalling,
+        commands: mpsc::Receiver<(LegId, Command)>,
+    ) -> Self {
+        let rtp_ip = (listeners.sip).map_or(Ipv4Addr::LOCALHOST.into(), |address| address.ip());
+        let mut ports = PortPool::new(rtp_ip, &settings.sip);
+        if listeners.sip.is_some() {
+            ports.open_spare_ports(read_clock(), node.registry(), 0);
+        }
+        Self {
+            gateway,
+            node,
+            signalling,
+            commands,
+            input: CarrierInput::new(ports),
+        }
+    }
+
+    pub fn run(mut self) -> anyhow::Result<()> {
+        let mut next_status_at = Timestamp::ZERO;
+        let mut commands = Vec::new();
+        while !self.gateway.is_drained(read_clock()) {
+            if self.gateway.call_count() == 0 && self.commands.is_empty() {
+                self.node
+                    .poll(next_status_at.min(self.gateway.ingest().poll_timeout()))?;
+            }
+            commands.extend(std::iter::from_fn(|| self.commands.try_recv().ok()));
+            let polled_at = read_clock();
+            self.node.poll(polled_at)?;
+            let now = read_clock();
+            if self.node.is_draining() {
+                self.gateway.start_draining(now);
+            }
+            while let Some(event) = self.node.next_event() {
+                self.handle_node_event(now, event);
+            }
+            self.gateway.start_iteration(polled_at, &read_clock);
+            self.signalling.link.set_cut_off(self.gateway.is_cut_off());
+            self.input.read_sockets(now, &mut self.gateway);
+            for (leg_id, command) in commands.drain(..) {
+                self.input.release_ports(now, &mut self.gateway);
+                self.handle_command(now, leg_id, command);
+            }
+            self.gateway.finish_iteration(&read_clock);
+            while let Some(invitation) = self.gateway.poll_invitation() {
+                self.signalling.adopt_call(invitation);
+            }
+            if now >= next_status_at {
+                next_status_at = now + STATUS_INTERVAL;
+                self.signalling
+                    .link
+                    .set_capacity(self.gateway.has_capacity(now));
+                self.node.publish_status(self.gateway.build_status(now));
+            }
+            self.gateway.ingest().flush(&mut self.node, polled_at);
+            let ended_at = read_clock();
+            self.gateway.admission.record_iteration(now, ended_at);
+            if self.commands.is_empty() && self.input.ready_sockets.is_empty() {
+                std::thread::sleep(now + TICK - ended_at);
+            }
+        }
+        drop((self.gateway, self.commands));
+        self.signalling.shut_down();
+        Ok(())
+    }
+
+    fn handle_node_event(&mut self, now: Timestamp, event: Event) {
+        match &event {
+            &Event::Socket {
+                token, is_closed, ..
+            } => return self.input.ready_sockets.push((token, is_closed)),
+            Event::Disconnected { reason, .. } if reason.contains("Connection refused") => {
+                self.gateway.record_refused_connection(now)
+            }
+            _ => {}
+        }
+        self.gateway
+            .ingest()
+            .handle_event(&mut self.node, now, event);
+    }
+
+    fn handle_command(&mut self, now: Timestamp, leg_id: LegId, command: Command) {
+        match (command, self.gateway.find_call(leg_id)) {
+            (Command::AttachStream(stream), Some(index)) => {
+                // A Twilio stream's token is its call's index.
+                let result = stream.register(self.node.registry(), Token(index));
+                self.gateway.attach_stream(now, index, stream, result);
+                self.input.ready_sockets.push((Token(index), true));
+                self.input.read_sockets(now, &mut self.gateway);
+            }
+            (Command::ConfigureRtp(parameters, reply), Some(index)) => {
+                let remote = parameters.remote.as_ref();
+                match self
+                    .input
+                    .ports
+                    .assign_port(now, self.node.registry(), index, remote)
+                {
+                    Ok(port) => {
+                        _ = reply.send(Some(port.number));
+                        (self.gateway).configure_rtp(now, read_unix_ms(), index, port, *parameters);
+                    }
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => _ = reply.send(None),
+                    Err(error) => tracing::warn!(%error, "cannot allocate an RTP port"),
+                }
+            }
+            (command, _) => self.gateway.handle_command(now, leg_id, command),
+        }
+    }
+}

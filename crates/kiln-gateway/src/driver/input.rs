@@ -1,0 +1,96 @@
+//! Reads the carriers' media sockets.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use kiln_net::read_clock;
+use kiln_protocol::Timestamp;
+use mio::Token;
+
+use crate::gateway::{Gateway, PREFETCH_BATCH_SIZE};
+use crate::rtp::{FIRST_PORT_TOKEN, PortPool};
+
+/// Reads of one socket in one iteration. This is enough to empty a full receive buffer.
+const MAX_READ_COUNT: usize = 32;
+
+pub(super) struct CarrierInput {
+    pub ports: PortPool,
+    /// Each socket with input, and whether a short read may leave some, such as its end of stream.
+    pub ready_sockets: Vec<(Token, bool)>,
+    /// Each unhandled RTP packet's call index, source and range in `packet_bytes`.
+    packets: Vec<(Option<usize>, SocketAddr, Range<usize>)>,
+    packet_bytes: Vec<u8>,
+}
+
+impl CarrierInput {
+    pub fn new(ports: PortPool) -> Self {
+        Self {
+            ports,
+            ready_sockets: Vec::new(),
+            packets: Vec::new(),
+            packet_bytes: Vec::new(),
+        }
+    }
+
+    /// Frees the routes of the calls that have ended.
+    pub fn release_ports(&mut self, now: Timestamp, gateway: &mut Gateway) {
+        while let Some(index) = gateway.poll_removed_call() {
+            self.ports.release_port(now, index);
+        }
+    }
+
+    /// Reads the ready sockets in turn. Those that still have input stay in `ready_sockets`.
+    pub fn read_sockets(&mut self, now: Timestamp, gateway: &mut Gateway) {
+        self.release_ports(now, gateway);
+        for _ in 0..MAX_READ_COUNT {
+            let mut sockets = std::mem::take(&mut self.ready_sockets);
+            let mut unfinished_sockets = Vec::new();
+            for batch in sockets.chunks(PREFETCH_BATCH_SIZE) {
+                gateway.prefetch_receivers(batch.iter().map(|(token, _)| token.0));
+                for &(token, must_exhaust) in batch {
+                    let has_more = if token.0 >= FIRST_PORT_TOKEN {
+                        self.read_port(now, token, gateway)
+                    } else {
+                        gateway.read_stream(token.0, must_exhaust, &read_clock)
+                    };
+                    unfinished_sockets.extend(has_more.then_some((token, true)));
+                }
+            }
+            sockets.clear();
+            sockets.append(&mut unfinished_sockets);
+            self.ready_sockets = sockets;
+            if self.ready_sockets.is_empty() {
+                break;
+            }
+        }
+        self.handle_packets(gateway);
+    }
+
+    /// Returns whether more packets may be waiting.
+    fn read_port(&mut self, now: Timestamp, token: Token, gateway: &mut Gateway) -> bool {
+        let has_more = self
+            .ports
+            .receive_packets(now, token, |index, source, packet| {
+                let start = self.packet_bytes.len();
+                self.packets
+                    .push((index, source, start..start + packet.len()));
+                self.packet_bytes.extend_from_slice(packet);
+            });
+        if self.packets.len() >= PREFETCH_BATCH_SIZE {
+            self.handle_packets(gateway);
+        }
+        has_more
+    }
+
+    fn handle_packets(&mut self, gateway: &mut Gateway) {
+        let now = read_clock();
+        for batch in self.packets.chunks(PREFETCH_BATCH_SIZE) {
+            gateway.prefetch_receivers(batch.iter().filter_map(|(index, ..)| *index));
+            for (index, source, range) in batch.iter().cloned() {
+                gateway.handle_packet(now, index, source, &self.packet_bytes[range]);
+            }
+        }
+        self.packets.clear();
+        self.packet_bytes.clear();
+    }
+}

@@ -1,0 +1,50 @@
+//! Decides whether a gateway without a working controller is cut off, or the whole cluster is down.
+//!
+//! A gateway that is cut off closes its Twilio streams, so that the redirects reach other gateways.
+//! In a general outage that would not help. Controllers move SIP calls.
+
+use std::time::Duration;
+
+use kiln_client::Client;
+use kiln_liveness::LinkState;
+use kiln_protocol::{ConnectionId, Timestamp};
+
+/// After this long, the gateway fails its health check, so that the redirects avoid it.
+const UNAVAILABLE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// After this long, it closes its streams.
+const PARTITION_TIMEOUT: Duration = UNAVAILABLE_TIMEOUT.saturating_mul(2);
+
+/// Its times are on the link monitor's clock, which leaves out this process's pauses.
+#[derive(Default)]
+pub(crate) struct Isolation {
+    connected_at: Option<Timestamp>,
+    duration: Duration,
+}
+
+impl Isolation {
+    /// Records evidence that the gateway's network works.
+    pub fn record_connectivity(&mut self, clock: Timestamp) {
+        self.connected_at = Some(clock);
+    }
+
+    pub fn update_state(&mut self, now: Timestamp, client: &mut Client<ConnectionId>, zone: u32) {
+        let (clock, was_partitioned) =
+            (client.link_monitor().read_clock(now), self.is_partitioned());
+        // A controller of this zone that lacks a quorum may be cut off together with the gateway.
+        if client.get_best_link_state() < LinkState::Suspect || client.reaches_other_zone(zone) {
+            self.record_connectivity(clock);
+        }
+        self.duration = clock - *self.connected_at.get_or_insert(clock);
+        if self.is_partitioned() && !was_partitioned {
+            tracing::warn!("cut off from the cluster; closing the Twilio streams");
+        }
+    }
+
+    pub fn is_unavailable(&self) -> bool {
+        self.duration >= UNAVAILABLE_TIMEOUT
+    }
+
+    pub fn is_partitioned(&self) -> bool {
+        self.duration >= PARTITION_TIMEOUT
+    }
+}

@@ -1,0 +1,685 @@
+//! Merges the frames of a call's sources into one log.
+//!
+//! One source at a time *feeds* the log. A frame of another source is a duplicate if the log has
+//! the same audio, late if the log has passed it, and pending until one of those is known. A source
+//! whose frames stay pending while the log stands still becomes the feed.
+
+mod input;
+mod restore;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::record::record::Kind;
+use kiln_protocol::record::{LateFrames, LegStarted, SourceAligned};
+use kiln_protocol::{Epoch, FRAME_DURATION, Timestamp};
+use smallvec::{SmallVec, smallvec};
+use zerocopy::IntoBytes;
+
+use self::input::{Alignment, Input, PendingFrame, compute_digest};
+use crate::{Effect, LogMark};
+
+/// How long the feed may lag behind another source. It covers the jitter of the carrier's paths.
+const FEED_TIMEOUT: Duration = Duration::from_millis(300);
+/// How long a frame waits for its duplicate while the log advances with other audio.
+const MATCH_TIMEOUT: Duration = FEED_TIMEOUT.saturating_mul(3);
+/// A new source, and any source after a takeover, is compared with this many logged frames.
+const OVERLAP_FRAME_COUNT: u32 = 50;
+/// The most frames that a client retains, and so the most that can be pending or be compared.
+const MAX_BACKLOG_FRAME_COUNT: usize = 3500;
+/// Records stay in the replicas' memory, so only two minutes of a call's late audio are kept.
+const MAX_LATE_FRAME_COUNT: usize = 6000;
+
+/// A frame does not follow the previous one of its source.
+#[derive(Debug, PartialEq, thiserror::Error)]
+#[error("frame has (source, sequence) {actual:?}, expected {expected:?}")]
+pub struct SequenceError {
+    expected: (u32, u32),
+    actual: (u32, u32),
+}
+
+/// A logged frame that is not a filler.
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+struct Anchor {
+    digest: u64,
+    index: u32,
+    keypad: u8,
+    is_redundant: bool,
+}
+
+impl Anchor {
+    /// The carrier sends a frame to one primary source only, so two of those never match.
+    fn matches_frame(&self, input: &Input, digest: Option<u64>) -> bool {
+        Some(self.digest) == digest && (self.is_redundant || input.is_redundant)
+    }
+}
+
+/// The input side of a call's media paths.
+// The fields that each frame touches come first.
+#[derive(Clone, Debug, PartialEq, Hash)]
+#[repr(C)]
+pub struct Merger {
+    mark: LogMark,
+    /// The source of the last logged frame.
+    feed: u32,
+    /// The source whose frames are logged without a wait.
+    preferred: u32,
+    /// Whether a redundant source can attach, so that anchors are kept.
+    has_anchors: bool,
+    is_closed: bool,
+    is_on_hold: bool,
+    appended_at: Timestamp,
+    deadline: Timestamp,
+    inputs: SmallVec<[Input; 1]>,
+    anchors: VecDeque<Anchor>,
+    /// When the last frame that is not a filler was logged, and the index after it.
+    content_at: Timestamp,
+    content_end: u32,
+    /// The playout position in the last frame of a primary source.
+    played: (Epoch, u32),
+    owner: u32,
+    /// The last change of the feed is durable once this many records are.
+    feed_record_count: u32,
+    /// The highest rank whose audio is in the log. The audio of lower ranks is older.
+    logged_rank: u32,
+    /// The log index of the last gap between sources.
+    gap_index: u32,
+    late_frame_count: usize,
+    /// No wait starts before this time.
+    waits_start_at: Timestamp,
+}
+
+impl Merger {
+    /// Starts an empty log that source 0 feeds. `accepts_redundancy` enables redundant sources.
+    pub fn new(now: Timestamp, accepts_redundancy: bool) -> Self {
+        let mut input = Input::new(0, false, 0, 0);
+        input.alignment = Alignment::Aligned;
+        Self {
+            mark: LogMark::default(),
+            feed: 0,
+            preferred: 0,
+            has_anchors: accepts_redundancy,
+            is_closed: false,
+            is_on_hold: false,
+            appended_at: now,
+            deadline: Timestamp::MAX,
+            inputs: smallvec![input],
+            anchors: VecDeque::new(),
+            content_at: Timestamp::ZERO,
+            content_end: 0,
+            played: Default::default(),
+            owner: 0,
+            feed_record_count: 0,
+            logged_rank: 0,
+            gap_index: 0,
+            late_frame_count: 0,
+            waits_start_at: Timestamp::ZERO,
+        }
+    }
+
+    /// Returns the end of the log.
+    #[inline]
+    pub fn get_mark(&self) -> LogMark {
+        self.mark
+    }
+
+    /// Returns the source of the last logged frame.
+    #[inline]
+    pub fn get_feed(&self) -> u32 {
+        self.feed
+    }
+
+    /// Returns the `record_count` at which the last change of the feed is durable.
+    pub fn get_feed_record_count(&self) -> u32 {
+        self.feed_record_count
+    }
+
+    /// Returns when [`Self::advance`] is next due.
+    #[inline]
+    pub fn get_deadline(&self) -> Timestamp {
+        self.deadline
+    }
+
+    /// Returns the first frame that [`Self::restore_frames`] needs after a takeover.
+    #[inline]
+    pub fn get_replay_start(&self) -> u32 {
+        let overlap_count = OVERLAP_FRAME_COUNT * u32::from(self.has_anchors);
+        self.mark.frame_count.saturating_sub(overlap_count)
+    }
+
+    /// Adds a source that has delivered nothing yet.
+    pub fn add_source(&mut self, source: u32, is_redundant: bool) {
+        let cursor = self.mark.frame_count.saturating_sub(OVERLAP_FRAME_COUNT);
+        (self.inputs).push(Input::new(source, is_redundant, cursor, self.gap_index));
+    }
+
+    /// Returns whether `source` has frames that are neither logged nor known to be duplicates.
+    pub fn has_pending_frames(&self, source: u32) -> bool {
+        (self.find_input(source)).is_some_and(|index| !self.inputs[index].pending.is_empty())
+    }
+
+    /// Removes a source that has ended.
+    pub fn remove_source(&mut self, source: u32) {
+        self.inputs.retain(|input| input.source != source);
+    }
+
+    /// Records whether more frames of `source` can arrive now. No source waits for one that cannot.
+    pub fn set_delivering(&mut self, source: u32, is_delivering: bool) {
+        if let Some(index) = self.find_input(source) {
+            self.inputs[index].is_delivering = is_delivering;
+        }
+    }
+
+    /// Keeps the frames of `candidate` pending until it is the owner or no longer the candidate.
+    pub fn set_candidate(&mut self, candidate: Option<u32>) {
+        for input in &mut self.inputs {
+            let is_waiting = Some(input.source) == candidate && input.source != self.feed;
+            input.rank = (!is_waiting).then_some(input.rank.unwrap_or(0));
+        }
+    }
+
+    /// Records that the carrier's later audio goes to `source`, the owner with `number`.
+    pub fn set_owner(&mut self, source: u32, number: u32) {
+        self.owner = source;
+        if let Some(index) = self.find_input(source) {
+            self.inputs[index].rank = Some(number);
+            if source == self.feed {
+                self.raise_logged_rank(index);
+            }
+        }
+    }
+
+    /// Makes all further frames late, because the line has closed.
+    pub fn close_line(&mut self) {
+        self.supersede_ranks_below(u32::MAX);
+        self.is_closed = true;
+    }
+
+    /// Restarts every wait, because the delay may be this process's own.
+    pub fn restart_waits(&mut self, now: Timestamp) {
+        self.waits_start_at = now;
+    }
+
+    /// Returns how many frames of `source` have arrived, and how many of those are durable.
+    pub fn count_frames(&self, source: u32) -> (u32, u32) {
+        self.find_input(source).map_or((0, 0), |index| {
+            let input = &self.inputs[index];
+            (input.next_sequence, input.acknowledged_count)
+        })
+    }
+
+    /// Records that an earlier controller acknowledged `frame_count` frames of `source`.
+    pub fn skip_acknowledged_frames(&mut self, source: u32, frame_count: u32) {
+        if let Some(index) = self.find_input(source)
+            && !std::mem::replace(&mut self.inputs[index].is_sequence_known, true)
+        {
+            let input = &mut self.inputs[index];
+            input.next_sequence = input.next_sequence.max(frame_count);
+            input.acknowledged_count = input.next_sequence;
+        }
+    }
+
+    /// Calls `acknowledge` with each source that has new durable frames, and their number.
+    #[inline]
+    pub fn acknowledge_frames(&mut self, durable: LogMark, mut acknowledge: impl FnMut(u32, u32)) {
+        for input in &mut self.inputs {
+            if input.acknowledge_frames(durable) {
+                acknowledge(input.source, input.acknowledged_count);
+            }
+        }
+    }
+
+    /// Appends a record, and returns the `record_count` at which it is durable.
+    pub(crate) fn append_record(&mut self, kind: Kind, effects: &mut Vec<Effect>) -> u32 {
+        effects.push(Effect::AppendRecord(Box::new(kind)));
+        self.mark.record_count += 1;
+        self.mark.record_count
+    }
+
+    /// Handles the next `frames` of `source`. Returns those to append before any new `effects`.
+    #[inline]
+    pub fn push_frames<'a>(
+        &mut self,
+        now: Timestamp,
+        source: u32,
+        frames: &'a [CallerFrame],
+        effects: &mut Vec<Effect>,
+    ) -> Result<&'a [CallerFrame], SequenceError> {
+        let Some(index) = self.find_input(source) else {
+            return Ok(&[]);
+        };
+        let is_only_source = self.inputs.len() == 1;
+        let input = &mut self.inputs[index];
+        let is_repeated = |frame: &&CallerFrame| frame.sequence < input.next_sequence;
+        let frames = &frames[frames.iter().take_while(is_repeated).count()..];
+        for (offset, frame) in (0..).zip(frames) {
+            let expected = (source, input.next_sequence.saturating_add(offset));
+            let actual = (u32::from(frame.leg), frame.sequence);
+            if actual != expected || actual.1 == u32::MAX {
+                return Err(SequenceError { expected, actual });
+            }
+        }
+        if frames.is_empty() {
+            return Ok(frames);
+        }
+        input.next_sequence += frames.len() as u32;
+        if (self.feed, self.preferred, self.is_closed) == (source, source, false)
+            && input.pending.is_empty()
+            && (is_only_source || !frames.iter().any(|frame| frame.has_flag(CallerFrame::LOST)))
+        {
+            self.record_append(now, index, frames, effects);
+            if !is_only_source {
+                self.advance(now, effects);
+            }
+            return Ok(frames);
+        }
+        for frame in frames {
+            self.classify_frame(now, index, frame, effects);
+        }
+        self.advance(now, effects);
+        Ok(&[])
+    }
+
+    /// Logs the pending frames whose wait is over.
+    pub fn advance(&mut self, now: Timestamp, effects: &mut Vec<Effect>) {
+        // A source that continues the log goes first, and the others follow in the carrier's order.
+        while let Some(index) = (0..self.inputs.len())
+            .filter(|index| self.compute_deadline(&self.inputs[*index]) <= now)
+            .min_by_key(|index| {
+                let input = &self.inputs[*index];
+                (
+                    !self.is_continuous(input),
+                    input.source != self.preferred,
+                    input.rank,
+                )
+            })
+        {
+            if self.can_feed(now, &self.inputs[index]) {
+                self.feed_log(now, index, effects);
+            } else {
+                self.expire_pending_frames(index, effects);
+            }
+        }
+        let deadlines = self.inputs.iter().map(|input| self.compute_deadline(input));
+        self.deadline = deadlines.min().unwrap_or(Timestamp::MAX);
+        for input in &mut self.inputs {
+            input.push_checkpoint(self.mark, 0);
+        }
+    }
+
+    #[inline]
+    fn find_input(&self, source: u32) -> Option<usize> {
+        self.inputs.iter().position(|input| input.source == source)
+    }
+
+    /// Returns whether the next frame of `input` follows all logged audio, with none missing.
+    fn is_continuous(&self, input: &Input) -> bool {
+        input.is_aligned() && input.position >= self.content_end
+    }
+
+    /// Returns whether the log has audio that the carrier sent after it left `input`.
+    fn is_superseded(&self, input: &Input) -> bool {
+        self.is_closed
+            || !input.is_redundant && input.rank.is_some_and(|rank| rank < self.logged_rank)
+    }
+
+    fn compute_deadline(&self, input: &Input) -> Timestamp {
+        let Some(oldest) = input.pending.front() else {
+            return Timestamp::MAX;
+        };
+        if self.is_superseded(input) || input.pending.len() > MAX_BACKLOG_FRAME_COUNT {
+            return Timestamp::ZERO;
+        }
+        if input.rank.is_none() {
+            return Timestamp::MAX;
+        }
+        let is_continuous = self.is_continuous(input);
+        let may_have_earlier_frames = |other: &Input| match is_continuous {
+            true => other.is_delivering && other.source == self.preferred,
+            // A redundant source may still be looking for this controller.
+            false => other.is_redundant || other.is_delivering && !self.is_superseded(other),
+        };
+        let mut others = (self.inputs.iter()).filter(|other| other.source != input.source);
+        if !others.any(may_have_earlier_frames) && (is_continuous || !input.is_redundant) {
+            return Timestamp::ZERO;
+        }
+        // Sources make fillers by their own timers, so a surplus of them shows no lag.
+        let waiting_since = (input.find_content_arrival())
+            .unwrap_or(oldest.arrived_at.max(self.get_progress_time(input)))
+            .max(self.waits_start_at);
+        if is_continuous {
+            return waiting_since + FEED_TIMEOUT;
+        }
+        let stalled_at = waiting_since.max(self.get_progress_time(input)) + FEED_TIMEOUT;
+        stalled_at.min(waiting_since + MATCH_TIMEOUT)
+    }
+
+    /// Returns when the log last got a frame that keeps `input` waiting. A source that the carrier
+    /// has left still makes fillers, which must not delay the owner.
+    fn get_progress_time(&self, input: &Input) -> Timestamp {
+        match input.source == self.owner {
+            true => self.content_at,
+            false => self.appended_at,
+        }
+    }
+
+    /// Returns whether the pending frames of `input`, whose wait is over, follow the log's end.
+    fn can_feed(&self, now: Timestamp, input: &Input) -> bool {
+        !self.is_superseded(input)
+            && input.rank.is_some()
+            && (self.is_continuous(input)
+                || now - self.appended_at >= FEED_TIMEOUT
+                || !input.is_redundant && (input.source == self.owner || !self.is_feed_redundant()))
+    }
+
+    fn is_feed_redundant(&self) -> bool {
+        self.anchors
+            .back()
+            .is_some_and(|anchor| anchor.is_redundant)
+    }
+
+    /// Drops `frame` if it is a duplicate, and makes it pending otherwise.
+    fn classify_frame(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        frame: &CallerFrame,
+        effects: &mut Vec<Effect>,
+    ) {
+        let (digest, end_index) = (compute_digest(frame), self.mark.frame_count);
+        let input = &self.inputs[index];
+        let first_anchor = (self.anchors).partition_point(|anchor| anchor.index < input.cursor);
+        let mut anchors = self.anchors.range(first_anchor..);
+        let original = digest
+            .and_then(|_| (anchors.clone()).find(|anchor| anchor.matches_frame(input, digest)))
+            .copied();
+        let is_comparable = digest.is_none() && !self.is_superseded(input);
+        if let Some(anchor) = original {
+            let skipped_count = input.pending.len();
+            self.push_pending_frame(now, index, frame, digest);
+            self.record_match(index, skipped_count, anchor, effects);
+        } else if input.is_redundant && self.is_on_hold {
+            // The copy has the carrier's hold music.
+        } else if is_comparable && self.is_owner_in_common_silence(now, input) {
+            self.inputs[index].pending.clear();
+            self.align_input(index, end_index, effects);
+        } else if is_comparable
+            && input.is_aligned()
+            && input.pending.is_empty()
+            && input.position < end_index
+        {
+            // A loss stands for any logged frame, but silence only for silence.
+            let is_logged = frame.has_flag(CallerFrame::LOST)
+                || anchors.all(|anchor| anchor.index != input.position);
+            self.inputs[index].position += u32::from(is_logged);
+        } else {
+            self.push_pending_frame(now, index, frame, digest);
+        }
+        self.prefer_if_owner(index, original.is_some());
+    }
+
+    /// Returns whether `input` is the owner, and both it and a redundant feed have only fillers.
+    /// No audio would align them before the caller speaks.
+    fn is_owner_in_common_silence(&self, now: Timestamp, input: &Input) -> bool {
+        input.source == self.owner
+            && !self.is_continuous(input)
+            && now - self.content_at >= FEED_TIMEOUT
+            && input.find_content_arrival().is_none()
+            && (self.inputs.iter())
+                .any(|feed| feed.source == self.feed && feed.is_redundant && feed.is_delivering)
+    }
+
+    /// The owner has the keys and the playout positions, so it feeds the log whenever it keeps up.
+    fn prefer_if_owner(&mut self, index: usize, has_matched: bool) {
+        let input = &self.inputs[index];
+        let lag = FRAME_DURATION * self.mark.frame_count.saturating_sub(input.position);
+        if input.source == self.owner
+            && (self.is_continuous(input) || has_matched && lag < FEED_TIMEOUT)
+        {
+            self.preferred = self.owner;
+        }
+    }
+
+    fn push_pending_frame(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        frame: &CallerFrame,
+        digest: Option<u64>,
+    ) {
+        self.inputs[index].pending.push_back(PendingFrame {
+            frame: *frame,
+            digest,
+            arrived_at: now,
+        });
+    }
+
+    /// Drops the pending frame that equals `anchor`. The `skipped_count` frames before it are late.
+    fn record_match(
+        &mut self,
+        index: usize,
+        skipped_count: usize,
+        anchor: Anchor,
+        effects: &mut Vec<Effect>,
+    ) {
+        let input = &mut self.inputs[index];
+        let keypad = input.pending[skipped_count].frame.keypad;
+        let has_new_key = !input.is_redundant && keypad != 0 && keypad != anchor.keypad;
+        if !input.is_aligned() || input.position > anchor.index {
+            input.position = anchor.index;
+        }
+        self.log_late_frames(index, skipped_count + usize::from(has_new_key), effects);
+        if !has_new_key {
+            self.inputs[index].pending.pop_front();
+        }
+        self.align_input(index, anchor.index + 1, effects);
+    }
+
+    fn align_input(&mut self, index: usize, log_index: u32, effects: &mut Vec<Effect>) {
+        let input = &mut self.inputs[index];
+        (input.cursor, input.position) = (log_index, log_index);
+        if std::mem::replace(&mut input.alignment, Alignment::Aligned) != Alignment::Aligned {
+            let source = input.source;
+            self.append_record(Kind::SourceAligned(SourceAligned { source }), effects);
+        }
+        self.raise_logged_rank(index);
+    }
+
+    fn raise_logged_rank(&mut self, index: usize) {
+        self.supersede_ranks_below(self.inputs[index].rank.unwrap_or(0));
+    }
+
+    fn supersede_ranks_below(&mut self, rank: u32) {
+        let superseded_ranks = self.logged_rank..rank;
+        for input in &mut self.inputs {
+            if !input.is_aligned() && superseded_ranks.contains(&input.rank.unwrap_or(u32::MAX - 1))
+            {
+                input.position = self.mark.frame_count;
+            }
+        }
+        self.logged_rank = self.logged_rank.max(rank);
+    }
+
+    /// Resolves pending frames that the log has passed.
+    fn expire_pending_frames(&mut self, index: usize, effects: &mut Vec<Effect>) {
+        self.log_late_frames(index, self.inputs[index].pending.len(), effects);
+        let input = &mut self.inputs[index];
+        if input.is_redundant && !self.is_closed {
+            input.alignment = Alignment::Mismatched;
+            let overlap_start = self.mark.frame_count.saturating_sub(OVERLAP_FRAME_COUNT);
+            input.cursor = input.cursor.max(overlap_start);
+        }
+    }
+
+    /// Moves the first `frame_count` pending frames to a record.
+    fn log_late_frames(&mut self, index: usize, frame_count: usize, effects: &mut Vec<Effect>) {
+        let input = &mut self.inputs[index];
+        // The log may have these frames of a copy in another encoding, or before its anchors.
+        let is_unrelated = input.is_redundant && !input.is_aligned();
+        let frames: Vec<CallerFrame> = (input.pending.drain(..frame_count))
+            .filter(|pending| match pending.digest {
+                Some(_) => !is_unrelated,
+                None => pending.frame.flags == 0 && !input.is_redundant,
+            })
+            .map(|pending| pending.frame)
+            .take(MAX_LATE_FRAME_COUNT.saturating_sub(self.late_frame_count))
+            .collect();
+        if !frames.is_empty() {
+            self.late_frame_count += frames.len();
+            let late = LateFrames {
+                source: input.source,
+                position: input.position,
+                frames: frames.as_bytes().to_vec().into(),
+            };
+            self.append_record(Kind::LateFrames(late), effects);
+        }
+    }
+
+    /// Appends the pending frames of an input, which becomes the feed.
+    fn feed_log(&mut self, now: Timestamp, index: usize, effects: &mut Vec<Effect>) {
+        let is_continuous = self.is_continuous(&self.inputs[index]);
+        if is_continuous {
+            self.repair_losses(index);
+        }
+        let input = &mut self.inputs[index];
+        while input.alignment == Alignment::Mismatched
+            && input.pending.len() > 1
+            && input.pending[0].arrived_at < self.appended_at
+        {
+            input.pending.pop_front();
+        }
+        let mut frames: Vec<_> = input
+            .pending
+            .drain(..)
+            .map(|pending| pending.frame)
+            .collect();
+        for frame in frames.iter_mut().filter(|_| input.is_redundant) {
+            (frame.played_epoch, frame.played_frame_count) = self.played;
+        }
+        input.alignment = Alignment::Aligned;
+        self.preferred = input.source;
+        if std::mem::replace(&mut self.feed, input.source) != input.source {
+            let gap = (now - self.appended_at).saturating_sub(FRAME_DURATION * frames.len() as u32);
+            let started = LegStarted {
+                leg: self.feed,
+                gap_ms: if is_continuous {
+                    0
+                } else {
+                    gap.as_millis() as u32
+                },
+                first_sequence: Some(frames[0].sequence),
+                is_continuous: Some(is_continuous),
+            };
+            self.feed_record_count = self.append_record(Kind::LegStarted(started), effects);
+        }
+        if !is_continuous {
+            self.gap_index = self.mark.frame_count;
+        }
+        self.raise_logged_rank(index);
+        effects.push(Effect::AppendFrames(frames.clone()));
+        self.record_append(now, index, &frames, effects);
+    }
+
+    /// Fills the losses in the pending frames of an input with another source's audio, if the frame
+    /// after the loss shows that both count alike.
+    fn repair_losses(&mut self, index: usize) {
+        for other_index in 0..self.inputs.len() {
+            let Ok([input, other]) = self.inputs.get_disjoint_mut([index, other_index]) else {
+                continue;
+            };
+            if !other.is_aligned() || other.position != input.position {
+                continue;
+            }
+            let mut is_in_step = false;
+            for (own, copy) in input.pending.iter_mut().zip(&other.pending).rev() {
+                if !own.frame.has_flag(CallerFrame::LOST) {
+                    is_in_step = own.digest.is_some() && own.digest == copy.digest;
+                } else if is_in_step && copy.frame.flags == 0 {
+                    own.frame.audio = copy.frame.audio;
+                    own.frame.flags &= !CallerFrame::LOST;
+                }
+            }
+        }
+    }
+
+    /// Records that the feed's `frames` are in the log, and compares them with the pending frames.
+    #[inline]
+    fn record_append(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        frames: &[CallerFrame],
+        effects: &mut Vec<Effect>,
+    ) {
+        let first_index = self.mark.frame_count;
+        self.mark.frame_count += frames.len() as u32;
+        self.appended_at = now;
+        let input = &mut self.inputs[index];
+        (input.cursor, input.position) = (self.mark.frame_count, self.mark.frame_count);
+        input.push_checkpoint(self.mark, frames.len() as u32);
+        if !self.has_anchors {
+            return;
+        }
+        let is_redundant = input.is_redundant;
+        for (log_index, frame) in (first_index..).zip(frames) {
+            self.is_on_hold = frame.has_flag(CallerFrame::ON_HOLD);
+            self.played = (frame.played_epoch, frame.played_frame_count);
+            let anchor = compute_digest(frame).map(|digest| Anchor {
+                digest,
+                index: log_index,
+                keypad: frame.keypad,
+                is_redundant,
+            });
+            if let Some(anchor) = anchor {
+                (self.content_at, self.content_end) = (now, log_index + 1);
+                self.anchors.push_back(anchor);
+            }
+            for other_index in 0..self.inputs.len() {
+                self.match_pending_frames(other_index, log_index, anchor, effects);
+            }
+        }
+        self.trim_anchors();
+    }
+
+    /// Compares the pending frames of an input with the frame at `log_index`.
+    fn match_pending_frames(
+        &mut self,
+        index: usize,
+        log_index: u32,
+        anchor: Option<Anchor>,
+        effects: &mut Vec<Effect>,
+    ) {
+        let input = &self.inputs[index];
+        let Some(oldest) = input.pending.front() else {
+            return;
+        };
+        if let Some(anchor) = anchor
+            && let Some(skipped_count) = (input.pending.iter())
+                .position(|pending| anchor.matches_frame(input, pending.digest))
+        {
+            self.record_match(index, skipped_count, anchor, effects);
+            self.prefer_if_owner(index, true);
+        } else if oldest.digest.is_none()
+            && (anchor.is_none() || oldest.frame.has_flag(CallerFrame::LOST))
+            && (input.is_aligned() || input.is_redundant)
+        {
+            let input = &mut self.inputs[index];
+            input.pending.pop_front();
+            input.position += u32::from(input.position == log_index);
+        }
+    }
+
+    fn trim_anchors(&mut self) {
+        let cursors = self.inputs.iter().map(|input| input.cursor);
+        let first_needed_index = cursors.min().unwrap_or(0);
+        while self.anchors.len() > MAX_BACKLOG_FRAME_COUNT
+            || self.anchors.len() > OVERLAP_FRAME_COUNT as usize
+                && self.anchors[0].index < first_needed_index
+        {
+            self.anchors.pop_front();
+        }
+    }
+}

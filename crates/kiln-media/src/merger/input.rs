@@ -1,0 +1,145 @@
+//! One source's frames, from their arrival to their acknowledgement.
+
+use std::collections::VecDeque;
+
+use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::{FRAME_BYTES, Timestamp};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::LogMark;
+
+/// Identifies a frame by its audio, or else its key. A *filler* has neither: it is digital silence,
+/// or a placeholder for audio that was lost, suppressed or on hold.
+#[inline]
+pub(super) fn compute_digest(frame: &CallerFrame) -> Option<u64> {
+    if frame.audio != [frame.audio[0]; FRAME_BYTES] {
+        return Some(xxh3_64(&frame.audio));
+    }
+    (frame.keypad != 0).then_some(frame.keypad.into())
+}
+
+/// A frame that is neither logged nor known to be a duplicate.
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub(super) struct PendingFrame {
+    pub frame: CallerFrame,
+    pub digest: Option<u64>,
+    pub arrived_at: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub(super) enum Alignment {
+    Unknown,
+    /// The source has fed the log or delivered a duplicate, so `position` is valid.
+    Aligned,
+    /// A redundant source delivers other samples than the log has, for example after transcoding.
+    Mismatched,
+}
+
+/// The frames below `next_sequence` are durable at `mark`.
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+struct Checkpoint {
+    mark: LogMark,
+    next_sequence: u32,
+    /// This many of those frames are the last ones before `mark`, so each is durable earlier.
+    run_length: u32,
+}
+
+// The fields that each frame touches come first.
+#[derive(Clone, Debug, PartialEq, Hash)]
+#[repr(C)]
+pub(super) struct Input {
+    pub source: u32,
+    pub next_sequence: u32,
+    pub acknowledged_count: u32,
+    /// The log index after the last frame that this source fed or matched.
+    pub cursor: u32,
+    /// `cursor`, advanced by the fillers since: the estimated log index of the next frame.
+    pub position: u32,
+    pub is_redundant: bool,
+    /// False after a takeover, because only the client knows which duplicates were acknowledged.
+    pub is_sequence_known: bool,
+    /// Whether more frames can arrive now.
+    pub is_delivering: bool,
+    pub alignment: Alignment,
+    pub pending: VecDeque<PendingFrame>,
+    checkpoints: SmallVec<[Checkpoint; 1]>,
+    /// The source's latest owner number, which orders the primary sources as the carrier does.
+    /// `None` while it waits to become the owner.
+    pub rank: Option<u32>,
+}
+
+impl Input {
+    pub fn new(source: u32, is_redundant: bool, cursor: u32, position: u32) -> Self {
+        Self {
+            source,
+            next_sequence: 0,
+            acknowledged_count: 0,
+            cursor,
+            position,
+            is_redundant,
+            is_sequence_known: true,
+            is_delivering: true,
+            alignment: Alignment::Unknown,
+            pending: VecDeque::new(),
+            checkpoints: SmallVec::new(),
+            rank: Some(0),
+        }
+    }
+
+    pub fn is_aligned(&self) -> bool {
+        self.alignment == Alignment::Aligned
+    }
+
+    /// Returns when the oldest pending frame that is not a filler arrived.
+    pub fn find_content_arrival(&self) -> Option<Timestamp> {
+        let content = self.pending.iter().find(|frame| frame.digest.is_some());
+        content.map(|frame| frame.arrived_at)
+    }
+
+    /// Notes that every frame that is not pending is durable at `mark`, where this source has just
+    /// appended `appended_count` frames.
+    #[inline]
+    pub fn push_checkpoint(&mut self, mark: LogMark, appended_count: u32) {
+        let next_sequence = self.next_sequence - self.pending.len() as u32;
+        match self.checkpoints.last_mut() {
+            Some(last) if last.next_sequence == next_sequence => {}
+            None if self.acknowledged_count == next_sequence => {}
+            Some(last)
+                if last.next_sequence + appended_count == next_sequence
+                    && last.mark.frame_count + appended_count == mark.frame_count
+                    && last.mark.record_count == mark.record_count =>
+            {
+                (last.mark, last.next_sequence) = (mark, next_sequence);
+                last.run_length += appended_count;
+            }
+            _ => self.checkpoints.push(Checkpoint {
+                mark,
+                next_sequence,
+                run_length: appended_count,
+            }),
+        }
+    }
+
+    /// Advances `acknowledged_count` to `durable`. Returns whether it changed.
+    #[inline]
+    pub fn acknowledge_frames(&mut self, durable: LogMark) -> bool {
+        let previous_count = self.acknowledged_count;
+        let mut complete_count = 0;
+        for checkpoint in &self.checkpoints {
+            let missing_count = (checkpoint.mark.frame_count).saturating_sub(durable.frame_count);
+            if checkpoint.mark.record_count > durable.record_count
+                || missing_count > checkpoint.run_length
+            {
+                break;
+            }
+            self.acknowledged_count = checkpoint.next_sequence - missing_count;
+            if missing_count > 0 {
+                break;
+            }
+            complete_count += 1;
+        }
+        self.checkpoints.drain(..complete_count);
+        self.acknowledged_count != previous_count
+    }
+}

@@ -1,0 +1,109 @@
+//! Rebuilds the merger from a call's log.
+
+use kiln_protocol::Timestamp;
+use kiln_protocol::frame::{CallerFrame, parse_packed};
+use kiln_protocol::record::Record;
+use kiln_protocol::record::record::Kind;
+
+use super::Merger;
+use super::input::Alignment;
+
+impl Merger {
+    /// Applies the `records` of a log of `frame_count` frames. [`Self::restore_frames`] follows.
+    pub fn restore(records: &[Record], frame_count: u32) -> Self {
+        let mut merger = Self::new(Timestamp::ZERO, false);
+        for record in records {
+            merger.skip_fed_frames(record.frame_count);
+            if let Some(kind) = &record.kind {
+                merger.apply_record(kind);
+            }
+        }
+        merger.skip_fed_frames(frame_count);
+        for input in &mut merger.inputs {
+            input.acknowledged_count = input.next_sequence;
+            input.is_sequence_known = input.source == merger.feed;
+            input.is_delivering = false;
+            if input.is_redundant && input.is_aligned() {
+                // Its acknowledged frames are all in the log, so the next is a duplicate or follows it.
+                input.position = frame_count;
+            }
+        }
+        merger
+    }
+
+    /// Indexes the last `frames` of the log, of which the last was logged at about `appended_at`.
+    pub fn restore_frames(
+        &mut self,
+        appended_at: Timestamp,
+        records: &[Record],
+        frames: &[CallerFrame],
+    ) {
+        let redundant_sources: Vec<u32> = (records.iter())
+            .filter_map(|record| match &record.kind {
+                Some(Kind::SourceStarted(started)) if started.is_redundant => Some(started.source),
+                _ => None,
+            })
+            .collect();
+        (self.appended_at, self.content_at) = (appended_at, appended_at);
+        let first_index = self.mark.frame_count - frames.len() as u32;
+        self.content_end = first_index;
+        for (index, frame) in (first_index..).zip(frames).filter(|_| self.has_anchors) {
+            self.is_on_hold = frame.has_flag(CallerFrame::ON_HOLD);
+            self.played = (frame.played_epoch, frame.played_frame_count);
+            if let Some(digest) = super::compute_digest(frame) {
+                self.content_end = index + 1;
+                self.anchors.push_back(super::Anchor {
+                    digest,
+                    index,
+                    keypad: frame.keypad,
+                    is_redundant: redundant_sources.contains(&frame.leg.into()),
+                });
+            }
+        }
+    }
+
+    /// Counts the logged frames up to `frame_count` as those of the feed.
+    fn skip_fed_frames(&mut self, frame_count: u32) {
+        let fed_count = frame_count.saturating_sub(self.mark.frame_count);
+        self.mark.frame_count += fed_count;
+        if let Some(index) = self.find_input(self.feed) {
+            let input = &mut self.inputs[index];
+            input.next_sequence += fed_count;
+            (input.cursor, input.position) = (self.mark.frame_count, self.mark.frame_count);
+        }
+    }
+
+    fn apply_record(&mut self, kind: &Kind) -> Option<()> {
+        match kind {
+            Kind::SourceStarted(started) if started.source == 0 => self.has_anchors = true,
+            Kind::SourceStarted(started) => self.add_source(started.source, started.is_redundant),
+            Kind::SourceEnded(ended) => self.remove_source(ended.source),
+            Kind::OwnerChanged(owner) => self.set_owner(owner.source, owner.number),
+            Kind::LineClosed(_) => self.close_line(),
+            Kind::SourceAligned(aligned) => {
+                let index = self.find_input(aligned.source)?;
+                self.inputs[index].alignment = Alignment::Aligned;
+                self.inputs[index].position = self.mark.frame_count;
+                self.raise_logged_rank(index);
+            }
+            Kind::LegStarted(started) => {
+                (self.feed, self.preferred) = (started.leg, started.leg);
+                if !started.is_continuous() {
+                    self.gap_index = self.mark.frame_count;
+                }
+                let index = self.find_input(started.leg)?;
+                self.inputs[index].next_sequence = started.first_sequence();
+                self.inputs[index].alignment = Alignment::Aligned;
+                self.raise_logged_rank(index);
+            }
+            Kind::LateFrames(late) => {
+                let frames = parse_packed::<CallerFrame>(&late.frames).ok()?;
+                self.late_frame_count += frames.len();
+                let index = self.find_input(late.source)?;
+                self.inputs[index].next_sequence = frames.last()?.sequence + 1;
+            }
+            _ => {}
+        }
+        Some(())
+    }
+}

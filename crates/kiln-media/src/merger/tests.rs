@@ -1,0 +1,250 @@
+use kiln_protocol::frame::{SILENCE, parse_packed};
+use zerocopy::FromZeros;
+
+use super::*;
+
+const COPY: u32 = 1;
+const SUCCESSOR: u32 = 2;
+
+/// Frames are characters: a letter is audio, `.` is suppressed, `_` is lost, `~` is on hold and a
+/// digit is the audio `k` with that key. In `log`, `|` is a gap and `/` a change of source without one.
+struct Harness {
+    merger: Merger,
+    now: Timestamp,
+    sequences: [u32; 3],
+    log: String,
+    late: Vec<(u32, String)>,
+}
+
+fn describe_frames(frames: &[CallerFrame]) -> String {
+    let describe_frame = |frame: &CallerFrame| match frame.flags {
+        CallerFrame::SUPPRESSED => '.',
+        CallerFrame::LOST => '_',
+        CallerFrame::ON_HOLD => '~',
+        _ if frame.keypad != 0 => frame.keypad.into(),
+        _ => frame.audio[0].into(),
+    };
+    frames.iter().map(describe_frame).collect()
+}
+
+impl Harness {
+    fn new(has_copy: bool) -> Self {
+        let now = Timestamp::from_millis(10_000);
+        let mut harness = Self {
+            merger: Merger::new(now, true),
+            now,
+            sequences: [0; 3],
+            log: String::new(),
+            late: Vec::new(),
+        };
+        if has_copy {
+            harness.merger.add_source(COPY, true);
+        }
+        harness
+    }
+
+    fn replace_owner(&mut self) {
+        self.merger.set_delivering(0, false);
+        self.merger.add_source(SUCCESSOR, false);
+        self.merger.set_owner(SUCCESSOR, SUCCESSOR);
+    }
+
+    fn deliver(&mut self, source: u32, text: &str) {
+        let frames: Vec<_> = (text.bytes().zip(self.sequences[source as usize]..))
+            .map(|(symbol, sequence)| {
+                let mut frame = CallerFrame {
+                    leg: source as u16,
+                    sequence,
+                    audio: SILENCE,
+                    ..CallerFrame::new_zeroed()
+                };
+                match symbol {
+                    b'.' => frame.flags = CallerFrame::SUPPRESSED,
+                    b'_' => frame.flags = CallerFrame::LOST,
+                    b'~' => frame.flags = CallerFrame::ON_HOLD,
+                    b'0'..=b'9' => (frame.keypad, frame.audio[0]) = (symbol, b'k'),
+                    _ => frame.audio[0] = symbol,
+                }
+                frame
+            })
+            .collect();
+        self.sequences[source as usize] += frames.len() as u32;
+        let mut effects = Vec::new();
+        self.log += &describe_frames(
+            self.merger
+                .push_frames(self.now, source, &frames, &mut effects)
+                .unwrap(),
+        );
+        self.apply_effects(effects);
+    }
+
+    fn wait(&mut self, duration_ms: u64) {
+        self.now += Duration::from_millis(duration_ms);
+        let mut effects = Vec::new();
+        self.merger.advance(self.now, &mut effects);
+        self.apply_effects(effects);
+    }
+
+    fn apply_effects(&mut self, effects: Vec<Effect>) {
+        for effect in effects {
+            match effect {
+                Effect::AppendFrames(frames) => self.log += &describe_frames(&frames),
+                Effect::AppendRecord(kind) => match *kind {
+                    Kind::LegStarted(started) => {
+                        self.log
+                            .push(if started.is_continuous() { '/' } else { '|' })
+                    }
+                    Kind::LateFrames(late) => self.late.push((
+                        late.position,
+                        describe_frames(parse_packed(&late.frames).unwrap()),
+                    )),
+                    _ => {}
+                },
+                _ => unreachable!("the merger only appends"),
+            }
+        }
+    }
+
+    #[track_caller]
+    fn assert_log(&self, expected: &str, expected_late: &[(u32, &str)]) {
+        let late: Vec<_> = self
+            .late
+            .iter()
+            .map(|(position, text)| (*position, text.as_str()))
+            .collect();
+        assert_eq!((self.log.as_str(), &late[..]), (expected, expected_late));
+    }
+}
+
+#[test]
+fn frames_of_a_frozen_gateway_are_late_at_the_gap() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "ab");
+    harness.replace_owner();
+    harness.deliver(SUCCESSOR, "ef");
+    harness.deliver(0, "cd..");
+    harness.assert_log("ab|ef", &[(2, "cd")]);
+}
+
+#[test]
+fn repeated_audio_of_a_successor_is_not_a_duplicate() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "aba");
+    harness.replace_owner();
+    harness.deliver(SUCCESSOR, "bab");
+    harness.assert_log("aba|bab", &[]);
+}
+
+#[test]
+fn copy_bridges_a_frozen_gateway_and_yields_to_the_new_owner() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "ab");
+    harness.deliver(COPY, "bcd");
+    harness.wait(299);
+    harness.assert_log("ab", &[]);
+    harness.wait(1);
+    harness.replace_owner();
+    for (source, text) in [
+        (COPY, "ef"),
+        (SUCCESSOR, "e"),
+        (COPY, "gh"),
+        (SUCCESSOR, "fg"),
+        (0, "cd"),
+    ] {
+        harness.deliver(source, text);
+    }
+    harness.assert_log("ab/cdef/g", &[]);
+}
+
+#[test]
+fn new_owner_replaces_the_copy_in_suppressed_silence() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a.");
+    harness.deliver(COPY, "a..");
+    harness.replace_owner();
+    harness.wait(300);
+    harness.deliver(SUCCESSOR, "..");
+    harness.assert_log("a././.", &[]);
+}
+
+#[test]
+fn silence_of_a_gateway_that_hears_no_carrier_does_not_hide_speech() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "abc");
+    harness.deliver(0, "..");
+    harness.wait(300);
+    harness.deliver(0, "....");
+    harness.deliver(COPY, "d");
+    harness.assert_log("a../bcd", &[]);
+}
+
+#[test]
+fn copy_repairs_a_loss_in_time_or_late() {
+    for is_copy_first in [true, false] {
+        let mut harness = Harness::new(true);
+        harness.deliver(0, "a");
+        harness.deliver(COPY, if is_copy_first { "abcd" } else { "a" });
+        harness.deliver(0, "__d");
+        if is_copy_first {
+            harness.assert_log("abcd", &[]);
+        } else {
+            harness.deliver(COPY, "bcd");
+            harness.assert_log("a__d", &[(1, "bc")]);
+        }
+    }
+}
+
+#[test]
+fn key_that_the_copy_lacked_is_late() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "akb");
+    harness.wait(300);
+    harness.deliver(0, "2b");
+    harness.assert_log("a/kb", &[(1, "2")]);
+}
+
+#[test]
+fn hold_music_of_the_copy_is_not_logged() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a~");
+    harness.deliver(COPY, "amn");
+    harness.wait(2000);
+    harness.assert_log("a~", &[]);
+}
+
+#[test]
+fn transcoded_copy_is_logged_only_after_the_owner_fails_and_with_a_gap() {
+    let mut harness = Harness::new(true);
+    for (text, transcoded) in
+        ["a", "b", "c", "d", "e", "f", "g"].map(|text| (text, text.to_uppercase()))
+    {
+        harness.deliver(COPY, &transcoded);
+        harness.wait(10);
+        harness.deliver(0, text);
+        harness.wait(190);
+    }
+    harness.deliver(COPY, "H");
+    harness.wait(300);
+    harness.assert_log("abcdefg|H", &[]);
+}
+
+#[test]
+fn duplicate_is_acknowledged_only_once_its_original_is_durable() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "abc");
+    harness.deliver(COPY, "abcd");
+    let mark = harness.merger.get_mark();
+    for (frame_count, expected) in [(2, &[(0, 2)][..]), (3, &[(0, 3), (COPY, 3)])] {
+        let mut actual = Vec::new();
+        (harness.merger).acknowledge_frames(
+            LogMark {
+                frame_count,
+                ..mark
+            },
+            |source, count| actual.push((source, count)),
+        );
+        assert_eq!(actual, expected);
+    }
+}

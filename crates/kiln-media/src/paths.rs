@@ -1,0 +1,663 @@
+//! The lifetimes of a call's sources.
+//!
+//! An input only updates state. [`MediaPaths::advance`] then compares the state with what should be
+//! logged and announced, so the order of inputs needs no special cases.
+
+mod owner;
+mod source;
+
+use std::time::Duration;
+
+use kiln_protocol::Timestamp;
+use kiln_protocol::frame::{CallerFrame, FrameAck};
+use kiln_protocol::ingest::controller_control::Kind as Control;
+use kiln_protocol::ingest::{
+    RefusalReason, Refused, Released, SourceKind, SourceRole, SourceState,
+};
+use kiln_protocol::record::record::Kind;
+use kiln_protocol::record::{CloseReason, Record, SourceEnded, SourceStarted};
+
+use self::owner::{Condition, Ownership};
+pub use self::source::Attachment;
+use self::source::{Phase, Source};
+use crate::{Effect, LogMark, Merger, Route, SequenceError};
+
+/// How long the log waits for an unreachable gateway's frames: a 60 s partition, and a reconnection.
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(65);
+/// How often an unreachable source's gateway is checked for a restart.
+const RESTART_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_OPEN_SOURCE_COUNT: usize = 16;
+/// A frame has 16 bits for its source, and the highest range of CSeq numbers is kept for a BYE.
+const MAX_NUMBER: u32 = 60_000;
+
+/// What a controller knows of a source's gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum GatewayHealth {
+    /// The gateway keeps its calls.
+    Healthy,
+    /// The gateway works, but its calls should move.
+    Leaving {
+        /// Whether this call may move now.
+        may_interrupt: bool,
+    },
+    /// The gateway is presumed to have failed.
+    Down,
+}
+
+/// The controller's view of the gateways. No safety property depends on it.
+pub trait Gateways {
+    /// Returns the health of the client of `route`.
+    fn get_health(&self, route: Route) -> GatewayHealth;
+
+    /// Returns whether another process has replaced the one that had `source`.
+    fn has_restarted(&self, source: &SourceStarted) -> bool;
+
+    /// Returns whether recent silence may be the controller's own fault.
+    fn is_in_grace_period(&self) -> bool;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+enum Line {
+    Open,
+    /// The record that closes the line is not durable yet.
+    Closing,
+    Closed(CloseReason),
+}
+
+/// The sources and the owner of one call. Call [`Self::advance`] after each input other than frames.
+// The fields that each frame touches come first.
+#[derive(Clone, Debug, PartialEq, Hash)]
+#[repr(C)]
+pub struct MediaPaths {
+    /// The route of the source that feeds the log.
+    feed_route: Option<Route>,
+    /// Whether that source is the owner and may be sent audio.
+    is_playing: bool,
+    durable: LogMark,
+    deadline: Timestamp,
+    merger: Merger,
+    ownership: Ownership,
+    sources: Vec<Source>,
+    /// The source that played last.
+    played_source: u32,
+    /// Sources and owners are numbered by one counter.
+    next_number: u32,
+    line: Line,
+    keeps_log_open: bool,
+}
+
+impl MediaPaths {
+    /// The length of the fields that a frame of a call without a gateway touches.
+    pub const HOT_BYTES: usize = 192;
+
+    /// Starts a new call, whose source 0 is the owner. [`Self::log_first_source`] follows.
+    pub fn open(now: Timestamp, attachment: &Attachment) -> Self {
+        let mut source = Source::new(attachment.build_record(0));
+        (source.route, source.is_accepted) = (Some(attachment.route), true);
+        let mut paths = Self::new(now, Merger::new(now, source.is_gateway()));
+        source.announced = Some(paths.compute_state(&source));
+        (paths.feed_route, paths.is_playing) = (source.route, true);
+        paths.sources.push(source);
+        paths.ownership.record_attachment();
+        paths
+    }
+
+    /// Logs source 0 if it is a gateway's. Without a record it is that of another client.
+    pub fn log_first_source(&mut self, effects: &mut Vec<Effect>) {
+        if self.sources[0].is_gateway() {
+            let started = self.sources[0].identity.clone();
+            self.merger
+                .append_record(Kind::SourceStarted(started), effects);
+        }
+    }
+
+    /// Returns whether a gateway may still deliver frames.
+    pub fn has_open_source(&self) -> bool {
+        (self.sources.iter()).any(|source| source.is_gateway() && !source.has_ended())
+    }
+
+    /// Rebuilds the paths of a log of `frame_count` frames, whose takeover completed by `now`.
+    /// [`Self::restore_frames`] follows.
+    pub fn restore(now: Timestamp, records: &[Record], frame_count: u32) -> Self {
+        let mut paths = Self::new(now, Merger::restore(records, frame_count));
+        paths.durable.frame_count = frame_count;
+        paths.sources.push(Source::new(SourceStarted::default()));
+        for kind in records.iter().filter_map(|record| record.kind.as_ref()) {
+            match kind {
+                Kind::SourceStarted(started) => {
+                    paths.next_number = paths.next_number.max(started.source + 1);
+                    paths
+                        .sources
+                        .retain(|source| source.get_number() != started.source);
+                    paths.sources.push(Source::new(started.clone()));
+                }
+                Kind::SourceEnded(ended) => paths
+                    .sources
+                    .retain(|source| source.get_number() != ended.source),
+                Kind::OwnerChanged(owner) => {
+                    paths.next_number = paths.next_number.max(owner.number + 1);
+                    (paths.ownership.number, paths.ownership.source) = (owner.number, owner.source);
+                }
+                Kind::LegStarted(started) if started.leg == paths.ownership.source => {
+                    paths.played_source = started.leg
+                }
+                Kind::LineClosed(closed) => paths.line = Line::Closed(closed.reason()),
+                _ => {}
+            }
+        }
+        paths.keeps_log_open = paths.has_open_source();
+        paths
+    }
+
+    fn new(now: Timestamp, merger: Merger) -> Self {
+        Self {
+            feed_route: None,
+            is_playing: false,
+            durable: LogMark::default(),
+            deadline: Timestamp::MAX,
+            merger,
+            ownership: Ownership::new(now),
+            sources: Vec::new(),
+            played_source: 0,
+            next_number: 1,
+            line: Line::Open,
+            keeps_log_open: false,
+        }
+    }
+
+    /// See [`Merger::restore_frames`].
+    pub fn restore_frames(
+        &mut self,
+        appended_at: Timestamp,
+        records: &[Record],
+        frames: &[CallerFrame],
+    ) {
+        self.merger.restore_frames(appended_at, records, frames);
+    }
+
+    /// The input side.
+    #[inline]
+    pub fn merger(&self) -> &Merger {
+        &self.merger
+    }
+
+    /// Returns the route whose client's clock dates the log.
+    #[inline]
+    pub fn get_feed_route(&self) -> Option<Route> {
+        self.feed_route
+    }
+
+    /// Returns the route of the owner, if it may be sent audio.
+    #[inline]
+    pub fn get_playout_route(&self) -> Option<Route> {
+        self.feed_route.filter(|_| self.is_playing)
+    }
+
+    /// Returns the route for agent frames that are sent at `now`.
+    #[inline]
+    pub fn record_playout(&mut self, now: Timestamp) -> Option<Route> {
+        self.get_playout_route()
+            .inspect(|_| self.ownership.played_at = now)
+    }
+
+    /// Returns when [`Self::advance`] is next due.
+    #[inline]
+    pub fn get_deadline(&self) -> Timestamp {
+        self.deadline.min(self.merger.get_deadline())
+    }
+
+    /// Iterates over the routes of the attached sources.
+    pub fn iter_routes(&self) -> impl Iterator<Item = Route> {
+        self.sources.iter().filter_map(|source| source.route)
+    }
+
+    /// Returns whether the source on `route` is the logged owner.
+    pub fn is_owner(&self, route: Route) -> bool {
+        (self.find_source(route)).is_some_and(|source| source.get_number() == self.ownership.source)
+    }
+
+    /// Returns whether the source on `route` speaks for the carrier: it is the owner or a newer stream.
+    pub fn can_signal(&self, route: Route) -> bool {
+        self.is_owner(route)
+            || (self.find_source(route)).is_some_and(|source| self.is_newer_stream(source))
+    }
+
+    /// Returns whether a gateway may have just asked the carrier to redirect the call.
+    pub fn is_redirect_possible(&self, now: Timestamp) -> bool {
+        now < self.ownership.redirect_ends_at
+    }
+
+    /// Attaches a source, which is logged first if it is new. [`Effect::Accept`] follows.
+    pub fn attach_source(
+        &mut self,
+        now: Timestamp,
+        attachment: &Attachment,
+        gateways: &impl Gateways,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), RefusalReason> {
+        let index =
+            match (self.sources.iter()).position(|source| source.matches_attachment(attachment)) {
+                Some(index) => index,
+                None => self.start_source(now, attachment, gateways, effects)?,
+            };
+        let source = &mut self.sources[index];
+        if attachment.resume_counter < source.resume_counter {
+            return Err(RefusalReason::Superseded);
+        }
+        if !source.is_gateway() && matches!(self.line, Line::Closed(_)) {
+            return Err(RefusalReason::CallClosed);
+        }
+        if let Some(route) = source.route.replace(attachment.route) {
+            effects.push(Effect::Release(
+                route,
+                Control::Released(Released { is_closed: false }),
+            ));
+        }
+        if !source.identity.is_redundant && attachment.kind == SourceKind::Stream {
+            source.kind = SourceKind::Stream;
+        }
+        (source.resume_counter, source.played) = (attachment.resume_counter, attachment.played);
+        (source.is_accepted, source.announced) = (false, None);
+        (self.merger).skip_acknowledged_frames(source.get_number(), attachment.acknowledged_count);
+        if source.get_number() == self.ownership.source {
+            self.ownership.record_attachment();
+        }
+        Ok(())
+    }
+
+    fn start_source(
+        &mut self,
+        now: Timestamp,
+        attachment: &Attachment,
+        gateways: &impl Gateways,
+        effects: &mut Vec<Effect>,
+    ) -> Result<usize, RefusalReason> {
+        let is_invitation_stale = attachment.kind == SourceKind::Invited
+            && (self.ownership.candidate.is_some()
+                || self.ownership.assess_owner(now, &self.sources, gateways) == Condition::Serving);
+        match self.line {
+            Line::Closed(_) => return Err(RefusalReason::CallClosed),
+            Line::Closing => return Err(RefusalReason::Unavailable),
+            Line::Open => {}
+        }
+        if attachment.source.is_some() || is_invitation_stale || self.next_number > MAX_NUMBER {
+            return Err(RefusalReason::Superseded);
+        }
+        // Copies must leave room for an owner.
+        let limit = MAX_OPEN_SOURCE_COUNT >> u32::from(attachment.kind == SourceKind::Redundant);
+        if self.sources.len() >= limit {
+            return Err(RefusalReason::Unavailable);
+        }
+        let mut source = Source::new(attachment.build_record(self.next_number));
+        self.next_number += 1;
+        (self.merger).add_source(source.get_number(), source.identity.is_redundant);
+        source.start_record_count =
+            (self.merger).append_record(Kind::SourceStarted(source.identity.clone()), effects);
+        self.sources.push(source);
+        Ok(self.sources.len() - 1)
+    }
+
+    /// Records that the routes which satisfy `is_lost` no longer exist.
+    pub fn detach_routes(&mut self, is_lost: impl Fn(Route) -> bool) {
+        for source in &mut self.sources {
+            source.route.take_if(|route| is_lost(*route));
+        }
+        self.feed_route.take_if(|route| is_lost(*route));
+    }
+
+    /// Ends the source on `route` after `frame_count` frames. With a `reason`, the call ends too
+    /// unless the carrier has left that source.
+    pub fn end_source(&mut self, route: Route, frame_count: u32, reason: Option<CloseReason>) {
+        let source = (self.sources.iter_mut()).find(|source| source.route == Some(route));
+        if let Some(source) = source.filter(|source| !source.has_ended()) {
+            source.phase = Phase::Ending {
+                frame_count,
+                reason,
+            };
+        }
+    }
+
+    /// Records that the call has logged the line's close, which is durable if `reason` is given.
+    pub fn close_line(&mut self, durable_reason: Option<CloseReason>) {
+        if !matches!(self.line, Line::Closed(_)) {
+            self.line = durable_reason.map_or(Line::Closing, Line::Closed);
+            self.merger.close_line();
+            self.deadline = Timestamp::ZERO;
+        }
+    }
+
+    /// Handles frames of one source from client `client_index`. Returns those to append before any
+    /// new `effects`.
+    #[inline]
+    pub fn push_frames<'a>(
+        &mut self,
+        now: Timestamp,
+        client_index: u32,
+        frames: &'a [CallerFrame],
+        gateways: &impl Gateways,
+        effects: &mut Vec<Effect>,
+    ) -> Result<&'a [CallerFrame], SequenceError> {
+        let (mut number, feed) = (u32::from(frames[0].leg), self.merger.get_feed());
+        let is_sender =
+            |route: Option<Route>| route.is_some_and(|route| route.client_index == client_index);
+        if !is_sender(self.find_route(number)) {
+            // The merger reports the frames as out of sequence.
+            let sender = self.sources.iter().find(|source| is_sender(source.route));
+            number = sender.map_or(u32::MAX, Source::get_number);
+        }
+        // A newer stream's frames make it the candidate, so they must not be taken for late ones.
+        let is_newer_stream = number != feed
+            && (self.sources.iter()).any(|source| {
+                source.get_number() == number
+                    && source.phase == Phase::Open
+                    && self.is_newer_stream(source)
+            });
+        if is_newer_stream {
+            self.merger
+                .set_candidate(self.ownership.candidate.max(Some(number)));
+        }
+        let frames = self.merger.push_frames(now, number, frames, effects)?;
+        if is_newer_stream || feed != self.merger.get_feed() || self.deadline != Timestamp::MAX {
+            self.advance(now, gateways, effects);
+        }
+        Ok(frames)
+    }
+
+    /// Records that the next [`Effect::AppendRecord`] is durable.
+    pub fn handle_durable_record(&mut self) {
+        self.durable.record_count += 1;
+    }
+
+    /// Records that `frame_count` frames are durable, and calls `send` with each acknowledgement.
+    #[inline]
+    pub fn acknowledge_frames(&mut self, frame_count: u32, mut send: impl FnMut(u32, FrameAck)) {
+        self.durable.frame_count = frame_count;
+        let (feed, feed_route, sources) = (self.merger.get_feed(), self.feed_route, &self.sources);
+        self.merger
+            .acknowledge_frames(self.durable, |number, next_sequence| {
+                let route = if number == feed {
+                    feed_route
+                } else {
+                    find_accepted_route(sources, number)
+                };
+                if let Some(Route {
+                    client_index,
+                    stream,
+                }) = route
+                {
+                    send(
+                        client_index,
+                        FrameAck {
+                            stream,
+                            next_sequence,
+                        },
+                    );
+                }
+            });
+    }
+
+    /// Logs and announces whatever is due.
+    pub fn advance(&mut self, now: Timestamp, gateways: &impl Gateways, effects: &mut Vec<Effect>) {
+        if gateways.is_in_grace_period() {
+            self.merger.restart_waits(now);
+            self.ownership.set_unheard(now, false);
+        }
+        self.deadline = Timestamp::MAX;
+        self.advance_owner(now, gateways, effects);
+        self.advance_sources(now, gateways, effects);
+        self.announce_states(effects);
+        self.update_playout(effects);
+        let is_announced = self.durable.record_count >= self.ownership.record_count;
+        let is_unheard = is_announced && self.merger.get_feed() != self.ownership.source;
+        self.ownership.set_unheard(now, is_unheard);
+        if self.line == Line::Open && self.ownership.candidate.is_none() {
+            let condition = self.ownership.assess_owner(now, &self.sources, gateways);
+            let due_at = (self.ownership).invite_gateway(
+                now,
+                condition,
+                &self.sources,
+                self.is_playing,
+                effects,
+            );
+            self.deadline = self.deadline.min(due_at);
+        }
+        let keeps_log_open = self.has_open_source();
+        if std::mem::replace(&mut self.keeps_log_open, keeps_log_open) != keeps_log_open {
+            effects.push(Effect::KeepLogOpen(keeps_log_open));
+        }
+    }
+
+    fn advance_owner(
+        &mut self,
+        now: Timestamp,
+        gateways: &impl Gateways,
+        effects: &mut Vec<Effect>,
+    ) {
+        let Self {
+            ownership,
+            merger,
+            sources,
+            ..
+        } = self;
+        let condition = ownership.assess_owner(now, sources, gateways);
+        ownership.update_candidate(condition, sources, merger, gateways);
+        ownership.candidate.take_if(|_| self.line != Line::Open);
+        merger.set_candidate(ownership.candidate);
+        if let Some(source) = ownership.candidate {
+            self.deadline =
+                ownership.promote_candidate(now, source, &mut self.next_number, merger, effects);
+        }
+    }
+
+    /// Merges the pending frames, and ends the sources that are complete or have failed for good.
+    fn advance_sources(
+        &mut self,
+        now: Timestamp,
+        gateways: &impl Gateways,
+        effects: &mut Vec<Effect>,
+    ) {
+        let mut finished_indexes = Vec::new();
+        for (index, source) in self
+            .sources
+            .iter_mut()
+            .enumerate()
+            .filter(|(_, source)| !source.has_ended())
+        {
+            let number = source.get_number();
+            let is_reachable = (source.route)
+                .is_some_and(|route| gateways.get_health(route) != GatewayHealth::Down);
+            let is_overdue =
+                !is_reachable || self.line != Line::Open || source.phase != Phase::Open;
+            source.overdue_since = is_overdue.then(|| source.overdue_since.unwrap_or(now));
+            let is_complete = matches!(source.phase, Phase::Ending { frame_count, .. }
+                if frame_count <= self.merger.count_frames(number).0);
+            let has_failed = (source.overdue_since)
+                .is_some_and(|time| now - time >= SOURCE_TIMEOUT)
+                || !is_reachable && gateways.has_restarted(&source.identity);
+            self.merger
+                .set_delivering(number, is_reachable && !is_complete);
+            finished_indexes.extend((is_complete || has_failed).then_some((index, is_complete)));
+            if is_overdue {
+                self.deadline = self.deadline.min(now + RESTART_CHECK_INTERVAL);
+            }
+        }
+        self.merger.advance(now, effects);
+        for (index, is_complete) in finished_indexes {
+            let source = &self.sources[index];
+            let number = source.get_number();
+            if self.merger.has_pending_frames(number) {
+                continue;
+            }
+            if let Phase::Ending {
+                reason: Some(reason),
+                ..
+            } = source.phase
+                && self.can_close_line(now, source, reason, gateways)
+            {
+                effects.push(Effect::CloseLine(reason));
+                self.close_line(None);
+            }
+            let mut record_count = 0;
+            if self.sources[index].is_gateway() || self.line == Line::Open {
+                let ended = SourceEnded {
+                    source: number,
+                    is_complete,
+                };
+                record_count = self.merger.append_record(Kind::SourceEnded(ended), effects);
+            }
+            self.sources[index].phase = Phase::Ended { record_count };
+        }
+    }
+
+    /// Only the carrier or the owner ends a call. A gateway that the carrier has left sees a stopped
+    /// stream or a timeout, which is not the call's end.
+    fn can_close_line(
+        &self,
+        now: Timestamp,
+        source: &Source,
+        reason: CloseReason,
+        gateways: &impl Gateways,
+    ) -> bool {
+        let has_successor = (self.sources.iter()).any(|other| {
+            self.is_newer_stream(other)
+                && other.get_number() > source.get_number()
+                && !other.has_ended()
+        });
+        let is_entitled = match reason {
+            _ if source.get_number() == self.ownership.source => true,
+            CloseReason::Lost | CloseReason::PlatformFailure => {
+                self.is_newer_stream(source)
+                    && self.ownership.assess_owner(now, &self.sources, gateways)
+                        == Condition::Failed
+            }
+            _ => source.kind != SourceKind::Redundant && !self.is_retired(source),
+        };
+        self.line == Line::Open && is_entitled && !has_successor
+    }
+
+    /// Answers, updates and releases the sources, as far as the records behind that are durable.
+    fn announce_states(&mut self, effects: &mut Vec<Effect>) {
+        let durable_count = self.durable.record_count;
+        let is_closed = matches!(self.line, Line::Closed(_));
+        self.sources.retain(|source| {
+            let is_released = is_closed && !source.is_gateway()
+                || self.line != Line::Closing
+                    && matches!(source.phase, Phase::Ended { record_count } if record_count <= durable_count);
+            let terminal = match is_closed {
+                true => Control::Released(Released { is_closed }),
+                false => Control::Refused(Refused { reason: RefusalReason::Superseded.into(), ..Default::default() }),
+            };
+            effects.extend((source.route.filter(|_| is_released)).map(|route| Effect::Release(route, terminal)));
+            if is_released {
+                self.merger.remove_source(source.get_number());
+            }
+            !is_released
+        });
+        for index in 0..self.sources.len() {
+            let state = self.compute_state(&self.sources[index]);
+            let source = &mut self.sources[index];
+            let Some(route) = source
+                .route
+                .filter(|_| source.start_record_count <= durable_count)
+            else {
+                continue;
+            };
+            if source.has_ended() {
+                continue;
+            }
+            if !std::mem::replace(&mut source.is_accepted, true) {
+                let source = source.get_number();
+                let (_, next_sequence) = self.merger.count_frames(source);
+                effects.push(Effect::Accept {
+                    route,
+                    source,
+                    next_sequence,
+                });
+            }
+            if self.ownership.record_count <= durable_count
+                && source.announced.as_ref() != Some(&state)
+            {
+                source.announced = Some(state.clone());
+                effects.push(Effect::Announce(route, state));
+            }
+        }
+    }
+
+    fn compute_state(&self, source: &Source) -> SourceState {
+        let mut state = SourceState::default();
+        if source.get_number() == self.ownership.source {
+            state.set_role(SourceRole::Owner);
+            state.owner_number = Some(self.ownership.number);
+        } else if self.is_retired(source) {
+            state.set_role(SourceRole::Retired);
+        }
+        if let Line::Closed(reason) = self.line {
+            state.set_close_reason(reason);
+        }
+        state
+    }
+
+    /// Returns whether the carrier has left `source` for the owner, or will never move to it.
+    fn is_retired(&self, source: &Source) -> bool {
+        let (number, ownership) = (source.get_number(), &self.ownership);
+        match source.kind {
+            SourceKind::Redundant => false,
+            SourceKind::Invited if number > ownership.number => ownership.candidate != Some(number),
+            _ => {
+                number < self.played_source
+                    || number < ownership.source && self.merger.count_frames(ownership.source).0 > 0
+            }
+        }
+    }
+
+    /// The owner plays only while it feeds the log, so that its stamps cover the caller's audio.
+    fn update_playout(&mut self, effects: &mut Vec<Effect>) {
+        let previous = (self.is_playing).then_some((self.played_source, self.feed_route));
+        let feed = self.merger.get_feed();
+        self.feed_route = find_accepted_route(&self.sources, feed);
+        let owner = self.sources.iter().find(|source| {
+            (source.get_number(), self.ownership.source) == (feed, feed)
+                && self.feed_route.is_some()
+                && self.ownership.candidate.is_none()
+                && self.ownership.record_count <= self.durable.record_count
+                // The acknowledgement of a duplicate extends the lease without a quorum round.
+                && self.merger.get_feed_record_count() <= self.durable.record_count
+        });
+        self.is_playing = owner.is_some();
+        match owner {
+            Some(owner) if previous != Some((feed, self.feed_route)) => {
+                effects.push(Effect::ResumePlayout {
+                    played: owner.played,
+                    is_new_owner: std::mem::replace(&mut self.played_source, feed) != feed,
+                })
+            }
+            None if previous.is_some() => effects.push(Effect::SuspendPlayout),
+            _ => {}
+        }
+    }
+
+    fn is_newer_stream(&self, source: &Source) -> bool {
+        source.kind == SourceKind::Stream && source.get_number() > self.ownership.source
+    }
+
+    fn find_source(&self, route: Route) -> Option<&Source> {
+        self.sources
+            .iter()
+            .find(|source| source.route == Some(route))
+    }
+
+    #[inline]
+    fn find_route(&self, number: u32) -> Option<Route> {
+        match number == self.merger.get_feed() {
+            true => self.feed_route,
+            false => find_accepted_route(&self.sources, number),
+        }
+    }
+}
+
+fn find_accepted_route(sources: &[Source], number: u32) -> Option<Route> {
+    let source = sources
+        .iter()
+        .find(|source| source.get_number() == number)?;
+    source.route.filter(|_| source.is_accepted)
+}

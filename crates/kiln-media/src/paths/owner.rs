@@ -1,0 +1,230 @@
+//! Replaces the owner of playout and signalling, once the previous one can no longer play.
+
+use std::time::Duration;
+
+use kiln_protocol::Timestamp;
+use kiln_protocol::frame::PLAYOUT_LEASE;
+use kiln_protocol::ingest::SourceKind;
+use kiln_protocol::record::OwnerChanged;
+use kiln_protocol::record::record::Kind;
+
+use super::source::{Phase, Source};
+use super::{GatewayHealth, Gateways};
+use crate::{Effect, Merger};
+
+/// The client's 80 ms fence, with a margin for the rates of the two clocks.
+const FENCE_WAIT: Duration = Duration::from_millis(100);
+/// The client's lease, with the same margin.
+const LEASE_WAIT: Duration = PLAYOUT_LEASE.saturating_add(Duration::from_millis(50));
+/// An owner that has only lost its connection resumes the call within this time.
+const RESUME_WAIT: Duration = Duration::from_millis(25);
+/// An owner that has not fed the log for this long is replaced. It allows two SIP retransmissions.
+const AUDIO_TIMEOUT: Duration = Duration::from_secs(2);
+/// The interval after the first invitation. It doubles three times.
+const INVITATION_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How long after an invitation the redirect that it causes may stop a stream.
+const REDIRECT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Whether the call needs another owner.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Condition {
+    Serving,
+    /// The owner serves the call, but its gateway is draining or slow.
+    Leaving {
+        may_interrupt: bool,
+    },
+    Failed,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+#[repr(C)]
+pub(super) struct Ownership {
+    /// When this controller last sent an agent frame.
+    pub played_at: Timestamp,
+    pub number: u32,
+    pub source: u32,
+    /// The owner's record is durable once this many records are.
+    pub record_count: u32,
+    /// The next owner. No audio is sent while there is one.
+    pub candidate: Option<u32>,
+    /// Until this time the owner may play the audio of an earlier controller.
+    lease_ends_at: Timestamp,
+    /// Since when another source has fed the log.
+    unheard_since: Option<Timestamp>,
+    next_invitation_at: Option<Timestamp>,
+    invitation_count: u32,
+    /// Until this time, a stopped stream is not a hang-up.
+    pub redirect_ends_at: Timestamp,
+}
+
+impl Ownership {
+    pub fn new(now: Timestamp) -> Self {
+        Self {
+            played_at: Timestamp::ZERO,
+            number: 0,
+            source: 0,
+            record_count: 0,
+            candidate: None,
+            lease_ends_at: now + LEASE_WAIT,
+            unheard_since: None,
+            next_invitation_at: None,
+            invitation_count: 0,
+            redirect_ends_at: Timestamp::ZERO,
+        }
+    }
+
+    /// Records that the owner has left every earlier controller.
+    pub fn record_attachment(&mut self) {
+        self.lease_ends_at = Timestamp::ZERO;
+    }
+
+    /// Records whether the owner knows of its ownership and yet does not feed the log.
+    pub fn set_unheard(&mut self, now: Timestamp, is_unheard: bool) {
+        self.unheard_since = is_unheard.then(|| self.unheard_since.unwrap_or(now));
+    }
+
+    pub fn assess_owner(
+        &self,
+        now: Timestamp,
+        sources: &[Source],
+        gateways: &impl Gateways,
+    ) -> Condition {
+        let owner = sources
+            .iter()
+            .find(|source| source.get_number() == self.source);
+        let route = owner.and_then(|owner| match owner.phase {
+            Phase::Open
+            | Phase::Ending {
+                reason: Some(_), ..
+            } => owner.route,
+            Phase::Ending { reason: None, .. } | Phase::Ended { .. } => None,
+        });
+        match route.map(|route| gateways.get_health(route)) {
+            _ if (self.unheard_since).is_some_and(|time| now - time >= AUDIO_TIMEOUT) => {
+                Condition::Failed
+            }
+            None | Some(GatewayHealth::Down) => Condition::Failed,
+            Some(GatewayHealth::Leaving { may_interrupt }) => Condition::Leaving { may_interrupt },
+            Some(GatewayHealth::Healthy) => Condition::Serving,
+        }
+    }
+
+    /// Chooses the candidate: the carrier's newest stream, or if the call needs another owner, a
+    /// former owner that still feeds the log or else the invited gateway.
+    pub fn update_candidate(
+        &mut self,
+        condition: Condition,
+        sources: &[Source],
+        merger: &Merger,
+        gateways: &impl Gateways,
+    ) {
+        let usable_sources = sources.iter().filter(|source| {
+            source.phase == Phase::Open
+                && source.kind != SourceKind::Redundant
+                && source.get_number() != self.source
+                && (source.route)
+                    .is_some_and(|route| gateways.get_health(route) != GatewayHealth::Down)
+        });
+        let rank_source = |source: &Source| {
+            let number = source.get_number();
+            let priority = match source.kind {
+                SourceKind::Stream if number > self.source => {
+                    (merger.count_frames(number).0 > 0).then_some(2)
+                }
+                _ if number == merger.get_feed() => (condition == Condition::Failed).then_some(1),
+                _ => (number > self.number && condition != Condition::Serving).then_some(0),
+            };
+            Some((priority?, number))
+        };
+        self.candidate = usable_sources
+            .filter_map(rank_source)
+            .max()
+            .map(|(_, number)| number);
+    }
+
+    /// Logs the candidate as the owner if no other source can still play. Returns the next deadline.
+    pub fn promote_candidate(
+        &mut self,
+        now: Timestamp,
+        source: u32,
+        next_number: &mut u32,
+        merger: &mut Merger,
+        effects: &mut Vec<Effect>,
+    ) -> Timestamp {
+        let silent_at = self.lease_ends_at.max(self.played_at + FENCE_WAIT);
+        if now < silent_at {
+            return silent_at;
+        }
+        // A client that has not learnt its owner number claims the log with its source's number.
+        let number = if source > self.number {
+            source
+        } else {
+            *next_number
+        };
+        *next_number = (*next_number).max(number + 1);
+        (self.number, self.source) = (number, source);
+        (self.candidate, self.unheard_since) = (None, None);
+        self.record_count =
+            merger.append_record(Kind::OwnerChanged(OwnerChanged { number, source }), effects);
+        merger.set_owner(source, number);
+        Timestamp::MAX
+    }
+
+    /// Invites a gateway if the call needs another owner, with a backoff. Returns the next deadline.
+    pub fn invite_gateway(
+        &mut self,
+        now: Timestamp,
+        condition: Condition,
+        sources: &[Source],
+        is_playing: bool,
+        effects: &mut Vec<Effect>,
+    ) -> Timestamp {
+        match condition {
+            Condition::Serving if is_playing => {
+                (self.next_invitation_at, self.invitation_count) = (None, 0);
+                return Timestamp::MAX;
+            }
+            Condition::Serving
+            | Condition::Leaving {
+                may_interrupt: false,
+            } => {
+                return (self.unheard_since).map_or(Timestamp::MAX, |time| time + AUDIO_TIMEOUT);
+            }
+            Condition::Leaving {
+                may_interrupt: true,
+            }
+            | Condition::Failed => {}
+        }
+        let due_at = self.next_invitation_at.get_or_insert(now + RESUME_WAIT);
+        if now >= *due_at {
+            *due_at = now + INVITATION_INTERVAL * (1 << self.invitation_count.min(3));
+            let find_route = |predicate: &dyn Fn(&Source) -> bool| {
+                sources
+                    .iter()
+                    .rev()
+                    .filter(|source| predicate(source))
+                    .find_map(|source| source.route)
+            };
+            // A carrier redirects by itself if the owner's process has died or has closed the stream.
+            let is_owner_silent = condition == Condition::Failed
+                && sources.iter().any(|source| {
+                    (source.get_number(), source.phase) == (self.source, Phase::Open)
+                        && (source.route.is_some() || self.invitation_count > 0)
+                });
+            if is_owner_silent {
+                self.redirect_ends_at = now + REDIRECT_TIMEOUT;
+            }
+            effects.push(Effect::InviteOwner {
+                is_owner_silent,
+                owner: find_route(&|source| source.get_number() == self.source),
+                standby: find_route(&|source| {
+                    source.kind == SourceKind::Redundant && self.invitation_count == 0
+                }),
+                has_owner_failed: condition == Condition::Failed,
+            });
+            self.invitation_count += 1;
+        }
+        *due_at
+    }
+}

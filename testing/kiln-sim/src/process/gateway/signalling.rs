@@ -1,0 +1,357 @@
+//! Translates between the carrier's messages and the commands and events of a gateway's calls.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::rc::Rc;
+
+use bytes::Bytes;
+use kiln_gateway::core::*;
+use kiln_protocol::record::CloseReason;
+use rand::Rng;
+use tokio::sync::mpsc;
+
+use crate::Protocol;
+use crate::carrier::network::{LATENCY, Leg, Reply, Request};
+use crate::process::Context;
+
+const CARRIER_ADDRESS: SocketAddr =
+    SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 100)), 4000);
+const SEQUENCES_PER_OWNER: u32 = 1 << 15;
+
+/// A leg's RTP port or WebSocket.
+#[derive(Clone)]
+struct Socket {
+    leg: Leg,
+    /// The stream's unread messages. `None` is its end.
+    input: Rc<RefCell<VecDeque<Option<Vec<u8>>>>>,
+    replies: Rc<RefCell<Vec<(Leg, Reply)>>>,
+}
+
+impl Socket {
+    fn send_reply(&self, reply: Reply) {
+        self.replies.borrow_mut().push((self.leg, reply));
+    }
+}
+
+impl RtpPort for Socket {
+    fn send_datagram(&self, datagram: Datagram) {
+        self.send_reply(Reply::Media(datagram.bytes.to_vec()));
+    }
+}
+
+impl StreamSocket for Socket {
+    fn read_texts(
+        &mut self,
+        _: bool,
+        handle_message: &mut dyn FnMut(&str) -> Result<(), MediaEnd>,
+    ) -> Result<bool, MediaEnd> {
+        for message in self.input.take() {
+            handle_message(&String::from_utf8_lossy(
+                &message.ok_or(MediaEnd::Disconnected)?,
+            ))?;
+        }
+        Ok(false)
+    }
+
+    fn write_text(&mut self, parts: &[&[u8]]) -> bool {
+        self.send_reply(Reply::Media(parts.concat()));
+        true
+    }
+
+    fn write_close(&mut self) {
+        self.send_reply(Reply::Close);
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    /// The carrier waits for the answer.
+    Answering,
+    /// A controller has invited this gateway, and the carrier has not moved to it.
+    Invited,
+    Established,
+    Copying,
+}
+
+struct Session {
+    socket: Socket,
+    events: mpsc::Receiver<LegEvent>,
+    phase: Phase,
+    /// The CSeq of the last request.
+    sequence: u32,
+}
+
+pub(super) struct Signalling {
+    zone: u32,
+    is_sip: bool,
+    sessions: BTreeMap<LegId, Session>,
+    replies: Rc<RefCell<Vec<(Leg, Reply)>>>,
+}
+
+impl Signalling {
+    pub fn new(zone: u32, protocol: Protocol) -> Self {
+        Self {
+            zone,
+            is_sip: protocol == Protocol::Sip,
+            sessions: BTreeMap::new(),
+            replies: Rc::default(),
+        }
+    }
+
+    pub fn handle_requests(&mut self, context: &mut Context, gateway: &mut Gateway) {
+        let true_time = context.environment.true_time;
+        while let Some((leg, request)) = context
+            .environment
+            .carrier_network
+            .pop_request(true_time, self.zone)
+        {
+            self.handle_request(context, gateway, leg, request);
+        }
+    }
+
+    fn handle_request(
+        &mut self,
+        context: &Context,
+        gateway: &mut Gateway,
+        leg: Leg,
+        request: Request,
+    ) -> Option<()> {
+        let now = context.now;
+        match request {
+            Request::Call(_) | Request::Redirect(_)
+                if gateway.is_cut_off() || context.is_draining =>
+            {
+                self.replies
+                    .borrow_mut()
+                    .push((leg, Reply::Refused(LegOutcome::GatewayFull)))
+            }
+            Request::Call(caller_number) => {
+                let carrier_state = Some(Bytes::copy_from_slice(&leg.call.to_le_bytes()));
+                self.start_session(
+                    context,
+                    gateway,
+                    leg,
+                    Phase::Answering,
+                    CallSource::New {
+                        dialled_number: None,
+                        caller_number,
+                        carrier_state,
+                    },
+                );
+            }
+            Request::Redirect(credentials) => self.start_session(
+                context,
+                gateway,
+                leg,
+                Phase::Answering,
+                CallSource::Adopted(credentials),
+            ),
+            Request::Copy(credentials) => {
+                self.start_session(
+                    context,
+                    gateway,
+                    leg,
+                    Phase::Copying,
+                    CallSource::Redundant(credentials),
+                );
+                self.attach_media(context, gateway, leg);
+            }
+            Request::Connect | Request::Response(200) => {
+                self.sessions.get_mut(&leg.id)?.phase = Phase::Established;
+                self.attach_media(context, gateway, leg);
+            }
+            Request::Response(481) => {
+                gateway.handle_command(now, leg.id, Command::Close(CloseReason::Lost))
+            }
+            Request::Response(_) if self.sessions.get(&leg.id)?.phase == Phase::Invited => {
+                gateway.handle_command(now, leg.id, Command::EndSource)
+            }
+            Request::Response(_) => self.sessions.get_mut(&leg.id)?.retry_reinvite(),
+            Request::Key(key) => gateway.handle_command(now, leg.id, Command::PressKey(key)),
+            Request::Media(packet) if self.is_sip => {
+                gateway.handle_packet(now, gateway.find_call(leg.id), CARRIER_ADDRESS, &packet)
+            }
+            Request::Close if self.is_sip => {
+                gateway.handle_command(now, leg.id, Command::Close(CloseReason::CallerHungUp))
+            }
+            Request::Media(message) => {
+                self.deliver_message(context, gateway, leg, Some(message))?
+            }
+            Request::Close => {
+                gateway.handle_command(now, leg.id, Command::Cancel);
+                self.deliver_message(context, gateway, leg, None)?
+            }
+        }
+        Some(())
+    }
+
+    fn deliver_message(
+        &self,
+        context: &Context,
+        gateway: &mut Gateway,
+        leg: Leg,
+        message: Option<Vec<u8>>,
+    ) -> Option<()> {
+        self.sessions
+            .get(&leg.id)?
+            .socket
+            .input
+            .borrow_mut()
+            .push_back(message);
+        gateway.read_stream(gateway.find_call(leg.id)?, true, &|| context.now);
+        Some(())
+    }
+
+    fn start_session(
+        &mut self,
+        context: &Context,
+        gateway: &mut Gateway,
+        leg: Leg,
+        phase: Phase,
+        source: CallSource,
+    ) {
+        let (sender, events) = mpsc::channel(EVENT_QUEUE_LENGTH);
+        let socket = Socket {
+            leg,
+            input: Rc::default(),
+            replies: self.replies.clone(),
+        };
+        self.sessions.insert(
+            leg.id,
+            Session {
+                socket,
+                events,
+                phase,
+                sequence: 0,
+            },
+        );
+        gateway.handle_command(context.now, leg.id, Command::Start(source, sender));
+    }
+
+    fn attach_media(&self, context: &Context, gateway: &mut Gateway, leg: Leg) -> Option<()> {
+        let (session, index) = (self.sessions.get(&leg.id)?, gateway.find_call(leg.id)?);
+        let (socket, now) = (session.socket.clone(), context.now);
+        if self.is_sip {
+            let parameters = RtpParameters::for_plain_audio(
+                CARRIER_ADDRESS,
+                session.phase != Phase::Invited,
+                session.sequence > 0,
+            );
+            gateway.configure_rtp(now, context.unix_ms, index, Rc::new(socket), parameters);
+        } else {
+            gateway.attach_stream(
+                now,
+                index,
+                Box::new(TwilioStream::new(now, "MZ0", socket)),
+                Ok(()),
+            );
+        }
+        Some(())
+    }
+
+    /// Handles the invitations and the calls' events, and sends the replies.
+    pub fn handle_events(&mut self, context: &mut Context, gateway: &mut Gateway) {
+        while let Some(invitation) = gateway.poll_invitation() {
+            let call = u64::from_le_bytes(
+                invitation.carrier_state[..]
+                    .try_into()
+                    .expect("the state is the call's number"),
+            );
+            let leg = context
+                .environment
+                .carrier_network
+                .create_leg(call, self.zone);
+            let has_dialog = (self.sessions.values())
+                .any(|session| session.socket.leg.call == call && session.phase != Phase::Copying);
+            if self.is_sip && !has_dialog {
+                self.start_session(
+                    context,
+                    gateway,
+                    leg,
+                    Phase::Invited,
+                    CallSource::Invited(invitation),
+                );
+            } else if !self.is_sip && invitation.is_owner_silent {
+                self.replies.borrow_mut().push((leg, Reply::Redirect));
+            }
+        }
+        for id in Vec::from_iter(self.sessions.keys().copied()) {
+            while let Some(Ok(event)) = self
+                .sessions
+                .get_mut(&id)
+                .map(|session| session.events.try_recv())
+            {
+                self.handle_event(context, gateway, id, event);
+            }
+        }
+        let environment = &mut *context.environment;
+        for (leg, reply) in self.replies.take() {
+            // One re-INVITE in four is retransmitted or slow.
+            let is_slow =
+                matches!(reply, Reply::Reinvite { .. }) && environment.rng.random_bool(0.25);
+            let delay = if is_slow {
+                environment.draw_delay(0..2_500_000)
+            } else {
+                LATENCY
+            };
+            environment
+                .carrier_network
+                .send_reply(environment.true_time + delay, leg, reply);
+        }
+    }
+
+    fn handle_event(
+        &mut self,
+        context: &Context,
+        gateway: &mut Gateway,
+        id: LegId,
+        event: LegEvent,
+    ) {
+        let session = self
+            .sessions
+            .get_mut(&id)
+            .expect("the event came from the session");
+        let socket = session.socket.clone();
+        match (event, session.phase) {
+            (LegEvent::Started(call), Phase::Answering) => {
+                socket.send_reply(Reply::Started(call.credentials))
+            }
+            (LegEvent::OwnershipChanged(Some(ownership)), _) if self.is_sip => {
+                session.sequence = u32::from(ownership.number) * SEQUENCES_PER_OWNER;
+                session.retry_reinvite();
+                self.attach_media(context, gateway, socket.leg);
+            }
+            (LegEvent::OwnershipChanged(None), _) => session.sequence = session.sequence.min(1),
+            (LegEvent::TransferRequested(reason), _) => {
+                gateway.handle_command(context.now, id, Command::Close(reason))
+            }
+            (LegEvent::Ended(outcome), phase) => {
+                let sequence = session.sequence + 1;
+                self.sessions.remove(&id);
+                socket.send_reply(match (phase, outcome) {
+                    (Phase::Answering, _) => Reply::Refused(outcome),
+                    (Phase::Invited, LegOutcome::Completed) => Reply::Bye { sequence: u32::MAX },
+                    (Phase::Copying, _) => Reply::Close,
+                    (Phase::Established, _) if self.is_sip && outcome != LegOutcome::Moved => {
+                        Reply::Bye { sequence }
+                    }
+                    _ => return,
+                });
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Session {
+    /// Sends a re-INVITE if the session is an owner other than the first.
+    fn retry_reinvite(&mut self) {
+        if self.sequence >= SEQUENCES_PER_OWNER {
+            self.sequence += 1;
+            self.socket.send_reply(Reply::Reinvite {
+                sequence: self.sequence,
+            });
+        }
+    }
+}
