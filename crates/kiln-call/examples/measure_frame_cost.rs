@@ -9,14 +9,17 @@ use kiln_protocol::{Audio, CallId, Epoch, FRAME_DURATION, Timestamp};
 const CALL_COUNT: u64 = 10_000;
 /// Below `reprompt_delay_ms`, so that a silent call stays silent.
 const FRAME_COUNT: u32 = 140;
-const SPEECH: Audio = [0x20; 160];
+
+fn generate_speech() -> Audio {
+    std::array::from_fn(|index| [0x20, 0xA0][index / 4 % 2])
+}
 
 fn main() {
     println!("size of a call: {} bytes", size_of::<Call>());
     for (state, audio, is_playing) in [
         ("silence", SILENCE, false),
         ("agent speaks", SILENCE, true),
-        ("caller speaks", SPEECH, false),
+        ("caller speaks", generate_speech(), false),
     ] {
         let costs_ns = [(); 5].map(|()| measure_frame_ns(audio, is_playing));
         println!("{state}: {costs_ns:?} ns per frame");
@@ -50,7 +53,7 @@ fn measure_frame_ns(audio: Audio, is_playing: bool) -> u64 {
     for call in &mut calls {
         // Each call gets its own copy of the greeting, as it would of a reply.
         let audio = vec![
-            SPEECH;
+            generate_speech();
             if is_playing {
                 FRAME_COUNT as usize + 2
             } else {

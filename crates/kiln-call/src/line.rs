@@ -26,6 +26,11 @@ pub(crate) struct Line {
     pub is_on_hold: bool,
     /// When frame 0 would have arrived with the least delay seen lately.
     origin_micros: i64,
+    /// A gap up to this frame may be a stall, whose time the delayed frames then count again.
+    pub stall_end_frame: u32,
+    /// The decayed count of gaps and noises, as of `disturbance_frame`.
+    disturbance_count: f32,
+    disturbance_frame: u32,
 }
 
 impl Line {
@@ -36,6 +41,9 @@ impl Line {
             lost_run_length: 0,
             is_on_hold: false,
             origin_micros: 0,
+            stall_end_frame: frame_count,
+            disturbance_count: 0.0,
+            disturbance_frame: frame_count,
         };
         line.reset_clock(now);
         line
@@ -49,6 +57,9 @@ impl Line {
         self.is_on_hold = flags & CallerFrame::ON_HOLD != 0;
         let unverified = self.verified_frame_count..index;
         let reveals_loss = flags & CallerFrame::REVEALS_LOSS != 0;
+        if reveals_loss {
+            self.stall_end_frame = self.frame_count;
+        }
         let mut gap =
             (reveals_loss && unverified.len() as u32 >= MIN_GAP_FRAMES).then_some(unverified);
         if flags & CallerFrame::LOST != 0 {
@@ -64,6 +75,18 @@ impl Line {
             self.verified_frame_count = self.frame_count;
         }
         gap
+    }
+
+    /// Counts a gap, or a noise that was taken for the caller.
+    pub fn note_disturbance(&mut self) {
+        (self.disturbance_count, self.disturbance_frame) =
+            (self.estimate_disturbance_rate() + 1.0, self.frame_count);
+    }
+
+    /// Estimates the disturbances per minute.
+    pub fn estimate_disturbance_rate(&self) -> f32 {
+        let age_ms = (self.frame_count - self.disturbance_frame) as f32 * FRAME_MS as f32;
+        self.disturbance_count * (-age_ms / 60_000.0).exp()
     }
 
     /// Returns the gap that the newest frame is part of.

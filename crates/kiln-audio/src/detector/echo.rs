@@ -8,10 +8,12 @@ use super::spectrum::Level;
 
 /// Delays of up to 940 ms are covered.
 const DELAY_COUNT: usize = 48;
-/// The loss that is assumed until the line shows a higher one: 9 dB.
-const MIN_LOSS: u8 = 18;
+/// The loss that is assumed until the line shows a higher one: 8 dB.
+const MIN_LOSS: u8 = 16;
 /// An echo may exceed its prediction by this much, as the loss depends on the frequency: 5 dB.
 const MARGIN: u8 = 10;
+/// A frame moves a loss by this fraction of the difference, so that one lost packet changes little.
+const LEARNING_DIVISOR: u8 = 8;
 /// The line has an echo once this many frames of sound have matched the prediction.
 const CONFIRMATION_FRAMES: u8 = 15;
 
@@ -74,7 +76,8 @@ impl EchoModel {
             predicted_level =
                 predicted_level.max(first.max(second).max(third).saturating_sub(loss));
             let observed_loss = first.min(second).min(third).saturating_sub(upper_level);
-            self.losses[delay] = loss.wrapping_add(observed_loss.saturating_sub(loss) / 4);
+            self.losses[delay] =
+                loss.wrapping_add(observed_loss.saturating_sub(loss) / LEARNING_DIVISOR);
         }
         let is_echo = level <= predicted_level.saturating_add(MARGIN);
         self.matched_frame_count = self

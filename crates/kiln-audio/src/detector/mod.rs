@@ -9,7 +9,7 @@ mod spectrum;
 use self::echo::EchoModel;
 use self::noise::NoiseFloor;
 use self::spectrum::{
-    BAND_COUNT, level_from_dbfs, level_from_power, measure_band_powers, power_from_level,
+    BAND_COUNT, is_voiced, level_from_dbfs, level_from_power, measure_band_powers, power_from_level,
 };
 pub use self::spectrum::{Level, measure_frame_level};
 use crate::Frame;
@@ -20,8 +20,10 @@ const SOUND_RATIO: f32 = 4.0;
 const MIN_SOUND_LEVEL: Level = level_from_dbfs(-54);
 /// A frame this loud is prominent at once, unless it is an echo.
 const LOUD_LEVEL: Level = level_from_dbfs(-20);
-/// A quieter sound is prominent from this frame on, which excludes clicks and drips.
+/// A quieter voiced sound is prominent from this frame on, which excludes clicks and drips.
 const PROMINENT_RUN_FRAMES: u8 = 3;
+/// The same for a sound without a pitch, which may be a whisper.
+const UNVOICED_RUN_FRAMES: u8 = 25;
 /// A prominent sound is at most 18 dB below the peaks of the caller's speech.
 const MAX_SPEECH_RANGE: u8 = 36;
 /// Whatever the noise, a sound that is at most 6 dB below those peaks is prominent.
@@ -109,10 +111,16 @@ impl VoiceDetector {
         levels.map(u32::from).collect()
     }
 
-    /// Returns the level of the newest frame, or 0 if it may be an echo.
+    /// Returns the level of the newest frame.
     #[inline]
     pub fn get_level(&self) -> Level {
-        if self.is_echo { 0 } else { self.level }
+        self.level
+    }
+
+    /// Returns whether the agent's echo explains the newest frame.
+    #[inline]
+    pub fn may_be_echo(&self) -> bool {
+        self.is_echo
     }
 
     /// Classifies the next `frame`, which is `None` if no audio was received. `played_level` is the
@@ -144,14 +152,17 @@ impl VoiceDetector {
         } else {
             0
         };
-        if self.run_frame_count >= PROMINENT_RUN_FRAMES || (is_strong && self.level >= LOUD_LEVEL) {
+        let is_prominent = (is_strong && self.level >= LOUD_LEVEL)
+            || (self.run_frame_count >= PROMINENT_RUN_FRAMES
+                && (self.frame_count < self.speech_end_frame
+                    || self.run_frame_count >= UNVOICED_RUN_FRAMES
+                    || frame.is_some_and(is_voiced)));
+        if is_prominent {
             self.speech_end_frame = self.frame_count + SPEECH_HANGOVER_FRAMES;
             Activity::Prominent
         } else if is_strong {
             Activity::Strong
-        } else if is_echo && self.echo.is_confirmed() {
-            Activity::Silence
-        } else if is_sound {
+        } else if is_sound && !(is_echo && self.echo.is_confirmed()) {
             Activity::Sound
         } else if ratio >= FAINT_RATIO {
             Activity::Faint

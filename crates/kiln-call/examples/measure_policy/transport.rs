@@ -14,6 +14,7 @@ use kiln_claims::system::Behavior;
 use kiln_models::Profile;
 use kiln_models::script::{ScriptEncoder, ScriptFrame};
 use kiln_protocol::frame::{CallerFrame, SILENCE};
+use kiln_protocol::record::CloseReason;
 use kiln_protocol::{Audio, CallId, Timestamp};
 
 use crate::host::Host;
@@ -36,6 +37,7 @@ pub struct VirtualTransport {
     /// The log and the claims requests of each disconnected call.
     pub histories: BTreeMap<CallId, (LoggedCall, Vec<LedgerEntry>)>,
     calls_without_leg: BTreeSet<usize>,
+    pressed_keys: BTreeMap<usize, u8>,
     settings: Settings,
     profile: Profile,
     next_seed: u64,
@@ -52,6 +54,7 @@ impl VirtualTransport {
             gateway_outages: Vec::new(),
             histories: BTreeMap::new(),
             calls_without_leg: BTreeSet::new(),
+            pressed_keys: BTreeMap::new(),
             settings,
             profile,
             next_seed: seed << 16,
@@ -161,13 +164,26 @@ impl Transport for VirtualTransport {
         } else {
             CallerFrame::LOST
         };
-        host.submit_frame(now, *audio.unwrap_or(&SILENCE), flags, 0);
+        host.submit_frame(
+            now,
+            *audio.unwrap_or(&SILENCE),
+            flags,
+            self.pressed_keys.remove(&call.0).unwrap_or(0),
+        );
         *deadline = now;
         true
     }
 
+    fn press_key(&mut self, call: CallKey, key: u8) {
+        self.pressed_keys.insert(call.0, key);
+    }
+
     fn disconnect(&mut self, call: CallKey, _disconnection: Disconnection) {
-        let (_, host) = self.hosts.remove(&call.0).expect("the call is answered");
+        let (_, mut host) = self.hosts.remove(&call.0).expect("the call is answered");
+        host.run_until(self.now);
+        host.call
+            .handle_close(CloseReason::CallerHungUp, &mut host.context);
+        host.run_until(self.now + Duration::from_secs(120));
         for (worker, busy_us) in host.stages.workers.iter().zip(&mut self.slot_time.busy_us) {
             let load = worker.report_load();
             *busy_us += load.total_busy_us;

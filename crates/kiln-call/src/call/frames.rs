@@ -101,6 +101,9 @@ impl Call {
             .recognizer
             .detector
             .classify_frame(has_audio.then_some(&frame.audio), played_level);
+        if activity == Activity::Prominent {
+            self.recognizer.end_background(&mut self.requester, context);
+        }
         let starts_sound = activity >= Activity::Sound && !self.recognizer.is_in_utterance();
         let has_event = starts_sound
             || gap.is_some()
@@ -156,6 +159,7 @@ impl Call {
 
     pub(super) fn log_gap(&mut self, gap: Range<u32>, context: &mut Context) {
         if !self.history.gaps.contains(&gap) {
+            self.line.note_disturbance();
             if may_hide_utterance(&gap) {
                 self.silence.note_gap(gap.end);
             } else {
@@ -204,6 +208,9 @@ impl Call {
             return detector.note_speech(utterance.extent.peak_level);
         } else if utterance.words.is_empty() {
             detector.note_noise(utterance.extent.peak_level);
+            if utterance.is_prominent {
+                self.line.note_disturbance();
+            }
         }
         if utterance.is_prominent && utterance.frames_since_playout <= ECHO_FRAMES {
             detector.note_false_interruption();

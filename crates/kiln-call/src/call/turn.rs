@@ -27,6 +27,8 @@ const SCORE_TIMEOUT_FRAMES: u32 = to_frame_count(260);
 const MIN_PHRASE_FRAMES: u32 = to_frame_count(600);
 /// A gap that ends this close before a turn's first word may hide the start of the turn.
 const GAP_REACH_FRAMES: u32 = to_frame_count(2_000);
+/// A line with more gaps and noises a minute is disturbed.
+const MAX_CLEAN_DISTURBANCE_RATE: f32 = 1.8;
 /// A sound without words may be a cough or a click for this long.
 const MAX_NOISE_FRAMES: u32 = to_frame_count(260);
 /// At most this much of an utterance's sound is taken for noise after its last word.
@@ -210,6 +212,7 @@ impl Call {
             may_have_lost_phrase: input.has_gap
                 && (!text.has_gap || gaps.clone().any(|gap| may_hide_utterance(&gap))),
             statistics: self.history.pauses,
+            is_line_disturbed: self.line.estimate_disturbance_rate() > MAX_CLEAN_DISTURBANCE_RATE,
         };
         let decision = context
             .settings
@@ -239,10 +242,11 @@ impl Call {
                 .min(last_part.max_word_end_frame),
             duration_ms: decision.wait_ms,
         };
-        let is_protected = decision.wait_ms >= PROTECTED_WAIT_MS;
+        let may_shorten_guarantee =
+            |gap: &Range<u32>| decision.confidence == 0.0 && gap.start < self.line.stall_end_frame;
         let trailing_gaps = gaps.filter(|gap| {
             gap.end >= wait.start_frame.min(sound_end_frame)
-                && (is_protected || may_hide_words(gap))
+                && (may_shorten_guarantee(gap) || may_hide_words(gap))
         });
         let mut unrecognized = self
             .recognizer
@@ -262,8 +266,8 @@ impl Call {
             may_be_noise: !is_at_pause
                 && decision.confidence >= 0.5
                 && unrecognized.all(|sound| {
-                    sound.words.is_empty()
-                        && sound.sound_end_frame - sound.first_frame <= MAX_NOISE_FRAMES
+                    sound.recognized_end_frame >= sound.last_break.start
+                        && sound.sound_end_frame - sound.last_break.end <= MAX_NOISE_FRAMES
                 }),
             wait: wait.skip_gaps(trailing_gaps),
             confidence: decision.confidence,

@@ -84,6 +84,8 @@ pub struct Pause<'a> {
     pub may_have_split_word: bool,
     /// A gap may hide several words, such as the restart of a number.
     pub may_have_lost_phrase: bool,
+    /// Gaps or noises often delay replies on this line.
+    pub is_line_disturbed: bool,
     /// The caller's earlier pauses.
     pub statistics: PauseStatistics,
 }
@@ -194,8 +196,8 @@ impl TurnSettings {
         {
             model.min_wait_ms = model.min_wait_ms.max(2 * model.goal_wait_ms);
         }
-        let max_wait_ms = match pause.has_gap {
-            // The caller also waits through the gaps, which do not count as silence.
+        let max_wait_ms = match pause.has_gap || pause.is_line_disturbed {
+            // The caller also waits through gaps and noises, which do not count as silence.
             true => PROTECTED_WAIT_MS,
             false => (MAX_WAIT_MS[0]
                 * pause_scale.max(pause.statistics.estimate_scale(number.digit_count > 0)))

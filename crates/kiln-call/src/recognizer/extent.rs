@@ -1,6 +1,6 @@
 //! Decides which frames belong to an utterance's sound.
 
-use kiln_audio::detector::{Activity, Level};
+use kiln_audio::detector::{Activity, Level, VoiceDetector};
 
 use crate::timing::to_frame_count;
 
@@ -8,8 +8,9 @@ use crate::timing::to_frame_count;
 const MAX_TAIL_FRAMES: u32 = to_frame_count(240);
 /// The weakest sounds of speech are 30 dB below its peaks.
 const SPEECH_RANGE: u8 = 60;
-/// A sound whose last frame is under 6 dB above the noise has faded into it.
-const MAX_FADED_RANGE: u8 = 12;
+/// Speech fades. A sound that falls by 9 dB from near its peak into the noise has stopped.
+const MIN_ABRUPT_DROP: u8 = 18;
+const PEAK_RANGE: u8 = 8;
 /// Speech that fades into loud noise is assumed to continue for this long.
 const MASKED_FRAMES: u8 = to_frame_count(120) as u8;
 
@@ -17,8 +18,8 @@ const MASKED_FRAMES: u8 = to_frame_count(120) as u8;
 pub(crate) struct SoundExtent {
     frames_since_strong: u32,
     pub peak_level: Level,
-    /// The level of the last frame if it was not silence.
-    audible_level: Option<Level>,
+    previous_level: Level,
+    was_audible: bool,
     masked_frame_count: u8,
     has_prominent_frame: bool,
 }
@@ -26,8 +27,19 @@ pub(crate) struct SoundExtent {
 impl SoundExtent {
     /// Adds the next frame, and returns whether it is part of the sound.
     #[inline]
-    pub fn push_frame(&mut self, activity: Activity, level: Level, follows_sound: bool) -> bool {
+    pub fn push_frame(
+        &mut self,
+        activity: Activity,
+        detector: &VoiceDetector,
+        follows_sound: bool,
+    ) -> bool {
         self.has_prominent_frame |= activity == Activity::Prominent;
+        if !detector.may_be_echo() {
+            self.peak_level = self.peak_level.max(detector.get_level());
+        }
+        let level = detector.get_level().min(self.peak_level);
+        let previous_level = std::mem::replace(&mut self.previous_level, level);
+        let was_audible = std::mem::replace(&mut self.was_audible, activity != Activity::Silence);
         let is_strong = activity >= Activity::Strong
             || (activity == Activity::Sound && !self.has_prominent_frame);
         self.frames_since_strong = if is_strong {
@@ -35,25 +47,21 @@ impl SoundExtent {
         } else {
             self.frames_since_strong + 1
         };
-        self.peak_level = self.peak_level.max(level);
-        let previous_level = std::mem::replace(
-            &mut self.audible_level,
-            (activity != Activity::Silence).then_some(level),
-        );
-        let is_in_range = self.peak_level - level <= SPEECH_RANGE;
-        let is_tail = is_in_range && self.frames_since_strong <= MAX_TAIL_FRAMES;
-        // One faint frame in a pause is a fluctuation of the noise.
-        if is_strong
-            || (is_tail
-                && (activity == Activity::Sound
-                    || (activity == Activity::Faint && previous_level.is_some())))
+        if activity <= Activity::Faint
+            && self.peak_level - previous_level <= PEAK_RANGE
+            && previous_level.saturating_sub(level) >= MIN_ABRUPT_DROP
         {
+            (self.frames_since_strong, self.masked_frame_count) = (MAX_TAIL_FRAMES + 1, 0);
+        }
+        let is_in_range = self.peak_level - level <= SPEECH_RANGE;
+        // One faint frame in a pause is a fluctuation of the noise.
+        let is_audible =
+            activity == Activity::Sound || (activity == Activity::Faint && was_audible);
+        if is_strong || (is_audible && is_in_range && self.frames_since_strong <= MAX_TAIL_FRAMES) {
             self.masked_frame_count = MASKED_FRAMES;
             return true;
         }
-        let has_faded =
-            previous_level.is_none_or(|previous| previous.saturating_sub(level) < MAX_FADED_RANGE);
-        let is_masked = follows_sound && is_in_range && has_faded && self.masked_frame_count > 0;
+        let is_masked = follows_sound && is_in_range && self.masked_frame_count > 0;
         self.masked_frame_count -= u8::from(is_masked);
         is_masked
     }

@@ -32,12 +32,16 @@ const BULK_RUN_FRAMES: u32 = 48;
 const SOFT_MAX_UTTERANCE_FRAMES: u32 = to_frame_count(20_000);
 /// An utterance this long ends even inside a word. This bounds its memory.
 const MAX_UTTERANCE_FRAMES: u32 = to_frame_count(90_000);
-/// Loss and stalls do not count as silence, but this long without sound ends an utterance.
+const MIN_WORD_FRAMES: u32 = to_frame_count(120);
+/// Longer loss and stalls do not count as silence, but this long without sound ends an utterance.
 pub(crate) const MAX_SOUNDLESS_FRAMES: u32 = to_frame_count(2_000);
 /// A background sound this long ends at its next silent frame, so that any words in it are heard soon.
 const SOFT_MAX_BACKGROUND_FRAMES: u32 = to_frame_count(2_000);
 /// The most faint frames before a sound that become its start.
 const MAX_ONSET_FRAMES: usize = 6;
+/// The frames of a background sound that are taken for the start of the prominent one that follows.
+const PROMINENT_ONSET_FRAMES: u32 = to_frame_count(200);
+const MIN_BACKGROUND_FRAMES: u32 = 3;
 /// Scores are kept for this many utterances.
 const MAX_SCORES: usize = 4;
 
@@ -131,6 +135,27 @@ impl Recognizer {
         self.ended.iter_mut().chain(&mut self.current)
     }
 
+    /// Ends a background sound in which the caller has begun to speak, so that the speech gets its own
+    /// utterance. That must start with the next frame.
+    #[inline]
+    pub fn end_background(&mut self, requester: &mut Requester, context: &mut Context) {
+        let onset_count = PROMINENT_ONSET_FRAMES;
+        if let Some(utterance) = &mut self.current
+            && !utterance.is_prominent
+            && utterance.sent_end_frame == utterance.first_frame
+            && utterance.audio.len() as u32 > onset_count + MIN_BACKGROUND_FRAMES
+        {
+            utterance.end_frame -= onset_count;
+            utterance.sound_end_frame = utterance.sound_end_frame.min(utterance.end_frame);
+            // The peak may be the caller's.
+            utterance.extent.peak_level = 0;
+            self.onset_audio = utterance
+                .audio
+                .split_off((utterance.end_frame - utterance.first_frame) as usize);
+            self.end_utterance(requester, context);
+        }
+    }
+
     /// Starts `utterance`, whose next frame is at `index`.
     pub fn start_utterance(&mut self, mut utterance: Utterance, index: u32, now: Timestamp) {
         self.last_onset = now;
@@ -171,19 +196,29 @@ impl Recognizer {
         let becomes_prominent = activity == Activity::Prominent && !utterance.is_prominent;
         utterance.is_prominent |= becomes_prominent;
         let follows_sound = utterance.sound_end_frame == utterance.end_frame;
-        let has_sound =
-            utterance
-                .extent
-                .push_frame(activity, self.detector.get_level(), follows_sound);
+        let has_sound = utterance
+            .extent
+            .push_frame(activity, &self.detector, follows_sound);
         utterance.audio.push(frame.audio);
         utterance.end_frame += 1;
         if has_sound {
+            if utterance.silent_frame_count > 0 {
+                utterance.last_break = utterance.sound_end_frame..utterance.end_frame - 1;
+            }
             utterance.sound_end_frame = utterance.end_frame;
             utterance.silent_frame_count = 0;
         } else if frame.has_flag(CallerFrame::LOST) {
             utterance.lost_frames.push(utterance.end_frame - 1);
         } else if utterance.silent_frame_count > 0 || !may_be_stall(frame) {
-            utterance.silent_frame_count += 1;
+            // A loss that is too short for a word, between silent frames, is silence too.
+            let pause_length = utterance.end_frame - utterance.sound_end_frame;
+            let is_pause = utterance.silent_frame_count > 0
+                && pause_length <= utterance.silent_frame_count + MIN_WORD_FRAMES;
+            utterance.silent_frame_count = if is_pause {
+                pause_length
+            } else {
+                utterance.silent_frame_count + 1
+            };
         }
 
         let length = utterance.end_frame - utterance.first_frame;
@@ -200,6 +235,7 @@ impl Recognizer {
         }
         let needs_partial = || {
             silent_frame_count > 0
+                || utterance.end_frame - utterance.last_break.start < URGENT_RUN_FRAMES
                 || (utterance.overlaps_agent && utterance.words.is_empty())
                 || context.settings.speculation == SpeculationMode::EveryPartial
         };
@@ -209,7 +245,7 @@ impl Recognizer {
             1 => silent_frame_count == 1,
             _ => false,
         };
-        if is_due {
+        if is_due && utterance.is_prominent {
             utterance.send_new_audio(requester, context);
         }
         becomes_prominent || (has_sound && !follows_sound)
@@ -223,7 +259,8 @@ impl Recognizer {
         // An utterance that is cut short gets the silence that the models need as padding.
         let logged_end_frame = utterance.end_frame;
         let padding = to_frame_count(context.settings.utterance_silence_ms)
-            .saturating_sub(utterance.silent_frame_count);
+            .saturating_sub(utterance.silent_frame_count)
+            * u32::from(utterance.is_prominent);
         utterance
             .audio
             .extend(std::iter::repeat_n(SILENCE, padding as usize));
@@ -232,7 +269,13 @@ impl Recognizer {
         utterance.has_ended = true;
         utterance.send_new_audio(requester, context);
         if context.settings.turn.preset != Preset::SilenceTimer {
-            let window = to_frame_count(context.settings.detector_window_ms) as usize;
+            // Lost frames must not push the last word out of the window.
+            let lost_count = utterance
+                .lost_frames
+                .iter()
+                .filter(|index| **index >= utterance.sound_end_frame)
+                .count();
+            let window = to_frame_count(context.settings.detector_window_ms) as usize + lost_count;
             let audio = &utterance.audio[utterance.audio.len().saturating_sub(window)..];
             let body = RequestBody::TurnDetector(TurnDetectorRequest {
                 audio: Bytes::copy_from_slice(audio.as_flattened()),

@@ -1,5 +1,7 @@
 //! One sound of the caller, kept with its audio until an `asr` stream returns its final transcript.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use kiln_protocol::record::{PlayoutPosition, Word};
 use kiln_protocol::worker::Transcript;
@@ -30,9 +32,11 @@ pub(crate) struct Utterance {
     pub end_frame: u32,
     /// The index after the last frame with sound.
     pub sound_end_frame: u32,
-    /// Silent frames, not counting lost ones, since the last sound.
+    /// Silent frames since the last sound.
     pub silent_frame_count: u32,
     pub extent: SoundExtent,
+    /// The last silence that more sound followed, or an empty range at `first_frame`.
+    pub last_break: Range<u32>,
     /// The sound is probably the caller's. Only then does it delay the agent.
     pub is_prominent: bool,
     /// `end_frame` without padding; set when the utterance ends.
@@ -76,6 +80,7 @@ impl Utterance {
             sent_end_frame: first_frame,
             silent_frame_count: 0,
             extent: SoundExtent::default(),
+            last_break: first_frame..first_frame,
 
             is_prominent: false,
 
@@ -184,8 +189,6 @@ impl Utterance {
         self.words.truncate(self.settled_word_count);
         self.words.append(&mut words);
         self.recognized_end_frame = end;
-        // Quiet words over the agent may be its echo, which only the final transcript shows.
-        self.is_prominent |= has_words && !self.overlaps_agent;
         if !transcript.is_final {
             return;
         }
