@@ -10,6 +10,8 @@ use kiln_protocol::Timestamp;
 const MAX_IN_FLIGHT_TIME: Duration = Duration::from_millis(500);
 /// After a gateway's fault ends, TCP retransmission and the carrier's reconnection take this long.
 const RECOVERY_TIME: Duration = Duration::from_secs(5);
+const MAX_LOSSLESS_PAUSE: Duration = Duration::from_secs(3);
+const MAX_LOSSLESS_PARTITION: Duration = Duration::from_secs(60);
 
 /// What happened to a gateway. Nothing else, such as slowness or a drain, excuses anything.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -41,8 +43,14 @@ impl FaultHistory {
 
     /// Returns whether `gateway` may lose a frame that was delivered to it at `time`.
     pub(crate) fn excuses_lost_frame(&self, gateway: SocketAddr, time: Timestamp) -> bool {
-        self.gateway_faults.iter().any(|(address, period, _)| {
+        self.gateway_faults.iter().any(|(address, period, kind)| {
+            let can_lose_frames = match kind {
+                GatewayFaultKind::Kill => true,
+                GatewayFaultKind::Pause => period.end - period.start > MAX_LOSSLESS_PAUSE,
+                GatewayFaultKind::Partition => period.end - period.start > MAX_LOSSLESS_PARTITION,
+            };
             *address == gateway
+                && can_lose_frames
                 && (period.start - MAX_IN_FLIGHT_TIME..period.end + RECOVERY_TIME).contains(&time)
         })
     }

@@ -30,6 +30,8 @@ pub struct LoggedFrames {
     /// Includes every frame whose number does not follow its predecessor's.
     pub(crate) samples: Vec<FrameSample>,
     offsets: Vec<FrameOffsets>,
+    /// The frames that are flagged as lost, or as following a loss.
+    loss_indexes: Vec<u32>,
 }
 
 /// The fields of one frame, to which the [`FrameOffsets`] of it and the following frames refer.
@@ -132,6 +134,9 @@ impl LoggedFrames {
                 self.samples.push(sample);
             }
             self.offsets.push(offsets.unwrap_or_default());
+            if frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS) {
+                self.loss_indexes.push(sample.index);
+            }
             self.digests.push(compute_frame_digest(frame));
         }
     }
@@ -153,6 +158,12 @@ impl LoggedFrames {
                 ..sample
             });
         }
+        let loss_indexes = other
+            .loss_indexes
+            .iter()
+            .filter(|index| range.contains(index));
+        self.loss_indexes
+            .extend(loss_indexes.map(|index| first_index + index - range.start));
         let range = range.start as usize..range.end as usize;
         self.digests.extend(&other.digests[range.clone()]);
         self.offsets.extend(&other.offsets[range]);
@@ -182,6 +193,12 @@ impl LoggedFrames {
     ) -> impl Iterator<Item = [FrameArrival; 2]> {
         (indexes.start.max(1)..indexes.end)
             .map(|index| [self.get_arrival(index - 1), self.get_arrival(index)])
+    }
+
+    pub(crate) fn has_loss(&self, indexes: &Range<u32>) -> bool {
+        self.loss_indexes
+            .iter()
+            .any(|index| indexes.contains(index))
     }
 
     pub(crate) fn len(&self) -> u32 {

@@ -14,6 +14,9 @@ use crate::findings::ViolationKey::FramesLost;
 use crate::logged::compute_frame_digest;
 use crate::observation::{NO_AUDIO, Transport};
 
+/// A loss of 60 ms must not be logged as silence.
+const MIN_GAP_FRAMES: usize = 3;
+
 /// Where the log has each frame that the caller sent.
 pub(super) struct LogIndexes {
     indexes: Vec<Option<u32>>,
@@ -174,7 +177,22 @@ impl CallCheck<'_> {
         self.match_late_frames(&holes, &mut log_indexes);
         holes.pop();
         for (frames, positions) in holes {
-            self.check_missing_frames(frames, self.has_leg_gap(positions), &log_indexes);
+            let has_leg_gap = self.has_leg_gap(positions.clone());
+            let undelivered_count = sent[frames.clone()]
+                .iter()
+                .filter(|digest| **digest == NO_AUDIO)
+                .count();
+            if undelivered_count >= MIN_GAP_FRAMES
+                && frames.start > 0
+                && !has_leg_gap
+                && !logged.has_loss(&positions)
+            {
+                let explanation = format!(
+                    "{undelivered_count} of the frames {frames:?} were not delivered, but the log has no gap"
+                );
+                self.report_violation(FramesLost, explanation);
+            }
+            self.check_missing_frames(frames, has_leg_gap, &log_indexes);
         }
         let end_frame = self
             .find_first_frame_after_close(&log_indexes)

@@ -772,3 +772,33 @@ fn late_frames_need_their_position_and_a_transcript() {
         });
     }
 }
+
+#[test]
+fn short_pause_or_partition_excuses_no_lost_frame() {
+    for (kind, frame_count, expected) in [
+        (Pause, 150, Some(FramesLost)),
+        (Pause, 151, None),
+        (Partition, 3000, Some(FramesLost)),
+        (Partition, 3001, None),
+    ] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history.add_gateway_fault(0, 800..800 + frame_count, kind);
+            add_gap_before_leg(history, 1);
+        });
+    }
+}
+
+#[test]
+fn undelivered_frames_must_be_a_logged_gap() {
+    for (flags, expected) in [
+        (CallerFrame::LOST, None),
+        (CallerFrame::SUPPRESSED, Some(FramesLost)),
+    ] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            history.lose_frames(800..803);
+            history.logged_frames[800..803]
+                .iter_mut()
+                .for_each(|frame| frame.flags = flags);
+        });
+    }
+}
