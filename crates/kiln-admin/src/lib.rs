@@ -1,8 +1,7 @@
 //! Operating a cluster: call search and export, parked actions, erasure, the web console with its
 //! admin API, and each node's monitoring endpoint.
 //!
-//! The commands and the API share [`Admin`], which reads the log replicas and the archive. It
-//! sends nothing to controllers or workers.
+//! The commands and the API share [`Admin`], which reads the log replicas and the archive.
 
 mod audit;
 pub mod console;
@@ -19,6 +18,7 @@ mod retention;
 mod search;
 mod settings;
 mod tombstone;
+mod tool_runner;
 mod traces;
 mod verify;
 
@@ -36,6 +36,7 @@ pub use parked::{ActionList, ActionQuery};
 pub use resolution::{Batch, BatchReport, Decision, Resolution};
 pub use search::{CallList, CallListing, CallQuery, CallState};
 pub use settings::Settings;
+pub use tool_runner::{ClusterTools, ToolRunner};
 pub use verify::ArchiveReport;
 
 /// Runs the console's server, tool requests and span exports.

@@ -5,16 +5,16 @@
 //! idempotency key and the arguments that the call logged.
 
 use jiff::{SignedDuration, Timestamp};
-use kiln_agent::{ToolCall, Toolbox};
 use kiln_consent::sequence::{Admission, Obstacle, check_append};
+use kiln_protocol::dialogue::AgentId;
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::sequence::{EntryKind, Operator};
-use kiln_protocol::worker::ToolStatus;
+use kiln_protocol::worker::{Request, ToolRequest, ToolStatus, request};
 use serde::{Deserialize, Serialize};
 
 use crate::detail::{ActionDetail, ActionState, EvidenceVerdict, decode_records};
 use crate::index::{CallerNumber, Term};
-use crate::{ActionQuery, Admin, Error};
+use crate::{ActionQuery, Admin, Error, ToolRunner};
 
 const MAX_TEXT_BYTES: usize = 2000;
 
@@ -81,7 +81,7 @@ impl Admin {
         &self,
         action_id: &str,
         resolution: &Resolution,
-        toolbox: &Toolbox,
+        tools: &dyn ToolRunner,
     ) -> Result<ActionDetail, Error> {
         resolution.validate()?;
         let action = self.read_parked_action(action_id)?;
@@ -91,7 +91,7 @@ impl Admin {
         };
         let result = match (action.state, resolution.decision) {
             (ActionState::Parked, Decision::Execute) => {
-                self.execute_action(&action, resolution, toolbox)
+                self.execute_action(&action, resolution, tools)
             }
             (ActionState::Parked, Decision::Dismiss)
                 if action.is_sent && !resolution.is_verified_unapplied =>
@@ -130,7 +130,11 @@ impl Admin {
     }
 
     /// Executes, oldest first, the actions whose only defect is that their call ended in the hold.
-    pub fn execute_batch(&self, batch: Batch, toolbox: &Toolbox) -> Result<BatchReport, Error> {
+    pub fn execute_batch(
+        &self,
+        batch: Batch,
+        tools: &dyn ToolRunner,
+    ) -> Result<BatchReport, Error> {
         let resolution = Resolution {
             decision: Decision::Execute,
             operator: batch.operator,
@@ -150,7 +154,7 @@ impl Admin {
             is_truncated: list.is_truncated,
         };
         let results = (self.reader.archive()).map_concurrently(&list.actions, |action| {
-            self.resolve_action(&action.id, &resolution, toolbox)
+            self.resolve_action(&action.id, &resolution, tools)
         });
         for (ActionDetail { id, .. }, result) in list.actions.into_iter().zip(results) {
             match result.map(|action| (action.state, action.result.unwrap_or_default())) {
@@ -199,19 +203,23 @@ impl Admin {
         &self,
         action: &ActionDetail,
         resolution: &Resolution,
-        toolbox: &Toolbox,
+        tools: &dyn ToolRunner,
     ) -> Result<(), Error> {
         self.check_execution(action, resolution)?;
+        let agent = self.read_agent(action)?;
         if !self.append_entry(action, resolution, EntryKind::Release, None)? {
             self.append_entry(action, resolution, EntryKind::Resend, None)?;
         }
-        let response = crate::RUNTIME.block_on(toolbox.invoke(ToolCall {
-            call_id: action.call_id.to_string(),
-            tool: action.tool.clone(),
-            arguments: action.arguments.clone(),
-            idempotency_key: action.idempotency_key.clone(),
+        let response = tools.run_tool(Request {
+            call_id: action.call_id,
+            agent: Some(agent),
+            kind: Some(request::Kind::Tool(ToolRequest {
+                tool: action.tool.clone(),
+                arguments: action.arguments.clone(),
+                idempotency_key: action.idempotency_key.clone(),
+            })),
             ..Default::default()
-        }));
+        });
         let kind = match response.status() {
             ToolStatus::Succeeded => EntryKind::Success,
             ToolStatus::Rejected => EntryKind::Rejection,
@@ -219,6 +227,24 @@ impl Admin {
         };
         self.append_entry(action, resolution, kind, Some(response.body))
             .map(drop)
+    }
+
+    /// Returns the agent of the action's call, in the version of its last plan.
+    fn read_agent(&self, action: &ActionDetail) -> Result<AgentId, Error> {
+        let mut agent = AgentId {
+            name: kiln_protocol::DEFAULT_AGENT.into(),
+            version: 0,
+        };
+        for record in decode_records(&self.read_log(action.call_id)?.records)? {
+            match record.kind {
+                Some(Kind::CallOpened(opened)) => agent.name = opened.agent.unwrap_or(agent.name),
+                Some(Kind::StepCommitted(step)) => {
+                    agent.version = step.plan.agent_version.unwrap_or(agent.version)
+                }
+                _ => {}
+            }
+        }
+        Ok(agent)
     }
 
     /// Applies the rules that the sequence cannot.

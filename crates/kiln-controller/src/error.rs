@@ -13,6 +13,12 @@ pub(crate) enum ProtocolError {
     MissingLoad,
     #[error("unknown stage {0}")]
     UnknownStage(i32),
+    #[error("the agent name {0:?} is invalid, or there are too many agents")]
+    InvalidAgent(String),
+    #[error("a worker's prompts are invalid: {0}")]
+    InvalidPrompts(#[from] kiln_agent::PromptError),
+    #[error("an admin request is not for a tool, or {0} of them are running")]
+    InvalidAdminRequest(usize),
     #[error("stream {0} is above the limit of {limit}", limit = crate::clients::MAX_STREAM)]
     StreamOutOfRange(u32),
     #[error("stream {0} is already in use")]

@@ -9,16 +9,18 @@
 //! | `cpu_sampler` | Measures the machine's idle CPU for admission |
 //! | `scheduler` | Chooses workers; hedges, resends and cancels requests |
 //! | `clients` | Monitors ingest connections and batches their traffic |
-//! | `prompts` | Synthesizes the fixed prompts at start-up |
+//! | `agents`, `prompts` | Chooses a call's agent, and synthesizes each agent's fixed prompts |
 //! | `log_dialer` | Connects to the log replicas |
 
 mod admission;
+mod agents;
 mod clients;
 mod controller;
 mod cpu_sampler;
 mod driver;
 mod error;
 mod log_dialer;
+mod operator_tools;
 mod output;
 mod prompts;
 mod scheduler;

@@ -1,4 +1,4 @@
-//! Synthesizes the fixed prompts when the controller starts.
+//! Synthesizes the fixed prompts of one agent.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use kiln_protocol::{Audio, Timestamp};
 
 use crate::scheduler::{Scheduler, Urgency};
 
-/// The call index under which the scheduler runs prompt requests. A request's id is its index in `PromptKind::ALL`.
+/// The call index under which the scheduler runs prompt requests.
 pub(crate) const PROMPT_CALL_INDEX: usize = usize::MAX;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,12 +26,19 @@ pub(crate) struct PromptSynthesis {
     partial_prompts: [PartialPrompt; PromptKind::ALL.len()],
     requested_at: [Timestamp; PromptKind::ALL.len()],
     completed_count: usize,
+    /// A request's id is this plus its index in `PromptKind::ALL`.
+    first_request_id: usize,
     /// Moves to the calls' prompts with the first response.
     lexicon: Option<Lexicon>,
 }
 
 impl PromptSynthesis {
-    pub fn start(texts: &kiln_agent::Prompts, scheduler: &mut Scheduler, now: Timestamp) -> Self {
+    pub fn start(
+        texts: &kiln_agent::Prompts,
+        first_request_id: usize,
+        scheduler: &mut Scheduler,
+        now: Timestamp,
+    ) -> Self {
         let lexicon = Some(Lexicon::from(&texts.word_lists));
         let texts = PromptKind::ALL.map(|kind| match kind {
             PromptKind::Greeting => &texts.greeting,
@@ -47,6 +54,7 @@ impl PromptSynthesis {
             partial_prompts: Default::default(),
             requested_at: [now; _],
             completed_count: 0,
+            first_request_id,
             lexicon,
         };
         for (index, text) in texts.iter().enumerate() {
@@ -74,7 +82,7 @@ impl PromptSynthesis {
         if let Some(lexicon) = self.lexicon.take() {
             prompts.lexicon = lexicon;
         }
-        let index = response.request_id as usize;
+        let index = response.request_id as usize - self.first_request_id;
         if let Some(response::Kind::Chunk(chunk)) = response.kind
             && let Ok(audio) = parse_packed::<Audio>(&chunk.audio)
         {
@@ -95,7 +103,7 @@ impl PromptSynthesis {
                 self.completed_count += 1;
             }
         } else {
-            scheduler.cancel_request(PROMPT_CALL_INDEX, index as u64, now);
+            scheduler.cancel_request(PROMPT_CALL_INDEX, response.request_id, now);
             let retry_at = now.max(self.requested_at[index] + RETRY_INTERVAL);
             self.requested_at[index] = retry_at;
             self.request_prompt(index, Urgency::NotBefore(retry_at), scheduler, now);
@@ -116,7 +124,7 @@ impl PromptSynthesis {
             ..Default::default()
         };
         let request = Request {
-            request_id: index as u64,
+            request_id: (self.first_request_id + index) as u64,
             confidence: 1.0,
             kind: Some(request::Kind::Tts(tts)),
             ..Default::default()

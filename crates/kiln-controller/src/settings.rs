@@ -18,6 +18,9 @@ pub struct Settings {
     pub log_writer: kiln_log::WriterSettings,
     /// The event loop.
     pub process: ProcessSettings,
+    /// The name of the agent for each normalized dialled number, and for `*`.
+    #[serde(skip)]
+    pub agent_routes: std::collections::BTreeMap<String, String>,
 }
 
 /// Limits on new calls. Takeovers are exempt.

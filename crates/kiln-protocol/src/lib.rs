@@ -56,3 +56,11 @@ pub const DEFAULT_AGENT: &str = "default";
 pub fn normalize_dialled_number(number: &str) -> String {
     number.replace(['+', ' ', '-', '.', '(', ')'], "")
 }
+
+/// Returns whether `name` consists of 1 to 64 letters, digits, `-` and `_`.
+pub fn is_valid_agent_name(name: &str) -> bool {
+    (1..=64).contains(&name.len())
+        && name
+            .bytes()
+            .all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte))
+}

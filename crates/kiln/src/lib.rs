@@ -101,7 +101,6 @@ impl Application<'_> {
 }
 
 fn run_command(command: Command, application: Application) -> Result<ExitCode> {
-    let build_toolbox = &|backend| (application.build_toolbox)(Some(backend), &toml::Table::new());
     let node_result = match command {
         #[cfg(feature = "benchmark")]
         Command::Demo(arguments) => return commands::demo::run(arguments),
@@ -115,7 +114,7 @@ fn run_command(command: Command, application: Application) -> Result<ExitCode> {
         Command::Wav(arguments) => return commands::wav::run(arguments),
         Command::Archive(arguments) => return commands::archive::run(arguments),
         Command::Calls(arguments) => return commands::calls::run(arguments),
-        Command::Actions(arguments) => return commands::actions::run(arguments, build_toolbox),
+        Command::Actions(arguments) => return commands::actions::run(arguments),
         #[cfg(feature = "benchmark")]
         Command::Bench(arguments) => return commands::bench::run(arguments),
         #[cfg(feature = "simulator")]
@@ -134,7 +133,7 @@ fn run_command(command: Command, application: Application) -> Result<ExitCode> {
             nodes::claims_server::run(&arguments.load_context("claims-server", None)?)
         }
         Command::Console(arguments) => {
-            nodes::console::run(&arguments.load_context("console", None)?, build_toolbox)
+            nodes::console::run(&arguments.load_context("console", None)?)
         }
     };
     node_result.map(|()| ExitCode::SUCCESS)

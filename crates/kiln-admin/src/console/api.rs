@@ -117,7 +117,7 @@ async fn execute_batch(console: Shared, body: Bytes) -> Response {
     run_blocking(console, move |console| {
         console
             .admin
-            .execute_batch(parse_body(&body)?, &console.toolbox)
+            .execute_batch(parse_body(&body)?, &*console.tools)
             .map(Json)
     })
     .await
@@ -127,7 +127,7 @@ async fn resolve_action(console: Shared, Path(id): Path<String>, body: Bytes) ->
     run_blocking(console, move |console| {
         console
             .admin
-            .resolve_action(&id, &parse_body(&body)?, &console.toolbox)
+            .resolve_action(&id, &parse_body(&body)?, &*console.tools)
             .map(Json)
     })
     .await

@@ -13,7 +13,6 @@ use axum::Router;
 use axum::http::{HeaderValue, header};
 use axum::response::Response;
 use axum_server::tls_rustls::RustlsConfig;
-use kiln_agent::Toolbox;
 use kiln_cluster::Cluster;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -31,18 +30,18 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; media-src blob:; base
 /// The console's state.
 pub struct Console {
     admin: Admin,
-    toolbox: Toolbox,
+    tools: Box<dyn crate::ToolRunner>,
     overview: Mutex<Overview>,
     request_permits: Arc<Semaphore>,
 }
 
 impl Console {
-    /// Creates a console that executes resolved actions with `toolbox`.
-    pub fn new(admin: Admin, toolbox: Toolbox) -> Arc<Self> {
+    /// Creates a console that executes resolved actions with `tools`.
+    pub fn new(admin: Admin, tools: impl crate::ToolRunner + 'static) -> Arc<Self> {
         let request_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
         Arc::new(Self {
             admin,
-            toolbox,
+            tools: Box::new(tools),
             overview: Mutex::default(),
             request_permits,
         })

@@ -19,7 +19,7 @@ pub fn dismiss_actions(admin: &Admin, call_id: CallId) {
         .actions;
     for action in actions.iter().filter(|action| action.call_id == call_id) {
         admin
-            .resolve_action(&action.id, &resolution, &Default::default())
+            .resolve_action(&action.id, &resolution, &kiln_agent::Toolbox::default())
             .unwrap();
     }
 }

@@ -44,7 +44,10 @@ fn api_over_tls_requires_the_token_and_names_invalid_input() {
         key_file: Some(tls_directory.join("node.key")),
         ..Settings::default()
     };
-    let console = Console::new(fixture.open_admin("index", settings), Default::default());
+    let console = Console::new(
+        fixture.open_admin("index", settings),
+        kiln_agent::Toolbox::default(),
+    );
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     std::thread::spawn(move || console.serve(listener).unwrap());

@@ -26,12 +26,8 @@ impl ClusterFile {
     pub fn build_agent_routes(&self) -> Result<BTreeMap<String, String>> {
         let mut routes = BTreeMap::new();
         for (name, agent) in &self.agents {
-            let is_valid_name = (1..=64).contains(&name.len())
-                && name
-                    .bytes()
-                    .all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
             ensure!(
-                is_valid_name,
+                kiln_protocol::is_valid_agent_name(name),
                 "`agent.{name}`: a name must consist of 1 to 64 letters, digits, `-` and `_`"
             );
             for number in &agent.numbers {

@@ -74,6 +74,7 @@ impl Refusal {
 pub(crate) struct RingingCall {
     pub route: Route,
     pub caller_number: String,
+    pub agent: crate::agents::CallAgent,
     pub arrived_at: Timestamp,
 }
 

@@ -103,6 +103,7 @@ impl Fixture {
                     .is_ok()
                 {
                     admission.ringing_calls.push_back(RingingCall {
+                        agent: Default::default(),
                         route: Route {
                             client_index: 0,
                             stream: 0,

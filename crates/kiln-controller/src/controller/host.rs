@@ -59,6 +59,8 @@ impl Controller {
             hosted.client_clock_us = self.clients[route.client_index as usize].clock_us;
         }
         self.context.client_clock_us = hosted.client_clock_us;
+        self.agents
+            .select_prompts(hosted.agent, &mut self.context.prompts);
     }
 
     /// Passes one input to a call whose takeover, if any, has completed.
@@ -107,6 +109,8 @@ impl Controller {
         let now = self.context.now;
         match output {
             Output::Append { record, receipt } => {
+                self.agents
+                    .apply_record(&mut self.calls[index].agent, &record);
                 if let Some(record::Kind::LineClosed(_)) = record.kind {
                     self.calls[index].paths.close_line(None);
                 }
@@ -133,7 +137,10 @@ impl Controller {
                 };
                 self.scheduler.start_request(
                     index,
-                    request.into_message(self.calls[index].call_id, request_id),
+                    self.agents.address_request(
+                        self.calls[index].agent,
+                        request.into_message(self.calls[index].call_id, request_id),
+                    ),
                     urgency,
                     now,
                 );

@@ -29,11 +29,13 @@ use self::table::CallTable;
 use self::takeover::AdoptedLog;
 use crate::Settings;
 use crate::admission::Admission;
+use crate::agents::Agents;
 use crate::clients::{ClientConnection, Clients};
 use crate::error::ProtocolError;
 use crate::log_dialer::LogDialer;
+use crate::operator_tools::{FIRST_OPERATOR_CALL_INDEX, OperatorTools};
 use crate::output::{Output, OutputQueue};
-use crate::prompts::{PROMPT_CALL_INDEX, PromptSynthesis};
+use crate::prompts::PROMPT_CALL_INDEX;
 use crate::scheduler::{Scheduler, StageResponse};
 
 /// Hosts many calls. It owns no socket, clock or thread.
@@ -53,7 +55,8 @@ pub struct Controller {
     writer: Writer,
     log_dialer: LogDialer,
     scheduler: Scheduler,
-    prompts: PromptSynthesis,
+    agents: Agents,
+    operator_tools: OperatorTools,
     admission: Admission,
     /// Shared by all calls, and empty between inputs.
     media_effects: Vec<kiln_media::Effect>,
@@ -82,6 +85,8 @@ impl Controller {
     ) -> Self {
         let mut rng = StdRng::from_seed(seed);
         let mut scheduler = Scheduler::new(settings.scheduler, rng.random());
+        let mut agents = Agents::new(settings.agent_routes, prompts);
+        agents.advance_synthesis(&mut scheduler, now);
         Self {
             name: member.name.clone(),
             zone: member.zone,
@@ -96,7 +101,8 @@ impl Controller {
             frame_groups: FrameGroups::default(),
             writer: Writer::new(settings.log_writer, rng.random()),
             log_dialer: LogDialer::default(),
-            prompts: PromptSynthesis::start(prompts, &mut scheduler, now),
+            agents,
+            operator_tools: OperatorTools::default(),
             scheduler,
             admission: Admission::new(settings.admission, now),
             media_effects: Vec::new(),
@@ -139,6 +145,7 @@ impl Controller {
                 hello.name.clone(),
                 hello.zone == self.zone,
             ),
+            Ok(Service::Admin) => {}
             _ => self.outputs.push(Output::Close(connection)),
         }
     }
@@ -164,6 +171,10 @@ impl Controller {
                 Some(client_index) => self.handle_uplink(client_index, payload),
                 None => Ok(()),
             },
+            Service::Admin => {
+                self.operator_tools
+                    .start_request(connection, payload, &mut self.scheduler, now)
+            }
             Service::Worker => self.scheduler.handle_message(connection, payload, now),
             Service::Log => self
                 .writer
@@ -207,6 +218,7 @@ impl Controller {
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.context.now = now;
         self.detect_outage();
+        self.agents.advance_synthesis(&mut self.scheduler, now);
         self.scheduler.handle_timeout(now);
         self.context.load = self.scheduler.compute_load_hint();
         self.deliver_log_events();
@@ -307,10 +319,18 @@ impl Controller {
         }) = self.scheduler.poll_response()
         {
             if call_index == PROMPT_CALL_INDEX {
-                self.prompts.handle_response(
+                self.agents.handle_prompt_response(
                     response,
                     &mut self.context.prompts,
                     &mut self.scheduler,
+                    self.context.now,
+                );
+            } else if call_index >= FIRST_OPERATOR_CALL_INDEX {
+                self.operator_tools.finish_request(
+                    call_index,
+                    &response,
+                    &mut self.scheduler,
+                    &mut self.outputs,
                     self.context.now,
                 );
             } else if let Some(kind) = response.kind {

@@ -9,6 +9,7 @@ use super::Controller;
 use super::host::Removed;
 use super::table::{Continuation, HostedCall};
 use crate::admission::{CpuSample, Refusal, RingingCall};
+use crate::agents::CallAgent;
 use crate::settings::AdmissionSettings;
 
 impl Controller {
@@ -27,7 +28,14 @@ impl Controller {
         if let Err(refusal) = self.count_free_slots(now) {
             return self.refuse_open(route, refusal);
         }
+        let Some(agent) = self
+            .agents
+            .route_call(open.dialled_number(), &self.scheduler)
+        else {
+            return self.refuse_open(route, Refusal::NotReady);
+        };
         self.admission.ringing_calls.push_back(RingingCall {
+            agent,
             route,
             caller_number: open.caller_number,
             arrived_at: now,
@@ -69,6 +77,7 @@ impl Controller {
             RingingCall {
                 route,
                 caller_number,
+                agent,
                 ..
             },
             result,
@@ -87,7 +96,7 @@ impl Controller {
                     .map_err(|_| Refusal::Log)
             });
             match result {
-                Ok(opened) => _ = self.open_call(route, opened, caller_number),
+                Ok(opened) => _ = self.open_call(route, opened, caller_number, agent),
                 Err(refusal) => self.refuse_open(route, refusal),
             }
         }
@@ -110,6 +119,7 @@ impl Controller {
         route: Route,
         opened: kiln_log::OpenedCall,
         caller_number: String,
+        agent: CallAgent,
     ) -> Result<(), Removed> {
         self.metrics.calls_admitted += 1;
         let attachment = self.build_attachment(route, &Default::default());
@@ -122,7 +132,10 @@ impl Controller {
         ));
         self.clients[route.client_index as usize].set_call_index(route.stream, Some(index));
         self.reserve_slot(index);
+        self.calls[index].agent = agent;
+        self.agents.select_prompts(agent, &mut self.context.prompts);
         let call_opened = CallOpened {
+            agent: self.agents.get_name(agent),
             caller_number: caller_number.clone(),
             ..Default::default()
         };

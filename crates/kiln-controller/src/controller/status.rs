@@ -53,7 +53,7 @@ impl Controller {
     pub(super) fn check_readiness(&self, now: Timestamp) -> Result<(), Refusal> {
         if self.drain.is_some() {
             Err(Refusal::Draining)
-        } else if !self.prompts.is_complete() || !self.scheduler.has_every_stage() {
+        } else if !self.agents.has_default_prompts() || !self.scheduler.has_every_stage() {
             Err(Refusal::NotReady)
         } else if !self.writer.can_open(now) {
             Err(Refusal::Log)
@@ -133,6 +133,9 @@ impl Controller {
             .extend(histograms.map(|(name, histogram)| (name.to_owned(), histogram.clone())));
         self.clients.write_status(&mut status);
         self.scheduler.add_to_status(&mut status);
+        status
+            .problems
+            .extend(self.agents.iter_problems(&self.scheduler));
         status
     }
 }

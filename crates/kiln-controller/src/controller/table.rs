@@ -38,6 +38,7 @@ pub(super) struct HostedCall {
     pub durable_frame_count: u32,
     /// The latest clock of the client that feeds the log.
     pub client_clock_us: u64,
+    pub agent: crate::agents::CallAgent,
     /// Each with the record count at which it is due, in log order.
     pub continuations: VecDeque<(u32, Continuation)>,
     /// `None` until a takeover completes.
@@ -69,6 +70,7 @@ impl HostedCall {
             paths,
             continuations: VecDeque::new(),
             call: None,
+            agent: Default::default(),
             takeover: None,
             call_id,
             resume_token,

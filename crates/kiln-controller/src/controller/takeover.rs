@@ -51,7 +51,7 @@ impl Controller {
 
     pub(super) fn can_take_over(&self) -> bool {
         self.drain.is_none()
-            && self.prompts.is_complete()
+            && self.agents.has_default_prompts()
             && self.calls.len() < self.admission.get_takeover_limit()
     }
 
@@ -262,6 +262,10 @@ impl Controller {
             .takeover_duration
             .record(self.context.now - takeover.started_at);
 
+        for record in &takeover.records {
+            self.agents
+                .apply_record(&mut self.calls[index].agent, record);
+        }
         let log = RestoredLog {
             call_id,
             term,

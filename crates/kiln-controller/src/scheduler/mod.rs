@@ -81,6 +81,8 @@ pub(crate) struct Scheduler {
     rng: SmallRng,
     /// One for each stage, and then those of the named agents.
     pools: Vec<Pool>,
+    /// The agent's name and prompts of each new `reasoning` worker.
+    declared_prompts: VecDeque<(String, kiln_agent::Prompts)>,
 
     connections: FxHashMap<ConnectionId, WorkerConnection>,
     jobs: Slab<Job>,
@@ -105,6 +107,7 @@ impl Scheduler {
             dispatch_count: rng.random::<u32>().into(),
             rng,
             pools: pools.into(),
+            declared_prompts: VecDeque::new(),
             connections: FxHashMap::default(),
             jobs: Slab::new(),
             jobs_by_call: FxHashMap::default(),
@@ -299,7 +302,7 @@ impl Scheduler {
                     .map_err(|_| ProtocolError::UnknownStage(load.stage))?;
                 let mut worker =
                     Worker::new(connection, std::mem::take(name), *is_local, load, now);
-                let (pool_index, agent_version) = self.register_agent(stage, message.agent);
+                let (pool_index, agent_version) = self.register_agent(stage, message.agent)?;
                 worker.agent_version = agent_version;
                 let pool = &mut self.pools[pool_index];
                 let index = pool.workers.insert(worker);

@@ -566,7 +566,7 @@ fn prompt_with_invalid_audio_is_requested_once_a_second() {
     let mut fixture = Fixture::new(Stage::Tts, 1, SchedulerSettings::default());
     let texts = kiln_agent::Prompts::with_greeting("Hello.");
     let mut synthesis =
-        crate::prompts::PromptSynthesis::start(&texts, &mut fixture.scheduler, fixture.now);
+        crate::prompts::PromptSynthesis::start(&texts, 0, &mut fixture.scheduler, fixture.now);
     let (mut prompts, mut greeting_count) = (Default::default(), 0);
     for _ in 0..9_500 {
         fixture.advance_time(1);

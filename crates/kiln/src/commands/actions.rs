@@ -5,7 +5,6 @@ use std::process::ExitCode;
 use anyhow::Result;
 use kiln_admin::detail::ActionState;
 use kiln_admin::{ActionList, ActionQuery, Batch, Decision, Resolution};
-use kiln_agent::Toolbox;
 use kiln_protocol::CallId;
 
 use super::ConfigArgument;
@@ -13,9 +12,7 @@ use super::calls::output::{
     format_action, format_json, format_table, format_time, format_variant, print_output,
     report_omissions,
 };
-use crate::ToolBackend;
 use crate::nodes::console::{load_settings, open_admin};
-use crate::nodes::worker::build_tool_backend;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -91,10 +88,7 @@ enum Command {
     },
 }
 
-pub(crate) fn run(
-    arguments: Arguments,
-    build_toolbox: &dyn Fn(ToolBackend) -> Result<Toolbox>,
-) -> Result<ExitCode> {
+pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
     let config = arguments.config.load_cluster()?.config;
     let admin = open_admin(&config, load_settings(&config)?)?;
     match arguments.command {
@@ -126,14 +120,14 @@ pub(crate) fn run(
             audit: AuditArguments { operator, note },
             limit,
         } => {
-            let toolbox = build_toolbox(build_tool_backend(&config)?)?;
+            let tools = kiln_admin::ClusterTools::new(&config, config.load_access()?);
             let report = admin.execute_batch(
                 Batch {
                     operator,
                     note,
                     limit,
                 },
-                &toolbox,
+                &tools,
             )?;
             print_output(&if arguments.json {
                 format_json(&report)?
@@ -183,7 +177,7 @@ pub(crate) fn run(
             let action = admin.resolve_action(
                 &id,
                 &resolution,
-                &build_toolbox(build_tool_backend(&config)?)?,
+                &kiln_admin::ClusterTools::new(&config, config.load_access()?),
             )?;
             print_output(&if arguments.json {
                 format_json(&action)?

@@ -5,14 +5,11 @@ use std::net::TcpListener;
 use anyhow::{Context, Result, anyhow, ensure};
 use kiln_admin::console::Console;
 use kiln_admin::{Admin, Settings};
-use kiln_agent::Toolbox;
 use kiln_archive::Archive;
 use kiln_cluster::{Cluster, ClusterConfig, Port};
 use kiln_log::LogReader;
 
 use super::NodeContext;
-use super::worker::build_tool_backend;
-use crate::ToolBackend;
 
 /// Parses and validates the `[console]` section.
 pub(crate) fn load_settings(config: &ClusterConfig) -> Result<Settings> {
@@ -66,13 +63,13 @@ pub(super) fn check_settings(context: &NodeContext) -> Result<()> {
     load_node_settings(context).map(drop)
 }
 
-pub(crate) fn run(
-    context: &NodeContext,
-    build_toolbox: &dyn Fn(ToolBackend) -> Result<Toolbox>,
-) -> Result<()> {
+pub(crate) fn run(context: &NodeContext) -> Result<()> {
     let NodeContext { config, spec } = context;
     let admin = open_admin(config, load_node_settings(context)?)?;
-    let console = Console::new(admin, build_toolbox(build_tool_backend(config)?)?);
+    let console = Console::new(
+        admin,
+        kiln_admin::ClusterTools::new(config, config.load_access()?),
+    );
     let address = spec.get_listen_address(Port::Main);
     let listener =
         TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;

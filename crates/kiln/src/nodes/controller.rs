@@ -9,6 +9,7 @@ use super::NodeContext;
 fn load_settings(NodeContext { config, .. }: &NodeContext) -> Result<Settings> {
     let section = &config.file.controller;
     let mut settings: Settings = config.parse_section("controller", section)?;
+    settings.agent_routes = config.file.build_agent_routes()?;
     let hosts = config.file.hosts.iter();
     settings.admission.controller_count = hosts
         .map(|host| u32::from(host.controllers))

@@ -1,0 +1,217 @@
+//! The agents that a controller serves: their numbers and their fixed prompts.
+
+use std::collections::BTreeMap;
+
+use kiln_call::{PromptKind, Prompts};
+use kiln_protocol::dialogue::AgentId;
+use kiln_protocol::node::Problem;
+use kiln_protocol::record::{Record, record};
+use kiln_protocol::worker::{Request, Response, request};
+use kiln_protocol::{DEFAULT_AGENT, Timestamp, normalize_dialled_number};
+
+use crate::prompts::PromptSynthesis;
+use crate::scheduler::Scheduler;
+
+/// The agent of one call. The default value is version 0 of the default agent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct CallAgent {
+    index: u32,
+    /// The version that wrote the call's last plan.
+    version: u32,
+}
+
+#[derive(Default)]
+struct Agent {
+    name: String,
+    /// The texts of the worker that connected last.
+    texts: Option<kiln_agent::Prompts>,
+    /// `texts` has changed since the last synthesis started.
+    needs_synthesis: bool,
+    synthesis: Option<(PromptSynthesis, Prompts)>,
+    has_prompts: bool,
+    /// While the agent is selected, its prompts are in the calls' context instead.
+    prompts: Prompts,
+}
+
+pub(crate) struct Agents {
+    /// The default agent is first.
+    agents: Vec<Agent>,
+    /// By normalized number, and `*`.
+    routes: BTreeMap<String, CallAgent>,
+    selected_index: u32,
+}
+
+impl Agents {
+    /// `routes` has agents' names by number.
+    pub fn new(routes: BTreeMap<String, String>, default_texts: &kiln_agent::Prompts) -> Self {
+        let default_agent = Agent {
+            name: DEFAULT_AGENT.into(),
+            texts: Some(default_texts.clone()),
+            needs_synthesis: true,
+            ..Default::default()
+        };
+        let mut agents = Self {
+            agents: vec![default_agent],
+            routes: BTreeMap::new(),
+            selected_index: 0,
+        };
+        agents.routes = routes
+            .into_iter()
+            .map(|(number, name)| (number, agents.get_agent(&name)))
+            .collect();
+        agents
+    }
+
+    fn get_agent(&mut self, name: &str) -> CallAgent {
+        let index = self
+            .agents
+            .iter()
+            .position(|agent| agent.name == name)
+            .unwrap_or_else(|| {
+                self.agents.push(Agent {
+                    name: name.into(),
+                    ..Default::default()
+                });
+                self.agents.len() - 1
+            });
+        CallAgent {
+            index: index as u32,
+            version: 0,
+        }
+    }
+
+    /// Returns the agent's name, unless it is the default agent.
+    pub fn get_name(&self, agent: CallAgent) -> Option<String> {
+        (agent.index > 0).then(|| self.agents[agent.index as usize].name.clone())
+    }
+
+    pub fn has_default_prompts(&self) -> bool {
+        self.agents[0].has_prompts
+    }
+
+    /// Returns the agent that answers `dialled_number`, or `None` if it cannot take a call.
+    pub fn route_call(&self, dialled_number: &str, scheduler: &Scheduler) -> Option<CallAgent> {
+        let route = self
+            .routes
+            .get(&normalize_dialled_number(dialled_number))
+            .or(self.routes.get("*"));
+        let route = route.copied().unwrap_or_default();
+        (route.index == 0 || self.agents[route.index as usize].is_available(scheduler))
+            .then_some(route)
+    }
+
+    /// Puts the prompts of `agent` in `active_prompts`.
+    #[inline]
+    pub fn select_prompts(&mut self, agent: CallAgent, active_prompts: &mut Prompts) {
+        if agent.index != self.selected_index {
+            for index in [
+                std::mem::replace(&mut self.selected_index, agent.index),
+                agent.index,
+            ] {
+                std::mem::swap(&mut self.agents[index as usize].prompts, active_prompts);
+            }
+        }
+    }
+
+    /// Updates a call's `agent` from its next record.
+    pub fn apply_record(&mut self, agent: &mut CallAgent, record: &Record) {
+        match &record.kind {
+            Some(record::Kind::CallOpened(opened)) => {
+                *agent = self.get_agent(opened.agent.as_deref().unwrap_or(DEFAULT_AGENT))
+            }
+            Some(record::Kind::StepCommitted(step)) => {
+                agent.version = step.plan.agent_version.unwrap_or(agent.version)
+            }
+            _ => {}
+        }
+    }
+
+    /// Addresses a call's `reasoning` or `tool` request to its agent.
+    pub fn address_request(&self, agent: CallAgent, mut request: Request) -> Request {
+        match &mut request.kind {
+            _ if agent == CallAgent::default() => return request,
+            Some(request::Kind::Reasoning(input)) => input.state_version = Some(agent.version),
+            Some(request::Kind::Tool(_)) => {}
+            _ => return request,
+        }
+        request.agent = Some(AgentId {
+            name: self.agents[agent.index as usize].name.clone(),
+            version: agent.version,
+        });
+        request
+    }
+
+    /// Starts to synthesize the prompts that new workers have declared.
+    pub fn advance_synthesis(&mut self, scheduler: &mut Scheduler, now: Timestamp) {
+        while let Some((name, texts)) = scheduler.poll_declared_prompts() {
+            let index = self.get_agent(&name).index as usize;
+            let agent = &mut self.agents[index];
+            agent.needs_synthesis |= agent.texts.as_ref() != Some(&texts);
+            agent.texts = Some(texts);
+        }
+        for (index, agent) in self.agents.iter_mut().enumerate() {
+            if let (true, None, Some(texts)) =
+                (agent.needs_synthesis, &agent.synthesis, &agent.texts)
+            {
+                let synthesis =
+                    PromptSynthesis::start(texts, index * PromptKind::ALL.len(), scheduler, now);
+                // Empty texts need no request.
+                agent.has_prompts |= synthesis.is_complete();
+                agent.synthesis =
+                    (!synthesis.is_complete()).then(|| (synthesis, Prompts::default()));
+                agent.needs_synthesis = false;
+            }
+        }
+    }
+
+    /// Handles a `tts` response. An agent's prompts are replaced once all the new ones are complete.
+    pub fn handle_prompt_response(
+        &mut self,
+        response: Response,
+        active_prompts: &mut Prompts,
+        scheduler: &mut Scheduler,
+        now: Timestamp,
+    ) {
+        let index = response.request_id as usize / PromptKind::ALL.len();
+        self.select_prompts(
+            CallAgent {
+                index: index as u32,
+                version: 0,
+            },
+            active_prompts,
+        );
+        let agent = &mut self.agents[index];
+        if let Some((synthesis, prompts)) = &mut agent.synthesis {
+            synthesis.handle_response(response, prompts, scheduler, now);
+        }
+        if let Some((_, prompts)) = agent
+            .synthesis
+            .take_if(|(synthesis, _)| synthesis.is_complete())
+        {
+            (*active_prompts, agent.has_prompts) = (prompts, true);
+        }
+    }
+
+    /// Lists the named agents whose calls are refused.
+    pub fn iter_problems(&self, scheduler: &Scheduler) -> impl Iterator<Item = Problem> {
+        let has_number = |index| {
+            self.routes
+                .values()
+                .any(|route| route.index as usize == index)
+        };
+        (self.agents.iter().enumerate().skip(1))
+            .filter(move |(index, agent)| has_number(*index) && !agent.is_available(scheduler))
+            .map(|(_, agent)| Problem {
+                kind: "agent_unavailable".into(),
+                subject: agent.name.clone(),
+                detail: "calls to its numbers are refused, because its workers are absent or full"
+                    .into(),
+            })
+    }
+}
+
+impl Agent {
+    fn is_available(&self, scheduler: &Scheduler) -> bool {
+        self.has_prompts && scheduler.has_agent_capacity(&self.name)
+    }
+}
