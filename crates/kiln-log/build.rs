@@ -7,6 +7,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .bytes(["."])
         .extern_path(".kiln.common", "::kiln_protocol")
         .extern_path(".kiln.log.SlotOwner", "::kiln_archive::SlotOwner")
+        .extern_path(".kiln.dialogue", "::kiln_protocol::dialogue")
+        .extern_path(".kiln.sequence", "::kiln_protocol::sequence")
         .extern_path(".kiln.log.AudioPart", "::kiln_archive::AudioPart")
         .extern_path(".kiln.log.LoggedRecord", "::kiln_archive::LoggedRecord")
         .compile_fds(descriptors)?;

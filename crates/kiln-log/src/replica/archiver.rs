@@ -17,7 +17,7 @@ use super::archive_throttle::ArchiveThrottle;
 use super::backlog::Selection;
 use super::calls::{Call, CallMap};
 use crate::frame_buffer::EVICTED_BLOCK_FRAMES;
-use crate::wire::ReadReply;
+use crate::wire::{ReadReply, SequenceRequest};
 use crate::{FRAME_SIZE, REPLICA_COUNT};
 
 const MAX_PACK_BYTES: usize = 16 << 20;
@@ -46,6 +46,7 @@ pub(super) enum ArchiveJob {
     /// A lookup before an upload, and when it was made.
     UploadCheck(CallId, Timestamp),
     Read(ConnectionId, Box<ReadReply>),
+    Sequence(ConnectionId, Box<SequenceRequest>),
 }
 
 /// This replica's turn among the uploaders of a call.

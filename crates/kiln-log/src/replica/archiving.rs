@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use kiln_archive::{Request, Response};
-use kiln_protocol::{CallId, Timestamp};
+use kiln_protocol::{CallId, ConnectionId, Timestamp};
 
 use super::archiver::{ArchiveJob, Conditions};
 use super::catch_up::Priority;
 use super::{Phase, Replica};
-use crate::wire::{Body, CallIds, StoredParts};
+use crate::wire::{Body, CallIds, SequenceReply, SequenceRequest, StoredParts};
 
 impl Replica {
     /// Returns the next request for the archive, with its id. Each one needs a response.
@@ -67,9 +67,26 @@ impl Replica {
             (ArchiveJob::Read(connection, reply), Some(Response::Frames(frames))) => {
                 self.finish_read(connection, *reply, frames)
             }
-            // The writer's timeout repeats the read.
-            (ArchiveJob::Read(..), _) => {}
+            (ArchiveJob::Sequence(connection, request), Some(Response::Sequence(entries))) => {
+                let request = *request;
+                self.outbox.send_control(
+                    connection,
+                    Body::SequenceReply(SequenceReply { request, entries }),
+                )
+            }
+            // The sender's timeout repeats the request.
+            (ArchiveJob::Read(..) | ArchiveJob::Sequence(..), _) => {}
         }
+    }
+
+    pub(super) fn handle_sequence_request(
+        &mut self,
+        connection: ConnectionId,
+        request: SequenceRequest,
+    ) {
+        let append = Request::AppendToSequence(Box::new(request.append.clone()));
+        self.archiver
+            .try_submit_lookup(append, ArchiveJob::Sequence(connection, Box::new(request)));
     }
 
     pub(super) fn archive_due_calls(&mut self, now: Timestamp) {

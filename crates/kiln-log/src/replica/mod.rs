@@ -189,6 +189,7 @@ impl Replica {
             Body::WriterHello(hello) => self.handle_writer_hello(connection, &hello, now),
             Body::Fence(fence) => self.handle_fence(connection, &fence, now)?,
             Body::Read(read) => self.handle_read(connection, read),
+            Body::SequenceRequest(request) => self.handle_sequence_request(connection, request),
             Body::Status(status) => self.handle_peer_status(connection, &status, now)?,
             Body::Fetch(fetch) => self.handle_fetch(connection, &fetch, now),
             Body::FetchReply(reply) => {
@@ -205,6 +206,7 @@ impl Replica {
             | Body::AppendReply(_)
             | Body::FenceReply(_)
             | Body::ReadReply(_)
+            | Body::SequenceReply(_)
             | Body::Orphans(_) => {
                 return Err(ProtocolError::Unexpected);
             }

@@ -6,6 +6,7 @@ mod group;
 mod health;
 mod read;
 mod replication;
+mod sequence;
 mod tail;
 mod takeover;
 
@@ -28,7 +29,7 @@ use self::tail::Tail;
 use self::takeover::Takeover;
 use crate::incarnation::{Origin, hash_token};
 use crate::run::TermStart;
-use crate::wire::{Body, Message, decode_message};
+use crate::wire::{Body, Message, SequenceReply, decode_message};
 use crate::{LogLength, ProtocolError, ReplicaId};
 
 /// The period of retransmissions, keepalives and takeover timeouts.
@@ -103,6 +104,7 @@ pub struct Writer {
     outbox: Outbox,
     events: VecDeque<(CallKey, QueuedEvent)>,
     orphans: VecDeque<CallId>,
+    sequence_replies: VecDeque<SequenceReply>,
     /// Calls to send at `flush_deadline`.
     urgent_calls: Vec<CallKey>,
     /// When to send each incomplete run. An entry is stale unless `linger_deadlines` agrees.
@@ -138,6 +140,7 @@ impl Writer {
             replicas: FxHashMap::default(),
             events: VecDeque::new(),
             orphans: VecDeque::new(),
+            sequence_replies: VecDeque::new(),
             urgent_calls: Vec::new(),
             lingering_calls: VecDeque::new(),
             linger_deadlines: Vec::new(),
@@ -223,6 +226,7 @@ impl Writer {
                     self.recount_votes(group_index, now);
                 }
             }
+            Body::SequenceReply(reply) => self.sequence_replies.push_back(reply),
             Body::Orphans(orphans) => self.orphans.extend(orphans.call_ids),
             _ => return Err(ProtocolError::Unexpected),
         }
