@@ -94,6 +94,7 @@ pub(crate) struct Call {
     is_ringing_transfer_target: bool,
     sent_frame_count: u32,
     has_carrier_state: bool,
+    has_copy: bool,
     /// The value of `sent_frame_count` at a save of the carrier state that is not yet durable.
     unsaved_state_position: Option<u32>,
     /// The audio since the caller's last sound. Elapsed time would count a delay as silence.
@@ -129,6 +130,7 @@ impl Call {
             is_ringing_transfer_target: false,
             sent_frame_count: 0,
             has_carrier_state: false,
+            has_copy: false,
             unsaved_state_position: None,
             caller_silence: Duration::MAX,
             ending: None,

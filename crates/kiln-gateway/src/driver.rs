@@ -106,6 +106,7 @@ impl Driver {
             &Event::Socket {
                 token, is_closed, ..
             } => return self.input.ready_sockets.push((token, is_closed)),
+            Event::MembersChanged => self.signalling.link.set_members(self.node.members()),
             Event::Disconnected { reason, .. } if reason.contains("Connection refused") => {
                 self.gateway.record_refused_connection(now)
             }

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use bytes::Bytes;
 use kiln_client::{CallCredentials, Invitation};
 use kiln_net::NodeHandle;
+use kiln_protocol::node::{Member, Role};
 use kiln_protocol::record::CloseReason;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -26,7 +27,9 @@ pub type LegId = u64;
 #[serde(rename_all = "snake_case")]
 pub(crate) enum CarrierState {
     /// The next redirect reconnects the stream.
-    TwilioStream,
+    TwilioStream {
+        call_sid: String,
+    },
     /// The next redirect dials the transfer target.
     TwilioTransfer(CloseReason),
     Sip(Box<SessionState>),
@@ -99,6 +102,8 @@ pub enum LegEvent {
     Started(StartedCall),
     /// Only the owner sends requests to the carrier. A new call is owner 0 without this event.
     OwnershipChanged(Option<Ownership>),
+    /// For the owner: whether another gateway now has a redundant source.
+    CopyChanged(bool),
     /// The state of the last `SaveState` is durable.
     StateSaved,
     /// Answer with `Close` and the same reason, or with `FailTransfer`.
@@ -149,6 +154,7 @@ pub(crate) struct MediaLink {
     next_leg_id: Arc<AtomicU64>,
     has_capacity: Arc<AtomicBool>,
     is_cut_off: watch::Sender<bool>,
+    gateways: watch::Sender<Vec<Member>>,
 }
 
 impl MediaLink {
@@ -161,6 +167,7 @@ impl MediaLink {
                 next_leg_id: Arc::default(),
                 has_capacity: Arc::default(),
                 is_cut_off: watch::Sender::new(false),
+                gateways: watch::Sender::default(),
             },
             receiver,
         )
@@ -199,6 +206,17 @@ impl MediaLink {
     pub async fn wait_until_cut_off(&self) {
         // Waiting fails only without a sender, and `self` is one.
         _ = self.is_cut_off.subscribe().wait_for(|value| *value).await;
+    }
+
+    pub fn set_members<'a>(&self, members: impl IntoIterator<Item = &'a Member>) {
+        let gateways = members
+            .into_iter()
+            .filter(|member| member.role() == Role::Gateway);
+        self.gateways.send_replace(gateways.cloned().collect());
+    }
+
+    pub fn list_gateways(&self) -> Vec<Member> {
+        self.gateways.borrow().clone()
     }
 
     pub fn set_capacity(&self, has_capacity: bool) {

@@ -57,8 +57,8 @@ pub fn run(
 ) -> anyhow::Result<()> {
     settings.validate(&listeners)?;
     let (link, commands) = leg::MediaLink::new(node.handle());
-    let signalling =
-        signalling::Signalling::start(&settings, &listeners, &node.member().name, link)?;
+    link.set_members(node.members());
+    let signalling = signalling::Signalling::start(&settings, &listeners, node.member(), link)?;
     let gateway = gateway::Gateway::new(&settings, node.member().zone, apology, rand::random());
     driver::Driver::new(&settings, &listeners, gateway, node, signalling, commands).run()
 }

@@ -62,6 +62,14 @@ pub struct TwilioSettings {
     pub stream_url: Option<String>,
     /// The phone number or SIP URI that transfers dial.
     pub transfer_to: Option<String>,
+    /// With it, a call leaves a frozen gateway by a redirect through Twilio's REST API.
+    pub account_sid: Option<String>,
+    /// The REST API of the account's region. Default: `https://api.twilio.com`.
+    pub api_url: Option<String>,
+    /// Has Twilio send the caller's audio to a second gateway too, so that a gateway's failure loses none
+    /// (`journal/carrier-failover.md`). It is off because Twilio bills each stream. Turn it on unless
+    /// asking the caller to repeat a sentence is acceptable.
+    pub redundant_stream: bool,
     /// Serves HTTPS and WSS instead of HTTP and WS.
     pub tls: Option<TlsSettings>,
 }
@@ -126,6 +134,35 @@ impl Default for SipSettings {
 }
 
 impl TwilioSettings {
+    fn validate_account(&self, listeners: &Listeners) -> anyhow::Result<()> {
+        let auth_token = self.read_auth_token()?;
+        let Some(account_sid) = &self.account_sid else {
+            ensure!(
+                !self.redundant_stream,
+                "gateway.twilio.redundant_stream requires account_sid"
+            );
+            return Ok(());
+        };
+        ensure!(
+            crate::twilio::is_sid(account_sid),
+            "gateway.twilio.account_sid is {account_sid:?}: expected letters and digits"
+        );
+        let is_local = listeners
+            .twilio
+            .is_none_or(|address| address.ip().is_loopback());
+        ensure!(
+            auth_token.is_some() && (is_local || self.public_url.is_some()),
+            "gateway.twilio.account_sid requires auth_token_file and public_url"
+        );
+        let names_gateways = (self.stream_url.as_ref())
+            .map_or(self.public_url.is_none(), |url| url.contains("{gateway}"));
+        ensure!(
+            names_gateways || !self.redundant_stream,
+            "gateway.twilio.redundant_stream requires a stream_url with {{gateway}}"
+        );
+        Ok(())
+    }
+
     pub(crate) fn read_auth_token(&self) -> anyhow::Result<Option<String>> {
         (self.auth_token_file.as_deref())
             .map(|path| read_secret("gateway.twilio.auth_token_file", path))
@@ -214,6 +251,7 @@ impl Settings {
         }
         let urls = [
             ("public_url", &self.twilio.public_url, ["http", "https"]),
+            ("api_url", &self.twilio.api_url, ["http", "https"]),
             ("stream_url", &self.twilio.stream_url, ["ws", "wss"]),
         ];
         for (key, url, schemes) in urls {
@@ -225,7 +263,7 @@ impl Settings {
                 "gateway.twilio.{key} is {url:?}: expected a URL with a scheme in {schemes:?} and no query"
             );
         }
-        self.twilio.read_auth_token()?;
+        self.twilio.validate_account(listeners)?;
         self.sip.read_password()?;
         if let Some(tls) = &self.twilio.tls {
             crate::tls::load_acceptor(tls).context("gateway.twilio.tls")?;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kiln_client::Invitation;
+use kiln_protocol::node::Member;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::leg::{CarrierState, MediaLink};
@@ -21,6 +22,7 @@ pub(crate) struct Signalling {
     pub link: MediaLink,
     runtime: Runtime,
     sip_server: Option<Arc<SipServer>>,
+    twilio_failover: Option<Arc<twilio::Failover>>,
 }
 
 impl Signalling {
@@ -28,7 +30,7 @@ impl Signalling {
     pub fn start(
         settings: &Settings,
         listeners: &Listeners,
-        gateway_name: &str,
+        member: &Member,
         link: MediaLink,
     ) -> anyhow::Result<Self> {
         let runtime = Builder::new_multi_thread()
@@ -36,10 +38,10 @@ impl Signalling {
             .thread_name("signalling")
             .enable_all()
             .build()?;
+        let start_twilio = |address| twilio::start_server(address, settings, member, link.clone());
+        let twilio_failover =
+            runtime.block_on(async { listeners.twilio.map(start_twilio).transpose() })?;
         let sip_server = runtime.block_on(async {
-            if let Some(address) = listeners.twilio {
-                twilio::start_server(address, settings, gateway_name, link.clone())?;
-            }
             match listeners.sip {
                 Some(address) => SipServer::start(address, listeners, settings, link.clone())
                     .await
@@ -51,16 +53,30 @@ impl Signalling {
             link,
             runtime,
             sip_server,
+            twilio_failover,
         })
     }
 
-    /// Adopts a SIP call. Twilio brings its calls back itself, by redirect.
+    /// Asks the carrier to move a call here. Twilio needs no request to leave a stream that has closed.
     pub fn adopt_call(&self, invitation: Invitation) {
-        if let Some(CarrierState::Sip(state)) = CarrierState::decode(&invitation.carrier_state)
-            && let Some(server) = &self.sip_server
-        {
-            self.runtime
-                .spawn(server.clone().adopt_call(invitation, *state));
+        match (
+            CarrierState::decode(&invitation.carrier_state),
+            self.sip_server.clone(),
+            self.twilio_failover.clone(),
+        ) {
+            (Some(CarrierState::Sip(state)), Some(server), _) => {
+                self.runtime.spawn(server.adopt_call(invitation, *state));
+            }
+            (Some(CarrierState::TwilioStream { call_sid }), _, Some(failover))
+                if invitation.is_owner_silent =>
+            {
+                self.runtime.spawn(async move {
+                    failover
+                        .redirect_call(&call_sid, &invitation.credentials)
+                        .await
+                });
+            }
+            _ => {}
         }
     }
 

@@ -9,6 +9,7 @@ mod framing;
 mod hosts;
 mod info;
 mod limits;
+mod recording;
 mod sdp;
 mod server;
 mod session;
@@ -21,7 +22,7 @@ pub(crate) use session::SessionState;
 use rsipstack::sip::Header;
 
 const ALLOWED_METHODS: &str = "INVITE, ACK, CANCEL, BYE, OPTIONS, UPDATE, NOTIFY, INFO, PRACK";
-const SUPPORTED_EXTENSIONS: [&str; 2] = ["timer", "100rel"];
+const SUPPORTED_EXTENSIONS: [&str; 3] = ["timer", "100rel", "siprec"];
 /// Names the call's record in the answer and in a transfer.
 const CALL_ID_HEADER: &str = "X-Kiln-Call-Id";
 

@@ -1,5 +1,7 @@
 //! Twilio Media Streams: the webhooks on the signalling thread, and the stream on the event loop.
 
+mod api;
+mod failover;
 mod http;
 mod message;
 pub(crate) mod protocol;
@@ -11,5 +13,7 @@ mod twiml;
 mod urls;
 mod webhook;
 
+pub(crate) use api::is_sid;
+pub(crate) use failover::Failover;
 pub(crate) use http::start_server;
 pub use stream::TwilioStream;

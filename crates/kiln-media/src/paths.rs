@@ -405,7 +405,7 @@ impl MediaPaths {
         self.deadline = Timestamp::MAX;
         self.advance_owner(now, gateways, effects);
         self.advance_sources(now, gateways, effects);
-        self.announce_states(effects);
+        self.announce_states(gateways, effects);
         self.update_playout(effects);
         let is_announced = self.durable.record_count >= self.ownership.record_count;
         let is_unheard = is_announced && self.merger.get_feed() != self.ownership.source;
@@ -536,7 +536,7 @@ impl MediaPaths {
     }
 
     /// Answers, updates and releases the sources, as far as the records behind that are durable.
-    fn announce_states(&mut self, effects: &mut Vec<Effect>) {
+    fn announce_states(&mut self, gateways: &impl Gateways, effects: &mut Vec<Effect>) {
         let durable_count = self.durable.record_count;
         let is_closed = matches!(self.line, Line::Closed(_));
         self.sources.retain(|source| {
@@ -554,7 +554,10 @@ impl MediaPaths {
             !is_released
         });
         for index in 0..self.sources.len() {
-            let state = self.compute_state(&self.sources[index]);
+            let mut state = self.compute_state(&self.sources[index]);
+            state.has_copy = (state.owner_number.is_some()
+                && self.has_copy(&self.sources[index], gateways))
+            .then_some(true);
             let source = &mut self.sources[index];
             let Some(route) = source
                 .route
@@ -595,6 +598,17 @@ impl MediaPaths {
             state.set_close_reason(reason);
         }
         state
+    }
+
+    /// Returns whether a healthy gateway other than that of `owner` has a redundant source.
+    fn has_copy(&self, owner: &Source, gateways: &impl Gateways) -> bool {
+        let owner_index = owner.route.map(|route| route.client_index);
+        let copies = (self.sources.iter())
+            .filter(|copy| copy.kind == SourceKind::Redundant && !copy.has_ended());
+        copies.filter_map(|copy| copy.route).any(|route| {
+            Some(route.client_index) != owner_index
+                && gateways.get_health(route) == GatewayHealth::Healthy
+        })
     }
 
     /// Returns whether the carrier has left `source` for the owner, or will never move to it.

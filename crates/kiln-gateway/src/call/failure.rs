@@ -75,8 +75,16 @@ impl Call {
             return;
         }
         let is_on_hold = matches!(&self.media, Media::Rtp(session, _) if session.is_on_hold());
-        match apology.poll_step(now, self.caller_silence, is_on_hold, context.apology.len()) {
+        // Twilio's redirect may still continue the call, so the webhook that gives up says the apology.
+        let is_deferred = !matches!(self.media, Media::Rtp(..)) && !self.is_handle_released;
+        let frame_count = if is_deferred {
+            1
+        } else {
+            context.apology.len()
+        };
+        match apology.poll_step(now, self.caller_silence, is_on_hold, frame_count) {
             None => {}
+            Some(Step::Play { .. }) if is_deferred => {}
             Some(Step::Play { frame_index }) => {
                 self.media.play_frame(now, &context.apology[frame_index])
             }

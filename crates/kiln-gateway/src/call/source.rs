@@ -96,6 +96,9 @@ impl Call {
             self.update_hold(now, context);
             self.notify_leg(LegEvent::OwnershipChanged(ownership));
         }
+        if std::mem::replace(&mut self.has_copy, state.has_copy()) != state.has_copy() {
+            self.notify_leg(LegEvent::CopyChanged(state.has_copy()));
+        }
         let ending = match state.close_reason {
             Some(_) => Some(Ending::LineClosed(state.close_reason())),
             None => (state.role() == SourceRole::Retired).then_some(Ending::Retired),

@@ -55,6 +55,13 @@ pub(super) fn parse_caller_number(invite: &Request) -> Option<String> {
     )
 }
 
+/// Returns the number in the request's URI, or else the user in `To`.
+pub(super) fn parse_dialled_number(invite: &Request) -> Option<String> {
+    let target = invite.uri.to_string();
+    let number = parse_user(&target).filter(|user| is_phone_number(user));
+    number.or_else(|| parse_user(&extract_uri(invite, "To")?).filter(|user| user != "anonymous"))
+}
+
 fn is_phone_number(user: &str) -> bool {
     user.contains(|character| matches!(character, '1'..='9'))
         && !user.contains(|character: char| character.is_ascii_alphabetic())
@@ -165,6 +172,21 @@ mod tests {
                 Some(expected),
                 "{header}"
             );
+        }
+    }
+
+    #[test]
+    fn dialled_number_is_that_of_the_request_uri_or_else_of_to() {
+        for (target, expected) in [
+            ("sip:+15550199@192.0.2.1;user=phone", "+15550199"),
+            ("sip:+15550199;npdi@192.0.2.1", "+15550199"),
+            ("sip:kiln@192.0.2.1", "+15550100"),
+        ] {
+            let invite = Request::try_from(format!(
+                "INVITE {target} SIP/2.0\r\nt: <tel:+15550100>\r\n\r\n"
+            ))
+            .unwrap();
+            assert_eq!(parse_dialled_number(&invite).unwrap(), expected);
         }
     }
 

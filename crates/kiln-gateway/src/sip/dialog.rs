@@ -35,6 +35,8 @@ pub(super) struct Dialog {
     remote_sequence: u32,
 
     local_sequence: u32,
+    /// The CSeq of our last INVITE, which is logged before it is sent.
+    invite_sequence: Option<u32>,
 }
 
 impl Dialog {
@@ -54,6 +56,7 @@ impl Dialog {
                 .collect(),
             remote_sequence: invite.cseq_header().ok()?.seq().ok()?,
             local_sequence: 0,
+            invite_sequence: None,
         })
     }
 
@@ -62,6 +65,36 @@ impl Dialog {
     pub fn start_owner(&mut self, owner_number: u16) {
         let first_sequence = u32::from(owner_number) * SEQUENCES_PER_OWNER;
         self.local_sequence = self.local_sequence.max(first_sequence);
+    }
+
+    /// Records that our next request is an INVITE.
+    pub fn record_invite(&mut self) {
+        self.invite_sequence = Some(self.local_sequence + 1);
+    }
+
+    /// Returns the CSeq of each INVITE that an owner before `owner_number` may have left without an ACK: the
+    /// logged one, and the first of each later owner.
+    pub fn list_earlier_invites(&self, owner_number: u16) -> Vec<u32> {
+        const MAX_OWNER_COUNT: usize = 4;
+        let later_owners = self.local_sequence / SEQUENCES_PER_OWNER + 1..u32::from(owner_number);
+        let first_sequences = later_owners
+            .rev()
+            .take(MAX_OWNER_COUNT)
+            .rev()
+            .map(|number| number * SEQUENCES_PER_OWNER + 1);
+        self.invite_sequence
+            .into_iter()
+            .chain(first_sequences)
+            .collect()
+    }
+
+    /// Builds the ACK of the INVITE with `sequence`, without `Via`.
+    pub fn build_ack(&self, sequence: u32) -> Request {
+        Self {
+            local_sequence: sequence - 1,
+            ..self.clone()
+        }
+        .build_request(Method::Ack, Vec::new(), Vec::new())
     }
 
     /// Leaves the next CSeq for a repeat of our latest request with credentials.

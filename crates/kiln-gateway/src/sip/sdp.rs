@@ -28,6 +28,13 @@ pub(super) struct Negotiation {
     pub remote: Option<RemoteMedia>,
     /// The source of the first INVITE.
     pub signalling_ip: Option<IpAddr>,
+    /// The session is a SIPREC copy, which only receives.
+    #[serde(skip)]
+    pub is_recording: bool,
+    /// Only the stream with this `label` is used.
+    #[serde(skip)]
+    pub required_label: Option<String>,
+    label: Option<String>,
     #[serde(skip)]
     pub local_key: Option<SrtpKey>,
     #[serde(skip)]
@@ -55,6 +62,9 @@ impl Negotiation {
         let mut negotiation = Self {
             remote: None,
             signalling_ip: None,
+            is_recording: false,
+            required_label: None,
+            label: None,
             local_key: None,
             remote_key: None,
             crypto: requires_srtp.then_some((1, CryptoSuite::Tag80)),
@@ -86,6 +96,9 @@ impl Negotiation {
         let session = sdp_types::Session::parse(body).map_err(|_| SdpError::Malformed)?;
         let (audio_index, stream) = (session.medias.iter().enumerate())
             .filter_map(|(index, media)| Some((index, parse_stream(&session, media)?)))
+            .filter(|(_, stream)| {
+                self.required_label.is_none() || stream.label == self.required_label
+            })
             .min_by_key(|(_, stream)| stream.crypto.is_none())
             .ok_or(SdpError::NoUsableStream)?;
         if self.crypto.is_some() && stream.crypto.is_none() {
@@ -104,9 +117,15 @@ impl Negotiation {
             matches!(stream.remote.rtp_address.ip(), IpAddr::V4(ip) if ip.is_private());
         self.remote = Some(RemoteMedia {
             offered_event_payload_type: self.offered_event_payload_type,
+            is_on_hold: if self.is_recording {
+                !stream.is_sending
+            } else {
+                stream.remote.is_on_hold
+            },
             nat_ip: self.signalling_ip.filter(|_| is_private),
             ..stream.remote
         });
+        self.label = stream.label;
         self.has_comfort_noise = stream.has_comfort_noise;
         self.is_remote_sending = stream.is_sending;
         self.update_local_key();
@@ -193,6 +212,7 @@ impl Negotiation {
         );
         lines.extend(event_payload_type.map(|payload_type| format!("a=fmtp:{payload_type} 0-15")));
         lines.push("a=ptime:20".to_owned());
+        lines.extend(self.label.iter().map(|label| format!("a=label:{label}")));
         if remote.is_some_and(|remote| remote.rtcp_address == remote.rtp_address) {
             lines.push("a=rtcp-mux".to_owned());
         }
@@ -203,7 +223,8 @@ impl Negotiation {
                 STANDARD.encode_to_string(key.key_and_salt)
             ));
         }
-        let is_sending = is_offer || !remote.is_some_and(|remote| remote.is_on_hold);
+        let is_sending =
+            !self.is_recording && (is_offer || !remote.is_some_and(|remote| remote.is_on_hold));
         let direction = match (is_sending, is_offer || self.is_remote_sending) {
             (true, true) => "sendrecv",
             (true, false) => "sendonly",
@@ -215,15 +236,14 @@ impl Negotiation {
     }
 }
 
-/// Returns the SDP in a body of `content_type`, which may be one part of a multipart body.
-pub(super) fn extract_description(content_type: &str, body: &[u8]) -> Option<Vec<u8>> {
-    let is_sdp = |value: &str| {
-        value
-            .trim()
-            .to_ascii_lowercase()
-            .starts_with("application/sdp")
-    };
-    if is_sdp(content_type) {
+/// Returns the content of `part_type` in a body of `content_type`, which may be multipart.
+pub(super) fn extract_body_part(
+    content_type: &str,
+    body: &[u8],
+    part_type: &str,
+) -> Option<Vec<u8>> {
+    let is_match = |value: &str| value.trim().to_ascii_lowercase().starts_with(part_type);
+    if is_match(content_type) {
         return Some(body.to_vec());
     }
     let (_, boundary) = content_type
@@ -237,12 +257,13 @@ pub(super) fn extract_description(content_type: &str, body: &[u8]) -> Option<Vec
             let (head, content) = part.split_once("\r\n\r\n")?;
             let mut headers = head.lines().filter_map(|line| line.split_once(':'));
             headers
-                .any(|(name, value)| name.eq_ignore_ascii_case("Content-Type") && is_sdp(value))
+                .any(|(name, value)| name.eq_ignore_ascii_case("Content-Type") && is_match(value))
                 .then(|| format!("{}\r\n", content.trim_end()).into_bytes())
         })
 }
 
 struct Stream {
+    label: Option<String>,
     remote: RemoteMedia,
     crypto: Option<(u32, SrtpKey)>,
     has_comfort_noise: bool,
@@ -300,6 +321,9 @@ fn parse_stream(session: &sdp_types::Session, media: &sdp_types::Media) -> Optio
         .find(|name| matches!(*name, "sendrecv" | "sendonly" | "recvonly" | "inactive"))
         .unwrap_or("sendrecv");
     Some(Stream {
+        label: list_values("label")
+            .next()
+            .map(|label| label.trim().to_owned()),
         remote: RemoteMedia {
             rtp_address,
             rtcp_address,

@@ -69,12 +69,20 @@ struct Session {
     is_offer_pending: bool,
     /// When to send a re-INVITE, for a session refresh or after a collision.
     reinvite_at: Option<Instant>,
-    /// Only the owner sends re-INVITEs.
-    is_owner: bool,
+    role: Role,
     expires_at: Option<Instant>,
     /// Present until the ACK of the call's answer.
     pending_invite: Option<PendingInvite>,
     phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    /// The call's log lets this gateway send re-INVITEs.
+    Owner,
+    Standby,
+    /// The dialog is a recording session, whose end does not end the call.
+    Copy,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -120,14 +128,18 @@ impl Session {
             queue,
             leg,
             call_id,
-            state,
             connection: None,
             rtp_port: 0,
             is_adopted: false,
             is_established: false,
             is_offer_pending: false,
             reinvite_at: None,
-            is_owner: true,
+            role: if state.negotiation.is_recording {
+                Role::Copy
+            } else {
+                Role::Owner
+            },
+            state,
             expires_at: None,
             pending_invite: None,
             phase: Phase::Active,
@@ -208,11 +220,12 @@ impl Session {
     async fn handle_leg_event(&mut self, event: LegEvent) {
         match event {
             LegEvent::TransferRequested(reason) => self.start_transfer(reason).await,
+            LegEvent::Ended(_) if self.role == Role::Copy => self.send_bye(false),
             LegEvent::Ended(LegOutcome::Failed) => self.rescue_call(),
             LegEvent::Ended(LegOutcome::Moved) => self.phase = Phase::Ended,
             LegEvent::Ended(outcome) => self.send_bye(outcome != LegOutcome::Completed),
             LegEvent::OwnershipChanged(ownership) => self.handle_ownership(ownership).await,
-            LegEvent::Started(_) | LegEvent::StateSaved => {}
+            LegEvent::Started(_) | LegEvent::CopyChanged(_) | LegEvent::StateSaved => {}
         }
     }
 

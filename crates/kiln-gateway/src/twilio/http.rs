@@ -14,6 +14,7 @@ use hyper::service::service_fn;
 use hyper::upgrade::OnUpgrade;
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use kiln_protocol::node::Member;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -26,7 +27,7 @@ use super::signature::verify_signature;
 use super::socket::Socket;
 use super::urls::UrlSettings;
 use super::webhook::{Form, Webhooks};
-use super::{TwilioStream, twiml};
+use super::{Failover, TwilioStream, twiml};
 use crate::leg::MediaLink;
 use crate::listener::{Activity, start_tcp_listener};
 use crate::refusals::RefusalLog;
@@ -52,15 +53,21 @@ struct Server {
 pub(crate) fn start_server(
     address: SocketAddr,
     settings: &Settings,
-    gateway_name: &str,
+    member: &Member,
     link: MediaLink,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Arc<Failover>> {
     let (max_connections, settings) = (settings.max_connections, &settings.twilio);
+    let urls = UrlSettings::new(settings, member, address);
+    let failover = Arc::new(Failover::new(settings, urls.clone(), member, link.clone())?);
     let server = Arc::new(Server {
-        webhooks: Arc::new(Webhooks::new(link.clone(), settings.transfer_to.clone())),
+        webhooks: Arc::new(Webhooks::new(
+            link.clone(),
+            failover.clone(),
+            settings.transfer_to.clone(),
+        )),
         link,
         auth_token: settings.read_auth_token()?,
-        urls: UrlSettings::new(settings, gateway_name),
+        urls,
         refusals: RefusalLog::default(),
         upgrade_permits: Arc::new(Semaphore::new(max_connections)),
         acceptor: settings
@@ -75,7 +82,8 @@ pub(crate) fn start_server(
         max_connections,
         |_| true,
         move |stream, peer, activity| server.clone().serve_connection(stream, peer, activity),
-    )
+    )?;
+    Ok(failover)
 }
 
 impl Server {
@@ -175,8 +183,8 @@ impl Server {
             .collect::<Vec<_>>()[..]
         {
             ["", "twilio", "voice"] => webhooks.answer_call(&form, &urls).await,
-            ["", "twilio", "reconnect", call_id, token] => Ok(webhooks
-                .reconnect_call(parse(call_id, token)?, &form, &urls)
+            ["", "twilio", name @ ("reconnect" | "retry"), call_id, token] => Ok(webhooks
+                .reconnect_call(parse(call_id, token)?, &form, &urls, name == "retry")
                 .await),
             ["", "twilio", "transferred", call_id, token] => Ok(webhooks
                 .finish_transfer(parse(call_id, token)?, &form, &urls)
@@ -220,7 +228,7 @@ impl Server {
                 .await
                 .unwrap_or_else(|elapsed| Err(elapsed.into()))
             {
-                Ok((stream, parameters)) => webhooks.serve_stream(stream, parameters).await,
+                Ok((stream, start)) => webhooks.serve_stream(stream, start).await,
                 Err(error) => tracing::debug!(%error, "media stream did not start"),
             }
         });

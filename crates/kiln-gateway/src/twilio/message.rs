@@ -32,6 +32,8 @@ pub(super) enum EventKind {
 pub(super) struct Start {
     pub stream_sid: String,
     #[serde(default)]
+    pub call_sid: String,
+    #[serde(default)]
     pub custom_parameters: CustomParameters,
     pub media_format: Option<MediaFormat>,
 }
@@ -40,8 +42,11 @@ pub(super) struct Start {
 pub(super) struct CustomParameters {
     pub call_id: Option<String>,
     pub token: Option<String>,
-    /// The caller's number, for a stream that no webhook preceded.
+    /// `copy` for a redundant stream.
+    pub role: Option<String>,
+    /// The caller's number and the dialled one, for a stream that no webhook preceded.
     pub from: Option<String>,
+    pub to: Option<String>,
 }
 
 #[derive(Deserialize)]

@@ -11,7 +11,7 @@ use kiln_websocket::{ReadOutcome, Role, WebSocket};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
-use super::message::{CustomParameters, EventKind, InboundMessage, Start};
+use super::message::{EventKind, InboundMessage, Start};
 use super::protocol::StreamProtocol;
 use super::socket::Socket;
 use crate::media::{MediaEnd, StreamSocket};
@@ -65,7 +65,7 @@ impl<S: StreamSocket> TwilioStream<S> {
 
 impl TwilioStream {
     /// Reads an upgraded connection up to its `start` message.
-    pub(super) async fn accept(socket: Socket) -> anyhow::Result<(Self, CustomParameters)> {
+    pub(super) async fn accept(socket: Socket) -> anyhow::Result<(Self, Start)> {
         let readiness = tokio::net::TcpStream::from_std(socket.clone_descriptor()?)?;
         let mut websocket = WebSocket::new(socket, Role::Server, MAX_UNSENT_BYTES);
         let start = loop {
@@ -82,6 +82,7 @@ impl TwilioStream {
         ensure!(
             start
                 .media_format
+                .as_ref()
                 .is_none_or(|format| format.is_supported()),
             "mediaFormat is not 8 kHz mono μ-law"
         );
@@ -90,7 +91,7 @@ impl TwilioStream {
             "streamSid is over {MAX_STREAM_SID_LENGTH} bytes"
         );
         let stream = Self::new(read_clock(), &start.stream_sid, websocket);
-        Ok((stream, start.custom_parameters))
+        Ok((stream, *start))
     }
 
     pub(crate) fn register(&self, registry: &Registry, token: Token) -> Result<(), MediaEnd> {

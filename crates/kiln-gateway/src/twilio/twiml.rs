@@ -4,46 +4,107 @@ use std::time::Duration;
 
 use base64_simd::URL_SAFE_NO_PAD;
 use kiln_client::CallCredentials;
+use kiln_protocol::CallId;
 
 use super::urls::PublicUrls;
+use crate::APOLOGY_TEXT;
 
 /// Twilio's connection overrides. Without them, a 5xx or a timeout of one gateway ends the call.
-const RETRY_POLICY: &str = "#rc=5&rp=ct,rt,5xx";
+const RETRY_POLICY: &str = "#rc=5&rp=ct,rt,5xx&ct=1000&rt=5000";
 /// How long Twilio rings a transfer target.
 pub(super) const DIAL_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(super) const REJECT: &str = r#"<Response><Reject reason="busy"/></Response>"#;
 pub(super) const HANG_UP: &str = "<Response><Hangup/></Response>";
 
-/// Connects a stream. When it closes, the redirect brings the credentials to any gateway.
-pub(super) fn build_connect(urls: &PublicUrls, credentials: &CallCredentials) -> String {
+pub(super) const COPY_ROLE: &str = "copy";
+/// A verb that slows a loop of streams that fail at once.
+pub(super) const PAUSE: &str = r#"<Pause length="1"/>"#;
+
+/// Connects a stream after `first_verbs`. When it closes, the redirect brings the credentials to any gateway.
+pub(super) fn build_connect(
+    first_verbs: &str,
+    urls: &PublicUrls,
+    credentials: &CallCredentials,
+) -> String {
     format!(
-        "<Response><Connect><Stream url=\"{url}\">\
-         <Parameter name=\"call_id\" value=\"{call_id}\"/><Parameter name=\"token\" value=\"{token}\"/>\
-         </Stream></Connect><Redirect>{redirect}</Redirect></Response>",
-        url = escape_xml(&urls.stream_url),
-        redirect = build_action(urls, "reconnect", credentials),
-        call_id = credentials.call_id,
-        token = URL_SAFE_NO_PAD.encode_to_string(&credentials.resume_token),
+        "<Response>{first_verbs}<Connect>{}</Connect><Redirect>{}</Redirect></Response>",
+        build_stream(&urls.stream_url, "", &list_parameters(credentials)),
+        build_action(urls, "reconnect", credentials)
+    )
+}
+
+/// Builds the verb that starts a redundant stream, which outlives the document.
+pub(super) fn build_copy_verb(url: &str, credentials: &CallCredentials) -> String {
+    let attributes = r#" name="kiln-copy" track="inbound_track""#;
+    format!(
+        "<Start>{}</Start>",
+        build_stream(url, attributes, &list_copy_parameters(credentials))
+    )
+}
+
+pub(super) fn list_copy_parameters(credentials: &CallCredentials) -> [(&'static str, String); 3] {
+    let [call_id, token] = list_parameters(credentials);
+    [call_id, token, ("role", COPY_ROLE.to_owned())]
+}
+
+fn list_parameters(credentials: &CallCredentials) -> [(&'static str, String); 2] {
+    [
+        ("call_id", credentials.call_id.to_string()),
+        (
+            "token",
+            URL_SAFE_NO_PAD.encode_to_string(&credentials.resume_token),
+        ),
+    ]
+}
+
+fn build_stream(url: &str, attributes: &str, parameters: &[(&str, String)]) -> String {
+    let parameters = String::from_iter(
+        parameters
+            .iter()
+            .map(|(name, value)| format!(r#"<Parameter name="{name}" value="{value}"/>"#)),
+    );
+    format!(
+        r#"<Stream url="{}"{attributes}>{parameters}</Stream>"#,
+        escape_xml(url)
+    )
+}
+
+/// Makes the last attempt to reconnect.
+pub(super) fn build_retry(urls: &PublicUrls, credentials: &CallCredentials) -> String {
+    format!(
+        "<Response><Redirect>{}</Redirect></Response>",
+        build_action(urls, "retry", credentials)
+    )
+}
+
+/// Says the apology, then dials `number` or hangs up. Nothing leads back to the agent.
+pub(super) fn build_apology(number: Option<&str>, call_id: CallId) -> String {
+    let dial = number.map(|number| format!("<Dial>{}</Dial>", build_dial_noun(number, call_id)));
+    format!(
+        "<Response><Say>{APOLOGY_TEXT}</Say>{}<Hangup/></Response>",
+        dial.unwrap_or_default()
     )
 }
 
 /// Dials `number`, and reports the outcome to a path that names the call's record.
 pub(super) fn build_dial(urls: &PublicUrls, number: &str, credentials: &CallCredentials) -> String {
-    let call_id = credentials.call_id;
-    let noun = if number.starts_with("sip:") {
-        let separator = if number.contains('?') { '&' } else { '?' };
-        format!(
-            "<Sip>{}</Sip>",
-            escape_xml(&format!("{number}{separator}X-Kiln-Call-Id={call_id}"))
-        )
-    } else {
-        format!("<Number>{}</Number>", escape_xml(number))
-    };
     format!(
-        "<Response><Dial timeout=\"{}\" action=\"{}\">{noun}</Dial></Response>",
+        r#"<Response><Dial timeout="{}" action="{}">{}</Dial></Response>"#,
         DIAL_TIMEOUT.as_secs(),
         build_action(urls, "transferred", credentials),
+        build_dial_noun(number, credentials.call_id)
+    )
+}
+
+fn build_dial_noun(number: &str, call_id: CallId) -> String {
+    if !number.starts_with("sip:") {
+        return format!("<Number>{}</Number>", escape_xml(number));
+    }
+    let separator = if number.contains('?') { '&' } else { '?' };
+    format!(
+        "<Sip>{}</Sip>",
+        escape_xml(&format!("{number}{separator}X-Kiln-Call-Id={call_id}"))
     )
 }
 
@@ -52,12 +113,13 @@ fn build_action(urls: &PublicUrls, name: &str, credentials: &CallCredentials) ->
     let token = URL_SAFE_NO_PAD.encode_to_string(&credentials.resume_token);
     escape_xml(&format!(
         "{}/twilio/{name}/{}/{token}{RETRY_POLICY}",
-        urls.path_prefix, credentials.call_id
+        urls.webhook_prefix, credentials.call_id
     ))
 }
 
 pub(super) fn parse_credentials(call_id: &str, token: &str) -> Option<CallCredentials> {
-    Some(CallCredentials {
+    // A controller accepts an empty token for a SIPREC copy, which only an allowed network can send.
+    (!token.is_empty()).then_some(CallCredentials {
         call_id: call_id.parse().ok()?,
         resume_token: URL_SAFE_NO_PAD.decode_to_vec(token).ok()?.into(),
     })

@@ -1,12 +1,16 @@
 //! The URLs at which Twilio reaches this gateway, possibly through a reverse proxy.
 
+use std::net::SocketAddr;
+
 use hyper::header::HOST;
 use hyper::http::request::Parts;
+use kiln_protocol::node::Member;
 
 use crate::TwilioSettings;
 
 const GATEWAY_PLACEHOLDER: &str = "{gateway}";
 
+#[derive(Clone)]
 pub(super) struct UrlSettings {
     scheme: &'static str,
     /// The scheme and host of `public_url`.
@@ -14,18 +18,20 @@ pub(super) struct UrlSettings {
     /// The path of `public_url`, without a final slash.
     path_prefix: String,
     stream_template: Option<String>,
-    gateway_name: String,
+    member: Member,
+    listen_address: SocketAddr,
 }
 
 /// What TwiML needs to lead Twilio back to the cluster.
 #[derive(Clone)]
 pub(super) struct PublicUrls {
-    pub path_prefix: String,
+    /// What precedes `/twilio` in the URL of a webhook.
+    pub webhook_prefix: String,
     pub stream_url: String,
 }
 
 impl UrlSettings {
-    pub fn new(settings: &TwilioSettings, gateway_name: &str) -> Self {
+    pub fn new(settings: &TwilioSettings, member: &Member, listen_address: SocketAddr) -> Self {
         let public_url = settings
             .public_url
             .as_deref()
@@ -43,7 +49,8 @@ impl UrlSettings {
             origin: settings.public_url.is_some().then(|| origin.to_owned()),
             path_prefix: path_prefix.to_owned(),
             stream_template: settings.stream_url.clone(),
-            gateway_name: gateway_name.to_owned(),
+            member: member.clone(),
+            listen_address,
         }
     }
 
@@ -65,18 +72,47 @@ impl UrlSettings {
     }
 
     pub fn build_public_urls(&self, request: &Parts) -> Option<PublicUrls> {
-        let stream_url = match &self.stream_template {
-            Some(template) => template.replace(GATEWAY_PLACEHOLDER, &self.gateway_name),
+        Some(PublicUrls {
+            webhook_prefix: self.path_prefix.clone(),
+            stream_url: self.build_stream_url(&self.get_origin(request)?, &self.member),
+        })
+    }
+
+    /// Builds the URLs for TwiML that no webhook returned, so that it has no base URL.
+    pub fn build_absolute_urls(&self) -> PublicUrls {
+        let origin = (self.origin.clone())
+            .unwrap_or_else(|| format!("{}://{}", self.scheme, self.listen_address));
+        PublicUrls {
+            webhook_prefix: format!("{origin}{}", self.path_prefix),
+            stream_url: self.build_stream_url(&origin, &self.member),
+        }
+    }
+
+    /// Without `stream_url`, the port of `peer` is as far from its cluster port as this gateway's is.
+    pub fn build_peer_stream_url(&self, peer: &Member) -> Option<String> {
+        let (host, port) = peer.address.rsplit_once(':')?;
+        let (_, own_port) = self.member.address.rsplit_once(':')?;
+        let offset = self
+            .listen_address
+            .port()
+            .wrapping_sub(own_port.parse().ok()?);
+        let origin = format!(
+            "{}://{host}:{}",
+            self.scheme,
+            offset.wrapping_add(port.parse().ok()?)
+        );
+        Some(self.build_stream_url(&origin, peer))
+    }
+
+    fn build_stream_url(&self, origin: &str, gateway: &Member) -> String {
+        match &self.stream_template {
+            Some(template) => template.replace(GATEWAY_PLACEHOLDER, &gateway.name),
             None => format!(
                 "{}{}/twilio/stream",
-                self.get_origin(request)?.replacen("http", "ws", 1),
+                origin.replacen("http", "ws", 1),
                 self.path_prefix
             ),
-        };
-        Some(PublicUrls {
-            path_prefix: self.path_prefix.clone(),
-            stream_url,
-        })
+        }
     }
 
     /// Returns the URLs that Twilio may have signed for a stream: this gateway's, and that of any

@@ -9,17 +9,21 @@ use kiln_client::CallCredentials;
 use kiln_protocol::CallId;
 use kiln_protocol::record::CloseReason;
 use rustc_hash::FxHashMap;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
-use super::message::CustomParameters;
+use super::message::Start;
 use super::urls::PublicUrls;
-use super::{TwilioStream, twiml};
+use super::{Failover, TwilioStream, is_sid, twiml};
 use crate::leg::{CallSource, CarrierState, Command, Leg, LegEvent, LegOutcome, MediaLink};
 use crate::signalling::MAX_CALLER_NUMBER_LENGTH;
 
 /// The time from a webhook's response to its stream's `start`.
 const STREAM_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a redirect waits for a controller. This is under the read timeout in its URL.
+const ADOPTION_TIMEOUT: Duration = Duration::from_secs(4);
+/// A call ends when this many of its streams in a row have not reached the gateway.
+const MAX_MISSING_STREAM_COUNT: u32 = 3;
 /// Twilio may ring for 5 s longer than the dial timeout.
 const DIAL_MARGIN: Duration = Duration::from_secs(8);
 
@@ -33,6 +37,14 @@ impl Form {
             .find_map(|(key, value)| (key == name).then_some(value.as_str()))
     }
 
+    /// Returns `CallSid`, or an empty string if it is missing or malformed.
+    fn get_call_sid(&self) -> String {
+        self.get_field("CallSid")
+            .filter(|sid| is_sid(sid))
+            .unwrap_or_default()
+            .to_owned()
+    }
+
     fn has_caller_hung_up(&self) -> bool {
         self.get_field("CallStatus") == Some("completed")
     }
@@ -41,19 +53,22 @@ impl Form {
 /// A call whose webhook has been answered and whose stream has not yet started.
 struct PendingCall {
     credentials: CallCredentials,
-    stream_sender: oneshot::Sender<TwilioStream>,
+    stream_sender: oneshot::Sender<(TwilioStream, String)>,
+    missing_stream_count: u32,
 }
 
 pub(super) struct Webhooks {
     link: MediaLink,
+    failover: Arc<Failover>,
     transfer_to: Option<String>,
     pending_calls: Mutex<FxHashMap<CallId, PendingCall>>,
 }
 
 impl Webhooks {
-    pub fn new(link: MediaLink, transfer_to: Option<String>) -> Self {
+    pub fn new(link: MediaLink, failover: Arc<Failover>, transfer_to: Option<String>) -> Self {
         Self {
             link,
+            failover,
             transfer_to,
             pending_calls: Mutex::default(),
         }
@@ -65,13 +80,17 @@ impl Webhooks {
         form: &Form,
         urls: &PublicUrls,
     ) -> Result<String, StatusCode> {
-        let source = form
-            .get_field("From")
-            .and_then(build_new_source)
+        let state = CarrierState::TwilioStream {
+            call_sid: form.get_call_sid(),
+        };
+        let source = build_new_source(form.get_field("From"), form.get_field("To"), Some(state))
             .ok_or(StatusCode::BAD_REQUEST)?;
         let mut leg = self.link.start_leg(source).await;
         match leg.wait_until_started().await {
-            Ok(call) => Ok(self.connect_stream(leg, call.credentials, urls)),
+            Ok(call) => {
+                let copy_url = self.failover.choose_copy_url();
+                Ok(self.connect_stream(leg, call.credentials, urls, copy_url))
+            }
             Err(LegOutcome::GatewayFull) => Err(StatusCode::SERVICE_UNAVAILABLE),
             Err(_) => Ok(twiml::REJECT.to_owned()),
         }
@@ -83,6 +102,7 @@ impl Webhooks {
         credentials: CallCredentials,
         form: &Form,
         urls: &PublicUrls,
+        is_last_attempt: bool,
     ) -> String {
         let mut leg = self.adopt_call(&credentials).await;
         if form.has_caller_hung_up() {
@@ -90,18 +110,19 @@ impl Webhooks {
                 .await;
             return twiml::HANG_UP.to_owned();
         }
-        let state = leg
-            .wait_until_started()
-            .await
-            .map(|call| CarrierState::decode(&call.carrier_state));
+        let state = match timeout(ADOPTION_TIMEOUT, leg.wait_until_started()).await {
+            Ok(result) => result.map(|call| CarrierState::decode(&call.carrier_state)),
+            Err(_) if is_last_attempt => Err(LegOutcome::Failed),
+            Err(_) => return twiml::build_retry(urls, &credentials),
+        };
         match (state, &self.transfer_to) {
             (Ok(Some(CarrierState::TwilioTransfer(reason))), Some(number)) => {
                 tokio::spawn(hold_during_dial(leg, reason));
                 twiml::build_dial(urls, number, &credentials)
             }
-            (Ok(_), _) => self.connect_stream(leg, credentials, urls),
-            (Err(LegOutcome::Failed), Some(number)) => {
-                twiml::build_dial(urls, number, &credentials)
+            (Ok(_), _) => self.connect_stream(leg, credentials, urls, None),
+            (Err(LegOutcome::Failed), number) => {
+                twiml::build_apology(number.as_deref(), credentials.call_id)
             }
             (Err(_), _) => twiml::HANG_UP.to_owned(),
         }
@@ -126,35 +147,65 @@ impl Webhooks {
                 .await;
         } else {
             leg.send_command(Command::FailTransfer).await;
-            leg.save_state(&CarrierState::TwilioStream).await;
+            leg.save_state(&CarrierState::TwilioStream {
+                call_sid: form.get_call_sid(),
+            })
+            .await;
             if leg.wait_until_started().await.is_ok() {
-                return self.connect_stream(leg, credentials, urls);
+                return self.connect_stream(leg, credentials, urls, None);
             }
         }
         twiml::HANG_UP.to_owned()
     }
 
     /// Gives a started stream to its call, which another gateway's webhook may have opened.
-    pub async fn serve_stream(&self, stream: TwilioStream, parameters: CustomParameters) {
-        let source = match (&parameters.call_id, &parameters.token) {
-            (Some(call_id), Some(token)) => {
-                twiml::parse_credentials(call_id, token).map(CallSource::Adopted)
+    pub async fn serve_stream(&self, stream: TwilioStream, start: Start) {
+        let parameters = start.custom_parameters;
+        let (Some(call_id), Some(token)) = (&parameters.call_id, &parameters.token) else {
+            if let Some(source) =
+                build_new_source(parameters.from.as_deref(), parameters.to.as_deref(), None)
+            {
+                let mut leg = self.link.start_leg(source).await;
+                if leg.wait_until_started().await.is_ok() {
+                    self.control_call(leg, stream, watch::Sender::default())
+                        .await;
+                }
             }
-            _ => parameters.from.as_deref().and_then(build_new_source),
+            return;
         };
-        let Some(source) = source else { return };
-        if let CallSource::Adopted(credentials) = &source
-            && let Some(pending_call) = self.take_pending_call(credentials)
-        {
+        let Some(credentials) = twiml::parse_credentials(call_id, token) else {
+            return;
+        };
+        // In each case, the audio is retained while its source is being logged.
+        if parameters.role.as_deref() == Some(twiml::COPY_ROLE) {
+            let leg = self
+                .link
+                .start_leg(CallSource::Redundant(credentials))
+                .await;
+            self.control_call(leg, stream, watch::Sender::default())
+                .await;
+        } else if let Some(pending_call) = self.take_pending_call(&credentials) {
             // If the call has just ended, the stream closes and Twilio follows the redirect.
-            return drop(pending_call.stream_sender.send(stream));
+            drop(pending_call.stream_sender.send((stream, start.call_sid)));
+        } else {
+            let leg = self.adopt_call(&credentials).await;
+            self.serve_owner(leg, stream, &start.call_sid, &credentials)
+                .await;
         }
-        // An adopted call's audio is retained while its source is being logged.
-        let is_adopted = matches!(source, CallSource::Adopted(_));
-        let mut leg = self.link.start_leg(source).await;
-        if is_adopted || leg.wait_until_started().await.is_ok() {
-            self.control_call(leg, stream).await;
-        }
+    }
+
+    async fn serve_owner(
+        &self,
+        leg: Leg,
+        stream: TwilioStream,
+        call_sid: &str,
+        credentials: &CallCredentials,
+    ) {
+        let (sender, has_copy) = watch::channel(false);
+        tokio::join!(
+            self.control_call(leg, stream, sender),
+            self.failover.maintain_copy(call_sid, credentials, has_copy)
+        );
     }
 
     async fn adopt_call(&self, credentials: &CallCredentials) -> Leg {
@@ -169,37 +220,58 @@ impl Webhooks {
         mut leg: Leg,
         credentials: CallCredentials,
         urls: &PublicUrls,
+        copy_url: Option<String>,
     ) -> String {
-        let (call_id, twiml) = (
-            credentials.call_id,
-            twiml::build_connect(urls, &credentials),
-        );
+        let previous = self.take_pending_call(&credentials);
+        let missing_stream_count = previous.map_or(0, |call| call.missing_stream_count + 1);
+        let first_verb = match (missing_stream_count, copy_url) {
+            (MAX_MISSING_STREAM_COUNT.., _) => {
+                tracing::warn!(call_id = %credentials.call_id, "ending a call whose streams do not reach {}", urls.stream_url);
+                tokio::spawn(async move {
+                    leg.send_command(Command::Close(CloseReason::PlatformFailure))
+                        .await
+                });
+                return twiml::build_apology(self.transfer_to.as_deref(), credentials.call_id);
+            }
+            (_, Some(url)) => twiml::build_copy_verb(&url, &credentials),
+            (0, None) => String::new(),
+            (_, None) => twiml::PAUSE.to_owned(),
+        };
+        let document = twiml::build_connect(&first_verb, urls, &credentials);
         let (stream_sender, stream_receiver) = oneshot::channel();
-        self.lock_pending_calls().insert(
-            call_id,
-            PendingCall {
-                credentials,
-                stream_sender,
-            },
-        );
+        let pending_call = PendingCall {
+            credentials: credentials.clone(),
+            stream_sender,
+            missing_stream_count,
+        };
+        self.lock_pending_calls()
+            .insert(credentials.call_id, pending_call);
         tokio::spawn(async move {
-            // If the leg ends first, the stream finds no pending call and claims a leg itself.
-            let stream = tokio::select! {
-                result = timeout(STREAM_TIMEOUT, stream_receiver) => result.ok().and_then(Result::ok),
+            // If the leg ends first, the stream finds no pending call and becomes a source itself.
+            let result = tokio::select! {
+                result = timeout(STREAM_TIMEOUT, stream_receiver) => Some(result),
                 () = leg.wait_until_ended() => None,
             };
-            if let Some(stream) = stream {
-                return self.control_call(leg, stream).await;
+            match result {
+                Some(Ok(Ok((stream, call_sid)))) => {
+                    return self.serve_owner(leg, stream, &call_sid, &credentials).await;
+                }
+                // The log refuses this close if the stream reached another gateway.
+                Some(Err(_)) => leg.send_command(Command::Close(CloseReason::Lost)).await,
+                _ => {}
             }
             self.lock_pending_calls()
                 .retain(|_, call| !call.stream_sender.is_closed());
-            // The log refuses this close if the stream reached another gateway.
-            leg.send_command(Command::Close(CloseReason::Lost)).await;
         });
-        twiml
+        document
     }
 
-    async fn control_call(&self, mut leg: Leg, stream: TwilioStream) {
+    async fn control_call(
+        &self,
+        mut leg: Leg,
+        stream: TwilioStream,
+        has_copy: watch::Sender<bool>,
+    ) {
         leg.send_command(Command::AttachStream(Box::new(stream)))
             .await;
         let mut is_transferring = false;
@@ -217,6 +289,7 @@ impl Webhooks {
                     leg.send_command(Command::Redirect).await
                 }
                 LegEvent::StateSaved | LegEvent::Started(_) | LegEvent::OwnershipChanged(_) => {}
+                LegEvent::CopyChanged(value) => _ = has_copy.send_replace(value),
                 LegEvent::Ended(_) => return,
             }
         }
@@ -239,11 +312,20 @@ impl Webhooks {
     }
 }
 
-fn build_new_source(caller_number: &str) -> Option<CallSource> {
-    (caller_number.len() <= MAX_CALLER_NUMBER_LENGTH).then(|| CallSource::New {
-        dialled_number: None,
-        caller_number: caller_number.to_owned(),
-        carrier_state: None,
+fn build_new_source(
+    from: Option<&str>,
+    to: Option<&str>,
+    state: Option<CarrierState>,
+) -> Option<CallSource> {
+    let [from, to] = [from, to].map(|number| {
+        number
+            .filter(|number| number.len() <= MAX_CALLER_NUMBER_LENGTH)
+            .map(str::to_owned)
+    });
+    Some(CallSource::New {
+        caller_number: from?,
+        dialled_number: to,
+        carrier_state: state.map(|state| state.encode()),
     })
 }
 

@@ -265,7 +265,13 @@ impl ControllerState {
             }
             (Request::Resume(_), _) | (_, None) => return Err(RefusalReason::UnknownCall),
             (Request::Close(close), Some(paths)) => {
-                paths.end_source(route, close.frame_count, Some(close.reason()))
+                let is_redirect =
+                    close.may_be_redirect() && paths.is_redirect_possible(read_clock());
+                paths.end_source(
+                    route,
+                    close.frame_count,
+                    (!is_redirect).then_some(close.reason()),
+                )
             }
             (Request::EndSource(end), Some(paths)) => {
                 paths.end_source(route, end.frame_count, None)

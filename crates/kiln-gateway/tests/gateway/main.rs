@@ -2,6 +2,7 @@
 
 mod cluster;
 mod controller;
+mod redundancy;
 mod sip;
 mod sip_carrier;
 mod sip_peers;

@@ -12,20 +12,20 @@ use crate::cluster::{
     APOLOGY_SAMPLE, ByteStream, Certificate, Cluster, Gateway, connect_stream, wait_until,
 };
 
-const VOICE_FORM: &str = "From=%2B15550100&CallSid=CA1";
+pub const VOICE_FORM: &str = "From=%2B15550100&CallSid=CA1";
 const APOLOGY_PAUSE_FRAME_COUNT: usize = 205;
 
 #[derive(Default)]
-struct Twilio<'a> {
-    certificate: Option<&'a Certificate>,
-    auth_token: &'a str,
+pub struct Twilio<'a> {
+    pub certificate: Option<&'a Certificate>,
+    pub auth_token: &'a str,
 }
 
-struct Stream(WebSocket<Box<dyn ByteStream>>);
+pub struct Stream(WebSocket<Box<dyn ByteStream>>);
 
 impl Twilio<'_> {
     /// Returns the whole HTTP response.
-    fn post_form(&self, gateway: &Gateway, path: &str, form: &str) -> String {
+    pub fn post_form(&self, gateway: &Gateway, path: &str, form: &str) -> String {
         let fields: Vec<_> = form_urlencoded::parse(form.as_bytes())
             .into_owned()
             .collect();
@@ -46,7 +46,7 @@ impl Twilio<'_> {
         std::io::read_to_string(stream).unwrap()
     }
 
-    fn open_stream(&self, gateway: &Gateway, twiml: &str) -> Option<Stream> {
+    pub fn open_stream(&self, gateway: &Gateway, twiml: &str) -> Option<Stream> {
         let url = extract_text(twiml, "url=\"", '"');
         let request = ClientRequestBuilder::new(url.parse().unwrap()).with_header(
             "X-Twilio-Signature",
@@ -62,13 +62,18 @@ impl Twilio<'_> {
         );
         let [call_id, token] = ["call_id", "token"]
             .map(|name| extract_text(twiml, &format!("\"{name}\" value=\""), '"'));
+        let role = twiml
+            .split("</Stream>")
+            .next()?
+            .contains(r#"value="copy""#)
+            .then_some("copy");
         stream.send_json(json!({"event": "connected"}));
-        stream.send_json(json!({"event": "start", "start": {"streamSid": "MZ1", "customParameters": {"call_id": call_id, "token": token}}}));
+        stream.send_json(json!({"event": "start", "start": {"streamSid": "MZ1", "callSid": "CA1", "customParameters": {"call_id": call_id, "token": token, "role": role}}}));
         Some(stream)
     }
 
     /// Starts a call and logs one frame of the sample 1. Returns the stream and the redirect path.
-    fn start_call(&self, cluster: &Cluster, gateway: &Gateway) -> (Stream, String) {
+    pub fn start_call(&self, cluster: &Cluster, gateway: &Gateway) -> (Stream, String) {
         let twiml = self.post_form(gateway, "/twilio/voice", VOICE_FORM);
         let mut stream = self.open_stream(gateway, &twiml).unwrap();
         stream.send_audio(0, &[1; 160]);
@@ -78,11 +83,11 @@ impl Twilio<'_> {
 }
 
 impl Stream {
-    fn send_json(&mut self, message: Value) {
+    pub fn send_json(&mut self, message: Value) {
         self.0.send(message.to_string().into()).unwrap();
     }
 
-    fn send_audio(&mut self, timestamp_ms: u32, samples: &[u8]) {
+    pub fn send_audio(&mut self, timestamp_ms: u32, samples: &[u8]) {
         self.send_json(json!({"event": "media", "media": {"timestamp": timestamp_ms.to_string(), "payload": STANDARD.encode_to_string(samples)}}));
     }
 
@@ -128,7 +133,7 @@ impl Stream {
     }
 }
 
-fn extract_text<'a>(document: &'a str, prefix: &str, terminator: char) -> &'a str {
+pub fn extract_text<'a>(document: &'a str, prefix: &str, terminator: char) -> &'a str {
     let (_, tail) = document
         .split_once(prefix)
         .unwrap_or_else(|| panic!("no {prefix} in {document}"));
@@ -290,7 +295,8 @@ fn transfer_dials_from_any_gateway_and_a_failure_returns_to_the_agent() {
         cluster
             .lock_controller()
             .request_end(CloseReason::Transferred);
-        cluster.wait_for_controller(|state| !state.carrier_state.is_empty());
+        cluster
+            .wait_for_controller(|state| state.carrier_state.starts_with(br#"{"twilio_transfer""#));
         stream.send_audio(20, &[1; 160]);
         assert_eq!(stream.receive_audio(), None);
 
@@ -365,10 +371,10 @@ fn gateway_that_reaches_no_other_node_gives_up_its_streams() {
 }
 
 #[test]
-fn redirect_whose_client_has_left_starts_no_leg() {
+fn redirect_whose_client_has_left_does_not_take_the_call() {
     let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
     let gateway = cluster.start_gateway();
-    let (_stream, redirect) = twilio.start_call(&cluster, &gateway);
+    let (mut first_stream, redirect) = twilio.start_call(&cluster, &gateway);
     // Corking delivers the request and the close together, as a paused gateway would find them.
     let abandoned =
         socket2::Socket::from(std::net::TcpStream::connect(gateway.twilio_address).unwrap());
@@ -381,11 +387,12 @@ fn redirect_whose_client_has_left_starts_no_leg() {
         .unwrap();
     drop(abandoned);
 
-    let mut stream = twilio
-        .open_stream(&gateway, &twilio.post_form(&gateway, &redirect, VOICE_FORM))
-        .unwrap();
+    let twiml = twilio.post_form(&gateway, &redirect, VOICE_FORM);
+    cluster.lock_controller().play_frame([8; 160]);
+    assert_eq!(first_stream.receive_audio().unwrap(), [8; 160]);
+    let mut stream = twilio.open_stream(&gateway, &twiml).unwrap();
     stream.send_audio(0, &[2; 160]);
-    cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (1, 2)]);
+    cluster.wait_for_controller(|state| matches!(state.list_audio()[..], [(0, 1), (1.., 2)]));
 }
 
 /// An uplink between two parts of a backlog would claim that the rest had been handled.
@@ -406,7 +413,7 @@ fn backlog_is_read_in_one_iteration() {
 }
 
 #[test]
-fn redirect_after_an_apology_continues_the_call_once_the_retained_frames_are_logged() {
+fn redirect_continues_a_stalled_call_without_an_apology_once_the_retained_frames_are_logged() {
     let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
     let gateways = [(); 2].map(|()| cluster.start_gateway());
     cluster.lock_controller().is_log_stalled = true;
@@ -415,7 +422,7 @@ fn redirect_after_an_apology_continues_the_call_once_the_retained_frames_are_log
     wait_until(|| gateways[0].node.get_status().counters["failovers"] == 1);
     stream.send_audio(20, &[2; 160]);
     stream.send_silence(APOLOGY_PAUSE_FRAME_COUNT);
-    assert_eq!(std::iter::from_fn(|| stream.receive_audio()).count(), 2);
+    assert_eq!(std::iter::from_fn(|| stream.receive_audio()).count(), 0);
 
     cluster.lock_controller().is_log_stalled = false;
     let twiml = twilio.post_form(&gateways[1], &redirect, VOICE_FORM);
@@ -583,4 +590,38 @@ fn unpaced_stream_ends_its_call() {
     let message = json!({"event": "media", "media": media}).to_string();
     wait_until(|| (0..100).any(|_| stream.0.send(message.as_str().into()).is_err()));
     cluster.wait_for_controller(|state| state.close_reason == Some(CloseReason::Lost));
+}
+
+#[test]
+fn redirect_that_no_controller_answers_ends_with_the_apology() {
+    let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+    let gateway = cluster.start_gateway();
+    let (_stream, redirect) = twilio.start_call(&cluster, &gateway);
+    cluster.lock_controller().is_log_stalled = true;
+    let twiml = twilio.post_form(&gateway, &redirect, VOICE_FORM);
+    let twiml = twilio.post_form(
+        &gateway,
+        extract_text(&twiml, "<Redirect>", '#'),
+        VOICE_FORM,
+    );
+    assert!(
+        twiml.ends_with("cannot continue this call.</Say><Hangup/></Response>"),
+        "{twiml}"
+    );
+}
+
+#[test]
+fn call_whose_streams_never_arrive_pauses_and_then_ends() {
+    let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+    let gateway = cluster.start_gateway();
+    let twiml = twilio.post_form(&gateway, "/twilio/voice", VOICE_FORM);
+    for expected_verb in ["<Pause", "<Pause", "<Say>"] {
+        let response = twilio.post_form(
+            &gateway,
+            extract_text(&twiml, "<Redirect>", '#'),
+            VOICE_FORM,
+        );
+        assert!(response.contains(expected_verb), "{response}");
+    }
+    cluster.wait_for_controller(|state| state.close_reason == Some(CloseReason::PlatformFailure));
 }

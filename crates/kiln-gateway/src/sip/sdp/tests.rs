@@ -104,8 +104,11 @@ fn srtp_session_cannot_be_downgraded_and_its_keys_are_not_serialized() {
 fn description_is_found_in_a_multipart_body() {
     let body = b"--b\r\nContent-Type: application/isup\r\n\r\n\xff\x00\r\n--b\r\ncontent-type: application/sdp\r\n\r\nv=0\r\n\r\n--b--\r\n";
     assert_eq!(
-        extract_description("multipart/mixed; boundary=\"b\"", body).unwrap(),
+        extract_body_part("multipart/mixed; boundary=\"b\"", body, "application/sdp").unwrap(),
         b"v=0\r\n"
     );
-    assert_eq!(extract_description("text/plain", body), None);
+    assert_eq!(
+        extract_body_part("text/plain", body, "application/sdp"),
+        None
+    );
 }

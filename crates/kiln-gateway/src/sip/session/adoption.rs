@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kiln_client::Invitation;
 
-use super::{Session, SessionState};
+use super::{Role, Session, SessionState};
 use crate::leg::{CallSource, CarrierState, Command, LegEvent, LegOutcome, Ownership};
 use crate::sip::server::{DialogQueue, SipServer};
 
@@ -37,7 +37,11 @@ pub(in crate::sip) async fn adopt_call(
 
 impl Session {
     pub(super) async fn handle_ownership(&mut self, ownership: Option<Ownership>) {
-        self.is_owner = ownership.is_some();
+        self.role = if ownership.is_some() {
+            Role::Owner
+        } else {
+            Role::Standby
+        };
         let Some(Ownership {
             number,
             carrier_state,
@@ -60,11 +64,32 @@ impl Session {
         if !self.is_established {
             self.state.negotiation.update_local_key();
         }
+        self.acknowledge_earlier_invites(number).await;
         self.state.dialog.start_owner(number);
         self.state.negotiation.start_owner(number);
         // Even an owner that has the audio offers again, or a delayed re-INVITE could take it for ever.
         if self.configure_media().await {
             self.send_reinvite().await;
+        }
+    }
+
+    /// A carrier whose 200 gets no ACK rejects other INVITEs, and ends the call after 32 s.
+    async fn acknowledge_earlier_invites(&self, owner_number: u16) {
+        let repeat_count = u32::from(self.server.credential.is_some());
+        for first_sequence in self.state.dialog.list_earlier_invites(owner_number) {
+            for sequence in first_sequence..=first_sequence + repeat_count {
+                let ack = self.state.dialog.build_ack(sequence);
+                // The re-INVITE that follows reports a connection that fails.
+                if self
+                    .server
+                    .transport
+                    .send_request(ack, self.state.protocol, self.connection.clone())
+                    .await
+                    .is_err()
+                {
+                    return;
+                }
+            }
         }
     }
 }

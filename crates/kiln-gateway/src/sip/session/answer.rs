@@ -1,21 +1,23 @@
-//! A new call, from its INVITE through ringing to its answer or refusal.
+//! A new call or a copy of one, from its INVITE through ringing to its answer or refusal.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use kiln_client::CallCredentials;
 use kiln_protocol::record::CloseReason;
 use rsipstack::sip::prelude::*;
-use rsipstack::sip::{Header, Method, StatusCode};
+use rsipstack::sip::{Header, Method, Request, StatusCode};
 use rsipstack::transaction::Transaction;
 use tokio::time::Instant;
 
 use super::{Input, Session, SessionState, wait_until};
-use crate::leg::{CallSource, CarrierState, Command};
-use crate::sip::address::{parse_caller_number, parse_peer_address};
+use crate::leg::{CallSource, CarrierState, Command, LegOutcome};
+use crate::sip::address::{parse_caller_number, parse_dialled_number, parse_peer_address};
 use crate::sip::build_header;
 use crate::sip::dialog::Dialog;
 use crate::sip::hosts::resolve_hosts;
 use crate::sip::limits::PendingInvite;
+use crate::sip::recording::{is_recording_invite, parse_recorded_call};
 use crate::sip::sdp::Negotiation;
 use crate::sip::server::{
     DialogQueue, SipServer, complete_transaction, send_reply, wait_for_request,
@@ -57,34 +59,15 @@ async fn admit_call(
     server: Arc<SipServer>,
     transaction: &mut Transaction,
 ) -> Result<Session, Rejection> {
-    const MALFORMED: Rejection = (StatusCode::BadRequest, None);
     resolve_hosts(&mut transaction.original.body).await;
-    let invite = &transaction.original;
-    let caller_number = parse_caller_number(invite).ok_or(MALFORMED)?;
-    let mut state = SessionState {
-        dialog: Dialog::accept(invite).ok_or(MALFORMED)?,
-        negotiation: Negotiation::new(server.transport.public_ip, server.settings.require_srtp),
-        protocol: Protocol::from_connection(transaction.connection.as_ref()),
-        timer: None,
-    };
-    state.negotiation.signalling_ip = parse_peer_address(invite).map(|address| address.ip());
-    (state.apply_request(invite)).map_err(|(status, header)| (status, Some(header)))?;
+    let protocol = Protocol::from_connection(transaction.connection.as_ref());
+    let (state, source) = parse_invite(&server, &transaction.original, protocol)?;
     let mut queue =
         (server.register_dialog(&state.dialog.key)).ok_or_else(|| server.build_refusal())?;
     // If the connection has failed, sending the answer reports it.
     let _ = transaction.send_trying().await;
     let to_header = build_header("To", &state.dialog.local_party);
     transaction.original.headers.unique_push(to_header);
-    // The RTP port is not known yet, but a re-INVITE must have a higher SDP version than the answer.
-    let mut answered_state = Box::new(state.clone());
-    answered_state
-        .negotiation
-        .build_description((server.transport.public_ip, 0).into(), false);
-    let source = CallSource::New {
-        dialled_number: None,
-        caller_number,
-        carrier_state: Some(CarrierState::Sip(answered_state).encode()),
-    };
     let mut leg = server.link.start_leg(source).await;
     let contact = server.transport.build_contact(state.protocol);
     let call = tokio::select! {
@@ -93,13 +76,66 @@ async fn admit_call(
             leg.send_command(Command::Close(CloseReason::CallerHungUp)).await;
             return Err((StatusCode::RequestTerminated, None));
         }
-        result = leg.wait_until_started() => result.map_err(|_| server.build_refusal())?,
+        result = leg.wait_until_started() => result.map_err(|outcome| match outcome {
+            // The call of a copy is over, so no other gateway would accept it.
+            LegOutcome::Completed if state.negotiation.is_recording => (StatusCode::NotFound, None),
+            _ => server.build_refusal(),
+        })?,
     };
     let mut session = Session::new(server, queue, leg, call.credentials.call_id, state);
     if !session.configure_media().await {
         return Err(session.server.build_refusal());
     }
     Ok(session)
+}
+
+fn parse_invite(
+    server: &SipServer,
+    invite: &Request,
+    protocol: Protocol,
+) -> Result<(SessionState, CallSource), Rejection> {
+    const MALFORMED: Rejection = (StatusCode::BadRequest, None);
+    let recorded_call = is_recording_invite(invite)
+        .then(|| parse_recorded_call(invite))
+        .transpose()
+        .map_err(|error| {
+            (
+                StatusCode::BadRequest,
+                Some(build_header("Warning", format!("399 kiln \"{error}\""))),
+            )
+        })?;
+    let mut negotiation =
+        Negotiation::new(server.transport.public_ip, server.settings.require_srtp);
+    negotiation.signalling_ip = parse_peer_address(invite).map(|address| address.ip());
+    negotiation.is_recording = recorded_call.is_some();
+    negotiation.required_label = recorded_call
+        .as_ref()
+        .and_then(|call| call.caller_label.clone());
+    let mut state = SessionState {
+        dialog: Dialog::accept(invite).ok_or(MALFORMED)?,
+        negotiation,
+        protocol,
+        timer: None,
+    };
+    (state.apply_request(invite)).map_err(|(status, header)| (status, Some(header)))?;
+    if let Some(call) = recorded_call {
+        let credentials = CallCredentials {
+            call_id: call.call_id,
+            resume_token: Default::default(),
+        };
+        return Ok((state, CallSource::Redundant(credentials)));
+    }
+    // The RTP port is not known yet, but a re-INVITE must have a higher SDP version than the answer.
+    let mut answered_state = Box::new(state.clone());
+    answered_state
+        .negotiation
+        .build_description((server.transport.public_ip, 0).into(), false);
+    let source = CallSource::New {
+        caller_number: parse_caller_number(invite).ok_or(MALFORMED)?,
+        dialled_number: parse_dialled_number(invite),
+        carrier_state: Some(CarrierState::Sip(answered_state).encode()),
+    };
+    Ok((state, source))
 }
 
 /// Sends 180, reliably if the carrier requires that (RFC 3262). Returns when the caller hangs up.

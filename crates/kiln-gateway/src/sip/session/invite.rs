@@ -9,11 +9,11 @@ use rsipstack::sip::{Header, Method, Request, Response, StatusCode};
 use rsipstack::transaction::Transaction;
 use tokio::time::Instant;
 
-use super::{Input, Session, SessionState, is_success};
+use super::{Input, Role, Session, SessionState, is_success};
 use crate::leg::{CarrierState, Command};
 use crate::rtp::RtpParameters;
 use crate::sip::hosts::resolve_hosts;
-use crate::sip::sdp::extract_description;
+use crate::sip::sdp::extract_body_part;
 use crate::sip::server::{send_reply, wait_for_request};
 use crate::sip::session_timer::{MIN_INTERVAL_SECONDS, SessionTimer};
 use crate::sip::{ALLOWED_METHODS, CALL_ID_HEADER, build_header};
@@ -33,8 +33,8 @@ impl SessionState {
         }
         if !request.body.is_empty() {
             let content_type = request.header_value("Content-Type").unwrap_or_default();
-            let description =
-                extract_description(&content_type, &request.body).ok_or_else(|| {
+            let description = extract_body_part(&content_type, &request.body, "application/sdp")
+                .ok_or_else(|| {
                     (
                         StatusCode::UnsupportedMediaType,
                         build_header("Accept", "application/sdp"),
@@ -57,7 +57,15 @@ impl SessionState {
 
 impl Session {
     pub(super) async fn handle_session_update(&mut self, mut transaction: Box<Transaction>) {
-        resolve_hosts(&mut transaction.original.body).await;
+        let request = &mut transaction.original;
+        let content_type = request.header_value("Content-Type").unwrap_or_default();
+        // An update of a recording's metadata changes nothing here.
+        if self.role == Role::Copy
+            && extract_body_part(&content_type, &request.body, "application/sdp").is_none()
+        {
+            request.body.clear();
+        }
+        resolve_hosts(&mut request.body).await;
         let request = &transaction.original;
         if self.is_offer_pending && (request.method == Method::Invite || !request.body.is_empty()) {
             send_reply(transaction, StatusCode::RequestPending, None);
@@ -135,7 +143,7 @@ impl Session {
     /// Offers the current session. This refreshes it, and moves the carrier to this gateway.
     pub(super) async fn send_reinvite(&mut self) {
         self.reinvite_at = None;
-        if self.phase.is_terminated() {
+        if self.phase.is_terminated() || self.role == Role::Standby {
             return;
         }
         if self.is_offer_pending {
@@ -145,6 +153,7 @@ impl Session {
         self.expires_at
             .get_or_insert(Instant::now() + REINVITE_TIMEOUT);
         let body = self.build_description(true);
+        self.state.dialog.record_invite();
         self.save_state().await;
         self.send_request(Method::Invite, self.build_session_headers(true, true), body);
     }
@@ -161,7 +170,7 @@ impl Session {
             }
             // The controller returns the call to its former owner, or chooses another.
             _ if !self.is_established
-                && !matches!((code, self.is_owner), (Some(481), _) | (Some(491), true)) =>
+                && !matches!((code, self.role), (Some(481), _) | (Some(491), Role::Owner)) =>
             {
                 self.leg.send_command(Command::EndSource).await
             }
@@ -181,7 +190,7 @@ impl Session {
             remote_key: negotiation.remote_key.clone(),
             is_established: self.is_established,
             is_adopted: self.is_adopted,
-            sends_silence: !self.server.settings.suppress_silence,
+            sends_silence: self.role != Role::Copy && !self.server.settings.suppress_silence,
         };
         let port = self.leg.configure_rtp(parameters).await;
         match port {
@@ -247,6 +256,9 @@ impl Session {
     }
 
     pub(super) async fn save_state(&self) {
+        if self.role == Role::Copy {
+            return;
+        }
         self.leg
             .save_state(&CarrierState::Sip(Box::new(self.state.clone())))
             .await;
