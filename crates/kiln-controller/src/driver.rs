@@ -1,6 +1,7 @@
 //! Runs a [`Controller`] on a node's event loop.
 
 use std::io;
+use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use kiln_liveness::LoopMeter;
@@ -9,14 +10,19 @@ use kiln_protocol::Timestamp;
 use kiln_protocol::node::Service;
 
 use crate::cpu_sampler::CpuSampler;
-use crate::{Controller, CpuSample, Output, Settings};
+use crate::{AdmissionSettings, Controller, CpuSample, Output, Settings};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Hosts calls until `node` is asked to drain and every call has been handed over.
 ///
-/// Invalid `settings` are reported as [`io::ErrorKind::InvalidInput`].
-pub fn run(settings: Settings, mut node: Node, prompts: &kiln_agent::Prompts) -> io::Result<()> {
+/// Invalid `settings` are reported as [`io::ErrorKind::InvalidInput`]. `reloads` supplies new ratings.
+pub fn run(
+    settings: Settings,
+    reloads: &Receiver<AdmissionSettings>,
+    mut node: Node,
+    prompts: &kiln_agent::Prompts,
+) -> io::Result<()> {
     settings
         .validate()
         .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error))?;
@@ -89,6 +95,9 @@ pub fn run(settings: Settings, mut node: Node, prompts: &kiln_agent::Prompts) ->
         }
         if now >= next_status_at {
             next_status_at = now + STATUS_INTERVAL;
+            if let Some(admission) = reloads.try_iter().last() {
+                controller.set_admission_settings(admission);
+            }
             let mut status = controller.build_status(now);
             status
                 .gauges

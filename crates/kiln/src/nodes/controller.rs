@@ -36,9 +36,14 @@ pub(super) fn check_settings(context: &NodeContext) -> Result<()> {
 }
 
 pub(crate) fn run(context: &NodeContext, prompts: kiln_agent::Prompts) -> Result<()> {
+    let (sender, reloads) = std::sync::mpsc::channel();
+    let node = context.start_node_with_reload(move |context| {
+        Ok(sender.send(load_settings(context)?.admission)?)
+    })?;
     Ok(kiln_controller::run(
         load_settings(context)?,
-        context.start_node()?,
+        &reloads,
+        node,
         &prompts,
     )?)
 }

@@ -158,3 +158,28 @@ fn copied_file_with_one_unedited_host_does_not_join_the_original_cluster() {
         );
     }
 }
+
+#[test]
+fn reload_raises_the_rating_without_restarting_a_controller() {
+    let directory = start_cluster();
+    let pid = read_pid(&directory, "controller-z1m0-0");
+    edit_file(&directory, |file| file.calls = 30);
+    directory.read_output("cluster reload");
+    wait_until(|| {
+        let status: serde_json::Value =
+            serde_json::from_slice(&directory.run_command("cluster status --json").stdout).unwrap();
+        status["members"]["controller-z1m0-0"]["gauges"]["cluster_call_limit"].as_f64()
+            >= Some(30.0)
+    });
+    assert_eq!(read_pid(&directory, "controller-z1m0-0"), pid);
+}
+
+#[test]
+fn frozen_worker_is_not_ready() {
+    let directory = start_cluster();
+    kill_process(read_pid(&directory, "asr-z1m0-0"), Signal::STOP).unwrap();
+    wait_until(|| {
+        let (is_healthy, text) = read_status(&directory);
+        !is_healthy && text.contains("2 of 3 ready") && text.contains("node_avoided: asr-z1m0-0")
+    });
+}
