@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Headless Chromium and the commands operate a local cluster; promtool checks metrics and alerts.
+# Headless Chromium and the commands operate a local cluster; Prometheus evaluates the alerts.
 set -euo pipefail
 directory=$(mktemp --directory)
 trap 'rm -rf "$directory"' EXIT
@@ -11,8 +11,8 @@ if ! command -v chromium >/dev/null || ! command -v promtool >/dev/null; then
     PATH="$directory/usr/bin:$PATH"
 fi
 pip install --quiet --disable-pip-version-check \
-    playwright openapi-spec-validator jsonschema types-jsonschema pyyaml types-PyYAML
+    playwright pytest-xdist openapi-spec-validator jsonschema types-jsonschema pyyaml types-PyYAML
 export PYTHONPATH=tests/telephony MYPYPATH=tests/telephony
 mypy --strict tests/console benches/time_admin.py
 promtool check rules deploy/prometheus/alerts.yml
-pytest --quiet tests/console "$@"
+pytest --quiet --numprocesses 10 --dist loadgroup tests/console "$@"

@@ -18,22 +18,22 @@ groups:
         labels: { severity: page }
         annotations: { summary: "p90 reply latency is {{ $value | humanizeDuration }}" }
       - alert: KilnCapacityLow
-        expr: sum(kiln_calls_active) / sum(kiln_call_capacity) > 0.9
+        expr: sum(kiln_calls_active) / max(kiln_cluster_call_limit) > 0.9
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "{{ $value | humanizePercentage }} of the call capacity is in use" }
       - alert: KilnCallsRefused
-        expr: sum(rate(kiln_carrier_calls_refused_total[2m])) > 0
+        expr: sum(rate(kiln_carrier_calls_refused_total[1m])) > 0 or sum(rate(kiln_calls_refused_total[1m])) > 0
         for: 2m
         labels: { severity: page }
-        annotations: { summary: "Gateways refuse {{ $value | humanize }} calls a second" }
+        annotations: { summary: "Kiln refuses {{ $value | humanize }} calls a second" }
       - alert: KilnWorkerPoolSaturated
         expr: avg by (stage) (kiln_utilization) > 0.9
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "The {{ $labels.stage }} pool is {{ $value | humanizePercentage }} busy" }
       - alert: KilnCallsFailing
-        expr: sum(increase(kiln_platform_failures_total[5m])) > 0
+        expr: sum(increase(kiln_platform_failures_total[5m])) > 0 or sum(increase(kiln_carrier_calls_failed_total[5m])) > 0
         labels: { severity: page }
         annotations: { summary: "Kiln ended or transferred calls because it could not continue" }
       - alert: KilnActionsParked
@@ -49,3 +49,18 @@ groups:
         expr: kiln_log_disk_used_bytes / kiln_log_disk_quota_bytes > 0.5 or kiln_log_disk_full == 1
         labels: { severity: page }
         annotations: { summary: "The journal of {{ $labels.instance }} is running out of space" }
+      - alert: KilnNodeAvoided
+        expr: max by (subject) (kiln_problem{kind="node_avoided"})
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "Calls avoid {{ $labels.subject }}; `kiln cluster status` has the reason" }
+      - alert: KilnProblemReported
+        expr: max by (kind, subject) (kiln_problem{kind!="node_avoided"})
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.kind }}: {{ $labels.subject }}" }
+      - alert: KilnClusterFilesDiffer
+        expr: max(kiln_cluster_file_digest) != min(kiln_cluster_file_digest)
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "Hosts have different cluster files" }
