@@ -261,11 +261,14 @@ impl LinkMonitor {
     /// Describes the peer at `index` if it is `Down`, or has been avoided for 10 s.
     pub fn build_problem(&self, index: usize, peer_name: &str) -> Option<Problem> {
         let link = self.find_link(index)?;
-        let last_verdict = link
-            .results
-            .has_failed_last_probe(self.clock)
-            .then_some(AvoidanceReason::Failing);
-        let detail = match link.get_avoidance_reason(self.clock).or(last_verdict)? {
+        let reason = link
+            .get_avoidance_reason(self.clock)
+            .filter(|reason| *reason != AvoidanceReason::Failing)
+            .or(link
+                .results
+                .has_failed_repeatedly(self.clock)
+                .then_some(AvoidanceReason::Failing));
+        let detail = match reason? {
             AvoidanceReason::Down if link.heard_at.is_some() => "it is connected but silent",
             _ if self.clock - link.stable_at < REPORT_DELAY => return None,
             AvoidanceReason::Down => "it has never answered",

@@ -60,9 +60,11 @@ impl ResultHistory {
         }
     }
 
-    /// Unlike `is_failing`, this stays true while the peer is being probed.
-    pub fn has_failed_last_probe(&self, clock: Timestamp) -> bool {
-        self.score == SCORE_THRESHOLD && clock - self.avoided_until < RESULT_LIFETIME
+    /// Returns whether the peer has failed its last two probes. It stays true during the next one.
+    pub fn has_failed_repeatedly(&self, clock: Timestamp) -> bool {
+        self.score == SCORE_THRESHOLD
+            && self.avoidance_duration >= MIN_AVOIDANCE * 4
+            && clock - self.avoided_until < RESULT_LIFETIME
     }
 
     pub fn is_failing(&self, clock: Timestamp) -> bool {

@@ -12,6 +12,10 @@ const MIN_ACTIVE_WINDOW_S: f64 = 3.0;
 const MIN_ESTABLISHED_WINDOW_S: f64 = 10.0;
 const MAX_WINDOW_S: f64 = 60.0;
 
+/// A worker's loop does so little that its utilization is nearly all waiting for a core, and a reply
+/// waits in four stages. So it gets less than half the utilization of other loops.
+const WORKER_LOOP_WEIGHT: f64 = 2.5;
+
 /// One worker pool, and one controller's requests in it.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct PoolSample {
@@ -101,7 +105,7 @@ impl PoolLimits {
         }
         let utilization = samples
             .iter()
-            .map(|sample| sample.loop_utilization)
+            .map(|sample| WORKER_LOOP_WEIGHT * sample.loop_utilization)
             .fold(0.0, f64::max);
         self.event_loops.record_loop_sample(
             calls.active_count / own_share,

@@ -218,7 +218,7 @@ fn starved_workers_or_a_starved_log_stop_admission() {
         fixture.offer_calls(40);
         match refusal {
             Refusal::Log => fixture.log_limit = 2100,
-            _ => fixture.worker_loop_capacity = 3000.0,
+            _ => fixture.worker_loop_capacity = 7500.0,
         }
         fixture.offer_calls(3);
         fixture.end_calls_above(1800);
