@@ -92,3 +92,11 @@ On carrier transports the kernel takes 70% of the generator's time (SIP), and 10
 ## Pipecat
 
 The first default run used 0.69 cores a call. Limiting NumPy's BLAS to one thread brought it to 0.19, so the comparison does that. `docs/pipecat-comparison.md` has the results.
+
+## Continuous RTP
+
+Continuous RTP doubled the packets that the SIP carrier receives. It now reads each socket with one `recvmmsg`
+and converts no timestamp for silence. That gained next to nothing at 300 calls on one thread of a busy machine,
+in a debug build: 0.220, 0.223 and 0.221 cores before, and 0.227, 0.211 and 0.220 after. All six runs were invalid
+for lateness. A profile shows why: receiving takes 9% of the process and `sendto` 48%, because on loopback the
+sender pays for the delivery. A batch should matter only once a thread is behind, which I did not measure.

@@ -182,6 +182,8 @@ mod tests {
     }
 
     impl NetworkTransport for LateTransport<'_> {
+        fn set_dialled_number(&mut self, _number: &str) {}
+
         fn exchange_io(&mut self, _deadline: Timestamp) -> Result<()> {
             std::thread::sleep(Duration::from_millis(100));
             Ok(())

@@ -62,7 +62,7 @@ pub fn run_benchmark(
             .collect_measurements(save_measurements);
     }
     eprintln!("Starting a local cluster for {} calls", options.calls);
-    let twilio_api = (options.transport == TransportKind::Twilio && options.redundant_media)
+    let twilio_api = (options.transport == TransportKind::Twilio)
         .then(TwilioApi::start)
         .transpose()?;
     let mut overrides = match &twilio_api {

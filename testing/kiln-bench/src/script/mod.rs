@@ -38,6 +38,7 @@ const MAX_REPEATS: u32 = 2;
 struct ScriptFile {
     caller_name: Option<String>,
     caller_number: Option<String>,
+    dialled_number: Option<String>,
     speech_rate_wpm: Option<f64>,
     turn: Vec<TurnTable>,
 }
@@ -59,6 +60,7 @@ pub struct Script {
     pub caller_name: String,
     /// The number that the call comes from.
     pub caller_number: String,
+    dialled_number: Option<String>,
     turns: Vec<ScriptTurn>,
 }
 
@@ -110,7 +112,12 @@ impl Script {
         Ok(Self {
             turns: turns.collect::<Result<_>>()?,
             caller_name: file.caller_name.unwrap_or_else(|| "Caller".to_owned()),
-            caller_number: parse_caller_number(
+            dialled_number: file
+                .dialled_number
+                .map(|text| parse_telephone_number("dialled_number", &text))
+                .transpose()?,
+            caller_number: parse_telephone_number(
+                "caller_number",
                 file.caller_number.as_deref().unwrap_or("+15550100100"),
             )?,
         })
@@ -118,12 +125,12 @@ impl Script {
 }
 
 /// Removes the separators that people write in telephone numbers.
-fn parse_caller_number(text: &str) -> Result<String> {
+fn parse_telephone_number(key: &str, text: &str) -> Result<String> {
     let number = text.replace([' ', '-', '.', '(', ')'], "");
     let digits = number.strip_prefix('+').unwrap_or(&number);
     ensure!(
         (1..=15).contains(&digits.len()) && digits.bytes().all(|byte| byte.is_ascii_digit()),
-        "caller_number must have 1 to 15 digits after an optional +, not {text:?}"
+        "{key} must have 1 to 15 digits after an optional +, not {text:?}"
     );
     Ok(number)
 }

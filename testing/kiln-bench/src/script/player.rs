@@ -101,6 +101,9 @@ pub fn play_script(
     transport: &mut dyn NetworkTransport,
     listener: &mut impl ScriptListener,
 ) -> Result<PlayedCall> {
+    if let Some(number) = &script.dialled_number {
+        transport.set_dialled_number(number);
+    }
     let mut transport = RecordingTransport {
         inner: transport,
         channels: Default::default(),

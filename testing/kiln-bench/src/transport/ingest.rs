@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use kiln_client::{CallHandle, Client, ClientDriver, ClientEvent, ClientSettings};
 use kiln_net::{ClusterAccess, ConnectionId, Node, NodeOptions, read_clock};
 use kiln_protocol::frame::{CallerFrame, SILENCE};
+use kiln_protocol::ingest::Open;
 use kiln_protocol::node::Role;
 use kiln_protocol::record::CloseReason;
 use kiln_protocol::{Audio, Timestamp};
@@ -60,6 +61,7 @@ pub struct IngestTransport<H> {
     event_count: u32,
     /// The key of the next frame, which is sent before any other call's, or 0.
     pressed_key: u8,
+    dialled_number: Option<String>,
 }
 
 impl<H> IngestTransport<H> {
@@ -70,6 +72,7 @@ impl<H> IngestTransport<H> {
             event_time: Timestamp::ZERO,
             event_count: 0,
             pressed_key: 0,
+            dialled_number: None,
         }
     }
 }
@@ -110,7 +113,11 @@ impl<H: ClientHost> Transport for IngestTransport<H> {
 
     fn dial(&mut self, call: CallKey, caller_number: &str, zone: u32) {
         let now = self.read_clock();
-        let handle = self.host.get_client().open_call(now, caller_number, zone);
+        let open = Open {
+            caller_number: caller_number.to_owned(),
+            dialled_number: self.dialled_number.clone(),
+        };
+        let handle = self.host.get_client().send_open(now, open, zone);
         assert_eq!(
             handle.index(),
             call.0,
@@ -197,6 +204,10 @@ impl<H: ClientHost> Transport for IngestTransport<H> {
 }
 
 impl NetworkTransport for IngestTransport<NetworkHost> {
+    fn set_dialled_number(&mut self, number: &str) {
+        self.dialled_number = Some(number.to_owned());
+    }
+
     fn exchange_io(&mut self, deadline: Timestamp) -> Result<()> {
         Ok(self.host.driver.poll(&mut self.host.node, deadline)?)
     }

@@ -147,6 +147,9 @@ pub trait Transport {
 
 /// A transport on real sockets.
 pub trait NetworkTransport: Transport {
+    /// Sets the number that later calls dial.
+    fn set_dialled_number(&mut self, number: &str);
+
     /// Writes queued output, then waits for input until `deadline` at the latest.
     fn exchange_io(&mut self, deadline: Timestamp) -> anyhow::Result<()>;
 }

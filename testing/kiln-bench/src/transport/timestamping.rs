@@ -8,15 +8,17 @@ use std::time::{Duration, SystemTime};
 use kiln_net::read_clock;
 use kiln_protocol::Timestamp;
 use nix::sys::socket::{
-    ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt,
+    ControlMessageOwned, MsgFlags, MultiHeaders, RecvMsg, SockaddrStorage, recvmmsg, recvmsg,
+    setsockopt, sockopt,
 };
+
+const BATCH_SIZE: usize = 16;
+const MAX_DATAGRAM_BYTES: usize = 512;
 
 pub(super) struct Received {
     pub byte_count: usize,
     /// When the kernel received the last of the bytes, on the monotonic clock.
     pub time: Timestamp,
-    /// The sender of a datagram.
-    pub source: Option<SocketAddr>,
 }
 
 /// Room for one timestamp control message, with the alignment of its header.
@@ -39,26 +41,81 @@ pub(super) fn receive_with_timestamp(
         Some(&mut control.0),
         MsgFlags::empty(),
     )?;
-    let wall_time = message
-        .cmsgs()?
-        .find_map(|control_message| match control_message {
-            ControlMessageOwned::ScmTimestamp(time) => Some(
-                SystemTime::UNIX_EPOCH
-                    + Duration::new(time.tv_sec() as u64, time.tv_usec() as u32 * 1000),
-            ),
-            _ => None,
-        });
-    let source = message.address.and_then(|address| {
-        match (address.as_sockaddr_in(), address.as_sockaddr_in6()) {
-            (Some(&address), _) => Some(address.into()),
-            (None, address) => address.map(|&address| address.into()),
-        }
-    });
     Ok(Received {
         byte_count: message.bytes,
-        time: wall_time.map_or_else(read_clock, convert_wall_time),
-        source,
+        time: read_arrival_time(&message),
     })
+}
+
+/// Reads several datagrams with one system call.
+pub(super) struct DatagramReader {
+    headers: MultiHeaders<SockaddrStorage>,
+    buffers: Box<[[u8; MAX_DATAGRAM_BYTES]; BATCH_SIZE]>,
+}
+
+impl DatagramReader {
+    pub fn new() -> Self {
+        Self {
+            headers: MultiHeaders::preallocate(
+                BATCH_SIZE,
+                Some(nix::cmsg_space!(nix::sys::time::TimeVal)),
+            ),
+            buffers: Box::new([[0; MAX_DATAGRAM_BYTES]; BATCH_SIZE]),
+        }
+    }
+
+    /// Empties `socket`. `on_datagram` gets each datagram, its source and a function for its arrival time.
+    pub fn read_datagrams(
+        &mut self,
+        socket: &impl AsRawFd,
+        mut on_datagram: impl FnMut(&[u8], SocketAddr, &dyn Fn() -> Timestamp),
+    ) {
+        let mut datagram_count = BATCH_SIZE;
+        while datagram_count == BATCH_SIZE {
+            let mut slices = self
+                .buffers
+                .each_mut()
+                .map(|buffer| [IoSliceMut::new(buffer)]);
+            let messages = recvmmsg(
+                socket.as_raw_fd(),
+                &mut self.headers,
+                &mut slices,
+                MsgFlags::empty(),
+                None,
+            );
+            datagram_count = 0;
+            for message in messages.into_iter().flatten() {
+                datagram_count += 1;
+                if let (Some(bytes), Some(source)) = (
+                    message.iovs().next(),
+                    message.address.and_then(convert_address),
+                ) {
+                    on_datagram(bytes, source, &|| read_arrival_time(&message));
+                }
+            }
+        }
+    }
+}
+
+fn convert_address(address: SockaddrStorage) -> Option<SocketAddr> {
+    match (address.as_sockaddr_in(), address.as_sockaddr_in6()) {
+        (Some(&address), _) => Some(address.into()),
+        (None, address) => address.map(|&address| address.into()),
+    }
+}
+
+fn read_arrival_time(message: &RecvMsg<SockaddrStorage>) -> Timestamp {
+    match message
+        .cmsgs()
+        .ok()
+        .and_then(|mut messages| messages.next())
+    {
+        Some(ControlMessageOwned::ScmTimestamp(time)) => convert_wall_time(
+            SystemTime::UNIX_EPOCH
+                + Duration::new(time.tv_sec() as u64, time.tv_usec() as u32 * 1000),
+        ),
+        _ => read_clock(),
+    }
 }
 
 /// Converts a recent wall-clock time to the monotonic clock.
@@ -84,14 +141,21 @@ mod tests {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         let address = socket.local_addr().unwrap();
         enable_timestamps(&socket).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let mut reader = DatagramReader::new();
         // The kernel enables timestamping asynchronously, so the first datagrams may lack one.
         let has_early_timestamp = (0..100).any(|_| {
-            socket.send_to(b"frame", address).unwrap();
+            for _ in 0..=BATCH_SIZE {
+                socket.send_to(b"frame", address).unwrap();
+            }
             std::thread::sleep(Duration::from_millis(20));
             let read_time = read_clock();
-            let received = receive_with_timestamp(&socket, &mut [0; 16]).unwrap();
-            assert_eq!((received.byte_count, received.source), (5, Some(address)));
-            read_time - received.time > Duration::from_millis(10)
+            let mut times = Vec::new();
+            reader.read_datagrams(&socket, |bytes, source, read_time| {
+                assert_eq!((bytes, source), (&b"frame"[..], address));
+                times.push(read_time());
+            });
+            read_time - times[BATCH_SIZE] > Duration::from_millis(10)
         });
         assert!(has_early_timestamp);
     }

@@ -4,6 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::Result;
+use kiln_protocol::frame::SILENCE;
 use kiln_protocol::{Audio, FRAME_BYTES, Timestamp};
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
@@ -12,7 +13,7 @@ use rtp_types::{RtpPacket, RtpPacketBuilder};
 use rustc_hash::FxHashMap;
 
 use crate::speech::KEY_PRESS_FRAMES;
-use crate::transport::timestamping::{enable_timestamps, receive_with_timestamp};
+use crate::transport::timestamping::{DatagramReader, enable_timestamps};
 use crate::transport::{CallKey, CarrierLink, DenseMap};
 
 /// Calls on one socket are told apart by the gateway's port.
@@ -91,9 +92,8 @@ impl Stream {
 
 pub(super) struct AgentPacket {
     pub source: SocketAddr,
-    pub time: Timestamp,
-    /// `None` for a keep-alive packet.
-    pub audio: Option<Audio>,
+    /// With its arrival time. `None` for silence or a keep-alive packet.
+    pub audio: Option<(Timestamp, Audio)>,
     sequence_number: u16,
 }
 
@@ -101,6 +101,7 @@ pub(super) struct MediaSockets {
     local_ip: IpAddr,
     /// Each is registered with its index as the token.
     sockets: Vec<UdpSocket>,
+    reader: DatagramReader,
     streams: DenseMap<Stream>,
     /// By socket index and peer address.
     keys: FxHashMap<(usize, SocketAddr), CallKey>,
@@ -120,6 +121,7 @@ impl MediaSockets {
         Self {
             local_ip,
             sockets: Vec::new(),
+            reader: DatagramReader::new(),
             streams: DenseMap::new(),
             keys: FxHashMap::default(),
         }
@@ -212,30 +214,23 @@ impl MediaSockets {
         stream.send_packet(socket, packet.payload(&audio[..]))
     }
 
-    /// Returns the next RTP packet on a socket.
-    pub fn receive_packet(&self, socket_index: usize) -> Option<AgentPacket> {
-        let mut buffer = [0; MAX_PACKET_BYTES];
-        loop {
-            let received = receive_with_timestamp(&self.sockets[socket_index], &mut buffer).ok()?;
-            if RTCP_PACKET_TYPES.contains(&buffer[1]) {
-                continue;
-            }
-            if let (Ok(packet), Some(source)) = (
-                RtpPacket::parse(&buffer[..received.byte_count]),
-                received.source,
-            ) {
-                let audio = packet.payload().try_into().ok().filter(|audio| {
-                    packet.payload_type() == PCMU_PAYLOAD_TYPE
-                        && *audio != kiln_protocol::frame::SILENCE
-                });
-                return Some(AgentPacket {
-                    source,
-                    time: received.time,
-                    audio,
-                    sequence_number: packet.sequence_number(),
-                });
-            }
-        }
+    /// Appends the RTP packets that are waiting on a socket to `packets`.
+    pub fn receive_packets(&mut self, socket_index: usize, packets: &mut Vec<AgentPacket>) {
+        self.reader
+            .read_datagrams(&self.sockets[socket_index], |bytes, source, read_time| {
+                if let Ok(packet) = RtpPacket::parse(bytes)
+                    && !RTCP_PACKET_TYPES.contains(&bytes[1])
+                {
+                    let audio = Audio::try_from(packet.payload()).ok().filter(|audio| {
+                        packet.payload_type() == PCMU_PAYLOAD_TYPE && *audio != SILENCE
+                    });
+                    packets.push(AgentPacket {
+                        source,
+                        audio: audio.map(|audio| (read_time(), audio)),
+                        sequence_number: packet.sequence_number(),
+                    });
+                }
+            });
     }
 
     /// Returns the number of packets lost before `packet`, or `None` if a partition discards it.

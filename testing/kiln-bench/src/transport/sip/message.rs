@@ -6,6 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Context, Result};
 
+pub(super) const DEFAULT_USER: &str = "claims";
 const MAX_HEADER_COUNT: usize = 48;
 
 pub(super) struct Message<'a> {
@@ -106,9 +107,9 @@ pub(super) struct Dialog {
 }
 
 impl Dialog {
-    /// Creates the dialog of a new request from `contact` to `peer`.
-    pub fn new(contact: &str, peer: SocketAddr) -> Self {
-        let target_uri = build_target_uri(peer);
+    /// Creates the dialog of a new request from `contact` to `user` at `peer`.
+    pub fn new(contact: &str, user: &str, peer: SocketAddr) -> Self {
+        let target_uri = format!("sip:{user}@{peer}");
         Self {
             sip_call_id: format!("{:032x}", rand::random::<u128>()),
             from: format!("{contact};tag={:08x}", rand::random::<u32>()),
@@ -126,7 +127,7 @@ impl Dialog {
             to: response.get_header("To")?.to_owned(),
             target_uri: response
                 .get_contact()
-                .map_or_else(|_| build_target_uri(peer), str::to_owned),
+                .map_or_else(|_| format!("sip:{DEFAULT_USER}@{peer}"), str::to_owned),
             peer,
         })
     }
@@ -153,10 +154,6 @@ impl Dialog {
              Max-Forwards: 70\r\nFrom: {from}\r\nTo: {to}\r\nCall-ID: {sip_call_id}\r\nCSeq: {sequence} {method}\r\n"
         )
     }
-}
-
-fn build_target_uri(gateway: SocketAddr) -> String {
-    format!("sip:claims@{gateway}")
 }
 
 /// Builds the end of a message from the local `Contact` and SDP, if it carries them.

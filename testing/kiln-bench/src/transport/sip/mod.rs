@@ -14,8 +14,8 @@ use kiln_protocol::{Audio, Timestamp, ZONE_COUNT};
 use mio::Token;
 use rustc_hash::FxHashMap;
 
-use self::media::{MediaSockets, bind_socket};
-use self::message::{Dialog, Message, build_sdp, build_tail};
+use self::media::{AgentPacket, MediaSockets, bind_socket};
+use self::message::{DEFAULT_USER, Dialog, Message, build_sdp, build_tail};
 use self::network::Network;
 use self::recording::Recordings;
 use super::balancer::Balancer;
@@ -60,6 +60,7 @@ struct Call {
 pub(super) struct SipTransport {
     poller: Poller,
     network: Network,
+    dialled_user: String,
     recordings: Option<Recordings>,
     calls: DenseMap<Call>,
     /// By `Call-ID`.
@@ -94,6 +95,7 @@ impl SipTransport {
                 balancer,
                 events: EventQueue::default(),
             },
+            dialled_user: DEFAULT_USER.to_owned(),
             calls: DenseMap::new(),
             keys: FxHashMap::default(),
             error: None,
@@ -111,7 +113,7 @@ impl SipTransport {
         let gateway_index = self.network.balancer.choose_gateway(now, zone);
         let peer = self.network.balancer.get_address(gateway_index);
         let contact = format!("<sip:{caller_number}@{}>", self.network.local_address);
-        let dialog = Dialog::new(&contact, peer);
+        let dialog = Dialog::new(&contact, &self.dialled_user, peer);
         self.keys.insert(dialog.sip_call_id.clone(), key);
         let call = Call {
             state: State::Inviting {
@@ -347,8 +349,9 @@ impl SipTransport {
         Ok(())
     }
 
-    fn read_media(&mut self, socket_index: usize) -> Result<()> {
-        while let Some(packet) = self.network.media.receive_packet(socket_index) {
+    fn read_media(&mut self, socket_index: usize, packets: &mut Vec<AgentPacket>) -> Result<()> {
+        self.network.media.receive_packets(socket_index, packets);
+        for packet in packets.drain(..) {
             if self
                 .network
                 .media
@@ -366,10 +369,8 @@ impl SipTransport {
                         .events
                         .push(call, TransportEventKind::AgentPacketsLost(lost_count));
                 }
-                if let Some(audio) = packet.audio {
-                    self.network
-                        .events
-                        .push_agent_frame(call, packet.time, audio);
+                if let Some((time, audio)) = packet.audio {
+                    self.network.events.push_agent_frame(call, time, audio);
                 }
             }
         }
@@ -452,16 +453,21 @@ impl Transport for SipTransport {
 }
 
 impl NetworkTransport for SipTransport {
+    fn set_dialled_number(&mut self, number: &str) {
+        self.dialled_user = number.to_owned();
+    }
+
     fn exchange_io(&mut self, _deadline: Timestamp) -> Result<()> {
         self.error.take().map_or(Ok(()), Err)?;
         let ready_sockets = self.poller.poll_sockets()?;
         let now = read_clock();
+        let mut packets = Vec::new();
         // Media first, so that a goodbye's last frames are heard before its BYE.
         for (token, _) in ready_sockets
             .iter()
             .filter(|(token, _)| *token != SIGNALLING_TOKEN)
         {
-            self.read_media(token.0)?;
+            self.read_media(token.0, &mut packets)?;
         }
         if ready_sockets
             .iter()

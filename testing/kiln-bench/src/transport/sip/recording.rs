@@ -8,7 +8,7 @@ use kiln_net::read_clock;
 use kiln_protocol::{CallId, Timestamp};
 use rustc_hash::FxHashMap;
 
-use super::message::Dialog;
+use super::message::{DEFAULT_USER, Dialog};
 use super::network::Network;
 use crate::transport::{CallKey, DenseMap, TransportEventKind};
 
@@ -176,7 +176,7 @@ impl Recordings {
             if *unanswered_count > MAX_UNANSWERED_COUNT {
                 network.balancer.report_failure(now, index);
             }
-            let dialog = Dialog::new(&contact, network.balancer.get_address(index));
+            let dialog = Dialog::new(&contact, DEFAULT_USER, network.balancer.get_address(index));
             network.send_plain_request(&dialog, "OPTIONS", "OPTIONS");
         }
     }
@@ -193,7 +193,11 @@ impl Recordings {
             let index = network
                 .balancer
                 .choose_by_zone(now, |zone| zone != recording.primary_zone);
-            let dialog = Dialog::new(&recording.contact, network.balancer.get_address(index));
+            let dialog = Dialog::new(
+                &recording.contact,
+                DEFAULT_USER,
+                network.balancer.get_address(index),
+            );
             self.keys.insert(dialog.sip_call_id.clone(), key);
             (index, dialog)
         });

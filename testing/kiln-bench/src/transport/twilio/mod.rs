@@ -89,6 +89,10 @@ impl Transport for TwilioTransport {
 }
 
 impl NetworkTransport for TwilioTransport {
+    fn set_dialled_number(&mut self, number: &str) {
+        self.network.webhook.dialled_number = number.to_owned();
+    }
+
     fn exchange_io(&mut self, _deadline: Timestamp) -> Result<()> {
         let ready_sockets = self.network.poller.poll_sockets()?;
         for (token, _) in &ready_sockets {

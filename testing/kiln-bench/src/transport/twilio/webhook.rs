@@ -99,6 +99,7 @@ pub(super) struct WebhookClient {
     client: reqwest::Client,
     key: Option<hmac::Key>,
     public_url: Option<String>,
+    pub dialled_number: String,
     sender: mpsc::Sender<WebhookResponse>,
     pub responses: mpsc::Receiver<WebhookResponse>,
 }
@@ -120,6 +121,7 @@ impl WebhookClient {
             key: (account.auth_token.as_ref())
                 .map(|token| hmac::Key::new(hmac::HMAC_SHA1_FOR_LEGACY_USE_ONLY, token.as_bytes())),
             public_url: account.public_url.clone(),
+            dialled_number: "+15550100000".to_owned(),
             sender,
             responses,
         })
@@ -151,6 +153,7 @@ impl WebhookClient {
             ("AccountSid", ACCOUNT_SID),
             ("CallSid", call_sid),
             ("From", caller_number),
+            ("To", &self.dialled_number),
         ];
         let url = format!("http://{gateway}{path}");
         // `public_url` includes any prefix of the path.
