@@ -1,9 +1,9 @@
-//! The call's unfinished actions: their holds, requests and retries.
+//! The call's tool requests and their retries.
 
 use std::time::Duration;
 
 use kiln_protocol::dialogue::{Action, ActionId, ActionResult, ActionStatus};
-use kiln_protocol::record::{ActionReleased, StepCommitted, record::Kind};
+use kiln_protocol::record::record::Kind;
 use kiln_protocol::worker::{ToolResponse, ToolStatus};
 use kiln_protocol::{CallId, Timestamp};
 
@@ -15,34 +15,17 @@ use crate::{CommittedAction, Context, Output, RequestBody, RequestId};
 const MIN_BACKOFF_MS: u32 = 200;
 const MAX_BACKOFF_MS: u32 = 8_000;
 
-/// What the caller's frames since her approval mean for a held action.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum HoldVerdict {
-    Continue,
-    Release,
-    Withdraw,
-    Park,
-}
-
 #[derive(Debug)]
 struct PendingAction {
     id: ActionId,
     action: Action,
-    state: State,
+    /// `action` tells the caller that action `id` was parked.
+    is_notification: bool,
+    /// A record after its step authorizes it.
+    is_released: bool,
+    /// `None` until the record that authorizes the action is durable.
+    execution: Option<Box<Execution>>,
     is_reported_delayed: bool,
-}
-
-#[derive(Debug)]
-enum State {
-    /// The hold began at `word_end_frame`.
-    Held {
-        word_end_frame: u32,
-    },
-    /// The hold was interrupted. A later plan approves the action again or declines it.
-    Withdrawn,
-    /// The commit or release record is not durable yet.
-    AwaitingSync,
-    Running(Box<Execution>),
 }
 
 #[derive(Debug)]
@@ -76,94 +59,65 @@ impl Actions {
         self.pending.is_empty()
     }
 
-    pub fn has_held(&self) -> bool {
-        self.pending
-            .iter()
-            .any(|pending| matches!(pending.state, State::Held { .. }))
-    }
-
     /// Returns whether the dialogue is waiting for the result of an action.
     pub fn is_result_expected(&self) -> bool {
-        self.pending.iter().any(|pending| {
-            !pending.is_reported_delayed && !matches!(pending.state, State::Withdrawn)
-        })
+        (self.pending.iter())
+            .any(|pending| !pending.is_reported_delayed && !pending.action.is_background())
     }
 
-    /// Applies a log record. `word_end_frame` is the end of the caller's last word before it.
-    pub fn apply_record(&mut self, kind: &Kind, word_end_frame: u32) {
-        match kind {
-            Kind::StepCommitted(commit) => self.add_plan(commit, word_end_frame),
-            Kind::ActionReleased(release) => {
-                for pending in self
-                    .pending
-                    .iter_mut()
-                    .filter(|pending| pending.id == release.id)
-                {
-                    pending.state = State::AwaitingSync;
+    /// Applies a log record. `released` is what [`crate::consent::Consents::apply_record`] returned.
+    pub fn apply_record(&mut self, kind: &Kind, released: Option<Action>, is_line_closed: bool) {
+        let mut add_action = |id, action, is_notification| {
+            self.pending.push(PendingAction {
+                id,
+                action,
+                is_notification,
+                is_released: !matches!(kind, Kind::StepCommitted(_)),
+                execution: None,
+                is_reported_delayed: is_notification,
+            })
+        };
+        match (kind, released) {
+            (Kind::StepCommitted(step), _) => {
+                let actions = step.iter_actions().take(step.plan.actions.len());
+                for (id, action) in actions.filter(|(_, action)| !action.needs_hold) {
+                    add_action(id, action.clone(), false);
                 }
             }
-            Kind::ActionFinished(result) => self.pending.retain_mut(|pending| {
-                match result.status() {
-                    _ if pending.id != result.id => {}
-                    ActionStatus::Delayed => pending.is_reported_delayed = true,
-                    ActionStatus::Withdrawn => pending.state = State::Withdrawn,
-                    _ => return false,
-                }
-                true
-            }),
+            (Kind::ActionReleased(release), Some(action)) => add_action(release.id, action, false),
+            // A caller who is still on the line hears the outcome instead.
+            (Kind::ActionFinished(result), Some(action)) if is_line_closed => {
+                add_action(result.id, action, true)
+            }
             _ => {}
         }
-    }
-
-    fn add_plan(&mut self, commit: &StepCommitted, word_end_frame: u32) {
-        // A backchannel that is committed with the approval is her last word too.
-        let word_end_frame = commit
-            .words
-            .iter()
-            .fold(word_end_frame, |end, word| end.max(word.end_frame));
-        let plan = &commit.plan;
-        let is_answered = |action: &Action| match &action.business_key {
-            Some(key) => {
-                plan.withdrawn_keys.contains(key)
-                    || plan
-                        .actions
-                        .iter()
-                        .any(|planned| planned.business_key == action.business_key)
-            }
-            None => plan.actions.contains(action),
-        };
-        self.pending.retain(|pending| {
-            !(matches!(pending.state, State::Withdrawn) && is_answered(&pending.action))
-        });
-        self.pending.extend(
-            plan.actions
-                .iter()
-                .zip(0..)
-                .map(|(action, index)| PendingAction {
-                    id: ActionId {
-                        turn: commit.turn,
-                        step: commit.step,
-                        index,
-                    },
-                    action: action.clone(),
-                    state: if action.needs_hold {
-                        State::Held { word_end_frame }
-                    } else {
-                        State::AwaitingSync
-                    },
-                    is_reported_delayed: false,
-                }),
-        );
+        if let Kind::ActionFinished(result) | Kind::NotificationFinished(result) = kind {
+            let is_notification = matches!(kind, Kind::NotificationFinished(_));
+            self.pending.retain_mut(|pending| {
+                let is_match =
+                    pending.id == result.id && pending.is_notification == is_notification;
+                pending.is_reported_delayed |= is_match;
+                !is_match || result.status() == ActionStatus::Delayed
+            });
+        }
     }
 
     /// Starts the actions that `proof` authorizes.
     pub fn handle_durable(&mut self, proof: &Durable, now: Timestamp) {
-        for pending in &mut self.pending {
-            let authorized = match (&pending.state, proof) {
-                (State::AwaitingSync, Durable::Step(step)) => {
+        for pending in self
+            .pending
+            .iter_mut()
+            .filter(|pending| pending.execution.is_none())
+        {
+            if pending.is_notification && pending.action.business_key.is_none() {
+                let build_key = || format!("{}-notice", pending.id.format_with_call(self.call_id));
+                pending.action.idempotency_key.get_or_insert_with(build_key);
+            }
+            let authorized = match proof {
+                Durable::Step(step) if !pending.is_released => {
                     step.authorize_action(self.call_id, pending.id, &pending.action)
                 }
-                (State::AwaitingSync, Durable::Release(release)) => {
+                Durable::Release(release) => {
                     release.authorize_action(self.call_id, pending.id, &pending.action)
                 }
                 _ => None,
@@ -176,39 +130,9 @@ impl Actions {
                     deadline: now,
                     failure_count: 0,
                 };
-                pending.state = State::Running(Box::new(execution));
+                pending.execution = Some(Box::new(execution));
             }
         }
-    }
-
-    /// Returns the record that ends a hold, for the first held action that `judge_hold` decides.
-    pub fn poll_holds(&self, mut judge_hold: impl FnMut(u32) -> HoldVerdict) -> Option<Kind> {
-        self.pending.iter().find_map(|pending| {
-            let State::Held { word_end_frame } = pending.state else {
-                return None;
-            };
-            match judge_hold(word_end_frame) {
-                HoldVerdict::Continue => None,
-                HoldVerdict::Release => {
-                    Some(Kind::ActionReleased(ActionReleased { id: pending.id }))
-                }
-                HoldVerdict::Withdraw => {
-                    Some(pending.build_result(ActionStatus::Withdrawn, String::new()))
-                }
-                HoldVerdict::Park => {
-                    Some(pending.build_result(ActionStatus::Parked, String::new()))
-                }
-            }
-        })
-    }
-
-    /// Returns the record that parks an action still waiting for a new approval.
-    pub fn poll_unanswered(&self) -> Option<Kind> {
-        let pending = self
-            .pending
-            .iter()
-            .find(|pending| matches!(pending.state, State::Withdrawn))?;
-        Some(pending.build_result(ActionStatus::Parked, String::new()))
     }
 
     /// Sends the requests that are due. Returns the record of the first action that is overdue.
@@ -219,7 +143,7 @@ impl Actions {
         context: &mut Context,
     ) -> Option<Kind> {
         for pending in &mut self.pending {
-            let State::Running(execution) = &mut pending.state else {
+            let Some(execution) = &mut pending.execution else {
                 continue;
             };
             let retry_limit =
@@ -254,7 +178,7 @@ impl Actions {
         context: &mut Context,
     ) -> Option<Kind> {
         for pending in &mut self.pending {
-            let State::Running(execution) = &mut pending.state else {
+            let Some(execution) = &mut pending.execution else {
                 continue;
             };
             let status = match response.status() {
@@ -275,7 +199,12 @@ impl Actions {
 
 impl PendingAction {
     fn build_result(&self, status: ActionStatus, body: String) -> Kind {
-        Kind::ActionFinished(ActionResult {
+        let build_record = if self.is_notification {
+            Kind::NotificationFinished
+        } else {
+            Kind::ActionFinished
+        };
+        build_record(ActionResult {
             id: self.id,
             tool: self.action.tool.clone(),
             status: status.into(),

@@ -5,7 +5,7 @@
 //! [`DurableRelease`]: their fields are private to this module.
 
 use kiln_protocol::CallId;
-use kiln_protocol::dialogue::{Action, ActionId};
+use kiln_protocol::dialogue::{Action, ActionId, ActionStatus};
 use kiln_protocol::record::{CloseReason, record::Kind};
 use kiln_protocol::worker::ToolRequest;
 
@@ -34,6 +34,11 @@ impl Receipt {
             }),
             Kind::ReplyExtended(text) => Durable::Words(DurableWords(count_words(text))),
             Kind::ActionReleased(release) => Durable::Release(DurableRelease(release.id)),
+            // This releases only the notification about the action.
+            Kind::ActionFinished(result) if result.status() == ActionStatus::Parked => {
+                Durable::Release(DurableRelease(result.id))
+            }
+            Kind::HoldCompleted(completed) => Durable::Hold(completed.id),
             Kind::LineClosed(closed) => Durable::LineClosed(closed.reason()),
             Kind::CallClosed(closed) => Durable::CallClosed(closed.reason()),
             _ => return None,
@@ -50,6 +55,7 @@ impl Receipt {
 pub(crate) enum Durable {
     Step(DurableStep),
     Words(DurableWords),
+    Hold(ActionId),
     Release(DurableRelease),
     LineClosed(CloseReason),
     CallClosed(CloseReason),
@@ -103,7 +109,7 @@ impl DurableStep {
     }
 }
 
-/// The record that ends an action's hold is synced on a quorum.
+/// The record that releases an action is synced on a quorum.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct DurableRelease(ActionId);
 

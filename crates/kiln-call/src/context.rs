@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use kiln_protocol::frame::AgentFrame;
 use kiln_protocol::record::{CloseReason, Record};
+use kiln_protocol::sequence::Append;
 use kiln_protocol::{Epoch, Timestamp};
 
 use crate::{Metrics, Prompts, Receipt, RequestId, Settings, StageRequest};
@@ -82,6 +83,14 @@ pub enum Output {
         lost_frames: Vec<u32>,
         /// The utterance ends with this audio. Its final transcript ends the stream.
         finalize: bool,
+    },
+    /// Append to the sequence of a business key, and pass the result to
+    /// [`crate::Call::handle_sequence`]. The call repeats this until it gets one.
+    AppendToSequence {
+        /// The entry and its key.
+        append: Box<Append>,
+        /// The number of earlier attempts. Use another zone for each.
+        attempt: u32,
     },
     /// Raise a speculative request to committed priority.
     Promote(RequestId),

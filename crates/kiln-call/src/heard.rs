@@ -2,9 +2,14 @@
 
 use kiln_protocol::Epoch;
 use kiln_protocol::dialogue::HeardReply;
-use kiln_protocol::record::{PlayoutPosition, SegmentStarted};
+use kiln_protocol::record::{
+    EpochCause, EpochRaised, PlayoutPosition, Record, SegmentStarted, StepCommitted, record::Kind,
+};
 
 use crate::commit::StepId;
+
+/// Bounds the input of a step on a call that repeats fillers.
+const MAX_PROMPTS: usize = 16;
 
 /// A committed reply.
 #[derive(Debug)]
@@ -28,6 +33,8 @@ struct Segment {
     word_end_indexes: Vec<u32>,
     /// Frames of the epoch that had been played when it was cancelled.
     final_frame_count: u32,
+    /// Later frames of the epoch may not hold their words, because `tts` failed.
+    valid_frame_count: u32,
 }
 
 impl Reply {
@@ -57,17 +64,22 @@ impl Reply {
             first_word_index: started.first_word_index(),
             word_end_indexes: word_end_indexes.collect(),
             final_frame_count: 0,
+            valid_frame_count: u32::MAX,
         });
     }
 
-    /// Notes that the live epoch was cancelled with the client at `played`.
-    pub fn handle_cancellation(&mut self, played: PlayoutPosition) {
+    /// Notes that the live epoch was cancelled.
+    pub fn handle_cancellation(&mut self, raised: &EpochRaised) {
+        let played = raised.played.unwrap_or_default();
         for segment in self
             .segments
             .iter_mut()
             .filter(|segment| segment.epoch == played.epoch)
         {
             segment.final_frame_count = played.frame_count;
+            if raised.cause() == EpochCause::StageFailure {
+                segment.valid_frame_count = segment.valid_frame_count.min(played.frame_count);
+            }
         }
         self.requested_word_count = self.count_heard_words(played);
     }
@@ -82,7 +94,7 @@ impl Reply {
             };
             let word_count = segment
                 .word_end_indexes
-                .partition_point(|end| *end <= frame_count);
+                .partition_point(|end| *end <= frame_count.min(segment.valid_frame_count));
             (word_count > 0).then_some(segment.first_word_index + word_count as u32)
         };
         self.segments
@@ -114,5 +126,92 @@ impl Reply {
             has_gap: self.has_gap.then_some(true),
             ..Default::default()
         }
+    }
+}
+
+/// The fixed prompts that started to play and that no turn's step has received.
+#[derive(Debug, Default)]
+pub(crate) struct PlayedPrompts(Vec<PlayedPrompt>);
+
+#[derive(Debug)]
+struct PlayedPrompt {
+    words: Reply,
+    start: (Epoch, u32),
+    /// The number of replies that started before it.
+    reply_count: usize,
+}
+
+impl PlayedPrompts {
+    pub fn apply_record(&mut self, record: &Record, replies: &[Reply]) {
+        match &record.kind {
+            Some(Kind::SegmentStarted(segment)) if segment.is_fixed_prompt => {
+                let mut words = Reply::new(StepId::default(), segment.text.clone());
+                words.add_segment(segment);
+                if self.0.len() == MAX_PROMPTS {
+                    self.0.remove(0);
+                }
+                let last_started = replies.iter().rposition(|reply| !reply.segments.is_empty());
+                self.0.push(PlayedPrompt {
+                    words,
+                    start: (segment.epoch, segment.first_frame_index),
+                    reply_count: last_started.map_or(0, |index| index + 1),
+                });
+            }
+            Some(Kind::EpochRaised(raised)) => {
+                for prompt in &mut self.0 {
+                    prompt.words.handle_cancellation(raised);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Keeps the prompts that began during the turn of `step`, for the next one.
+    pub fn start_turn(&mut self, step: &StepCommitted) {
+        if !step.continues_previous_turn() {
+            let count = step
+                .input
+                .heard
+                .iter()
+                .filter(|heard| heard.is_fixed_prompt())
+                .count();
+            self.0.drain(..count.min(self.0.len()));
+        }
+        self.0.iter_mut().for_each(|prompt| prompt.reply_count = 0);
+    }
+
+    /// Lists `replies` and the prompts that began before the turn, in the order of their playout.
+    /// A later prompt is left out, because a filler must not change the input that it waits for.
+    pub fn merge_heard(
+        &self,
+        replies: &[Reply],
+        played: PlayoutPosition,
+        played_before_turn: PlayoutPosition,
+    ) -> Vec<HeardReply> {
+        let mut heard: Vec<_> = replies
+            .iter()
+            .map(|reply| reply.build_heard_reply(played, played_before_turn))
+            .collect();
+        let turn_start = (played_before_turn.epoch, played_before_turn.frame_count);
+        for (prompt_count, prompt) in self
+            .0
+            .iter()
+            .take_while(|prompt| prompt.start < turn_start)
+            .enumerate()
+        {
+            let index = prompt.reply_count + prompt_count;
+            // The turn answers this prompt, so it cannot agree to anything earlier.
+            heard[..index]
+                .iter_mut()
+                .for_each(|earlier| earlier.word_count_before_turn = 0);
+            heard.insert(
+                index,
+                HeardReply {
+                    is_fixed_prompt: Some(true),
+                    ..prompt.words.build_heard_reply(played, played_before_turn)
+                },
+            );
+        }
+        heard
     }
 }

@@ -5,14 +5,16 @@
 
 use std::ops::Range;
 
-use kiln_protocol::dialogue::{ActionResult, AnswerKind, Ending, Expectation, StepInput, Trigger};
+use kiln_protocol::dialogue::{
+    ActionId, ActionResult, ActionStatus, AnswerKind, Ending, Expectation, StepInput, Trigger,
+};
 use kiln_protocol::hash_transcript;
 use kiln_protocol::record::{
-    PlayoutPosition, Record, StepCommitted, UtteranceFinalized, Word, record::Kind,
+    ConsentStepKind, PlayoutPosition, Record, StepCommitted, UtteranceFinalized, Word, record::Kind,
 };
 
 use crate::commit::{StepId, count_words};
-use crate::heard::Reply;
+use crate::heard::{PlayedPrompts, Reply};
 use crate::policy::PauseStatistics;
 use crate::timing::FRAME_MS;
 
@@ -33,9 +35,12 @@ pub(crate) struct History {
     state: String,
     expectation: Expectation,
     pub ending: Ending,
-    is_line_closed: bool,
-    /// The line closed before the last turn committed, so she may not have finished it.
-    pub may_have_truncated_turn: bool,
+    pub reprompt_delay_ms: Option<u32>,
+    /// The unfinished actions, and those with unreported results, that the caller does not wait for.
+    background_ids: Vec<ActionId>,
+    prompts: PlayedPrompts,
+    /// The index after the last utterance with words.
+    pub speech_end_frame: u32,
     /// The replies since the last turn.
     pub replies: Vec<Reply>,
     /// Action results that no step has received.
@@ -87,6 +92,7 @@ pub(crate) fn order_key_presses<T>(words: &mut Vec<T>, locate_word: impl Fn(&T) 
 
 impl History {
     pub fn apply_record(&mut self, record: &Record) {
+        self.prompts.apply_record(record, &self.replies);
         match &record.kind {
             Some(Kind::CallOpened(opened)) => self.caller_number.clone_from(&opened.caller_number),
             Some(Kind::LegStarted(started)) if !started.is_continuous() => {
@@ -118,7 +124,7 @@ impl History {
             }
             Some(Kind::EpochRaised(raised)) => {
                 for reply in &mut self.replies {
-                    reply.handle_cancellation(raised.played.unwrap_or_default());
+                    reply.handle_cancellation(raised);
                 }
             }
             Some(Kind::SegmentStarted(segment)) if !segment.is_fixed_prompt => {
@@ -137,7 +143,6 @@ impl History {
                     frame_count,
                 });
             }
-            Some(Kind::LineClosed(_)) => self.is_line_closed = true,
             Some(Kind::TransferFailed(_)) => self.ending = Ending::Continue,
             _ => {}
         }
@@ -162,6 +167,7 @@ impl History {
         else {
             return;
         };
+        self.speech_end_frame = self.speech_end_frame.max(utterance.end_frame);
         if !utterance.is_backchannel {
             let follows_pause = self.iter_turn_utterances().next().is_some()
                 || self.find_continued_turn(utterance.played).is_some();
@@ -192,7 +198,7 @@ impl History {
                 .retain(|result| !input.results.contains(result));
             self.transcript_hash = hash_transcript(&input.transcript);
             self.committed_end_frame = commit.end_frame;
-            self.may_have_truncated_turn = self.is_line_closed;
+            self.prompts.start_turn(commit);
             self.replies.clear();
             self.utterances.clear();
             self.gaps.retain(|gap| gap.end >= self.word_end_frame);
@@ -221,15 +227,42 @@ impl History {
             return;
         }
         let plan = &commit.plan;
-        if !plan.actions.is_empty() || !plan.withdrawn_keys.is_empty() {
+        if !plan.actions.is_empty()
+            || !plan.withdrawn_keys.is_empty()
+            || plan.consent.is_some()
+            || commit.consent.is_some()
+        {
             self.revocable_turn = None;
         }
         self.lacks_plan = false;
         self.state.clone_from(&plan.next_state);
         self.expectation = plan.expectation;
         self.ending = plan.ending();
+        self.reprompt_delay_ms = plan.reprompt_delay_ms;
+        self.background_ids.retain(|id| {
+            (commit.input.results.iter())
+                .all(|result| result.id != *id || result.status() == ActionStatus::Delayed)
+        });
+        // A step for the withdrawal that follows the last request would replace the transfer.
+        let transfer = commit
+            .consent
+            .filter(|step| step.kind() == ConsentStepKind::Transfer);
+        self.background_ids.extend(transfer.map(|step| step.id));
+        let actions = commit.iter_actions().take(plan.actions.len());
+        self.background_ids.extend(
+            actions
+                .filter(|(_, action)| action.is_background())
+                .map(|(id, _)| id),
+        );
         self.results
             .retain(|result| !commit.input.results.contains(result));
+    }
+
+    /// Returns whether `results` has one that starts a step by itself.
+    pub fn has_awaited_results(&self) -> bool {
+        self.results
+            .iter()
+            .any(|result| !self.background_ids.contains(&result.id))
     }
 
     /// Returns whether `word` is the remainder of the last final word, which a stall interrupted.
@@ -340,10 +373,8 @@ impl History {
             state: self.state.clone(),
             trigger: Trigger::ActionResult.into(),
             heard: self
-                .replies
-                .iter()
-                .map(|reply| reply.build_heard_reply(played, played_before_turn))
-                .collect(),
+                .prompts
+                .merge_heard(&self.replies, played, played_before_turn),
             results: self.results.clone(),
             ..Default::default()
         }

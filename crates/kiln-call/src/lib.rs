@@ -11,12 +11,14 @@
 //! | `history`, `heard` | The state that the log records imply |
 //! | `commit` | The proof of durability that audio and tool requests need |
 //! | `playout` | Pace the agent's audio |
-//! | `actions` | Hold, send and retry tool requests |
+//! | `consent` | Follow each request for consent to its outcome |
+//! | `actions` | Send and retry tool requests |
 //! | `call` | Coordinate these after each input |
 
 mod actions;
 mod call;
 mod commit;
+mod consent;
 mod context;
 mod heard;
 mod history;

@@ -24,6 +24,8 @@ pub(crate) struct Line {
     /// Consecutive lost frames at the end of the log.
     pub lost_run_length: u32,
     pub is_on_hold: bool,
+    /// The first frame that this owner has seen.
+    first_frame: u32,
     /// When frame 0 would have arrived with the least delay seen lately.
     origin_micros: i64,
     /// A gap up to this frame may be a stall, whose time the delayed frames then count again.
@@ -37,6 +39,7 @@ impl Line {
     pub fn new(frame_count: u32, now: Timestamp) -> Self {
         let mut line = Self {
             frame_count,
+            first_frame: frame_count,
             verified_frame_count: 0,
             lost_run_length: 0,
             is_on_hold: false,
@@ -55,7 +58,7 @@ impl Line {
         let index = self.frame_count;
         self.frame_count += 1;
         self.is_on_hold = flags & CallerFrame::ON_HOLD != 0;
-        let unverified = self.verified_frame_count..index;
+        let unverified = self.get_unverified_start()..index;
         let reveals_loss = flags & CallerFrame::REVEALS_LOSS != 0;
         if reveals_loss {
             self.stall_end_frame = self.frame_count;
@@ -87,6 +90,12 @@ impl Line {
     pub fn estimate_disturbance_rate(&self) -> f32 {
         let age_ms = (self.frame_count - self.disturbance_frame) as f32 * FRAME_MS as f32;
         self.disturbance_count * (-age_ms / 60_000.0).exp()
+    }
+
+    /// Returns the first frame of the suppressed silence that no packet has confirmed.
+    #[inline]
+    pub fn get_unverified_start(&self) -> u32 {
+        self.verified_frame_count.max(self.first_frame)
     }
 
     /// Returns the gap that the newest frame is part of.

@@ -46,7 +46,9 @@ define_metrics! {
     rewinds,
     /// Tool requests without a known outcome.
     action_retries,
-    /// Held actions that words or a gap interrupted.
+    /// Appends to the sequence of a business key that got no answer in time.
+    sequence_retries,
+    /// Requests for consent that ended without an approval or a refusal.
     actions_withdrawn,
     /// Actions left to an operator.
     actions_parked,

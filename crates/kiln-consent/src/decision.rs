@@ -189,6 +189,7 @@ fn find_audio_defect(evidence: &Evidence, answer: &Turn) -> Option<Defect> {
     let is_audio_missing = iter_missing(MissingCause::Platform, request_frame)
         .next()
         .is_some()
+        || (evidence.has_failed_source && evidence.is_line_closed)
         || exceeds_loss_limit(iter_lost(request_frame), MAX_LOST_FRAMES_WITH_KEY)
         || (answer.keys.is_empty() && exceeds_loss_limit(iter_lost(first_frame), MAX_LOST_FRAMES));
     is_audio_missing.then_some(Defect::MissingAudio)

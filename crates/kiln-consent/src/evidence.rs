@@ -5,8 +5,8 @@ use std::ops::Range;
 use kiln_protocol::UNKNOWN_WORD;
 use kiln_protocol::dialogue::ActionId;
 use kiln_protocol::record::{
-    ConsentMark, ConsentStepKind, MissingCause, Record, StepCommitted, UtteranceFinalized,
-    record::Kind,
+    ConsentMark, ConsentStepKind, EpochCause, MissingCause, Record, StepCommitted,
+    UtteranceFinalized, record::Kind,
 };
 
 use crate::grammar::split_words;
@@ -66,6 +66,8 @@ pub struct Evidence {
     /// The length of `turns` when the caller was asked to confirm silence with the key.
     pub(crate) key_request_turn_count: Option<usize>,
     pub(crate) missing: Vec<(MissingCause, Range<u32>)>,
+    /// A gateway may have failed with the last frames of the call.
+    pub(crate) has_failed_source: bool,
     pub(crate) is_hold_complete: bool,
     pub(crate) is_released: bool,
     pub(crate) is_line_closed: bool,
@@ -83,6 +85,7 @@ impl Evidence {
             is_answer_echo: false,
             key_request_turn_count: None,
             missing: Vec::new(),
+            has_failed_source: false,
             is_hold_complete: false,
             is_released: false,
             is_line_closed: false,
@@ -152,6 +155,11 @@ impl Evidence {
             {
                 request.other_audio_frame.get_or_insert(frame);
             }
+            (Some(Kind::EpochRaised(raised)), Some(request))
+                if raised.cause() == EpochCause::StageFailure && request.end_frame.is_none() =>
+            {
+                request.terms_end_frame = None
+            }
             (Some(Kind::AudioMissing(missing)), _) => self
                 .missing
                 .push((missing.cause(), missing.first_frame..missing.end_frame)),
@@ -159,7 +167,8 @@ impl Evidence {
             (Some(Kind::GapDetected(gap)), None) => self
                 .missing
                 .push((MissingCause::Line, gap.first_frame..gap.end_frame)),
-            (Some(Kind::LegStarted(_)), _) => {
+            (Some(Kind::SourceEnded(ended)), _) => self.has_failed_source |= !ended.is_complete,
+            (Some(Kind::LegStarted(_) | Kind::OwnerChanged(_) | Kind::LateFrames(_)), _) => {
                 self.missing.push((MissingCause::Platform, frame..frame))
             }
             (Some(Kind::HoldCompleted(completed)), _) => {
@@ -194,6 +203,7 @@ impl Evidence {
                 self.turns.clear();
                 (self.is_turn_open, self.is_answer_echo) = (false, false);
                 self.missing.clear();
+                self.has_failed_source = false;
                 self.key_request_turn_count = None;
             }
             ConsentStepKind::KeyRequest => {

@@ -1,11 +1,12 @@
 //! Starts, cancels and commits attempts at a dialogue step.
 
 use kiln_protocol::Timestamp;
-use kiln_protocol::dialogue::{Plan, StepInput};
-use kiln_protocol::record::{AttemptTiming, EpochCause, StepCommitted, record::Kind};
+use kiln_protocol::dialogue::{ActionStatus, Plan, StepInput};
+use kiln_protocol::record::{AttemptTiming, ConsentStep, EpochCause, StepCommitted, record::Kind};
 use kiln_protocol::worker::ReplyWords;
 
 use super::Call;
+use super::consent_steps::Route;
 use super::turn::OpenTurn;
 use crate::commit::StepId;
 use crate::request::Urgency;
@@ -28,11 +29,23 @@ pub(super) struct Attempt {
     timeout_at: Timestamp,
     pub reply: String,
     pub plan: Option<Plan>,
+    consent_step: Option<ConsentStep>,
     /// A worker can continue `reply` from any of its words.
     pub can_continue: bool,
     /// Words of `reply` that are requested from `tts`.
     pub requested_word_count: u32,
     pub timing: AttemptTiming,
+}
+
+impl Attempt {
+    /// Returns `None` if the agent writes this step, even if its plan adds a request to the reply.
+    fn get_template_step(&self) -> Option<ConsentStep> {
+        self.consent_step.filter(|_| {
+            self.plan
+                .as_ref()
+                .is_some_and(|plan| plan.consent.is_none())
+        })
+    }
 }
 
 impl Call {
@@ -78,13 +91,16 @@ impl Call {
                     context.now
                 };
                 self.raise_epoch(EpochCause::MoreSpeech, invalidated_at, context);
-            } else if attempt.input != turn.input {
+            } else if attempt.input != turn.input
+                || attempt.get_template_step() != self.route_turn(context).get_consent_step()
+            {
                 self.raise_epoch(EpochCause::Revision, context.now, context);
             }
         }
 
         let may_speculate = (is_usable || turn.may_be_noise)
             && mode != SpeculationMode::Off
+            && !self.is_consent_pending()
             && turn.confidence >= context.load.min_speculation_confidence
             && self.reasoning_failure_count == 0;
         let start_at =
@@ -147,17 +163,23 @@ impl Call {
             return;
         }
         match self.attempt.is_some() {
-            false if !self.history.results.is_empty() => {
+            false if self.is_consent_pending() => self.advance_silent_hold(context),
+            false if self.history.has_awaited_results() => {
                 let id = StepId {
                     turn: last_step.turn,
                     step: last_step.step + 1,
                 };
-                self.start_attempt(
-                    id,
-                    self.history.build_result_input(self.playout.played),
-                    Urgency::COMMITTED,
-                    context,
-                );
+                let mut input = self.history.build_result_input(self.playout.played);
+                if input
+                    .results
+                    .iter()
+                    .any(|result| result.status() == ActionStatus::Refused)
+                {
+                    input
+                        .transcript
+                        .clone_from(&self.consents.speech.refusal_text);
+                }
+                self.start_attempt(id, input, Urgency::COMMITTED, context);
             }
             true if self.can_commit_attempt(context) && self.recognizer.is_caller_silent() => {
                 self.commit_attempt(None, context);
@@ -184,28 +206,46 @@ impl Call {
             .filter(|_| id == self.history.last_step);
         let reply_prefix = open_step.map(|step| step.reply.clone());
         context.metrics.speculation_attempts += u64::from(id.step == 0);
-        let body = RequestBody::Reasoning {
-            input: input.clone(),
-            reply_prefix: reply_prefix.clone(),
-        };
         let timeout_at = context.now + to_duration(context.settings.stage_timeout_ms);
-        self.wakeup.wake_at(timeout_at);
-        self.attempt = Some(Box::new(Attempt {
+        let mut attempt = Box::new(Attempt {
             id,
             input,
-            request: Some(self.requester.start_with_urgency(body, urgency, context)),
+            request: None,
             confidence: urgency.confidence,
             started_at: context.now,
             timeout_at,
-            reply: reply_prefix.unwrap_or_default(),
+            reply: String::new(),
             can_continue: false,
             plan: None,
+            consent_step: None,
             requested_word_count: 0,
             timing: AttemptTiming {
                 started_frame: self.line.frame_count,
                 ..Default::default()
             },
-        }));
+        });
+        if let Route::Template(reply) = self.route_turn(context) {
+            let plan = attempt.plan.insert(Plan {
+                next_state: attempt.input.state.clone(),
+                ..Default::default()
+            });
+            attempt.consent_step = Some(reply.complete_step(&mut attempt.reply, plan));
+        } else {
+            let outcome_text = self.consents.speech.build_outcome_text(&attempt.input);
+            let body = RequestBody::Reasoning {
+                input: attempt.input.clone(),
+                reply_prefix: (reply_prefix.as_deref()).map(|text| {
+                    text.strip_prefix(&outcome_text)
+                        .unwrap_or(text)
+                        .trim_start()
+                        .into()
+                }),
+            };
+            attempt.reply = reply_prefix.unwrap_or(outcome_text);
+            attempt.request = Some(self.requester.start_with_urgency(body, urgency, context));
+            self.wakeup.wake_at(timeout_at);
+        }
+        self.attempt = Some(attempt);
     }
 
     pub(super) fn handle_reply_words(
@@ -238,6 +278,17 @@ impl Call {
         attempt.plan = words.plan;
         if attempt.reply.len() > MAX_REPLY_BYTES {
             self.fail_attempt(context);
+        } else if let Some(plan) = &mut attempt.plan {
+            match self
+                .consents
+                .build_planned_request(attempt.id, plan, self.line.frame_count)
+            {
+                Ok(reply) => {
+                    attempt.consent_step =
+                        reply.map(|reply| reply.complete_step(&mut attempt.reply, plan))
+                }
+                Err(cause) => self.start_failure_transfer(&cause, context),
+            }
         }
     }
 
@@ -272,7 +323,8 @@ impl Call {
             return;
         };
         let (id, timing, plan) = (attempt.id, attempt.timing, attempt.plan.take());
-        let (input, reply) = (std::mem::take(&mut attempt.input), attempt.reply.clone());
+        let consent = attempt.consent_step;
+        let (mut input, reply) = (std::mem::take(&mut attempt.input), attempt.reply.clone());
         let requested_word_count = std::mem::take(&mut attempt.requested_word_count);
         self.attempt.take_if(|_| plan.is_some());
         self.reasoning_failure_count = 0;
@@ -283,10 +335,16 @@ impl Call {
             Kind::StepStarted
         };
         let plan = plan.unwrap_or_default();
+        if consent.is_some() && plan.consent.is_none() {
+            // The agent has not seen them.
+            input.results.clear();
+        }
+        self.log_reported_withdrawal(&input, context);
         if let Some(started) = self.history.open_step.as_deref().cloned() {
             let commit = StepCommitted {
                 reply,
                 plan,
+                consent,
                 ..started
             };
             return self.append_record(Kind::StepCommitted(commit), context);
@@ -300,6 +358,7 @@ impl Call {
             input,
             reply,
             plan,
+            consent,
             timing: Some(timing),
             ..Default::default()
         };

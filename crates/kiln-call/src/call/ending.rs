@@ -4,20 +4,19 @@ use std::time::Duration;
 
 use kiln_protocol::Timestamp;
 use kiln_protocol::dialogue::Ending;
+use kiln_protocol::node::Stage;
 use kiln_protocol::record::{
-    CallClosed, CloseReason, EpochCause, LineClosed, TransferFailed, record::Kind,
+    CallClosed, CloseReason, EpochCause, LineClosed, PlatformFailed, TransferFailed, record::Kind,
 };
 
 use super::{Call, Client};
 use crate::timing::to_duration;
-use crate::{Context, Output, PromptKind};
+use crate::{Context, Output, PromptKind, RequestId};
 
 /// How long the apology before a failure transfer may take.
 const APOLOGY_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long the client may take to report a hang-up or the result of a transfer.
 const END_CALL_TIMEOUT: Duration = Duration::from_secs(90);
-/// How long the commit of an answer may take after the hang-up.
-const LAST_ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the caller may keep the call on hold.
 const CARRIER_HOLD_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
@@ -77,7 +76,7 @@ impl Call {
         };
         if is_expected {
             self.append_record(Kind::TransferFailed(TransferFailed {}), context);
-            self.owed_prompt = Some(PromptKind::TransferFailed);
+            self.pending_prompt = Some(PromptKind::TransferFailed);
             self.wakeup.wake_at_frame(0);
         }
     }
@@ -99,6 +98,8 @@ impl Call {
             self.log_gap(gap, context);
         }
         self.abandon_open_step(context);
+        self.log_truncated_evidence(context);
+        self.last_input_at = context.now;
         self.client = Client::Absent;
         self.append_record(
             Kind::LineClosed(LineClosed {
@@ -125,7 +126,42 @@ impl Call {
         }
     }
 
-    pub(super) fn start_failure_transfer(&mut self, context: &mut Context) {
+    /// Gives up on a call whose requests keep failing on every worker of the stage of request `id`.
+    pub(super) fn handle_exhausted_stage(&mut self, id: RequestId, context: &mut Context) {
+        let stage = if self
+            .attempt
+            .as_ref()
+            .is_some_and(|attempt| attempt.request == Some(id))
+        {
+            Stage::Reasoning
+        } else if self.playout.clips.iter().any(|clip| clip.has_request(id)) {
+            Stage::Tts
+        } else if self
+            .recognizer
+            .iter_pending()
+            .any(|utterance| utterance.has_stream(id))
+        {
+            Stage::Asr
+        } else {
+            // A turn can end without its score.
+            return;
+        };
+        if self.phase == Phase::Talking {
+            let cause = format!(
+                "too many `{}` requests failed or lost their worker",
+                stage.name()
+            );
+            self.start_failure_transfer(&cause, context);
+        }
+    }
+
+    pub(super) fn start_failure_transfer(&mut self, cause: &str, context: &mut Context) {
+        self.append_record(
+            Kind::PlatformFailed(PlatformFailed {
+                cause: cause.into(),
+            }),
+            context,
+        );
         context.metrics.platform_failures += 1;
         self.raise_epoch(EpochCause::CallEnding, context.now, context);
         self.queue_prompt(PromptKind::Transfer, context);
@@ -162,8 +198,7 @@ impl Call {
                 !has_open_turn
                     && self.recognizer.is_caller_silent()
                     && !self.has_unfinished_speech()
-                    && !self.actions.is_result_expected()
-                    && self.history.results.is_empty()
+                    && !self.is_result_awaited()
                     && (self.history.replies.is_empty()
                         || self
                             .durable_step
@@ -182,46 +217,21 @@ impl Call {
         context.outputs.push(Output::EndCall(reason));
     }
 
-    /// Commits the answer to a yes/no question after which the caller hung up at once, so that a
-    /// refusal takes effect and an approval is parked. Returns whether that is still in progress.
-    fn commit_last_answer(&mut self, context: &mut Context) -> bool {
-        let is_possible = self.history.expects_yes_or_no()
-            && !self
-                .wakeup
-                .has_passed(self.last_frame_at + LAST_ANSWER_TIMEOUT, context.now);
-        if is_possible && !self.recognizer.is_idle() {
-            return true;
-        }
-        // A transcript that cannot end a sentence is a fragment.
-        let Some(mut turn) = self
-            .assess_turn(context)
-            .filter(|turn| is_possible && turn.confidence > 0.0)
-        else {
-            let request = self.attempt.take().and_then(|attempt| attempt.request);
-            context.outputs.extend(request.map(Output::Abort));
-            return false;
-        };
-        turn.wait.duration_ms = 0;
-        self.requester.turn = self.history.last_step.turn + 1;
-        self.advance_attempt(Some(&turn), context);
-        self.advance_actions(context);
-        self.history.last_step.turn < self.requester.turn
+    /// Returns whether the caller is waiting to hear the result of an action.
+    pub(super) fn is_result_awaited(&self) -> bool {
+        self.actions.is_result_expected()
+            || self.consents.is_result_expected()
+            || self.history.has_awaited_results()
     }
 
     pub(super) fn close_if_finished(&mut self, context: &mut Context) {
         let Phase::LineClosed(reason) = self.phase else {
             return;
         };
-        if (reason == CloseReason::CallerHungUp && self.commit_last_answer(context))
-            || self.actions.has_held()
-        {
-            // Both depend on the transcript of her last sound.
-            return self.recognizer.end_utterance(&mut self.requester, context);
+        if !self.consents.pending.is_empty() {
+            return;
         }
         self.recognizer.abort_all(context);
-        while let Some(parked) = self.actions.poll_unanswered() {
-            self.append_record(parked, context);
-        }
         if self.actions.is_empty()
             && self.late_speech.is_idle()
             && self.wakeup.has_passed(self.log_open_until, context.now)

@@ -93,6 +93,9 @@ impl Call {
         };
         self.playout.update_position(played, self.line.frame_count);
         let was_on_hold = self.line.is_on_hold;
+        if frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS) {
+            self.record_loss(frame.flags);
+        }
         let gap = self.line.push_frame(frame.flags);
         let has_audio =
             !frame.has_flag(CallerFrame::LOST | CallerFrame::SUPPRESSED | CallerFrame::ON_HOLD);

@@ -45,7 +45,7 @@ impl Call {
 
     /// Returns whether a change of gateway now would fall in neither an utterance nor a payout.
     pub fn is_caller_silent(&self) -> bool {
-        self.recognizer.is_idle() && self.actions.is_empty()
+        self.recognizer.is_idle() && self.actions.is_empty() && !self.consents.is_result_expected()
     }
 
     /// The same, while the agent speaks, so that the caller is unlikely to start.
@@ -59,7 +59,7 @@ impl Call {
         if matches!(kind, Kind::LegStarted(started) if !started.is_continuous()) {
             // The current utterance goes on, because a short gap may fall inside a word.
             // The previous source can no longer report a loss in its suppressed frames.
-            self.log_gap(self.line.verified_frame_count..frame_count, context);
+            self.log_gap(self.line.get_unverified_start()..frame_count, context);
             self.silence.note_gap(frame_count);
         }
         self.apply_record(&Record {
@@ -85,9 +85,10 @@ impl Call {
             .iter()
             .all(|word| context.prompts.lexicon.is_backchannel(&word.text))
             && self.phase == Phase::Talking
+            && !self.is_consent_pending()
             && self.late_speech.repeat_frame < late.position
         {
-            self.owed_prompt = Some(PromptKind::SayAgain);
+            self.pending_prompt = Some(PromptKind::SayAgain);
         }
         self.append_record(Kind::LateTranscript(late), context);
     }

@@ -5,9 +5,10 @@
 //! frames skip that pass.
 
 mod attempt;
+mod consent;
+mod consent_steps;
 mod ending;
 mod frames;
-mod hold;
 mod media;
 mod silence;
 mod speech;
@@ -29,6 +30,7 @@ pub use self::takeover::RestoredLog;
 use self::turn::Wait;
 use crate::actions::Actions;
 use crate::commit::{Durable, DurableStep};
+use crate::consent::Consents;
 use crate::history::History;
 use crate::late_speech::LateSpeech;
 use crate::line::Line;
@@ -57,6 +59,9 @@ pub struct Call {
     phase: Phase,
     history: History,
     actions: Actions,
+    consents: Consents,
+    /// When the line closed or this owner began, whichever is later.
+    last_input_at: Timestamp,
     attempt: Option<Box<Attempt>>,
     /// Failures of `reasoning` since the last commit.
     reasoning_failure_count: u32,
@@ -67,7 +72,7 @@ pub struct Call {
     silence: Silence,
     late_speech: LateSpeech,
     /// A prompt to queue once the client is streaming.
-    owed_prompt: Option<PromptKind>,
+    pending_prompt: Option<PromptKind>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -112,6 +117,8 @@ impl Call {
             phase: Phase::Talking,
             history: History::default(),
             actions: Actions::new(call_id, context.now + key_lifetime),
+            consents: Consents::new(call_id),
+            last_input_at: context.now,
             attempt: None,
             reasoning_failure_count: 0,
             reasoning_retry_at: Timestamp::ZERO,
@@ -119,7 +126,7 @@ impl Call {
             committed_wait: None,
             silence: Silence::default(),
             late_speech: LateSpeech::default(),
-            owed_prompt: None,
+            pending_prompt: None,
         }
     }
 
@@ -164,8 +171,10 @@ impl Call {
             response::Kind::Words(words) => self.handle_reply_words(id, words, context),
             response::Kind::Tool(response) => self.handle_tool_response(id, response, context),
             response::Kind::Failure(failure) => {
-                if failure.reason() == FailureReason::InvalidOutput {
-                    self.discard_invalid_audio(id, context);
+                match failure.reason() {
+                    FailureReason::InvalidOutput => self.discard_invalid_audio(id, context),
+                    FailureReason::Exhausted => self.handle_exhausted_stage(id, context),
+                    _ => {}
                 }
                 return self.handle_request_failure(id, context);
             }
@@ -213,11 +222,11 @@ impl Call {
 
     /// Handles the sync on a quorum of the record that `receipt` came with.
     pub fn handle_durable(&mut self, receipt: Receipt, context: &mut Context) {
-        self.redeem_receipt(receipt, context);
+        self.apply_durable_record(receipt, context);
         self.advance_state(context);
     }
 
-    fn redeem_receipt(&mut self, receipt: Receipt, context: &mut Context) {
+    fn apply_durable_record(&mut self, receipt: Receipt, context: &mut Context) {
         let proof = receipt.into_proof();
         self.actions.handle_durable(&proof, context.now);
         match proof {
@@ -225,6 +234,7 @@ impl Call {
             Durable::Words(words) => {
                 self.durable_step = self.durable_step.map(|step| step.add_words(words))
             }
+            Durable::Hold(id) => self.consents.handle_durable_hold(id),
             Durable::Release(_) => {}
             Durable::LineClosed(reason) => context.outputs.push(Output::LineClosed(reason)),
             Durable::CallClosed(reason) => context.outputs.push(Output::Closed(reason)),
@@ -253,6 +263,7 @@ impl Call {
                 .advance_request(&mut self.requester, &mut self.wakeup, context);
             self.detect_lost_client(context);
             self.advance_actions(context);
+            self.advance_consents(context);
             if self.client == Client::Streaming {
                 self.advance_conversation(context);
             } else {
@@ -268,11 +279,23 @@ impl Call {
         }
     }
 
+    fn advance_actions(&mut self, context: &mut Context) {
+        while let Some(kind) =
+            self.actions
+                .poll_requests(&mut self.requester, &mut self.wakeup, context)
+        {
+            self.append_record(kind, context);
+        }
+    }
+
     fn advance_conversation(&mut self, context: &mut Context) {
-        if let Some(kind) = self.owed_prompt.take() {
+        if let Some(kind) = self.pending_prompt.take() {
             self.queue_prompt(kind, context);
         }
-        let turn = self.assess_turn(context);
+        let mut turn = self.assess_turn(context);
+        if let Some(turn) = &mut turn {
+            self.apply_consent_to_turn(turn, context);
+        }
         if self.phase == Phase::Talking {
             self.advance_attempt(turn.as_ref(), context);
             self.advance_silence(turn.as_ref(), context);
@@ -283,8 +306,10 @@ impl Call {
     }
 
     /// Appends a record to the log and applies it to the state.
-    fn append_record(&mut self, kind: Kind, context: &mut Context) {
-        if let Kind::ActionFinished(result) = &kind {
+    fn append_record(&mut self, mut kind: Kind, context: &mut Context) {
+        if let Kind::ActionFinished(result) = &mut kind {
+            let consent = self.consents.find_consent(result.id);
+            result.spoken_text = consent.and_then(|consent| consent.render_outcome(result));
             context.metrics.actions_withdrawn +=
                 u64::from(result.status() == ActionStatus::Withdrawn);
             context.metrics.actions_parked += u64::from(result.status() == ActionStatus::Parked);
@@ -304,7 +329,15 @@ impl Call {
         self.history.apply_record(record);
         self.late_speech.apply_record(record);
         if let Some(kind) = &record.kind {
-            self.actions.apply_record(kind, self.history.word_end_frame);
+            let released = self
+                .consents
+                .apply_record(record, self.history.speech_end_frame);
+            self.actions
+                .apply_record(kind, released, self.phase.is_line_closed());
+            if !self.consents.pending.is_empty() {
+                // The pass may have advanced the consents before this record.
+                self.wakeup.wake_at_frame(0);
+            }
             self.phase.apply_record(kind);
             self.playout.recent_segments.apply_record(kind);
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiln_protocol::Timestamp;
-use kiln_protocol::record::EpochCause;
+use kiln_protocol::record::{ConsentStepKind, EpochCause};
 
 use super::Call;
 use super::turn::{OpenTurn, Wait};
@@ -18,6 +18,8 @@ const FILLERS_BEFORE_BACKOFF: u32 = 2;
 const UNRECOGNIZED_SOUND_WAIT_MS: u32 = 2_500;
 /// Silence after a gap before the caller is asked to repeat.
 const GAP_WAIT_MS: u32 = 800;
+/// The longest silence that a plan may allow.
+const MAX_REPROMPT_DELAY_MS: u32 = 600_000;
 /// A call whose open turn has a longer transcript is transferred. This bounds its memory.
 const MAX_TRANSCRIPT_BYTES: usize = 32 * 1024;
 /// A call with more utterances that await their transcripts is transferred.
@@ -74,7 +76,10 @@ impl Call {
             || self.recognizer.iter_pending().count() > MAX_PENDING_UTTERANCES
             || self.recognizer.is_saturated()
         {
-            return self.start_failure_transfer(context);
+            return self.start_failure_transfer(
+                "the caller's turn exceeds the limits on its length",
+                context,
+            );
         }
         if self.line.is_on_hold
             || self.playout.is_running()
@@ -84,8 +89,7 @@ impl Call {
         }
         let is_agent_late = turn.is_some()
             || !self.recognizer.is_caller_silent()
-            || !self.history.results.is_empty()
-            || self.actions.is_result_expected()
+            || (self.is_result_awaited() && !self.is_consent_unanswered(context))
             || self.has_unfinished_speech();
         let silent_since = (self.playout.next_due)
             .max(self.line.estimate_time(self.history.word_end_frame))
@@ -133,7 +137,7 @@ impl Call {
         let late_since = *self.silence.late_since.get_or_insert(context.now);
         if context.now - late_since >= to_duration(context.settings.reply_timeout_ms) {
             self.silence.late_since = None;
-            self.start_failure_transfer(context);
+            self.start_failure_transfer("no reply within `reply_timeout_ms`", context);
             return None;
         }
         if self
@@ -155,19 +159,29 @@ impl Call {
         silent_since: Timestamp,
         context: &mut Context,
     ) -> Option<PromptKind> {
-        let mut due = silent_since + to_duration(context.settings.reprompt_delay_ms);
+        let planned_delay_ms = self
+            .history
+            .reprompt_delay_ms
+            .map(|delay_ms| delay_ms.clamp(1_000, MAX_REPROMPT_DELAY_MS));
+        let mut due = silent_since
+            + to_duration(planned_delay_ms.unwrap_or(context.settings.reprompt_delay_ms));
         // What the line lost while the agent was speaking was not an answer.
         let missed_answer = (self.silence.missed_answer)
             .filter(|wait| self.line.estimate_time(wait.start_frame) >= self.playout.next_due);
-        if let Some(wait) = missed_answer {
+        // A caller who asked for time makes noise while searching.
+        if let Some(wait) = missed_answer.filter(|_| planned_delay_ms.is_none()) {
             due = due.min(self.estimate_wait_end(wait));
         }
         if self.silence.has_said_goodbye(context) || !self.wakeup.has_passed(due, context.now) {
             return None;
         }
         self.silence.missed_answer = None;
-        self.silence.reprompt_count += 1;
         context.metrics.reprompts += 1;
+        if self.is_consent_unanswered(context) {
+            self.repeat_request(ConsentStepKind::Request, context);
+            return None;
+        }
+        self.silence.reprompt_count += 1;
         Some(match missed_answer {
             _ if self.silence.has_said_goodbye(context) => PromptKind::Goodbye,
             // Repeated sounds without words may be noise on a line that she has left.

@@ -156,7 +156,7 @@ impl Call {
         self.playout.played = played;
         self.playout.restart_count += 1;
         if self.playout.restart_count > MAX_CLAUSE_RESTARTS {
-            self.start_failure_transfer(context);
+            self.start_failure_transfer("`tts` repeatedly returned invalid audio", context);
         }
     }
 

@@ -34,6 +34,8 @@ impl Call {
         let can_stream = attempt.can_continue
             && attempt.reply.split(' ').count() >= context.settings.first_clause_words as usize
             && !self.is_attempt_streaming()
+            && !self.history.expects_yes_or_no()
+            && !self.consents.is_result_expected()
             && !self.is_consent_pending();
         let excess_frame_count = self
             .playout
@@ -45,11 +47,6 @@ impl Call {
             return false;
         }
         can_stream
-    }
-
-    /// Returns whether the next reply may depend on a plan that approves or withdraws an action.
-    fn is_consent_pending(&self) -> bool {
-        self.history.expects_yes_or_no() || self.actions.has_held()
     }
 
     /// Logs the open step's new words, if they make a clause.

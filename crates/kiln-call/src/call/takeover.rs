@@ -8,11 +8,14 @@ use kiln_protocol::{CallId, Timestamp};
 
 use super::{Call, Client, Phase};
 use crate::line::Line;
-use crate::timing::to_duration;
+use crate::timing::{to_duration, to_frame_count};
 use crate::{Context, Output, PromptKind, Receipt};
 
 /// An interrupted reply has this long to continue under the new owner before a filler plays.
 const REPLY_RESTART_MS: u32 = 400;
+
+/// A new owner replays at most this much unconfirmed silence.
+const MAX_UNVERIFIED_REPLAY_FRAMES: u32 = to_frame_count(4_000);
 
 /// What a new owner has recovered of a call's log. All of it is durable on a quorum.
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +47,11 @@ impl Call {
             .line
             .frame_count
             .saturating_sub(self.line.lost_run_length + 1);
+        // The last verified frame bounds the gap that a later packet or a new leg may reveal.
+        let last_frame = (self.line.get_unverified_start().saturating_sub(1)).clamp(
+            last_frame.saturating_sub(MAX_UNVERIFIED_REPLAY_FRAMES),
+            last_frame,
+        );
         self.recognizer
             .iter_pending()
             .fold(last_frame, |start, utterance| {
@@ -74,6 +82,7 @@ impl Call {
     pub fn can_move(&self) -> bool {
         self.attempt.is_none()
             && self.actions.is_empty()
+            && !self.consents.is_result_expected()
             && self.phase == Phase::Talking
             && !self.has_unfinished_speech()
     }
@@ -81,7 +90,7 @@ impl Call {
     /// Rebuilds a call under a new term.
     ///
     /// `played` is the position of the client that resumes it. Without one the call is an orphan:
-    /// it parks its held actions, finishes the others and closes after `resume_timeout_ms`.
+    /// it finishes its released actions, and after `resume_timeout_ms` parks the others and closes.
     pub fn restore(
         log: RestoredLog,
         played: Option<PlayoutPosition>,
@@ -94,7 +103,7 @@ impl Call {
         for record in log.records {
             call.apply_record(record);
             if let Some(receipt) = record.kind.as_ref().and_then(Receipt::for_record) {
-                call.redeem_receipt(receipt, context);
+                call.apply_durable_record(receipt, context);
             }
         }
         call.requester.turn = call.history.last_step.turn;
@@ -129,7 +138,7 @@ impl Call {
             context.outputs.push(Output::EndCall(reason));
         }
         if self.playout.clips.is_empty() && self.history.needs_greeting(self.playout.played) {
-            self.owed_prompt = Some(PromptKind::Greeting);
+            self.pending_prompt = Some(PromptKind::Greeting);
         }
     }
 }

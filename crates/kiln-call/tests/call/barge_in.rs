@@ -88,7 +88,7 @@ fn history_holds_exactly_the_words_that_were_heard() {
 #[test]
 fn answer_recognized_as_nothing_is_asked_for_again() {
     for delay_ms in (0..4_400).step_by(400) {
-        let mut session = Session::start_after_offer();
+        let mut session = Session::start_with_open_claim();
         remove_speech_verdicts(&mut session);
         session.send_silence(delay_ms);
         session.send_noise();
@@ -103,8 +103,11 @@ fn answer_recognized_as_nothing_is_asked_for_again() {
             session.get_heard_text(start),
             get_prompt_text(PromptKind::SayAgain)
         );
-        session.approve_payout();
-        session.wait_for_words("reference");
-        assert_eq!(session.finish_call(), 1);
+        assert!(
+            session
+                .take_turn("i would like the payout")
+                .contains("offer is")
+        );
+        session.finish_call();
     }
 }

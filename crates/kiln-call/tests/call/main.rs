@@ -1,6 +1,7 @@
 //! Conversations with one call in virtual time. Each ends with a run of the history checker.
 
 mod barge_in;
+mod consent;
 mod endings;
 mod host;
 mod line;

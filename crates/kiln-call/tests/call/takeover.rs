@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use kiln_protocol::dialogue::ActionStatus;
 use kiln_protocol::dialogue::ActionStatus::{Parked, Succeeded};
 use kiln_protocol::record::CloseReason;
 
@@ -67,7 +66,7 @@ fn crash_at_every_step_of_a_withdrawal_pays_nothing() {
     sweep_crashes(Session::start_at_approval, |session| {
         session.send_silence(2_900);
         session.withdraw_approval();
-        session.wait_for_words("Understood");
+        session.wait_for_words("not been paid");
         assert_eq!(session.finish_call(), 0);
     });
 }
@@ -87,7 +86,7 @@ fn crash_inside_a_word_or_a_reply_loses_and_repeats_no_word() {
 }
 
 #[test]
-fn crash_after_a_hang_up_still_honours_her_last_words() {
+fn crash_after_a_hang_up_in_the_hold_pays_nothing() {
     for (pause_ms, has_objection) in [(0, false), (0, true), (1_000, false), (1_000, true)] {
         for delay_ms in (0..600).step_by(15) {
             let mut session = Session::start_at_approval();
@@ -102,11 +101,11 @@ fn crash_after_a_hang_up_still_honours_her_last_words() {
             host.take_over(true, true);
             assert_eq!(
                 session.finish_call(),
-                u64::from(pause_ms > 0 && !has_objection),
+                0,
                 "pause {pause_ms}, crash at {delay_ms}"
             );
-            if pause_ms == 0 && !has_objection {
-                assert_eq!(session.list_payout_statuses(), [ActionStatus::Parked]);
+            if pause_ms > 0 && !has_objection {
+                assert_eq!(session.list_payout_statuses(), [Parked]);
             }
         }
     }
@@ -124,21 +123,19 @@ fn greeting_is_repeated_only_if_it_was_cut_short() {
 
 #[test]
 fn orphan_parks_a_held_payout_and_completes_a_released_one() {
-    for (delay_ms, expected) in [(2_000, Parked), (3_200, Succeeded)] {
+    for (delay_ms, expected) in [(2_000, Parked), (4_200, Succeeded)] {
         let mut session = Session::start_at_approval();
         session.send_silence(delay_ms);
         session.host.take_over(true, true);
         session
             .host
             .run_until(session.get_time() + Duration::from_secs(10));
-        assert_eq!(
-            (session.list_payout_statuses(), session.host.close_reason),
-            (vec![expected], None)
-        );
+        assert_eq!(session.host.close_reason, None);
         session
             .host
             .run_until(session.get_time() + Duration::from_secs(50));
         assert_eq!(session.host.close_reason, Some(CloseReason::Lost));
+        assert_eq!(session.list_payout_statuses(), [expected]);
         session.finish_call();
     }
 }
@@ -146,7 +143,8 @@ fn orphan_parks_a_held_payout_and_completes_a_released_one() {
 #[test]
 fn action_is_not_sent_again_after_its_key_may_have_expired() {
     let mut session = Session::start_at_approval();
-    session.send_silence(3_200);
+    session.wait_until(Session::is_payout_released);
+    session.send_silence(200);
     session.host.context.settings.idempotency_window_ms = 1_000;
     let request_count = session.host.stages.ledger.len();
     session.host.take_over(true, true);

@@ -162,6 +162,10 @@ impl Controller {
                 };
                 self.scheduler.send_audio(index, audio, now);
             }
+            Output::AppendToSequence { append, attempt } => {
+                self.writer
+                    .append_to_sequence(self.calls[index].handle, *append, attempt)
+            }
             Output::Pause => self.send_control(index, Control::Pause(Pause {})),
             Output::Promote(id) => self.scheduler.promote_request(index, id.0.into(), now),
             Output::Abort(id) => self.scheduler.cancel_request(index, id.0.into(), now),

@@ -268,6 +268,11 @@ impl Controller {
     }
 
     fn deliver_log_events(&mut self) {
+        while let Some((handle, append, entries)) = self.writer.poll_sequence_reply() {
+            _ = self.drive_call(handle.index(), |call, context| {
+                call.handle_sequence(&append, &entries, context)
+            });
+        }
         while let Some(event) = self.writer.poll_event() {
             match event {
                 WriterEvent::Durable { handle, length } => {

@@ -5,6 +5,7 @@ pub mod stages;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kiln_archive::MemoryArchive;
 use kiln_call::{
     Call, Context, Output, Receipt, RequestBody, RequestId, RestoredLog, Settings, StageRequest,
 };
@@ -16,6 +17,7 @@ use kiln_models::script::{AgentWordFrame, ScriptFrame, decode_frame};
 use kiln_protocol::frame::{AgentFrame, CallerFrame};
 use kiln_protocol::node::Stage;
 use kiln_protocol::record::{CallOpened, CloseReason, PlayoutPosition, Record, record::Kind};
+use kiln_protocol::sequence::{Append, Entry};
 use kiln_protocol::worker::{
     Failure, FailureReason, Fence, StreamAudio, ToWorker, request, response,
 };
@@ -50,6 +52,7 @@ enum Event {
     Response(u64, response::Kind),
     Hedge(u64, Box<StageRequest>),
     ToolFinished(u64, Request),
+    Sequence(u32, Box<Append>, Vec<Entry>),
 }
 
 pub struct PlayedFrame {
@@ -63,6 +66,9 @@ pub struct Host {
     pub call: Call,
     pub context: Context,
     pub stages: Stages,
+    pub archive: MemoryArchive,
+    /// The time from an append to a sequence to its reply.
+    pub sequence_delay: Duration,
     pub sync_delay: Duration,
     pub downlink_delay: Duration,
     /// By stage: the time without a response after which a second copy is sent.
@@ -113,6 +119,8 @@ impl Host {
             call: Call::open(call_id, 1, caller_number.into(), &mut context),
             context,
             stages: Stages::new(profile, claims, seed),
+            archive: MemoryArchive::default(),
+            sequence_delay: Duration::from_millis(30),
             sync_delay: Duration::from_millis(10),
             downlink_delay: Duration::from_millis(2),
             hedge_delays: [None; 5],
@@ -223,10 +231,22 @@ impl Host {
     pub fn replace_gateway(&mut self) {
         self.played = PlayoutPosition::default();
         self.take_over(true, false);
-        let started = kiln_protocol::record::record::Kind::LegStarted(Default::default());
-        self.call.handle_media_record(&started, &mut self.context);
+        self.append_media_record(Kind::LegStarted(Default::default()));
         self.call
             .resume_playout(self.played, true, &mut self.context);
+    }
+
+    pub fn append_media_record(&mut self, kind: Kind) {
+        let record = Box::new(Record {
+            frame_count: self.call.get_frame_count(),
+            client_clock_us: self.context.client_clock_us,
+            kind: Some(kind.clone()),
+        });
+        self.context.outputs.push(Output::Append {
+            record,
+            receipt: None,
+        });
+        self.call.handle_media_record(&kind, &mut self.context);
     }
 
     pub fn build_log(&self) -> LoggedCall {
@@ -286,7 +306,11 @@ impl Host {
                     self.deliver_response(wire_id, kind);
                 }
             }
-            Event::Durable(..) | Event::Response(..) => {}
+            Event::Sequence(term, append, entries) if term == self.call.get_epoch().term => {
+                self.call
+                    .handle_sequence(&append, &entries, &mut self.context);
+            }
+            Event::Durable(..) | Event::Response(..) | Event::Sequence(..) => {}
         }
     }
 
@@ -397,6 +421,11 @@ impl Host {
             Output::Abort(id) => {
                 // Responses that are already on their way still reach the call.
                 self.cancel_copy(self.requests[&to_wire_id(id)].0, to_wire_id(id));
+            }
+            Output::AppendToSequence { .. } if self.archive.is_unavailable => {}
+            Output::AppendToSequence { append, .. } => {
+                let entries = self.archive.archive.append_to_sequence(&append).unwrap();
+                self.schedule_event(self.sequence_delay, Event::Sequence(term, append, entries));
             }
             Output::EndCall(reason) => self.end_requests.push((now, reason)),
             Output::Closed(reason) => self.close_reason = Some(reason),

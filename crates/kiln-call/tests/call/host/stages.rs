@@ -28,6 +28,9 @@ pub struct Stages {
     pub workers: [Worker<SimulatedModel>; 4],
     pub claims: ClaimsSystem,
     pub ledger: Vec<LedgerEntry>,
+    /// The requests for the tools of test agents, which succeed at once.
+    pub test_requests: Vec<ToolRequest>,
+    profile: Arc<Profile>,
 }
 
 pub enum ToolProgress {
@@ -53,7 +56,16 @@ impl Stages {
             workers,
             claims: ClaimsSystem::new(claims).unwrap(),
             ledger: Vec::new(),
+            test_requests: Vec::new(),
+            profile,
         }
+    }
+
+    pub fn set_agent(&mut self, agent: impl Agent) {
+        let model = SimulatedModel::new(Stage::Reasoning, self.profile.clone(), Arc::new(agent), 0);
+        let worker = &mut self.workers[Stage::Reasoning as usize];
+        *worker = Worker::new(model, 0);
+        worker.handle_connected(CONNECTION);
     }
 
     pub fn send_message(&mut self, stage: Stage, now: Timestamp, message: ToWorker) {
@@ -94,6 +106,11 @@ impl Stages {
     }
 
     pub fn start_tool(&mut self, call_id: CallId, request: ToolRequest) -> ToolProgress {
+        if request.tool.starts_with("test_") {
+            self.test_requests.push(request);
+            let outcome = kiln_agent::ToolOutcome::Succeeded(r#"{"reference": 77}"#.into());
+            return ToolProgress::Answered(response::Kind::Tool(outcome.into()));
+        }
         let ToolRequest {
             tool,
             arguments,

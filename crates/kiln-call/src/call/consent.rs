@@ -1,0 +1,229 @@
+//! Logs the evidence of consent, and acts on the verdict.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use kiln_consent::{PhraseClass, Verdict};
+use kiln_protocol::dialogue::ActionStatus;
+use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::record::{
+    ActionReleased, AudioMissing, ConsentPlayed, HoldCompleted, MissingCause, record::Kind,
+};
+use kiln_protocol::sequence::{Append, Entry, EntryKind};
+
+use super::{Call, Client, Phase};
+use crate::Context;
+use crate::consent::{PendingConsent, Stage};
+use crate::timing::{to_duration, to_frame_count};
+
+/// How long after the line's end a sound may still get its transcript.
+const LAST_TRANSCRIPT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long after the hold's end a packet may confirm its silence. It covers an RTCP interval.
+const CONFIRMATION_TIMEOUT_FRAMES: u32 = to_frame_count(5_000);
+
+impl Call {
+    /// Handles the sequence of a business key as it was after an [`Output::AppendToSequence`].
+    ///
+    /// [`Output::AppendToSequence`]: crate::Output::AppendToSequence
+    pub fn handle_sequence(&mut self, append: &Append, entries: &[Entry], context: &mut Context) {
+        let consent = self.consents.find_consent(append.entry.action_id);
+        let has_pending_sound = !self.recognizer.is_idle();
+        if let Some(kind) = consent
+            .and_then(|consent| consent.interpret_sequence(append, entries, has_pending_sound))
+            && self.consents.sequence_client.finish_append(append)
+        {
+            self.append_record(kind, context);
+            self.advance_state(context);
+        }
+    }
+
+    /// Notes that the next frame, which has `flags`, is lost or reveals a loss.
+    #[cold]
+    pub(super) fn record_loss(&mut self, flags: u8) {
+        let index = self.line.frame_count;
+        let reveals_loss = flags & CallerFrame::REVEALS_LOSS != 0;
+        let first_frame = if reveals_loss {
+            self.line.get_unverified_start()
+        } else {
+            index
+        };
+        let end_frame = index + u32::from(flags & CallerFrame::LOST != 0);
+        self.consents.losses.add_loss(first_frame..end_frame);
+        if self.consents.needs_evidence() {
+            self.wakeup.wake_at_frame(0);
+        }
+    }
+
+    fn log_missing_audio(
+        &mut self,
+        frames: Range<u32>,
+        cause: MissingCause,
+        context: &mut Context,
+    ) {
+        if self.consents.needs_evidence() {
+            let missing = AudioMissing {
+                first_frame: frames.start,
+                end_frame: frames.end,
+                cause: cause.into(),
+            };
+            self.append_record(Kind::AudioMissing(missing), context);
+        }
+    }
+
+    /// Logs the losses that end below `end_frame`.
+    fn log_losses(&mut self, end_frame: u32, context: &mut Context) {
+        while let Some(frames) = self.consents.losses.pop_unlogged_run(end_frame) {
+            self.log_missing_audio(frames, MissingCause::Line, context);
+        }
+    }
+
+    /// Logs what the end of the line leaves unknown.
+    pub(super) fn log_truncated_evidence(&mut self, context: &mut Context) {
+        self.log_losses(u32::MAX, context);
+        let frame_count = self.line.frame_count;
+        if self.line.verified_frame_count + self.line.lost_run_length < frame_count {
+            self.log_missing_audio(
+                self.line.get_unverified_start()..frame_count,
+                MissingCause::Unconfirmed,
+                context,
+            );
+        }
+        let truncated_sound = (self.recognizer.iter_pending())
+            .find(|utterance| !utterance.is_keypad && utterance.sound_end_frame >= frame_count)
+            .map(|utterance| utterance.first_frame..frame_count);
+        if let Some(frames) = truncated_sound {
+            self.log_missing_audio(frames, MissingCause::Untranscribed, context);
+        }
+    }
+
+    pub(super) fn advance_consents(&mut self, context: &mut Context) {
+        if self.consents.pending.is_empty() {
+            return;
+        }
+        if self.consents.needs_evidence() {
+            self.log_evidence(context);
+        }
+        while let Some(kind) =
+            (0..self.consents.pending.len()).find_map(|index| self.poll_consent(index, context))
+        {
+            self.append_record(kind, context);
+        }
+        let append = self.consents.find_next_append(self.has_input_ended());
+        self.consents
+            .sequence_client
+            .drive_append(append, &mut self.wakeup, context);
+    }
+
+    fn log_evidence(&mut self, context: &mut Context) {
+        let frame_count = self.line.frame_count;
+        self.log_losses(frame_count, context);
+        while let Some(pending) = self.consents.speech.get_next_mark()
+            && self.history.replies.iter().any(|reply| {
+                reply.id == pending.step_id
+                    && reply.count_heard_words(self.playout.played) >= pending.word_count
+            })
+        {
+            let played = ConsentPlayed {
+                id: pending.action_id,
+                mark: pending.mark.into(),
+            };
+            self.append_record(Kind::ConsentPlayed(played), context);
+        }
+        if self.consents.speech.get_next_mark().is_some() || self.consents.losses.has_unlogged_run()
+        {
+            self.wakeup.wake_at_frame(frame_count + 1);
+        }
+        if !self.phase.is_line_closed() || self.recognizer.is_idle() {
+            return;
+        }
+        self.recognizer.end_utterance(&mut self.requester, context);
+        if self
+            .wakeup
+            .has_passed(self.last_input_at + LAST_TRANSCRIPT_TIMEOUT, context.now)
+        {
+            let first_frames = self
+                .recognizer
+                .iter_pending()
+                .map(|utterance| utterance.first_frame);
+            let frames = first_frames.fold(frame_count, u32::min)..frame_count;
+            self.log_missing_audio(frames, MissingCause::Untranscribed, context);
+            self.recognizer.abort_all(context);
+        }
+    }
+
+    fn has_input_ended(&self) -> bool {
+        self.phase.is_line_closed() && self.recognizer.is_idle()
+    }
+
+    pub(super) fn decide_consent(&self, consent: &PendingConsent, context: &Context) -> Verdict {
+        let is_complete = self.recognizer.is_idle()
+            && self.client == Client::Streaming
+            && self.phase == Phase::Talking;
+        kiln_consent::decide(
+            &consent.evidence,
+            to_frame_count(context.settings.action_hold_ms),
+            if is_complete {
+                self.line.verified_frame_count
+            } else {
+                0
+            },
+        )
+    }
+
+    /// Returns whether no packet has confirmed the silence of the hold that ends at `end_frame`.
+    pub(super) fn is_confirmation_overdue(&self, end_frame: u32) -> bool {
+        self.line.verified_frame_count <= end_frame
+            && self.line.frame_count > end_frame + CONFIRMATION_TIMEOUT_FRAMES
+    }
+
+    /// Returns the next record about the consent at `index`, other than a step.
+    fn poll_consent(&mut self, index: usize, context: &Context) -> Option<Kind> {
+        let has_input_ended = self.has_input_ended();
+        let consent = &mut self.consents.pending[index];
+        if let Some(EntryKind::Refusal | EntryKind::Release) =
+            consent.find_unstored_entry(has_input_ended)
+        {
+            let notice_at = *consent.storing_since.get_or_insert(context.now)
+                + to_duration(context.settings.action_delay_notice_ms);
+            return (!consent.is_reported_delayed
+                && self.wakeup.has_passed(notice_at, context.now))
+            .then(|| Kind::ActionFinished(consent.build_result(ActionStatus::Delayed)));
+        }
+        let consent = &self.consents.pending[index];
+        let (id, evidence) = (consent.id, &consent.evidence);
+        let is_agent_judged = consent.script.is_none();
+        let status = match consent.stage {
+            Stage::Deciding | Stage::Withdrawn if has_input_ended => {
+                let mut turns = evidence.get_turns().iter();
+                if consent.was_approved || turns.any(|turn| turn.class == PhraseClass::Approval) {
+                    ActionStatus::Parked
+                } else {
+                    ActionStatus::Withdrawn
+                }
+            }
+            Stage::Deciding if self.consents.speech.transferred_id == Some(id) => {
+                ActionStatus::Withdrawn
+            }
+            Stage::Deciding if is_agent_judged && evidence.get_open_turn().is_some() => {
+                ActionStatus::Withdrawn
+            }
+            Stage::Deciding => match self.decide_consent(consent, context) {
+                Verdict::Approved if is_agent_judged => {
+                    return Some(Kind::ActionReleased(ActionReleased { id }));
+                }
+                Verdict::Approved => return Some(Kind::HoldCompleted(HoldCompleted { id })),
+                Verdict::Holding {
+                    end_frame: Some(frame),
+                } if !(is_agent_judged && self.is_confirmation_overdue(frame)) => {
+                    self.wakeup
+                        .wake_at_frame(frame.max(self.line.frame_count) + 1);
+                    return None;
+                }
+                _ if is_agent_judged && !self.phase.is_line_closed() => ActionStatus::Withdrawn,
+                _ => return None,
+            },
+            _ => return None,
+        };
+        Some(Kind::ActionFinished(consent.build_result(status)))
+    }
+}

@@ -1,0 +1,184 @@
+//! Decides whether templates or the agent answer, from a request for consent to its outcome.
+//!
+//! A reply from templates is an ordinary step that needs no `reasoning`, so it is committed, played,
+//! interrupted and restored like any other.
+
+use kiln_consent::{PhraseClass, Script, Template, Verdict};
+use kiln_protocol::dialogue::{ActionResult, ActionStatus, Plan, StepInput};
+use kiln_protocol::record::{ConsentStep, ConsentStepKind, StepCommitted, record::Kind};
+
+use super::Call;
+use super::turn::OpenTurn;
+use crate::Context;
+use crate::consent::{PendingConsent, Stage, TemplateReply};
+
+/// The wait after the invited key. It allows a closing "#".
+const KEY_WAIT_MS: u32 = 500;
+
+/// Who answers the caller's open turn.
+pub(super) enum Route {
+    Agent,
+    /// The agent, after this result has closed the request.
+    Withdraw(ActionResult),
+    Template(TemplateReply),
+}
+
+impl Route {
+    pub fn get_consent_step(&self) -> Option<ConsentStep> {
+        match self {
+            Self::Template(reply) => Some(reply.step),
+            Self::Agent | Self::Withdraw(_) => None,
+        }
+    }
+}
+
+impl Call {
+    /// Returns whether templates control the dialogue. Turns then wait for their final transcripts.
+    pub(super) fn is_consent_pending(&self) -> bool {
+        self.consents.find_controlling().is_some()
+    }
+
+    /// Returns whether the caller has yet to answer a request for consent.
+    pub(super) fn is_consent_unanswered(&self, context: &Context) -> bool {
+        self.consents.find_controlling().is_some_and(|consent| {
+            !consent.is_refused(false)
+                && self.decide_consent(consent, context) == Verdict::Unanswered
+        })
+    }
+
+    /// Routes the open turn by its final transcripts.
+    pub(super) fn route_turn(&self, context: &Context) -> Route {
+        let Some((consent, script)) = self.find_controlling_script() else {
+            return Route::Agent;
+        };
+        let kind = if consent.stage == Stage::Deciding && !consent.is_refused(false) {
+            match self.decide_consent(consent, context) {
+                Verdict::Other => {
+                    return Route::Withdraw(consent.build_result(ActionStatus::Withdrawn));
+                }
+                Verdict::Unanswered | Verdict::Unclear(_) => {
+                    return Route::Template(self.build_repetition(
+                        consent,
+                        script,
+                        ConsentStepKind::Request,
+                    ));
+                }
+                Verdict::Holding { end_frame: None } => ConsentStepKind::Announcement,
+                _ => ConsentStepKind::Acknowledgement,
+            }
+        } else if consent
+            .evidence
+            .get_open_turn()
+            .is_some_and(|turn| turn.class != PhraseClass::Other)
+        {
+            ConsentStepKind::Acknowledgement
+        } else {
+            return Route::Agent;
+        };
+        Route::Template(TemplateReply::new(consent.id, script, kind, false))
+    }
+
+    /// Adds to `turn` what an open request changes about it.
+    pub(super) fn apply_consent_to_turn(&self, turn: &mut OpenTurn, context: &Context) {
+        if let Route::Withdraw(result) = self.route_turn(context) {
+            turn.input.results.push(result);
+        }
+        let answer = self
+            .consents
+            .find_controlling()
+            .and_then(|consent| consent.evidence.get_open_turn());
+        if answer
+            .is_some_and(|answer| answer.class == PhraseClass::Approval && answer.text.is_empty())
+            && turn.is_final
+        {
+            turn.wait.duration_ms = turn.wait.duration_ms.min(KEY_WAIT_MS);
+        }
+    }
+
+    /// Logs the withdrawal that `input` reports to the agent, before that step is committed.
+    pub(super) fn log_reported_withdrawal(&mut self, input: &StepInput, context: &mut Context) {
+        let id = self.consents.find_controlling().map(|consent| consent.id);
+        if let Some(result) = input.results.iter().find(|result| Some(result.id) == id) {
+            self.append_record(Kind::ActionFinished(result.clone()), context);
+        }
+    }
+
+    /// Asks again if the hold has failed while the caller said nothing.
+    pub(super) fn advance_silent_hold(&mut self, context: &mut Context) {
+        let consent = self
+            .consents
+            .find_controlling()
+            .filter(|_| self.recognizer.is_idle() && self.attempt.is_none());
+        match consent.map(|consent| self.decide_consent(consent, context)) {
+            Some(Verdict::Unclear(_))
+                if consent.is_some_and(|consent| !consent.is_refused(false)) =>
+            {
+                self.repeat_request(ConsentStepKind::Request, context)
+            }
+            Some(Verdict::Holding {
+                end_frame: Some(frame),
+            }) if self.is_confirmation_overdue(frame) => {
+                self.repeat_request(ConsentStepKind::KeyRequest, context)
+            }
+            _ => {}
+        }
+    }
+
+    /// Commits a step that asks again. The caller must have no open turn.
+    pub(super) fn repeat_request(&mut self, kind: ConsentStepKind, context: &mut Context) {
+        let Some((consent, script)) = self.find_controlling_script() else {
+            return;
+        };
+        let input = StepInput {
+            results: Vec::new(),
+            ..self.history.build_result_input(self.playout.played)
+        };
+        let mut step = StepCommitted {
+            turn: self.history.last_step.turn,
+            step: self.history.last_step.step + 1,
+            epoch: self.requester.epoch,
+            first_frame: self.history.committed_end_frame,
+            end_frame: self.history.committed_end_frame,
+            plan: Plan {
+                next_state: input.state.clone(),
+                ..Default::default()
+            },
+            input,
+            ..Default::default()
+        };
+        let reply = self.build_repetition(consent, script, kind);
+        step.consent = Some(reply.complete_step(&mut step.reply, &mut step.plan));
+        self.append_record(Kind::StepCommitted(step), context);
+        self.silence.counted_from = context.now;
+    }
+
+    fn find_controlling_script(&self) -> Option<(&PendingConsent, &Script)> {
+        let consent = self.consents.find_controlling()?;
+        Some((consent, consent.script.as_ref()?))
+    }
+
+    fn build_repetition(
+        &self,
+        consent: &PendingConsent,
+        script: &Script,
+        kind: ConsentStepKind,
+    ) -> TemplateReply {
+        let kind = self
+            .consents
+            .speech
+            .limit_requests(kind, consent.action.business_key());
+        let invites_key = consent.evidence.invites_key()
+            || self
+                .consents
+                .losses
+                .is_line_unreliable(self.line.frame_count);
+        let mut reply = TemplateReply::new(consent.id, script, kind, invites_key);
+        // Only the announcement commits an answer without a new request.
+        let is_announced = consent.evidence.get_turns().len()
+            > usize::from(consent.evidence.get_open_turn().is_some());
+        if is_announced && kind != ConsentStepKind::KeyRequest {
+            reply.prepend_sentence(&script.render(Template::Interrupted));
+        }
+        reply
+    }
+}

@@ -1,0 +1,63 @@
+//! The line's recent losses, however short.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use kiln_consent::{MAX_LOST_FRAMES, exceeds_loss_limit};
+
+use crate::timing::to_frame_count;
+
+/// A key is invited if this much of the line's past would have voided a spoken approval.
+const HISTORY_FRAMES: u32 = to_frame_count(30_000);
+const MAX_RUNS: usize = 128;
+
+#[derive(Debug, Default)]
+pub(crate) struct Losses {
+    /// Disjoint and in order.
+    runs: VecDeque<Range<u32>>,
+    logged_end_frame: u32,
+}
+
+impl Losses {
+    pub fn add_loss(&mut self, mut frames: Range<u32>) {
+        while let Some(previous) = self.runs.pop_back_if(|run| run.end >= frames.start) {
+            frames.start = frames.start.min(previous.start);
+        }
+        while self
+            .runs
+            .pop_front_if(|run| run.end + HISTORY_FRAMES < frames.end)
+            .is_some()
+        {}
+        if self.runs.len() == MAX_RUNS {
+            // Overstating a loss is safe.
+            self.runs[1].start = self.runs[0].start;
+            self.runs.pop_front();
+        }
+        self.runs.push_back(frames);
+    }
+
+    pub fn is_line_unreliable(&self, frame_count: u32) -> bool {
+        let recent_runs = self
+            .runs
+            .iter()
+            .filter(|run| run.end + HISTORY_FRAMES >= frame_count);
+        exceeds_loss_limit(recent_runs.cloned(), MAX_LOST_FRAMES)
+    }
+
+    pub fn has_unlogged_run(&self) -> bool {
+        self.runs
+            .back()
+            .is_some_and(|run| run.end > self.logged_end_frame)
+    }
+
+    /// Returns the next run to log that ends below `end_frame`.
+    pub fn pop_unlogged_run(&mut self, end_frame: u32) -> Option<Range<u32>> {
+        let unlogged_ends = self.logged_end_frame + 1..end_frame;
+        let run = self
+            .runs
+            .iter()
+            .find(|run| unlogged_ends.contains(&run.end))?;
+        self.logged_end_frame = run.end;
+        Some(run.clone())
+    }
+}

@@ -1,0 +1,263 @@
+//! The call's actions that need consent, as its log records describe them.
+//!
+//! `kiln-consent` has the rules. This module keeps the state between a request and its outcome, and
+//! `call::consent` acts on it.
+
+mod losses;
+mod pending;
+mod sequence_client;
+mod speech;
+
+use kiln_consent::{Evidence, PhraseClass, Script};
+use kiln_protocol::CallId;
+use kiln_protocol::dialogue::{Action, ActionId, ActionResult, ActionStatus, Ending, Plan};
+use kiln_protocol::record::{ConsentStepKind, EpochCause, Record, StepCommitted, record::Kind};
+use kiln_protocol::sequence::{Append, EntryKind};
+
+use self::losses::Losses;
+pub(crate) use self::pending::{PendingConsent, Stage};
+use self::sequence_client::SequenceClient;
+use self::speech::Speech;
+pub(crate) use self::speech::TemplateReply;
+use crate::commit::StepId;
+
+#[derive(Debug)]
+pub(crate) struct Consents {
+    call_id: CallId,
+    pub pending: Vec<PendingConsent>,
+    pub losses: Losses,
+    pub speech: Speech,
+    pub sequence_client: SequenceClient,
+}
+
+impl Consents {
+    pub fn new(call_id: CallId) -> Self {
+        Self {
+            call_id,
+            pending: Vec::new(),
+            losses: Losses::default(),
+            speech: Speech::default(),
+            sequence_client: SequenceClient::default(),
+        }
+    }
+
+    pub fn find_consent(&self, id: ActionId) -> Option<&PendingConsent> {
+        self.pending.iter().find(|consent| consent.id == id)
+    }
+
+    fn find_consent_mut(&mut self, id: ActionId) -> Option<&mut PendingConsent> {
+        self.pending.iter_mut().find(|consent| consent.id == id)
+    }
+
+    /// Returns the consent whose templates answer the caller.
+    pub fn find_controlling(&self) -> Option<&PendingConsent> {
+        self.pending
+            .iter()
+            .find(|consent| consent.controls_dialogue)
+    }
+
+    /// Returns whether the call or an operator may yet judge what the caller says now.
+    pub fn needs_evidence(&self) -> bool {
+        (self.pending.iter())
+            .any(|consent| !matches!(consent.stage, Stage::Sent | Stage::StoringResult(_)))
+    }
+
+    /// Returns whether the dialogue is waiting for a decision or for the sequence.
+    pub fn is_result_expected(&self) -> bool {
+        self.pending.iter().any(|consent| {
+            matches!(consent.stage, Stage::Deciding | Stage::Releasing { .. })
+                && !consent.is_reported_delayed
+        })
+    }
+
+    /// Returns the request that `plan`, which is for step `step_id`, adds to its reply.
+    pub fn build_planned_request(
+        &self,
+        step_id: StepId,
+        plan: &Plan,
+        frame_count: u32,
+    ) -> Result<Option<TemplateReply>, String> {
+        let Some(request) = &plan.consent else {
+            return Ok(None);
+        };
+        let script = Script::new(request).map_err(|error| error.to_string())?;
+        if request.is_refused() {
+            return Ok(None);
+        } else if plan.ending() != Ending::Continue {
+            return Err("a plan that asks for consent must not end the call".into());
+        }
+        let id = ActionId {
+            turn: step_id.turn,
+            step: step_id.step,
+            index: plan.actions.len() as u32,
+        };
+        let kind = self
+            .speech
+            .limit_requests(ConsentStepKind::Request, request.action.business_key());
+        let invites_key = self.losses.is_line_unreliable(frame_count);
+        Ok(Some(TemplateReply::new(id, &script, kind, invites_key)))
+    }
+
+    /// Returns the next entry to store. A refusal overtakes a release, and both a refusal and a
+    /// rejection precede the request that follows them.
+    pub fn find_next_append(&self, has_input_ended: bool) -> Option<Append> {
+        let unstored = (self.pending.iter())
+            .filter_map(|consent| Some((consent, consent.find_unstored_entry(has_input_ended)?)));
+        let (consent, kind) = unstored.min_by_key(|(_, kind)| *kind != EntryKind::Refusal)?;
+        Some(consent.build_append(self.call_id, kind))
+    }
+
+    /// Notes that the `HoldCompleted` record of action `id` is synced on a quorum.
+    pub fn handle_durable_hold(&mut self, id: ActionId) {
+        if let Some(PendingConsent {
+            stage: Stage::Releasing { is_durable },
+            ..
+        }) = self.find_consent_mut(id)
+        {
+            *is_durable = true;
+        }
+    }
+
+    /// Applies a log record. Returns the action that it releases, or the notification about the
+    /// action that it parks.
+    pub fn apply_record(&mut self, record: &Record, sound_end_frame: u32) -> Option<Action> {
+        if let Some(Kind::StepCommitted(step)) = &record.kind {
+            self.add_step(step, sound_end_frame);
+        }
+        for consent in &mut self.pending {
+            // Once the agent speaks again, a "no" may answer another question.
+            if consent.stage == Stage::Deciding || consent.controls_dialogue {
+                consent.evidence.apply_record(record);
+            }
+        }
+        match record.kind.as_ref()? {
+            Kind::TransferFailed(_) => self.speech.reset_request_count(),
+            Kind::ConsentPlayed(_) => self.speech.advance_mark(),
+            Kind::EpochRaised(raised) if raised.cause() == EpochCause::StageFailure => {
+                self.speech.handle_stage_failure()
+            }
+            Kind::SequenceRead(read) => {
+                self.find_consent_mut(read.id)?.sequence_length = Some(read.length)
+            }
+            Kind::HoldCompleted(completed) => {
+                self.speech.reset_request_count();
+                self.find_consent_mut(completed.id)?.stage = Stage::Releasing { is_durable: false };
+            }
+            Kind::ActionReleased(released) => {
+                let consent = self.find_consent_mut(released.id)?;
+                consent.stage = Stage::Sent;
+                return Some(consent.action.clone());
+            }
+            Kind::ActionFinished(result) => return self.apply_result(result),
+            Kind::ResultStored(stored) => self.pending.retain(|consent| consent.id != stored.id),
+            _ => {}
+        }
+        None
+    }
+
+    fn add_step(&mut self, step: &StepCommitted, sound_end_frame: u32) {
+        let plan = &step.plan;
+        if step.consent.is_none() || plan.consent.is_some() {
+            self.speech.add_agent_step(&step.input);
+            self.pending
+                .iter_mut()
+                .for_each(|consent| consent.controls_dialogue = false);
+        }
+        self.remove_withdrawn(|action| {
+            action
+                .business_key
+                .as_ref()
+                .is_some_and(|key| plan.withdrawn_keys.contains(key))
+        });
+        for (id, action) in step.iter_actions() {
+            if let Some(request) = plan
+                .consent
+                .as_ref()
+                .filter(|_| id.index as usize == plan.actions.len())
+            {
+                // The request was validated before its commit.
+                let Ok(script) = Script::new(request) else {
+                    continue;
+                };
+                self.pending.push(PendingConsent {
+                    notification: request.notification.clone(),
+                    is_refused_by_plan: request.is_refused(),
+                    ..PendingConsent::new(
+                        id,
+                        action,
+                        Evidence::for_request(id, &script),
+                        Some(script),
+                    )
+                });
+            } else if action.needs_hold {
+                self.remove_withdrawn(|earlier| has_same_effect(earlier, action));
+                let evidence = Evidence::for_hold(id, step, sound_end_frame);
+                self.pending
+                    .push(PendingConsent::new(id, action, evidence, None));
+            }
+        }
+        let consent = step.consent.and_then(|step| {
+            self.pending
+                .iter_mut()
+                .find(|consent| consent.id == step.id)
+        });
+        self.speech.add_step(
+            step,
+            consent
+                .as_ref()
+                .map_or("", |consent| consent.action.business_key()),
+        );
+        if let Some(consent) = consent
+            && step
+                .consent
+                .is_some_and(|step| step.kind() == ConsentStepKind::Announcement)
+        {
+            consent.was_approved = true;
+            let action = consent.action.clone();
+            self.remove_withdrawn(|earlier| has_same_effect(earlier, &action));
+        }
+    }
+
+    fn apply_result(&mut self, result: &ActionResult) -> Option<Action> {
+        let index = self
+            .pending
+            .iter()
+            .position(|consent| consent.id == result.id)?;
+        let consent = &mut self.pending[index];
+        consent.controls_dialogue = false;
+        match (result.status(), &consent.script) {
+            (ActionStatus::Delayed, _) => consent.is_reported_delayed = true,
+            (ActionStatus::Withdrawn, _) if consent.was_approved => {
+                consent.stage = Stage::Withdrawn
+            }
+            (ActionStatus::Succeeded, Some(_)) => {
+                consent.stage = Stage::StoringResult(EntryKind::Success)
+            }
+            (ActionStatus::Rejected, Some(_)) => {
+                consent.stage = Stage::StoringResult(EntryKind::Rejection)
+            }
+            (ActionStatus::Parked, _) => return self.pending.remove(index).notification,
+            (ActionStatus::Refused, _) => {
+                let consent = self.pending.remove(index);
+                let mut turns = consent.evidence.get_turns().iter();
+                let refusal = turns.find(|turn| turn.class == PhraseClass::Refusal);
+                self.speech.refusal_text =
+                    refusal.map(|turn| turn.text.clone()).unwrap_or_default();
+                self.speech.reset_request_count();
+                self.remove_withdrawn(|earlier| has_same_effect(earlier, &consent.action));
+            }
+            _ => drop(self.pending.remove(index)),
+        }
+        None
+    }
+
+    /// Forgets the withdrawn actions that a later decision supersedes.
+    fn remove_withdrawn(&mut self, is_superseded: impl Fn(&Action) -> bool) {
+        (self.pending)
+            .retain(|consent| consent.stage != Stage::Withdrawn || !is_superseded(&consent.action));
+    }
+}
+
+fn has_same_effect(first: &Action, second: &Action) -> bool {
+    first == second || (first.business_key.is_some() && first.business_key == second.business_key)
+}

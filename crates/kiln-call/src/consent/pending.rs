@@ -1,0 +1,159 @@
+//! One action's way from the request for consent to its stored result.
+
+use kiln_consent::sequence::{self, Admission, Obstacle};
+use kiln_consent::{Evidence, PhraseClass, Script, Template};
+use kiln_protocol::dialogue::{Action, ActionId, ActionResult, ActionStatus};
+use kiln_protocol::record::{ActionReleased, ResultStored, SequenceRead, record::Kind};
+use kiln_protocol::sequence::{Append, Entry, EntryKind};
+use kiln_protocol::{CallId, Timestamp};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Stage {
+    /// The request, the answer or the hold is in progress.
+    Deciding,
+    /// The hold is complete, and the sequence has yet to store the release.
+    Releasing { is_durable: bool },
+    /// The tool has the action.
+    Sent,
+    /// The sequence has yet to store this result.
+    StoringResult(EntryKind),
+    /// Something interrupted the hold. Without a later decision, the call's end parks the action.
+    Withdrawn,
+}
+
+#[derive(Debug)]
+pub(crate) struct PendingConsent {
+    pub id: ActionId,
+    pub action: Action,
+    /// `None` if the agent asked in its own words and set `needs_hold`.
+    pub script: Option<Script>,
+    pub notification: Option<Action>,
+    pub evidence: Evidence,
+    pub stage: Stage,
+    /// Templates answer the caller, and the agent's other results wait.
+    pub controls_dialogue: bool,
+    /// The plan itself reported a refusal.
+    pub is_refused_by_plan: bool,
+    /// A hold has begun, even if the request was repeated since.
+    pub was_approved: bool,
+    pub sequence_length: Option<u32>,
+    /// When this owner began to store the refusal or the release.
+    pub storing_since: Option<Timestamp>,
+    pub is_reported_delayed: bool,
+}
+
+impl PendingConsent {
+    pub fn new(id: ActionId, action: &Action, evidence: Evidence, script: Option<Script>) -> Self {
+        Self {
+            id,
+            action: action.clone(),
+            notification: None,
+            evidence,
+            stage: Stage::Deciding,
+            controls_dialogue: script.is_some(),
+            is_refused_by_plan: false,
+            was_approved: script.is_none(),
+            script,
+            sequence_length: None,
+            storing_since: None,
+            is_reported_delayed: false,
+        }
+    }
+
+    /// Returns whether the sequence must store a refusal. The open turn counts once the caller's
+    /// input has ended; before that, "no" may be the start of "no problem".
+    pub fn is_refused(&self, has_input_ended: bool) -> bool {
+        let turns = self.evidence.get_turns();
+        let open_count = usize::from(!has_input_ended && self.evidence.get_open_turn().is_some());
+        let mut ended_turns = turns[..turns.len() - open_count].iter();
+        self.script.is_some()
+            && matches!(self.stage, Stage::Deciding | Stage::Releasing { .. })
+            && (self.is_refused_by_plan
+                || ended_turns.any(|turn| turn.class == PhraseClass::Refusal))
+    }
+
+    /// Returns the kind of entry that the sequence has yet to store.
+    pub fn find_unstored_entry(&self, has_input_ended: bool) -> Option<EntryKind> {
+        match self.stage {
+            _ if self.is_refused(has_input_ended) => Some(EntryKind::Refusal),
+            Stage::Deciding if self.script.is_some() && self.sequence_length.is_none() => {
+                Some(EntryKind::Request)
+            }
+            Stage::Releasing { is_durable: true } => Some(EntryKind::Release),
+            Stage::StoringResult(kind) => Some(kind),
+            _ => None,
+        }
+    }
+
+    pub fn build_append(&self, call_id: CallId, kind: EntryKind) -> Append {
+        Append {
+            business_key: self.action.business_key().into(),
+            entry: sequence::build_entry(kind, call_id, self.id, &self.action),
+            known_length: self.sequence_length.unwrap_or(0),
+        }
+    }
+
+    /// Returns the record that follows from `entries`, the sequence after an attempt at `append`.
+    pub fn interpret_sequence(
+        &self,
+        append: &Append,
+        entries: &[Entry],
+        has_pending_sound: bool,
+    ) -> Option<Kind> {
+        let id = self.id;
+        let finish_action = |status| Kind::ActionFinished(self.build_result(status));
+        let index = match sequence::check_append(entries, append) {
+            Ok(Admission::Stored(index)) => index,
+            Ok(Admission::Store) => return None,
+            Err(Obstacle::OtherRelease) => return Some(finish_action(ActionStatus::Duplicate)),
+            Err(Obstacle::Refused) if append.known_length > 0 => {
+                return Some(finish_action(ActionStatus::Refused));
+            }
+            // With an unknown length, the refusal may be older than this approval.
+            Err(_) => return Some(finish_action(ActionStatus::Withdrawn)),
+        };
+        Some(match append.entry.kind() {
+            EntryKind::Request => {
+                // Once the answer has begun, an earlier entry may be a refusal that follows it.
+                let is_timely = !has_pending_sound && self.evidence.get_turns().is_empty();
+                let has_refusal = entries[..index]
+                    .iter()
+                    .any(|entry| entry.kind() == EntryKind::Refusal);
+                let length = if is_timely || !has_refusal {
+                    index as u32 + 1
+                } else {
+                    0
+                };
+                Kind::SequenceRead(SequenceRead { id, length })
+            }
+            EntryKind::Refusal => match sequence::find_effective_release(&entries[..index]) {
+                Some(release) if sequence::is_same_action(release, &append.entry) => {
+                    Kind::ActionReleased(ActionReleased { id })
+                }
+                Some(_) => finish_action(ActionStatus::Duplicate),
+                None => finish_action(ActionStatus::Refused),
+            },
+            EntryKind::Release => Kind::ActionReleased(ActionReleased { id }),
+            _ => Kind::ResultStored(ResultStored { id }),
+        })
+    }
+
+    pub fn build_result(&self, status: ActionStatus) -> ActionResult {
+        ActionResult {
+            id: self.id,
+            tool: self.action.tool.clone(),
+            status: status.into(),
+            ..Default::default()
+        }
+    }
+
+    pub fn render_outcome(&self, result: &ActionResult) -> Option<String> {
+        let script = self.script.as_ref()?;
+        match result.status() {
+            ActionStatus::Delayed if self.is_refused(false) => {
+                Some(script.render(Template::CancellationUnconfirmed))
+            }
+            status => script.render_outcome(status, &result.body),
+        }
+    }
+}

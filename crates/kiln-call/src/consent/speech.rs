@@ -1,0 +1,179 @@
+//! What the platform says about consent, and how much of it the caller has heard.
+
+use kiln_consent::{MAX_REQUEST_COUNT, Script, Template};
+use kiln_protocol::dialogue::{ActionId, AnswerKind, Ending, Plan, StepInput, Trigger};
+use kiln_protocol::record::{ConsentMark, ConsentStep, ConsentStepKind, StepCommitted};
+
+use crate::commit::StepId;
+
+/// The end of a reply that comes from templates.
+#[derive(Debug)]
+pub(crate) struct TemplateReply {
+    text: String,
+    pub step: ConsentStep,
+}
+
+impl TemplateReply {
+    pub fn new(id: ActionId, script: &Script, kind: ConsentStepKind, invites_key: bool) -> Self {
+        let mut step = ConsentStep {
+            id,
+            kind: kind.into(),
+            ..Default::default()
+        };
+        let text = match kind {
+            ConsentStepKind::Request => {
+                let request = script.render_request(invites_key);
+                (step.question_word_count, step.invites_key) =
+                    (request.question_word_count, invites_key);
+                request.text
+            }
+            ConsentStepKind::Announcement => script.render(Template::Announcement),
+            ConsentStepKind::Acknowledgement => script.render(Template::Acknowledgement),
+            ConsentStepKind::KeyRequest => script.render(Template::KeyQuestion),
+            ConsentStepKind::Transfer => script.render(Template::Transfer),
+        };
+        Self { text, step }
+    }
+
+    pub fn prepend_sentence(&mut self, sentence: &str) {
+        self.text = format!("{sentence} {}", self.text);
+    }
+
+    /// Appends the text to `reply`, and sets what `plan` expects after it.
+    pub fn complete_step(self, reply: &mut String, plan: &mut Plan) -> ConsentStep {
+        if !reply.is_empty() {
+            reply.push(' ');
+        }
+        reply.push_str(&self.text);
+        plan.expectation = Default::default();
+        match self.step.kind() {
+            ConsentStepKind::Request | ConsentStepKind::KeyRequest => {
+                plan.expectation.set_kind(AnswerKind::YesNo)
+            }
+            ConsentStepKind::Transfer => plan.set_ending(Ending::Transfer),
+            ConsentStepKind::Announcement | ConsentStepKind::Acknowledgement => {}
+        }
+        self.step
+    }
+}
+
+/// A word whose playout the evidence needs.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PendingMark {
+    pub action_id: ActionId,
+    pub mark: ConsentMark,
+    pub step_id: StepId,
+    pub word_count: u32,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Speech {
+    /// In order of playout.
+    marks: Vec<PendingMark>,
+    logged_mark_count: usize,
+    /// The business key of the last request, and its requests since the last decision.
+    requested_key: String,
+    request_count: u32,
+    /// The action for which the last step announced a transfer.
+    pub transferred_id: Option<ActionId>,
+    /// The outcome that precedes the agent's last reply.
+    outcome_text: String,
+    /// The caller's words behind the last `Refused` result.
+    pub refusal_text: String,
+}
+
+impl Speech {
+    /// `business_key` is that of the action that `step` speaks about.
+    pub fn add_step(&mut self, step: &StepCommitted, business_key: &str) {
+        self.marks.clear();
+        self.logged_mark_count = 0;
+        let Some(consent) = step.consent else {
+            return;
+        };
+        let word_count = step.reply.split_whitespace().count() as u32;
+        let step_id = StepId {
+            turn: step.turn,
+            step: step.step,
+        };
+        let build_mark = |mark, word_count| PendingMark {
+            action_id: consent.id,
+            mark,
+            step_id,
+            word_count,
+        };
+        if self.requested_key != business_key {
+            (self.requested_key, self.request_count) = (business_key.into(), 0);
+        }
+        match consent.kind() {
+            ConsentStepKind::Request => {
+                self.request_count += 1;
+                self.marks.extend([
+                    build_mark(ConsentMark::Terms, word_count - consent.question_word_count),
+                    build_mark(ConsentMark::Question, word_count),
+                ]);
+            }
+            ConsentStepKind::KeyRequest => self.request_count += 1,
+            ConsentStepKind::Announcement => self
+                .marks
+                .push(build_mark(ConsentMark::Announcement, word_count)),
+            ConsentStepKind::Transfer => self.transferred_id = Some(consent.id),
+            ConsentStepKind::Acknowledgement => {}
+        }
+    }
+
+    pub fn add_agent_step(&mut self, input: &StepInput) {
+        let text = self.build_outcome_text(input);
+        if !text.is_empty() || input.trigger() != Trigger::ActionResult {
+            self.outcome_text = text;
+        }
+    }
+
+    /// Returns what precedes the agent's reply to `input`: a new outcome, or one that the caller
+    /// talked over.
+    pub fn build_outcome_text(&self, input: &StepInput) -> String {
+        let mut texts: Vec<_> = input
+            .results
+            .iter()
+            .filter_map(|result| result.spoken_text.as_deref())
+            .collect();
+        let word_count = self.outcome_text.split_whitespace().count() as u32;
+        if texts.is_empty()
+            && input.trigger() != Trigger::ActionResult
+            && (input.heard.iter()).any(|reply| {
+                reply.heard_word_count < word_count && reply.text.starts_with(&self.outcome_text)
+            })
+        {
+            texts.push(&self.outcome_text);
+        }
+        texts.dedup();
+        texts.join(" ")
+    }
+
+    pub fn get_next_mark(&self) -> Option<PendingMark> {
+        self.marks.get(self.logged_mark_count).copied()
+    }
+
+    pub fn advance_mark(&mut self) {
+        self.logged_mark_count += 1;
+    }
+
+    /// Checks an unfinished request's terms again, because their audio may have been invalid.
+    pub fn handle_stage_failure(&mut self) {
+        if self.logged_mark_count < self.marks.len() {
+            self.logged_mark_count = 0;
+        }
+    }
+
+    pub fn reset_request_count(&mut self) {
+        self.request_count = 0;
+    }
+
+    /// Returns `kind`, or a transfer if the caller has had the last request for `business_key`.
+    pub fn limit_requests(&self, kind: ConsentStepKind, business_key: &str) -> ConsentStepKind {
+        if self.requested_key == business_key && self.request_count >= MAX_REQUEST_COUNT {
+            ConsentStepKind::Transfer
+        } else {
+            kind
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! What the caller says, and when.
+
+use kiln_check::WordKind;
+use kiln_consent::Defect;
+use kiln_protocol::dialogue::ActionStatus::{Parked, Refused, Succeeded, Withdrawn};
+use kiln_protocol::worker::response;
+
+use super::*;
+use crate::host::Delivery;
+use crate::session::{assert_contains, is_final_transcript};
+
+#[test]
+fn everyday_approvals_are_announced_and_paid() {
+    for answer in [
+        "yes",
+        "yeah",
+        "sure",
+        "okay",
+        "yep",
+        "yeah that's fine thanks",
+    ] {
+        let mut session = start_after_request();
+        assert_eq!(session.take_turn(answer), "Paying 2400 pounds, one moment.");
+        assert_eq!(
+            session.listen_to_reply(),
+            "It is paid with reference 77. Anything else?"
+        );
+        assert_eq!(session.settle_call(), [Succeeded]);
+        assert_eq!(session.count_requests("test_notify"), 0);
+    }
+}
+
+#[test]
+fn courtesy_or_noise_anywhere_in_the_hold_still_pays() {
+    for text in [
+        "thank you",
+        "no problem",
+        "no rush",
+        "no worries",
+        "yes please",
+        "goodbye",
+        "mm-hmm",
+    ] {
+        for delay_ms in (100..3_600).step_by(260) {
+            let mut session = start_after_request();
+            session.say_sentence("yes");
+            session.send_silence(delay_ms);
+            session.say_sentence(text);
+            session.send_silence(400);
+            session.send_noise();
+            assert_eq!(
+                session.settle_call(),
+                [Succeeded],
+                "{text} after {delay_ms} ms"
+            );
+        }
+    }
+}
+
+#[test]
+fn question_about_the_amount_goes_to_the_agent() {
+    let mut session = start_after_request();
+    assert_eq!(session.take_turn("please confirm the amount"), REQUEST);
+    assert_eq!(session.get_last_turn().input.results[0].status(), Withdrawn);
+    assert_eq!(session.settle_call(), [Withdrawn, Withdrawn]);
+}
+
+#[test]
+fn silence_gets_only_the_request_again_and_then_a_transfer() {
+    let mut session = start_after_request();
+    assert_eq!(session.take_turn("please confirm the amount"), REQUEST);
+    for _ in 2..kiln_consent::MAX_REQUEST_COUNT {
+        assert_eq!(session.listen_to_reply(), REQUEST);
+    }
+    assert_contains(&session.listen_to_reply(), "transferring you");
+    session.send_silence(200);
+    assert_eq!(session.host.end_requests[0].1, CloseReason::Transferred);
+    assert_eq!(
+        session.close_call(CloseReason::Transferred),
+        [Withdrawn, Withdrawn]
+    );
+}
+
+#[test]
+fn answer_to_a_filler_or_an_echo_of_the_question_does_not_approve() {
+    let mut session = start_after_request();
+    session.inject_fault(is_final_transcript, 6, Delivery::Drop);
+    session.say_sentence("mm-hmm");
+    assert_eq!(session.listen_to_reply(), "One moment please.");
+    session.say_sentence("okay");
+    session.wait_for_words(REQUEST);
+    assert_eq!(session.settle_call(), [Withdrawn]);
+
+    for (delay_ms, expected) in [(0, Withdrawn), (1_000, Succeeded)] {
+        let mut session = start_after_request();
+        session.send_silence(delay_ms);
+        session.say_sentence("approve");
+        assert_eq!(session.settle_call(), [expected]);
+    }
+}
+
+#[test]
+fn partial_approval_that_the_final_negates_is_a_refusal() {
+    for delay_ms in (0..1_500).step_by(100) {
+        let mut session = start_after_request();
+        session.inject_fault(is_final_transcript, u32::MAX, Delivery::Delay(delay_ms));
+        assert_contains(&session.take_turn("don't/i approve"), "That is cancelled.");
+        assert_eq!(session.settle_call(), [Refused]);
+    }
+}
+
+#[test]
+fn hold_lasts_three_seconds_and_one_second_after_the_announcement() {
+    let mut control = start_after_request();
+    control.say_sentence("yes");
+    let start = control.get_time();
+    let end_ms = 3_000.max(
+        1_000 + control.wait_until(|session| session.get_heard_text(start).contains("moment")),
+    );
+    for delay_ms in (0..end_ms - 200)
+        .step_by(140)
+        .chain((end_ms - 200..end_ms + 300).step_by(20))
+    {
+        let mut session = start_after_request();
+        session.say_sentence("yes");
+        session.send_silence(delay_ms);
+        session.say_sentence("no wait");
+        let (statuses, heard_text) = (session.settle_call(), session.get_heard_text(start));
+        if statuses == [Refused] {
+            assert!(
+                delay_ms < end_ms + 100 && heard_text.contains("cancelled"),
+                "{delay_ms}: {heard_text}"
+            );
+        } else {
+            assert!(
+                delay_ms >= end_ms && statuses == [Succeeded],
+                "{delay_ms}: {statuses:?}"
+            );
+            assert!(
+                heard_text.contains("is paid") && !heard_text.contains("cancelled"),
+                "{heard_text}"
+            );
+        }
+    }
+}
+
+#[test]
+fn other_words_or_a_key_in_the_hold_park_the_action_unless_it_is_decided_again() {
+    for (answer, expected) in [
+        (None, Parked),
+        (Some("yes"), Succeeded),
+        (Some("no"), Refused),
+    ] {
+        for is_key in [false, true] {
+            let mut session = start_in_hold();
+            match is_key {
+                true => session.send_frame(ScriptFrame::Silence, 0, b'1'),
+                false => session.say_sentence("if you make it three thousand"),
+            }
+            session.wait_for_words("I see.");
+            session.send_silence(400);
+            if let Some(answer) = answer {
+                session.take_turn("payout");
+                session.say_sentence(answer);
+            }
+            assert_eq!(session.settle_call(), [Withdrawn, expected]);
+        }
+    }
+}
+
+#[test]
+fn call_that_ends_in_the_hold_parks_the_action_and_notifies_the_caller() {
+    for reason in [CloseReason::CallerHungUp, CloseReason::Lost] {
+        for delay_ms in (20..3_000).step_by(160) {
+            let mut session = start_after_request();
+            session.say_sentence("yes");
+            session.send_silence(delay_ms);
+            assert_eq!(session.close_call(reason), [Parked]);
+            assert_eq!(session.decide_from_log(), Verdict::Ended);
+            let [notification] = &session.host.stages.test_requests[..] else {
+                panic!("expected one tool request");
+            };
+            assert!(notification.idempotency_key.ends_with("-1-0-0-notice"));
+        }
+    }
+}
+
+#[test]
+fn last_words_before_the_end_are_transcribed_or_flagged() {
+    for crash_ms in (0..600).step_by(40) {
+        let mut session = start_in_hold();
+        session.say_words("no wait stop do not pay that i", 0.01, WordKind::Speech);
+        let host = &mut session.host;
+        host.call.handle_close(CloseReason::Lost, &mut host.context);
+        host.run_until(host.context.now + Duration::from_millis(crash_ms));
+        if host.close_reason.is_none() {
+            host.take_over(true, true);
+        }
+        assert_eq!(session.close_call(CloseReason::Lost), [Refused]);
+    }
+    let mut session = start_in_hold();
+    session.inject_fault(is_final_transcript, u32::MAX, Delivery::Drop);
+    session.say_sentence("no");
+    session.send_silence(400);
+    assert_eq!(session.close_call(CloseReason::CallerHungUp), [Parked]);
+    assert_eq!(
+        session.decide_from_log(),
+        Verdict::Unclear(Defect::UntranscribedSpeech)
+    );
+}
+
+#[test]
+fn speech_without_a_transcript_in_the_hold_repeats_the_request() {
+    let mut session = start_in_hold();
+    session.host.rewrite_response = Box::new(|response| {
+        if let response::Kind::Transcript(transcript) = response {
+            (transcript.words, transcript.has_speech) = (Vec::new(), None);
+        }
+    });
+    session.say_sentence("no");
+    session.wait_for_words(&format!("That has not gone through yet. {REQUEST}"));
+    assert_eq!(session.settle_call(), [Parked]);
+}
+
+#[test]
+fn outcome_that_the_caller_talks_over_is_said_again() {
+    let mut session = start_in_hold();
+    session.wait_for_words("It is paid");
+    assert_contains(
+        &session.take_turn("the floor is ruined"),
+        "It is paid with reference 77. I see.",
+    );
+    assert_eq!(session.take_turn("the floor is ruined"), "I see.");
+}

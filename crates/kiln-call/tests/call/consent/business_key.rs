@@ -1,0 +1,131 @@
+//! Several calls on one business key, and outages of its sequence.
+
+use kiln_protocol::dialogue::ActionStatus::{
+    Delayed, Duplicate, Parked, Refused, Rejected, Succeeded, Withdrawn,
+};
+use kiln_protocol::sequence::EntryKind;
+use kiln_protocol::worker::{ToolStatus, response};
+
+use super::*;
+use crate::session::assert_contains;
+
+fn start_redial(first: &Session) -> Session {
+    let mut session = start_call();
+    let host = &mut session.host;
+    host.archive.archive = first.host.archive.archive.clone();
+    host.call_id = kiln_protocol::CallId::new(first.host.call_id.unix_ms() + 1, 0, 0);
+    host.call = kiln_call::Call::open(host.call_id, 1, String::new(), &mut host.context);
+    session
+}
+
+fn refuse_on_redial(first: &Session) {
+    assert_contains(
+        &start_redial(first).take_turn("cancellation"),
+        "That is cancelled.",
+    );
+}
+
+#[test]
+fn redial_never_sends_a_second_payment_and_is_not_told_cancelled() {
+    let mut first = start_in_hold();
+    assert_eq!(first.settle_call(), [Succeeded]);
+    let entries = first.host.archive.archive.read_sequence("claim").unwrap();
+    let kinds: Vec<_> = entries.iter().map(|entry| entry.kind()).collect();
+    assert_eq!(
+        kinds,
+        [EntryKind::Request, EntryKind::Release, EntryKind::Success]
+    );
+    for answer in ["yes", "no"] {
+        let mut redial = start_redial(&first);
+        redial.take_turn("payout");
+        redial.say_sentence(answer);
+        redial.wait_for_words("That had already been requested.");
+        assert_eq!(redial.settle_call(), [Duplicate]);
+    }
+}
+
+#[test]
+fn rejection_or_an_old_refusal_does_not_block_a_new_approval() {
+    let mut first = start_in_hold();
+    first.host.rewrite_response = Box::new(|response| {
+        if let response::Kind::Tool(response) = response {
+            response.set_status(ToolStatus::Rejected);
+        }
+    });
+    first.wait_for_words("did not go through.");
+    first.host.stages.test_requests.clear();
+    assert_eq!(first.settle_call(), [Rejected]);
+    refuse_on_redial(&first);
+    let mut redial = start_redial(&start_redial(&first));
+    redial.take_turn("payout");
+    redial.say_sentence("yes");
+    assert_eq!(redial.settle_call(), [Succeeded]);
+}
+
+#[test]
+fn refusal_on_another_call_stops_a_hold_even_after_a_takeover() {
+    for has_takeover in [false, true] {
+        let mut first = start_in_hold();
+        refuse_on_redial(&first);
+        if has_takeover {
+            first.host.take_over(true, false);
+        }
+        assert_eq!(first.settle_call(), [Refused]);
+    }
+}
+
+#[test]
+fn length_that_is_read_after_the_answer_does_not_skip_a_refusal() {
+    let mut first = start_call();
+    first.host.archive.is_unavailable = true;
+    first.take_turn("payout");
+    first.say_sentence("yes");
+    refuse_on_redial(&first);
+    first.host.archive.is_unavailable = false;
+    first.host.take_over(true, false);
+    assert_eq!(first.settle_call(), [Withdrawn, Parked]);
+}
+
+#[test]
+fn outage_delays_the_outcome_until_after_the_hang_up() {
+    for (answer, notice, expected) in [
+        ("yes", "I cannot confirm that yet.", Succeeded),
+        ("no", "I cannot confirm the cancellation yet.", Refused),
+    ] {
+        let mut session = start_after_request();
+        let start = session.get_time();
+        session.host.archive.is_unavailable = true;
+        session.say_sentence(answer);
+        session.wait_for_words(&format!("{notice} Anything else?"));
+        session.take_turn("no thanks");
+        assert!(!session.get_heard_text(start).contains("cancelled"));
+        let host = &mut session.host;
+        host.call
+            .handle_close(CloseReason::CallerHungUp, &mut host.context);
+        host.run_until(host.context.now + Duration::from_secs(600));
+        host.take_over(true, true);
+        assert_eq!(
+            (host.close_reason, host.stages.test_requests.len()),
+            (None, 0)
+        );
+        host.archive.is_unavailable = false;
+        assert_eq!(
+            session.close_call(CloseReason::CallerHungUp),
+            [Delayed, expected]
+        );
+    }
+}
+
+#[test]
+fn refusal_after_the_hold_wins_only_if_it_is_stored_first() {
+    for (is_release_stored, expected) in [(false, Refused), (true, Succeeded)] {
+        let mut session = start_in_hold();
+        session.host.archive.is_unavailable = !is_release_stored;
+        session.host.sequence_delay = Duration::from_secs(4);
+        session.send_silence(3_000);
+        session.say_sentence("stop");
+        session.send_silence(1_000);
+        session.host.archive.is_unavailable = false;
+        assert_eq!(session.settle_call(), [expected]);
+    }
+}

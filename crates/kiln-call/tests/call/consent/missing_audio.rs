@@ -1,0 +1,148 @@
+//! Loss, suppressed silence, stalls and the key.
+
+use kiln_consent::Defect;
+use kiln_models::script::ScriptFrame::Silence;
+use kiln_protocol::dialogue::ActionStatus::{Parked, Refused, Succeeded};
+use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::record::LegStarted;
+
+use super::*;
+use crate::session::assert_contains;
+
+const KEY_REQUEST: &str = "2400 pounds. To approve, press 1.";
+
+#[test]
+fn losses_add_up_within_a_second() {
+    for (interval_ms, is_paid) in [(460, false), (500, true)] {
+        let mut session = start_in_hold();
+        for _ in 0..3 {
+            session.send_frame(Silence, CallerFrame::LOST, 0);
+            session.send_silence(interval_ms);
+        }
+        assert_eq!(session.settle_call() == [Succeeded], is_paid);
+    }
+}
+
+#[test]
+fn recent_loss_invites_a_key_which_tolerates_under_400_ms() {
+    for (loss_ms, expected) in [(380, Succeeded), (400, Parked)] {
+        let mut session = start_call();
+        session.send_frames(Silence, CallerFrame::LOST, 60);
+        session.send_silence(3_000);
+        assert_contains(&session.take_turn("payout"), KEY_REQUEST);
+        session.send_frame(Silence, 0, b'1');
+        assert!(session.wait_for_agent() < 700);
+        session.send_frames(Silence, CallerFrame::LOST, loss_ms);
+        assert_eq!(session.settle_call(), [expected]);
+    }
+}
+
+#[test]
+fn gateway_fault_voids_even_an_approval_by_key() {
+    let mut session = start_in_hold();
+    session.send_frames(Silence, CallerFrame::LOST, 60);
+    session.wait_for_words(KEY_REQUEST);
+    let continuous_leg = LegStarted {
+        is_continuous: Some(true),
+        ..Default::default()
+    };
+    for kind in [
+        Kind::LegStarted(continuous_leg),
+        Kind::OwnerChanged(Default::default()),
+        Kind::LateFrames(Default::default()),
+    ] {
+        session.send_frame(Silence, 0, b'1');
+        session.send_silence(1_000);
+        session.host.append_media_record(kind);
+        session.wait_for_words(KEY_REQUEST);
+    }
+    assert_eq!(session.count_requests("test_pay"), 0);
+    session.send_frame(Silence, 0, b'1');
+    assert_eq!(session.settle_call(), [Succeeded]);
+}
+
+#[test]
+fn terms_that_played_during_a_long_loss_are_repeated() {
+    let mut session = start_call();
+    session.say_sentence("payout");
+    session.wait_for_words("Our");
+    session.send_frames(Silence, CallerFrame::LOST, 400);
+    session.wait_for_words("approve?");
+    session.send_silence(2_500);
+    assert_contains(&session.take_turn("yes"), KEY_REQUEST);
+}
+
+#[test]
+fn suppressed_silence_counts_only_once_a_packet_confirms_it() {
+    for (flag, expected) in [
+        (CallerFrame::CONFIRMS_SILENCE, Succeeded),
+        (CallerFrame::REVEALS_LOSS, Parked),
+    ] {
+        for has_takeover in [false, true] {
+            let mut session = start_in_hold();
+            session.send_frames(Silence, CallerFrame::SUPPRESSED, 7_000);
+            if has_takeover {
+                session.host.take_over(true, false);
+            }
+            session.send_frames(Silence, CallerFrame::SUPPRESSED, 200);
+            assert!(!session.is_payout_released());
+            session.send_frame(Silence, CallerFrame::SUPPRESSED | flag, 0);
+            assert_eq!(session.settle_call(), [expected]);
+        }
+    }
+    let mut session = start_in_hold();
+    session.send_frames(Silence, CallerFrame::SUPPRESSED, 320);
+    assert_eq!(session.close_call(CloseReason::CallerHungUp), [Parked]);
+    assert_eq!(
+        session.decide_from_log(),
+        Verdict::Unclear(Defect::MissingAudio)
+    );
+}
+
+#[test]
+fn unconfirmed_silence_asks_for_the_key_without_a_new_hold() {
+    for (key, expected) in [(b'1', Succeeded), (0, Parked)] {
+        let mut session = start_in_hold();
+        session.before_frame = Box::new(|_| CallerFrame::SUPPRESSED);
+        session.wait_for_words("To approve, press 1.");
+        session.before_frame = Box::new(|_| 0);
+        session.send_frame(Silence, 0, key);
+        session.send_frames(Silence, CallerFrame::SUPPRESSED, 1_000);
+        assert_eq!(session.close_call(CloseReason::CallerHungUp), [expected]);
+    }
+}
+
+#[test]
+fn stall_or_failover_cannot_hide_a_refusal() {
+    for has_failover in [false, true] {
+        let mut session = start_in_hold();
+        session.host.is_uplink_stalled = true;
+        if has_failover {
+            session.host.take_over(true, true);
+        }
+        session.send_silence(1_900);
+        session.say_sentence("no cancel the payment");
+        session.send_silence(8_000);
+        if has_failover {
+            session.host.take_over(true, false);
+        }
+        session.host.is_uplink_stalled = false;
+        assert_eq!(session.settle_call(), [Refused]);
+    }
+}
+
+#[test]
+fn takeover_in_suppressed_silence_logs_only_that_silence_as_a_gap() {
+    for flag in [CallerFrame::SUPPRESSED, CallerFrame::ON_HOLD] {
+        let mut session = start_after_request();
+        let first_frame = session.host.call.get_frame_count();
+        session.send_frames(Silence, flag, 1_000);
+        session.host.take_over(true, false);
+        session.send_frame(Silence, CallerFrame::REVEALS_LOSS, 0);
+        let gap = session.iter_records().find_map(|kind| match kind {
+            Kind::GapDetected(gap) => Some(gap.first_frame..gap.end_frame),
+            _ => None,
+        });
+        assert_eq!(gap, Some(first_frame..first_frame + 50));
+    }
+}
