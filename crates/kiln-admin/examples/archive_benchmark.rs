@@ -150,7 +150,7 @@ fn generate_calls(archive: &Archive, call_count: u64) -> Result<Vec<CallId>> {
         _ = sender.send(())
     })?;
     let (now_ms, mut call_ids) = (read_unix_ms(), Vec::new());
-    for indexes in Vec::from_iter(0..call_count).rchunks(1000) {
+    for indexes in Vec::from_iter(0..call_count).rchunks(20_000) {
         for &index in indexes.iter().rev() {
             let status = if index % 1000 == 0 {
                 ActionStatus::Parked

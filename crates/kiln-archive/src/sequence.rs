@@ -5,7 +5,6 @@ use kiln_protocol::sequence::{Append, Entry};
 use object_store::path::Path;
 
 use crate::envelope::encode_envelope;
-use crate::error::allow_missing;
 use crate::{Archive, Error};
 
 const SEQUENCES: &str = "sequences";
@@ -43,24 +42,28 @@ impl Archive {
         entries: &mut Vec<Entry>,
     ) -> Result<usize, Error> {
         let known_count = entries.len();
-        loop {
-            let path = build_entry_path(business_key, entries.len());
-            let Some(entry) = allow_missing(self.read_message(&path))? else {
-                if entries.len() > known_count {
-                    self.sync_parent_directory(&path)?;
-                }
-                return Ok(entries.len() - known_count);
-            };
-            entries.push(entry);
+        // A listing, so that a deleted entry is an error and not the end of the sequence.
+        let names = self.list_names(&build_sequence_path(business_key))?;
+        let indexes = names.filter_map(|name| name.parse::<usize>().ok());
+        for index in known_count..indexes.max().map_or(0, |last| last + 1) {
+            entries.push(self.read_message(&build_entry_path(business_key, index))?);
         }
+        if entries.len() > known_count {
+            self.sync_parent_directory(&build_entry_path(business_key, 0))?;
+        }
+        Ok(entries.len() - known_count)
     }
 }
 
 /// A business key may identify the caller, so the path has only its hash.
-fn build_entry_path(business_key: &str, index: usize) -> Path {
+fn build_sequence_path(business_key: &str) -> Path {
     let hash = format!(
         "{:032x}",
         xxhash_rust::xxh3::xxh3_128(business_key.as_bytes())
     );
-    Path::from_iter([SEQUENCES, &hash[..3], &hash, &index.to_string()])
+    Path::from_iter([SEQUENCES, &hash[..3], &hash])
+}
+
+fn build_entry_path(business_key: &str, index: usize) -> Path {
+    format!("{}/{index}", build_sequence_path(business_key)).into()
 }

@@ -225,6 +225,11 @@ impl FrameBuffer {
             })
     }
 
+    pub fn has_resident_block_after(&self, frame: u32) -> bool {
+        let mut blocks = self.full_blocks.iter();
+        blocks.any(|block| block.range.end > frame && block.get_bytes().is_some())
+    }
+
     /// Returns the part of `range` before its first evicted frame.
     pub fn find_resident_prefix(&self, range: Range<u32>) -> Range<u32> {
         let first_evicted = self.iter_evicted(range.clone()).next();

@@ -21,7 +21,8 @@ use crate::{IoMode, Location, Settings};
 
 /// An unused spare is unlinked after this long, which frees its space and removes old content.
 const SPARE_LIFETIME: Duration = Duration::from_secs(30);
-const RESERVED_BYTES: u64 = 512 << 20;
+/// Left free for the appends that let the caller delete segments.
+pub(crate) const RESERVED_BYTES: u64 = 128 << 20;
 const LIVE_EXTENSION: &str = "segment";
 const SPARE_EXTENSION: &str = "spare";
 

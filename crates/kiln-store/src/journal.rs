@@ -9,6 +9,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use bytes::Bytes;
 
 use crate::aligned_buffer::AlignedBuffer;
+use crate::file_device::RESERVED_BYTES;
 use crate::format::{BATCH_HEADER_BYTES, BLOB_HEADER_BYTES, Batch};
 use crate::segments::{Device, Segments};
 use crate::settings::Limits;
@@ -21,6 +22,7 @@ pub const MAX_BLOB_BYTES: usize = 1 << 30;
 pub(crate) const MAX_BATCH_BYTES: u32 = 32 << 20;
 /// A backlog beyond these buffers uses ordinary pages, which are cheaper to allocate.
 const POOLED_BUFFER_COUNT: usize = 3;
+const LOW_SPACE_BYTES: u64 = 512 << 20;
 
 /// A completed disk operation.
 #[derive(Debug)]
@@ -39,7 +41,7 @@ pub enum Event {
 pub struct Usage {
     /// The number of live segments times `segment_bytes`, segments not yet written included.
     pub used_bytes: u64,
-    /// The limit on `used_bytes`: the setting, or less if that would leave under 512 MiB of the
+    /// The limit on `used_bytes`: the setting, or less if that would leave under 128 MiB of the
     /// file system free. The reserve is for the appends that let the caller delete segments.
     pub quota_bytes: u64,
     /// Data that is appended but not yet synced.
@@ -268,6 +270,12 @@ impl Journal {
             .first()
             .copied()
             .unwrap_or(self.active_segment)
+    }
+
+    /// Whether under 512 MiB of the file system is free. Appends are still accepted.
+    pub fn is_space_low(&self) -> bool {
+        let capacity_bytes = self.capacity_bytes.load(Ordering::Relaxed);
+        capacity_bytes < self.usage().used_bytes + LOW_SPACE_BYTES - RESERVED_BYTES
     }
 
     /// Current disk and memory use.

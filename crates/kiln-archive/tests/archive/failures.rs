@@ -1,6 +1,7 @@
 use std::fs;
 
 use kiln_archive::{Archive, Error};
+use kiln_protocol::sequence::Append;
 
 use crate::*;
 
@@ -114,4 +115,30 @@ fn directory_that_is_moved_away_is_neither_recreated_nor_replaced() {
     fs::remove_dir_all(&settings.directory).unwrap();
     fs::rename(moved_directory, &settings.directory).unwrap();
     assert!(is_writable());
+}
+
+#[test]
+fn deleted_sequence_entry_is_an_error_and_not_the_end_of_the_sequence() {
+    let (_root, settings) = create_directory_settings();
+    let archive = Archive::create(&settings).unwrap();
+    for length in 1..=2 {
+        let mut append = Append::default();
+        append.entry.call_id = make_call_id(length);
+        assert_eq!(
+            archive.append_to_sequence(&append).unwrap().len() as u64,
+            length
+        );
+    }
+    let find_child =
+        |path: std::path::PathBuf| fs::read_dir(path).unwrap().next().unwrap().unwrap().path();
+    let entry_path = find_child(find_child(settings.directory.join("sequences"))).join("0");
+    fs::remove_file(&entry_path).unwrap();
+    assert!(matches!(archive.read_sequence(""), Err(Error::NotFound(_))));
+    let problems = archive.verify(0).unwrap().problems;
+    assert!(
+        problems
+            .keys()
+            .map(|path| settings.directory.join(path))
+            .eq([entry_path])
+    );
 }

@@ -106,7 +106,7 @@ impl Replica {
         let mut calls = [None; PREFETCH_RUN_COUNT];
         for (run, entry) in runs.zip(&mut calls) {
             if let Some(call) = self.calls.get(&run.call_id) {
-                prefetch_bytes::<Call>(&**call, size_of::<Call>());
+                prefetch_bytes::<Call>(call, size_of::<Call>());
                 *entry = Some((run, call));
             }
         }

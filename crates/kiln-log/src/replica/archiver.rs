@@ -15,7 +15,8 @@ use rustc_hash::FxHashMap;
 use super::MAINTENANCE_INTERVAL;
 use super::archive_throttle::ArchiveThrottle;
 use super::backlog::Selection;
-use super::calls::{Call, CallMap};
+use super::call_map::CallMap;
+use super::calls::Call;
 use crate::frame_buffer::EVICTED_BLOCK_FRAMES;
 use crate::wire::{ReadReply, SequenceRequest};
 use crate::{FRAME_SIZE, REPLICA_COUNT};
@@ -95,8 +96,15 @@ impl Archiver {
     }
 
     pub fn finish_request(&mut self, request_id: u64, is_failure: bool) -> Option<ArchiveJob> {
-        self.is_failing = is_failure;
-        self.jobs.remove(&request_id)
+        let job = self.jobs.remove(&request_id)?;
+        // Other requests can fail because of one damaged object.
+        if matches!(
+            job,
+            ArchiveJob::Pack(_) | ArchiveJob::Manifest(_) | ArchiveJob::UploadCheck(..)
+        ) {
+            self.is_failing = is_failure;
+        }
+        Some(job)
     }
 
     pub fn is_uploading_backlog(&self) -> bool {
@@ -156,7 +164,7 @@ impl Archiver {
         let mut due_calls = Vec::new();
         let mut has_deferred_part = false;
         self.has_backlog = false;
-        for (&call_id, call) in calls {
+        for (&call_id, call) in &calls.awake {
             let log = &call.log;
             let Rank {
                 index: rank,

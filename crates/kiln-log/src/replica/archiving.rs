@@ -103,11 +103,12 @@ impl Replica {
             .archive_due_calls(&mut self.calls, &conditions, now);
         let requested_calls = self.loader.list_requested_calls();
         let max_resident_count = self.settings.get_max_resident_frame_count();
-        for (call_id, call) in &mut self.calls {
+        for (call_id, call) in &mut self.calls.awake {
             if !requested_calls.contains(call_id) {
                 call.evict_backlog(max_resident_count, &mut self.disk, now);
             }
         }
+        self.calls.update_dormancy();
         self.loader
             .load(&selections, None, &self.calls, &mut self.disk);
     }

@@ -12,7 +12,8 @@ use bytes::Bytes;
 use kiln_protocol::{CallId, ConnectionId, Timestamp};
 use rustc_hash::FxHashMap;
 
-use super::calls::{Call, CallMap};
+use super::call_map::CallMap;
+use super::calls::Call;
 use super::disk::Disk;
 use crate::extent::{Backing, Extents};
 use crate::stored_log::EvictedItem;

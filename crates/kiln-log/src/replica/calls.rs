@@ -25,8 +25,6 @@ const MAX_REMEMBERED_ARCHIVED_CALLS: usize = 1 << 16;
 /// have erased it, so an upload first looks for its manifest.
 const TOMBSTONE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
-pub(super) type CallMap = FxHashMap<CallId, Box<Call>>;
-
 pub(super) struct Call {
     pub log: StoredLog,
     /// This incarnation may vote: it has all that any incarnation in its slot voted for.

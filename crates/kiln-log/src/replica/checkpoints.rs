@@ -130,7 +130,8 @@ impl Replica {
         let active_segment = needed.entries;
         let idle_timeout = Duration::from_millis(self.settings.part_interval_ms);
         let mut idle_calls = Vec::new();
-        for (&call_id, call) in &self.calls {
+        self.calls.include_dormant_segments(&mut needed);
+        for (&call_id, call) in &self.calls.awake {
             let (log, checkpoints) = (&call.log, &call.checkpoints);
             needed.entries = needed.entries.min(checkpoints.first_entry_segment);
             needed.checkpoints = needed

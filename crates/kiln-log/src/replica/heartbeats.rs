@@ -123,10 +123,9 @@ impl Replica {
         self.outbox.withdraw_votes();
         self.clean_stop = None;
         self.catch_up = Default::default();
-        for (&call_id, call) in &mut self.calls {
-            call.is_trusted = false;
-            self.unrecovered_calls.insert(call_id);
-        }
+        self.calls.distrust_calls();
+        self.unrecovered_calls
+            .extend(self.calls.iter().map(|(call_id, _)| call_id));
         self.peers
             .links
             .iter_mut()
@@ -164,7 +163,9 @@ impl Replica {
         // The last quarter of the quota lets admitted calls continue while the archive is down.
         let reserved_bytes =
             self.calls.len() as u64 * 2 * self.settings.part_interval_ms * CALL_BYTES_PER_MS;
-        !usage.is_over_limit() && usage.used_bytes.max(reserved_bytes) < usage.quota_bytes / 4 * 3
+        !usage.is_over_limit()
+            && !self.disk.journals.entries.is_space_low()
+            && usage.used_bytes.max(reserved_bytes) < usage.quota_bytes / 4 * 3
     }
 
     pub(super) fn build_status(&self, now: Timestamp) -> ReplicaStatus {

@@ -9,6 +9,7 @@ mod archiver;
 mod archiving;
 mod backlog;
 mod call_limit;
+mod call_map;
 mod calls;
 mod catch_up;
 mod checkpoints;
@@ -35,7 +36,8 @@ pub use settings::{ReplicaSettings, ReplicaStatistics};
 
 use self::archiver::Archiver;
 use self::backlog::{Loader, WaitingRequest};
-use self::calls::{ArchivedCalls, Call, CallMap};
+use self::call_map::CallMap;
+use self::calls::{ArchivedCalls, Call};
 use self::catch_up::{CatchUp, Priority};
 use self::disk::Disk;
 use self::outbox::Outbox;
@@ -305,10 +307,7 @@ impl Replica {
 
     /// Counts the calls that are in progress.
     pub fn open_call_count(&self) -> usize {
-        self.calls
-            .values()
-            .filter(|call| !call.log.is_closed())
-            .count()
+        self.calls.count_open_calls()
     }
 
     /// Whether appends have waited for a second without any sync completing.

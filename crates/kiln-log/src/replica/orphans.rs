@@ -78,7 +78,7 @@ impl Replica {
     }
 
     pub(super) fn report_orphans(&mut self, now: Timestamp) {
-        let orphans = self.calls.iter().filter(|(_, call)| {
+        let orphans = self.calls.awake.iter().filter(|(_, call)| {
             now >= call.activity.next_report_at
                 && !self.is_active(&call.activity, now)
                 && call.is_trusted

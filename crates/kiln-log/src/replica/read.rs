@@ -45,6 +45,7 @@ impl Replica {
     pub(super) fn update_summaries(&mut self) {
         for call in self
             .calls
+            .awake
             .values_mut()
             .filter(|call| call.summarized_record_count < call.log.records.len())
         {

@@ -106,3 +106,42 @@ fn new_owner_reads_evicted_frames_during_the_outage() {
     owners[0] = owner;
     finish_backlog(&mut cluster, owners, closed_id);
 }
+
+#[test]
+fn hundreds_of_closed_calls_are_recovered_and_archived_once_after_an_outage() {
+    let mut cluster = Cluster::start(2);
+    let replace_disk = |cluster: &mut Cluster, slot: usize| {
+        cluster.kill_node(slot, false);
+        cluster.disks[slot] = kiln_store::MemoryDisk::new(16 << 10, 64 << 20);
+        cluster.start_node(slot);
+        cluster.wait_until_ready();
+        cluster.run_for(4000);
+    };
+    (0..3).for_each(|slot| replace_disk(&mut cluster, slot));
+    cluster.archive.is_unavailable = true;
+    for _ in 0..60 {
+        let owners = [(); 10].map(|()| cluster.open_call(WRITERS[0]));
+        cluster.stream_entries(&owners, 200);
+        owners
+            .iter()
+            .for_each(|&owner| cluster.append_entry(owner, EntryKind::Close).unwrap());
+        cluster.run_for(40);
+        owners
+            .into_iter()
+            .for_each(|owner| cluster.release_call(owner));
+    }
+    cluster.run_for(4000);
+    replace_disk(&mut cluster, 0);
+    cluster.archive.is_unavailable = false;
+    cluster.wait_until(20_000, |cluster| {
+        (0..3).all(|slot| cluster.get_replica(slot).call_count() == 0)
+    });
+    cluster
+        .histories
+        .keys()
+        .for_each(|&call_id| cluster.check_archived_call(call_id));
+    let frame_count: u64 = (0..3)
+        .map(|slot| cluster.get_replica(slot).statistics().archived_frames)
+        .sum();
+    assert!(frame_count < 6600, "{frame_count} uploads of 6000 frames");
+}

@@ -4,3 +4,4 @@ mod directory;
 mod local;
 mod operation;
 mod released_data;
+mod storage;

@@ -48,8 +48,7 @@ fn assert_frames(directory: &ClusterDirectory, id: &str, expected: &Value) {
     );
 }
 
-#[test]
-fn released_calls_open_whole_and_their_parked_payouts_are_paid_once() {
+pub fn extract_released_data() -> ClusterDirectory {
     let directory = ClusterDirectory::new();
     let data_directory = directory.0.path().join(".kiln/data");
     std::fs::create_dir_all(&data_directory).unwrap();
@@ -58,6 +57,12 @@ fn released_calls_open_whole_and_their_parked_payouts_are_paid_once() {
         .current_dir(&data_directory)
         .status();
     assert!(status.unwrap().success());
+    directory
+}
+
+#[test]
+fn released_calls_open_whole_and_their_parked_payouts_are_paid_once() {
+    let directory = extract_released_data();
     directory.read_output("cluster up --calls=4");
     wait_until(|| {
         let output = directory.run_command("calls list");
@@ -91,8 +96,13 @@ fn released_calls_open_whole_and_their_parked_payouts_are_paid_once() {
             "actions resolve {id} --execute --note=confirmed --operator=test --verified-unapplied --reviewed-audio"
         ));
     }
-    let ledger =
-        std::fs::read_to_string(data_directory.join("claims-server-z0m0-0/ledger.jsonl")).unwrap();
+    let ledger = std::fs::read_to_string(
+        directory
+            .0
+            .path()
+            .join(".kiln/data/claims-server-z0m0-0/ledger.jsonl"),
+    )
+    .unwrap();
     let entries = ledger
         .lines()
         .map(|line| serde_json::from_str::<Value>(line).unwrap());

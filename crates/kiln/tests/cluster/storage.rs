@@ -1,0 +1,125 @@
+//! Accidents with the archive and with log groups.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use kiln_archive::Archive;
+use kiln_cluster::ClusterConfig;
+use rustix::process::{Signal, kill_process};
+
+use crate::directory::{ClusterDirectory, wait_until};
+use crate::released_data::extract_released_data;
+
+fn get_archive_path(directory: &ClusterDirectory) -> PathBuf {
+    directory.0.path().join(".kiln/data/archive")
+}
+
+/// Returns the output and the warnings of a command that must report an incomplete result.
+fn read_incomplete_output(directory: &ClusterDirectory, arguments: &str) -> String {
+    let output = directory.run_command(arguments);
+    assert_eq!(
+        output.status.code(),
+        Some(1),
+        "kiln {arguments}: {output:?}"
+    );
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+}
+
+fn wait_until_all_calls_are_archived(directory: &ClusterDirectory) {
+    wait_until(|| {
+        let output = directory.run_command("calls list").stdout;
+        String::from_utf8_lossy(&output).matches("archived").count() == 4
+    });
+}
+
+fn run_script(directory: &ClusterDirectory, script: &str) -> String {
+    let output = Command::new("sh")
+        .args(["-ec", script])
+        .current_dir(directory.0.path())
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn live_call_whose_packs_are_lost_is_closed_and_its_payout_is_listed() {
+    let directory = extract_released_data();
+    fs::remove_dir_all(get_archive_path(&directory).join("packs")).unwrap();
+    directory.read_output("cluster up --calls=4");
+    wait_until_all_calls_are_archived(&directory);
+    let parked = directory.read_json("actions list");
+    assert_eq!(parked["actions"].as_array().unwrap().len(), 2);
+    let call_id = parked["actions"][1]["call_id"].as_str().unwrap();
+    assert!(
+        read_incomplete_output(&directory, &format!("calls show {call_id}"))
+            .contains("no audio from 0 to")
+    );
+    assert!(read_incomplete_output(&directory, "archive verify").contains("packs/"));
+}
+
+#[test]
+fn backup_is_verified_and_restored_and_only_the_owner_can_read_it() {
+    let directory = extract_released_data();
+    run_script(&directory, "chmod -R go= .kiln");
+    directory.read_output("cluster up --calls=4");
+    wait_until_all_calls_are_archived(&directory);
+    let read_lists = || ["calls list", "actions list"].map(|command| directory.read_json(command));
+    let expected = read_lists();
+    run_script(
+        &directory,
+        "cp -a .kiln/data/archive backup; rm -r .kiln/data/archive",
+    );
+    assert!(!directory.run_command("calls list").status.success());
+    directory.read_output("cluster down");
+    assert!(!get_archive_path(&directory).exists());
+
+    run_script(&directory, "cp -a backup .kiln/data/archive");
+    assert!(
+        directory
+            .read_output("archive verify --offline")
+            .contains("Problems: 0.")
+    );
+    directory.read_output("cluster up");
+    assert_eq!(read_lists(), expected);
+    assert_eq!(run_script(&directory, "find .kiln/data -perm /077"), "");
+}
+
+#[test]
+fn log_group_that_is_dropped_without_a_drain_is_reported() {
+    let directory = ClusterDirectory::new();
+    directory.read_output("cluster up --calls=4");
+    let mut config = ClusterConfig::load(&directory.get_config_path(), &[]).unwrap();
+    let archive = Archive::open(&config.load_archive_settings().unwrap()).unwrap();
+    let supervisor = kiln_cluster::find_supervisor(&config, None).unwrap();
+    let mut set_groups = |groups: &[u16]| {
+        for host in config
+            .file
+            .hosts
+            .iter_mut()
+            .filter(|host| !host.log_groups.is_empty())
+        {
+            host.log_groups = groups.to_vec();
+        }
+        config.file.save(&config.path).unwrap();
+    };
+    for groups in [&[0, 1, 2][..], &[0, 1]] {
+        set_groups(groups);
+        directory.read_output("cluster reload");
+        wait_until(|| {
+            archive.list_active_groups().unwrap() == groups
+                && directory.run_command("cluster status").status.success()
+        });
+    }
+    kill_process(supervisor, Signal::KILL).unwrap();
+    set_groups(&[0]);
+    wait_until(|| directory.run_command("cluster up").status.success());
+    assert!(
+        read_incomplete_output(&directory, "cluster status")
+            .contains("log_group_missing: log group 1")
+    );
+    assert!(read_incomplete_output(&directory, "actions list").contains("log groups [1]"));
+    directory.read_output("archive forget-group 1 --yes");
+    directory.read_output("actions list");
+}
