@@ -264,3 +264,34 @@ fn read_pack(archive: &Archive, pack_id: ObjectId) -> Vec<(CallId, u32, Bytes)> 
     result.unwrap();
     parts
 }
+
+#[test]
+fn concurrent_appends_store_every_request_and_one_release() {
+    use kiln_protocol::sequence::{Append, Entry, EntryKind};
+    let (_root, _, archive) = create_archive();
+    let business_key = "../+15550100";
+    let indexes = Vec::from_iter(0..8);
+    archive.map_concurrently(&indexes, |&index| {
+        for kind in [EntryKind::Request, EntryKind::Release, EntryKind::Request] {
+            let entry = Entry {
+                kind: kind.into(),
+                call_id: CallId::new(1, 0, index),
+                ..Default::default()
+            };
+            let append = Append {
+                business_key: business_key.into(),
+                entry,
+                known_length: 0,
+            };
+            // S3 may fail every one of several concurrent conditional writes.
+            assert!((0..10).any(|_| archive.append_to_sequence(&append).is_ok()));
+        }
+    });
+    let entries = archive.read_sequence(business_key).unwrap();
+    let count_entries = |kind| entries.iter().filter(|entry| entry.kind() == kind).count();
+    assert_eq!(
+        [EntryKind::Request, EntryKind::Release].map(count_entries),
+        [8, 1]
+    );
+    assert_eq!(archive.read_sequence("other"), Ok(vec![]));
+}
