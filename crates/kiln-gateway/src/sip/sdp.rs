@@ -34,7 +34,8 @@ pub(super) struct Negotiation {
     /// Only the stream with this `label` is used.
     #[serde(skip)]
     pub required_label: Option<String>,
-    label: Option<String>,
+    #[serde(default)]
+    labels: Vec<String>,
     #[serde(skip)]
     pub local_key: Option<SrtpKey>,
     #[serde(skip)]
@@ -64,7 +65,7 @@ impl Negotiation {
             signalling_ip: None,
             is_recording: false,
             required_label: None,
-            label: None,
+            labels: Vec::new(),
             local_key: None,
             remote_key: None,
             crypto: requires_srtp.then_some((1, CryptoSuite::Tag80)),
@@ -97,7 +98,9 @@ impl Negotiation {
         let (audio_index, stream) = (session.medias.iter().enumerate())
             .filter_map(|(index, media)| Some((index, parse_stream(&session, media)?)))
             .filter(|(_, stream)| {
-                self.required_label.is_none() || stream.label == self.required_label
+                self.required_label
+                    .as_ref()
+                    .is_none_or(|label| stream.labels.contains(label))
             })
             .min_by_key(|(_, stream)| stream.crypto.is_none())
             .ok_or(SdpError::NoUsableStream)?;
@@ -125,7 +128,7 @@ impl Negotiation {
             nat_ip: self.signalling_ip.filter(|_| is_private),
             ..stream.remote
         });
-        self.label = stream.label;
+        self.labels = stream.labels;
         self.has_comfort_noise = stream.has_comfort_noise;
         self.is_remote_sending = stream.is_sending;
         self.update_local_key();
@@ -212,7 +215,7 @@ impl Negotiation {
         );
         lines.extend(event_payload_type.map(|payload_type| format!("a=fmtp:{payload_type} 0-15")));
         lines.push("a=ptime:20".to_owned());
-        lines.extend(self.label.iter().map(|label| format!("a=label:{label}")));
+        lines.extend(self.labels.iter().map(|label| format!("a=label:{label}")));
         if remote.is_some_and(|remote| remote.rtcp_address == remote.rtp_address) {
             lines.push("a=rtcp-mux".to_owned());
         }
@@ -263,7 +266,7 @@ pub(super) fn extract_body_part(
 }
 
 struct Stream {
-    label: Option<String>,
+    labels: Vec<String>,
     remote: RemoteMedia,
     crypto: Option<(u32, SrtpKey)>,
     has_comfort_noise: bool,
@@ -321,9 +324,9 @@ fn parse_stream(session: &sdp_types::Session, media: &sdp_types::Media) -> Optio
         .find(|name| matches!(*name, "sendrecv" | "sendonly" | "recvonly" | "inactive"))
         .unwrap_or("sendrecv");
     Some(Stream {
-        label: list_values("label")
-            .next()
-            .map(|label| label.trim().to_owned()),
+        labels: list_values("label")
+            .map(|label| label.trim().to_owned())
+            .collect(),
         remote: RemoteMedia {
             rtp_address,
             rtcp_address,
