@@ -35,15 +35,16 @@ fn whole_answers_get_their_class() {
         PhraseClass::Refusal,
     );
     assert_class(
-        "thank you|no problem|no rush|no worries|cheers bye|goodbye|please|right|uh-huh|thanks for your help",
+        "thank you|no problem|no rush|no worries|cheers bye|goodbye|please|right|uh-huh|thanks for your help|\
+         good bye|okay thanks bye|okay i see|yes i'll stay on the line|please continue",
         PhraseClass::Courtesy,
     );
     assert_class(
         "please confirm the amount|please confirm|yes if you make it three thousand|is that okay|okay?|\
          yes pay 3000 pounds|yes two thousand is fine|do you approve|do i accept|yes but|yes and|wait|\
-         i'm not sure|are you sure|i'm fine thanks|yeah right|okay bye|no that's fine go ahead|\
+         i'm not sure|are you sure|i'm fine thanks|yeah right|send me the offer|no that's fine go ahead|\
          my husband said yes|i would approve|maybe|i guess|yes i'm still here|what if i say yes|\
-         pay it to my other account|okay let me think|good morning|sure about that",
+         pay it to my other account|okay let me think|good morning|sure about that|i'd like the figure",
         PhraseClass::Other,
     );
 }
