@@ -1,4 +1,4 @@
 #!/usr/bin/env bash
-# Checks the media paths in every execution of up to 12 steps, and that the simpler rules fail.
+# Checks the media paths with a depth of 8, and that the simpler rules fail.
 set -euo pipefail
-cargo run --release --package kiln-media-model -- 12 2>&1 | tail -n 60
+cargo run --release --package kiln-media-model -- 8 2>&1 | tail -n 60

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::record::Kind;
-use kiln_protocol::record::{LateFrames, LegStarted, SourceAligned};
+use kiln_protocol::record::{LateFrames, LegStarted, SourceAligned, SourceStarted};
 use kiln_protocol::{Epoch, FRAME_DURATION, Timestamp};
 use smallvec::{SmallVec, smallvec};
 use zerocopy::IntoBytes;
@@ -28,6 +28,8 @@ const FEED_TIMEOUT: Duration = Duration::from_millis(300);
 const MATCH_TIMEOUT: Duration = FEED_TIMEOUT.saturating_mul(3);
 /// A new source, and any source after a takeover, is compared with this many logged frames.
 const OVERLAP_FRAME_COUNT: u32 = 50;
+/// Sources count silence differently. A larger change of their offset is logged.
+const MAX_DRIFT_FRAME_COUNT: u32 = OVERLAP_FRAME_COUNT / 2;
 /// The most frames that a client retains, and so the most that can be pending or be compared.
 const MAX_BACKLOG_FRAME_COUNT: usize = 3500;
 /// Records stay in the replicas' memory, so only two minutes of a call's late audio are kept.
@@ -85,8 +87,10 @@ pub struct Merger {
     feed_record_count: u32,
     /// The highest rank whose audio is in the log. The audio of lower ranks is older.
     logged_rank: u32,
-    /// The log index of the last gap between sources.
-    gap_index: u32,
+    /// The log index of each gap between sources, and of each loss that ended a `next_rank`.
+    gap_indexes: Vec<u32>,
+    /// The frames before this index were logged by an earlier controller, and have no anchors.
+    first_restored_index: u32,
     late_frame_count: usize,
     /// No wait starts before this time.
     waits_start_at: Timestamp,
@@ -114,7 +118,8 @@ impl Merger {
             owner: 0,
             feed_record_count: 0,
             logged_rank: 0,
-            gap_index: 0,
+            gap_indexes: Vec::new(),
+            first_restored_index: 0,
             late_frame_count: 0,
             waits_start_at: Timestamp::ZERO,
         }
@@ -151,14 +156,39 @@ impl Merger {
     }
 
     /// Adds a source that has delivered nothing yet.
-    pub fn add_source(&mut self, source: u32, is_redundant: bool) {
-        let cursor = self.mark.frame_count.saturating_sub(OVERLAP_FRAME_COUNT);
-        (self.inputs).push(Input::new(source, is_redundant, cursor, self.gap_index));
+    pub fn add_source(&mut self, started: &SourceStarted) {
+        let backlog_count = started.age_ms() / FRAME_DURATION.as_millis() as u32;
+        let cursor = self
+            .mark
+            .frame_count
+            .saturating_sub(backlog_count + OVERLAP_FRAME_COUNT);
+        self.inputs.push(Input::new(
+            started.source,
+            started.is_redundant,
+            cursor,
+            self.mark.frame_count,
+        ));
     }
 
     /// Returns whether `source` has frames that are neither logged nor known to be duplicates.
     pub fn has_pending_frames(&self, source: u32) -> bool {
         (self.find_input(source)).is_some_and(|index| !self.inputs[index].pending.is_empty())
+    }
+
+    /// Records that `source` has reported its last frame. If it had none, it never had the carrier's audio.
+    pub fn complete_source(&mut self, source: u32) {
+        let is_only_rival = (self.inputs.iter()).all(|input| {
+            input.is_redundant
+                || input.source <= self.feed
+                || input.source == source && input.next_sequence == 0
+        });
+        if let Some(index) = self
+            .find_input(self.feed)
+            .filter(|_| is_only_rival && source > self.feed)
+        {
+            let input = &mut self.inputs[index];
+            input.rank = input.next_rank.take().or(input.rank);
+        }
     }
 
     /// Removes a source that has ended.
@@ -177,7 +207,7 @@ impl Merger {
     pub fn set_candidate(&mut self, candidate: Option<u32>) {
         for input in &mut self.inputs {
             let is_waiting = Some(input.source) == candidate && input.source != self.feed;
-            input.rank = (!is_waiting).then_some(input.rank.unwrap_or(0));
+            input.rank = (!is_waiting).then_some(input.rank.unwrap_or(input.source));
         }
     }
 
@@ -185,9 +215,10 @@ impl Merger {
     pub fn set_owner(&mut self, source: u32, number: u32) {
         self.owner = source;
         if let Some(index) = self.find_input(source) {
-            self.inputs[index].rank = Some(number);
-            if source == self.feed {
-                self.raise_logged_rank(index);
+            let input = &mut self.inputs[index];
+            match source == self.feed {
+                true => input.next_rank = Some(number),
+                false => input.rank = Some(number),
             }
         }
     }
@@ -219,6 +250,14 @@ impl Merger {
             let input = &mut self.inputs[index];
             input.next_sequence = input.next_sequence.max(frame_count);
             input.acknowledged_count = input.next_sequence;
+            let first_anchor = self.anchors.front().map_or(0, |anchor| anchor.index);
+            if let Some(offset) = input.logged_offset
+                && let Ok(position) = u32::try_from(i64::from(input.next_sequence) + offset)
+                && position < first_anchor
+                && position + MAX_DRIFT_FRAME_COUNT < self.content_end
+            {
+                (input.position, input.logged_offset) = (position, None);
+            }
         }
     }
 
@@ -265,11 +304,14 @@ impl Merger {
         if frames.is_empty() {
             return Ok(frames);
         }
-        input.next_sequence += frames.len() as u32;
         if (self.feed, self.preferred, self.is_closed) == (source, source, false)
             && input.pending.is_empty()
-            && (is_only_source || !frames.iter().any(|frame| frame.has_flag(CallerFrame::LOST)))
+            && (is_only_source
+                || !frames
+                    .iter()
+                    .any(|frame| frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS)))
         {
+            input.next_sequence += frames.len() as u32;
             self.record_append(now, index, frames, effects);
             if !is_only_source {
                 self.advance(now, effects);
@@ -358,9 +400,11 @@ impl Merger {
     }
 
     /// Returns when the log last got a frame that keeps `input` waiting. A source that the carrier
-    /// has left still makes fillers, which must not delay the owner.
+    /// has left still makes fillers, which must not delay its successor.
     fn get_progress_time(&self, input: &Input) -> Timestamp {
-        match input.source == self.owner {
+        match input.source == self.owner
+            || !input.is_redundant && input.find_content_arrival().is_some()
+        {
             true => self.content_at,
             false => self.appended_at,
         }
@@ -368,17 +412,25 @@ impl Merger {
 
     /// Returns whether the pending frames of `input`, whose wait is over, follow the log's end.
     fn can_feed(&self, now: Timestamp, input: &Input) -> bool {
-        !self.is_superseded(input)
-            && input.rank.is_some()
-            && (self.is_continuous(input)
-                || now - self.appended_at >= FEED_TIMEOUT
-                || !input.is_redundant && (input.source == self.owner || !self.is_feed_redundant()))
-    }
-
-    fn is_feed_redundant(&self) -> bool {
-        self.anchors
-            .back()
-            .is_some_and(|anchor| anchor.is_redundant)
+        let has_stalled = now - self.get_progress_time(input) >= FEED_TIMEOUT;
+        match input.is_redundant {
+            _ if self.is_superseded(input) || input.rank.is_none() => false,
+            _ if self.is_continuous(input) => true,
+            // An aligned copy that is behind has audio of a gap, or audio from before the anchors.
+            true if input.is_aligned() => {
+                has_stalled
+                    && input.logged_offset.is_some()
+                    && input.position + MAX_DRIFT_FRAME_COUNT >= self.content_end
+            }
+            // Only a copy that reaches the present has no frames from before the log's last ones.
+            true => has_stalled && input.is_delivering,
+            false => {
+                has_stalled
+                    || input.source == self.owner
+                    || !(self.inputs.iter())
+                        .any(|feed| feed.source == self.feed && feed.is_delivering)
+            }
+        }
     }
 
     /// Drops `frame` if it is a duplicate, and makes it pending otherwise.
@@ -389,6 +441,17 @@ impl Merger {
         frame: &CallerFrame,
         effects: &mut Vec<Effect>,
     ) {
+        if frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS)
+            && let Some(rank) = self.inputs[index].next_rank.take()
+        {
+            self.advance(now, effects);
+            self.inputs[index].rank = Some(rank);
+            if self.inputs[index].source == self.feed {
+                // The other owner may have had these frames, so they are not line loss.
+                self.start_leg(frame.sequence, Some(FRAME_DURATION), effects);
+            }
+        }
+        self.inputs[index].next_sequence += 1;
         let (digest, end_index) = (compute_digest(frame), self.mark.frame_count);
         let input = &self.inputs[index];
         let first_anchor = (self.anchors).partition_point(|anchor| anchor.index < input.cursor);
@@ -468,9 +531,15 @@ impl Merger {
         let input = &mut self.inputs[index];
         let keypad = input.pending[skipped_count].frame.keypad;
         let has_new_key = !input.is_redundant && keypad != 0 && keypad != anchor.keypad;
-        if !input.is_aligned() || input.position > anchor.index {
-            input.position = anchor.index;
+        if !input.is_aligned() {
+            let skipped_indexes = anchor.index.saturating_sub(skipped_count as u32)..=anchor.index;
+            let gap_index = self
+                .gap_indexes
+                .iter()
+                .rfind(|index| skipped_indexes.contains(index));
+            input.position = gap_index.copied().unwrap_or(anchor.index);
         }
+        input.position = input.position.min(anchor.index);
         self.log_late_frames(index, skipped_count + usize::from(has_new_key), effects);
         if !has_new_key {
             self.inputs[index].pending.pop_front();
@@ -481,9 +550,19 @@ impl Merger {
     fn align_input(&mut self, index: usize, log_index: u32, effects: &mut Vec<Effect>) {
         let input = &mut self.inputs[index];
         (input.cursor, input.position) = (log_index, log_index);
-        if std::mem::replace(&mut input.alignment, Alignment::Aligned) != Alignment::Aligned {
-            let source = input.source;
-            self.append_record(Kind::SourceAligned(SourceAligned { source }), effects);
+        input.alignment = Alignment::Aligned;
+        let offset = input.compute_offset();
+        if (input.logged_offset)
+            .is_none_or(|logged| logged.abs_diff(offset) > MAX_DRIFT_FRAME_COUNT.into())
+        {
+            input.logged_offset = (Some(&log_index) > self.gap_indexes.last()).then_some(offset);
+            if let Some(offset) = input.logged_offset {
+                let aligned = SourceAligned {
+                    source: input.source,
+                    offset: Some(offset),
+                };
+                self.append_record(Kind::SourceAligned(aligned), effects);
+            }
         }
         self.raise_logged_rank(index);
     }
@@ -505,9 +584,19 @@ impl Merger {
 
     /// Resolves pending frames that the log has passed.
     fn expire_pending_frames(&mut self, index: usize, effects: &mut Vec<Effect>) {
+        let input = &self.inputs[index];
+        if !input.is_aligned() && (input.is_redundant || !self.is_superseded(input)) {
+            let gap_index = (self
+                .gap_indexes
+                .iter()
+                .find(|index| **index >= input.cursor))
+            .or(self.gap_indexes.last().filter(|_| !input.is_redundant));
+            self.inputs[index].position = gap_index.copied().unwrap_or(self.mark.frame_count);
+        }
         self.log_late_frames(index, self.inputs[index].pending.len(), effects);
         let input = &mut self.inputs[index];
-        if input.is_redundant && !self.is_closed {
+        let is_behind_gap = input.is_aligned() && input.logged_offset.is_none();
+        if input.is_redundant && !self.is_closed && !is_behind_gap {
             input.alignment = Alignment::Mismatched;
             let overlap_start = self.mark.frame_count.saturating_sub(OVERLAP_FRAME_COUNT);
             input.cursor = input.cursor.max(overlap_start);
@@ -518,7 +607,25 @@ impl Merger {
     fn log_late_frames(&mut self, index: usize, frame_count: usize, effects: &mut Vec<Effect>) {
         let input = &mut self.inputs[index];
         // The log may have these frames of a copy in another encoding, or before its anchors.
-        let is_unrelated = input.is_redundant && !input.is_aligned();
+        let next_gap_index = self
+            .gap_indexes
+            .iter()
+            .copied()
+            .find(|index| *index >= input.position);
+        let is_unrelated = input.is_redundant
+            && match input.alignment {
+                Alignment::Unknown => {
+                    next_gap_index != Some(input.position)
+                        && (input.is_delivering || input.position < self.mark.frame_count)
+                }
+                Alignment::Aligned => false,
+                Alignment::Mismatched => true,
+            };
+        if input.is_aligned() && input.position < self.first_restored_index {
+            // Up to the next gap, these are probably duplicates that have no anchor.
+            let end_index = next_gap_index.unwrap_or(self.first_restored_index);
+            input.position = end_index.min(input.position + frame_count as u32);
+        }
         let frames: Vec<CallerFrame> = (input.pending.drain(..frame_count))
             .filter(|pending| match pending.digest {
                 Some(_) => !is_unrelated,
@@ -563,24 +670,34 @@ impl Merger {
         self.preferred = input.source;
         if std::mem::replace(&mut self.feed, input.source) != input.source {
             let gap = (now - self.appended_at).saturating_sub(FRAME_DURATION * frames.len() as u32);
-            let started = LegStarted {
-                leg: self.feed,
-                gap_ms: if is_continuous {
-                    0
-                } else {
-                    gap.as_millis() as u32
-                },
-                first_sequence: Some(frames[0].sequence),
-                is_continuous: Some(is_continuous),
-            };
-            self.feed_record_count = self.append_record(Kind::LegStarted(started), effects);
-        }
-        if !is_continuous {
-            self.gap_index = self.mark.frame_count;
+            self.start_leg(frames[0].sequence, (!is_continuous).then_some(gap), effects);
         }
         self.raise_logged_rank(index);
         effects.push(Effect::AppendFrames(frames.clone()));
         self.record_append(now, index, &frames, effects);
+        let input = &mut self.inputs[index];
+        input.logged_offset = input.logged_offset.or(Some(input.compute_offset()));
+    }
+
+    /// Logs that the feed continues at `first_sequence`, after `gap` if audio is missing.
+    fn start_leg(&mut self, first_sequence: u32, gap: Option<Duration>, effects: &mut Vec<Effect>) {
+        let started = LegStarted {
+            leg: self.feed,
+            gap_ms: gap.map_or(0, |gap| gap.as_millis() as u32),
+            first_sequence: Some(first_sequence),
+            is_continuous: Some(gap.is_none()),
+        };
+        self.feed_record_count = self.append_record(Kind::LegStarted(started), effects);
+        if gap.is_some() {
+            self.record_gap();
+        }
+    }
+
+    fn record_gap(&mut self) {
+        self.gap_indexes.push(self.mark.frame_count);
+        for input in &mut self.inputs {
+            input.logged_offset = None;
+        }
     }
 
     /// Fills the losses in the pending frames of an input with another source's audio, if the frame

@@ -8,7 +8,6 @@ mod source;
 
 use std::time::Duration;
 
-use kiln_protocol::Timestamp;
 use kiln_protocol::frame::{CallerFrame, FrameAck};
 use kiln_protocol::ingest::controller_control::Kind as Control;
 use kiln_protocol::ingest::{
@@ -16,8 +15,9 @@ use kiln_protocol::ingest::{
 };
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{CloseReason, Record, SourceEnded, SourceStarted};
+use kiln_protocol::{FRAME_DURATION, Timestamp};
 
-use self::owner::{Condition, Ownership};
+use self::owner::{Condition, Ownership, REDIRECT_TIMEOUT};
 pub use self::source::Attachment;
 use self::source::{Phase, Source};
 use crate::{Effect, LogMark, Merger, Route, SequenceError};
@@ -122,7 +122,8 @@ impl MediaPaths {
         let mut paths = Self::new(now, Merger::restore(records, frame_count));
         paths.durable.frame_count = frame_count;
         paths.sources.push(Source::new(SourceStarted::default()));
-        for kind in records.iter().filter_map(|record| record.kind.as_ref()) {
+        for record in records {
+            let Some(kind) = &record.kind else { continue };
             match kind {
                 Kind::SourceStarted(started) => {
                     paths.next_number = paths.next_number.max(started.source + 1);
@@ -140,6 +141,12 @@ impl MediaPaths {
                 }
                 Kind::LegStarted(started) if started.leg == paths.ownership.source => {
                     paths.played_source = started.leg
+                }
+                Kind::OwnerSuspected(_)
+                    if FRAME_DURATION * frame_count.saturating_sub(record.frame_count)
+                        < REDIRECT_TIMEOUT =>
+                {
+                    paths.ownership.redirect_ends_at = now + REDIRECT_TIMEOUT
                 }
                 Kind::LineClosed(closed) => paths.line = Line::Closed(closed.reason()),
                 _ => {}
@@ -225,6 +232,11 @@ impl MediaPaths {
     /// Returns whether a gateway may have just asked the carrier to redirect the call.
     pub fn is_redirect_possible(&self, now: Timestamp) -> bool {
         now < self.ownership.redirect_ends_at
+            || self.sources.iter().any(|source| {
+                source.kind != SourceKind::Redundant
+                    && source.get_number() > self.ownership.source
+                    && !source.has_ended()
+            })
     }
 
     /// Attaches a source, which is logged first if it is new. [`Effect::Accept`] follows.
@@ -272,6 +284,10 @@ impl MediaPaths {
         gateways: &impl Gateways,
         effects: &mut Vec<Effect>,
     ) -> Result<usize, RefusalReason> {
+        if attachment.source >= Some(self.next_number) {
+            // A later controller has logged the source.
+            return Err(RefusalReason::NotHosted);
+        }
         let is_invitation_stale = attachment.kind == SourceKind::Invited
             && (self.ownership.candidate.is_some()
                 || self.ownership.assess_owner(now, &self.sources, gateways) == Condition::Serving);
@@ -290,7 +306,7 @@ impl MediaPaths {
         }
         let mut source = Source::new(attachment.build_record(self.next_number));
         self.next_number += 1;
-        (self.merger).add_source(source.get_number(), source.identity.is_redundant);
+        (self.merger).add_source(&source.identity);
         source.start_record_count =
             (self.merger).append_record(Kind::SourceStarted(source.identity.clone()), effects);
         self.sources.push(source);
@@ -412,13 +428,19 @@ impl MediaPaths {
         self.ownership.set_unheard(now, is_unheard);
         if self.line == Line::Open && self.ownership.candidate.is_none() {
             let condition = self.ownership.assess_owner(now, &self.sources, gateways);
-            let due_at = (self.ownership).invite_gateway(
-                now,
-                condition,
-                &self.sources,
-                self.is_playing,
-                effects,
-            );
+            let mut due_at = self
+                .ownership
+                .schedule_invitation(now, condition, self.is_playing);
+            if due_at <= now {
+                due_at = self.ownership.invite_gateway(
+                    now,
+                    condition,
+                    &self.sources,
+                    &mut self.merger,
+                    self.durable.record_count,
+                    effects,
+                );
+            }
             self.deadline = self.deadline.min(due_at);
         }
         let keeps_log_open = self.has_open_source();
@@ -496,6 +518,9 @@ impl MediaPaths {
             {
                 effects.push(Effect::CloseLine(reason));
                 self.close_line(None);
+            }
+            if is_complete {
+                self.merger.complete_source(number);
             }
             let mut record_count = 0;
             if self.sources[index].is_gateway() || self.line == Line::Open {

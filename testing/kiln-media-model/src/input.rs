@@ -54,7 +54,11 @@ impl State {
             ..Default::default()
         }));
         if source > 0 {
-            self.merger.add_source(source, is_redundant);
+            self.merger.add_source(&SourceStarted {
+                source,
+                is_redundant,
+                ..Default::default()
+            });
         }
     }
 
@@ -228,7 +232,7 @@ impl Model for Streams {
     }
 }
 
-pub fn check_variants(depth: usize) -> bool {
+pub fn check_variants() -> bool {
     let variants: [(&str, [&[u8]; 3]); 4] = [
         ("input, SIP", [&[0, 1, 2], &[], &[3, 4]]),
         ("input, SIPREC", [&[0, 1, 2], &[0, 1, 2, 3, 4], &[3, 4]]),
@@ -239,6 +243,6 @@ pub fn check_variants(depth: usize) -> bool {
         ),
     ];
     (variants.into_iter()).fold(true, |is_expected, (name, streams)| {
-        is_expected & check_model(name, Streams(streams), depth + 4, None)
+        is_expected & check_model(name, Streams(streams), usize::MAX, None)
     })
 }

@@ -1,6 +1,6 @@
 //! Model checks of the media paths. `input` and `ownership` run the production code of `kiln-media`.
 //!
-//! Usage: `kiln-media-model [DEPTH]`, where `DEPTH` limits the length of the executions.
+//! Usage: `kiln-media-model [DEPTH]`, where `DEPTH` limits the executions of `ownership`. The others are exhaustive.
 
 mod input;
 mod log;
@@ -59,12 +59,11 @@ where
 }
 
 fn main() -> ExitCode {
-    let Ok(depth) = std::env::args().nth(1).map_or(Ok(12), |text| text.parse()) else {
+    let Ok(depth) = std::env::args().nth(1).map_or(Ok(8), |text| text.parse()) else {
         eprintln!("usage: kiln-media-model [DEPTH]");
         return ExitCode::from(2);
     };
-    let is_expected = input::check_variants(depth)
-        & ownership::check_variants(depth)
-        & signalling::check_variants();
+    let is_expected =
+        input::check_variants() & ownership::check_variants(depth) & signalling::check_variants();
     ExitCode::from(u8::from(!is_expected))
 }

@@ -115,6 +115,7 @@ impl Rules {
             gateway: index.to_string(),
             instance_id: 1,
             source_key: index as u64,
+            age_ms: None,
             resume_counter: 0,
             acknowledged_count: 0,
             played: Default::default(),
@@ -246,7 +247,7 @@ impl Model for Rules {
             lease_started_at: START,
             ..Default::default()
         };
-        vec![State {
+        let mut state = State {
             now: START,
             controllers: vec![paths],
             gateways: [first, Gateway::default()],
@@ -254,7 +255,19 @@ impl Model for Rules {
             log,
             unsynced_record_count: 0,
             closer: None,
-        }]
+        };
+        // The later states are reachable, and starting there too saves their steps.
+        let mut states = vec![state.clone()];
+        for action in [
+            Action::TakeOver,
+            Action::Wait { duration_ms: 450 },
+            Action::Attach(1),
+            Action::Sync,
+        ] {
+            self.apply_action(&mut state, action);
+            states.push(state.clone());
+        }
+        states
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {

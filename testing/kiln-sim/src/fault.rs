@@ -30,6 +30,8 @@ pub enum Trigger {
     PayoutRequested,
     /// A replica granted a term.
     TermGranted,
+    /// The carrier accepted a re-INVITE.
+    ReinviteAccepted,
     /// A replica restarted.
     ReplicaRestarted,
 }
@@ -56,10 +58,12 @@ pub enum Action {
     RollbackDisk,
     /// Kills a replica and inverts a synced byte.
     CorruptDisk,
-    /// Asks a controller or worker to hand over its work and exit, or a replica to stop cleanly.
+    /// Asks a gateway, controller or worker to hand over its work and exit, or a replica to stop cleanly.
     Drain,
     /// Stops the process while its input accumulates.
     Pause,
+    /// Lets the process run only once in up to 700 ms.
+    Starve,
     /// Blocks all traffic between the targets and the other nodes.
     Partition,
     /// Blocks only what the targets send.

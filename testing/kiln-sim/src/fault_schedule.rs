@@ -9,7 +9,6 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::environment::SimulationRng;
-use crate::topology::GATEWAY_COUNT;
 use crate::{Action, Fault, NodeKind, ScenarioClass, Target, Trigger};
 
 /// Faults that stop or isolate their targets, and that the other two zones must mask.
@@ -53,40 +52,52 @@ pub(crate) fn draw_faults(
     }
 }
 
-/// Draws faults of one gateway, which delay its claims. In half the schedules, the other
-/// gateway also fails just before the end of one of them.
-pub(crate) fn draw_gateway_faults(rng: &mut SimulationRng, period: Duration) -> Vec<Fault> {
-    const ACTIONS: [Action; 6] = [
+/// Gives the gateways a larger share of `faults`.
+pub(crate) fn add_gateway_faults(
+    rng: &mut SimulationRng,
+    class: ScenarioClass,
+    period: Duration,
+    faults: &mut Vec<Fault>,
+) {
+    const ACTIONS: [Action; 10] = [
+        Action::Kill,
+        Action::PowerLoss,
+        Action::Drain,
         Action::Pause,
+        Action::Starve,
         Action::Partition,
         Action::PartitionOutbound,
         Action::PartitionInbound,
         Action::ResetConnections,
         Action::Delay,
     ];
-    let index = rng.random_range(0..GATEWAY_COUNT);
-    let gateway = NodeKind::Gateway(index);
-    let mut faults: Vec<_> = (0..rng.random_range(0..8))
-        .map(|_| Fault {
-            trigger: Trigger::Start,
-            delay: rng.random_range(FIRST_FAULT_TIME..period),
-            duration: draw_duration(rng, 50..5000),
-            action: choose_item(rng, &ACTIONS),
-            target: Target::Nodes(vec![gateway]),
-        })
-        .collect();
-    if let Some(longest) = faults.iter().max_by_key(|fault| fault.duration)
-        && rng.random()
-    {
+    let draw_target = |rng: &mut SimulationRng| {
+        Target::Nodes(vec![NodeKind::Gateway(rng.random_range(0..ZONE_COUNT))])
+    };
+    if class == ScenarioClass::SingleZone {
+        for fault in faults {
+            if rng.random() {
+                (fault.action, fault.target) = (choose_item(rng, &ACTIONS), draw_target(rng));
+            }
+        }
+        return;
+    }
+    let mut delay = FIRST_FAULT_TIME;
+    for _ in 0..rng.random_range(1..10) {
+        // Half of the faults hit the move that the previous one caused.
+        delay = if rng.random() {
+            delay + draw_duration(rng, 50..1500)
+        } else {
+            rng.random_range(FIRST_FAULT_TIME..period)
+        };
         faults.push(Fault {
             trigger: Trigger::Start,
-            delay: longest.delay + longest.duration - draw_duration(rng, 10..1000),
-            duration: draw_duration(rng, 3000..8000),
+            delay,
+            duration: draw_duration(rng, 100..12_000),
             action: choose_item(rng, &ACTIONS),
-            target: Target::Nodes(vec![NodeKind::Gateway((index + 1) % GATEWAY_COUNT)]),
+            target: draw_target(rng),
         });
     }
-    faults
 }
 
 fn draw_sequential_faults(rng: &mut SimulationRng, period: Duration) -> Vec<Fault> {

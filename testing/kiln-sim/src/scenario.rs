@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::Fault;
 use crate::environment::SimulationRng;
-use crate::fault_schedule::{draw_faults, draw_gateway_faults};
+use crate::fault_schedule::{add_gateway_faults, draw_faults};
 
 /// Callers continue for this long after the last fault.
 const QUIET_PERIOD: Duration = Duration::from_secs(25);
@@ -62,6 +62,10 @@ pub struct Scenario {
     pub protocol: Protocol,
     /// Whether the carrier sends each call's audio to a second gateway too.
     pub has_redundant_media: bool,
+    /// The probability that a re-INVITE takes up to 2.5 s to reach the carrier.
+    pub reinvite_delay_probability: f64,
+    /// The probability that the carrier rejects a re-INVITE.
+    pub reinvite_rejection_probability: f64,
     /// The callers, their lines and the claims system.
     pub workload: Workload,
     /// The simulated models.
@@ -97,6 +101,8 @@ impl Scenario {
             call_count: 1,
             protocol: Protocol::Ingest,
             has_redundant_media: false,
+            reinvite_delay_probability: 0.0,
+            reinvite_rejection_probability: 0.0,
             workload,
             profile: Arc::new(profile),
             replica_settings: ReplicaSettings::default(),
@@ -132,20 +138,18 @@ impl Scenario {
         if class == ScenarioClass::Overlapping && rng.random() {
             scenario.degrade_dependencies(&mut rng);
         }
+        if rng.random() {
+            scenario.protocol = if rng.random() {
+                Protocol::Sip
+            } else {
+                Protocol::Twilio
+            };
+            scenario.has_redundant_media = rng.random();
+            scenario.reinvite_delay_probability = 0.25;
+            scenario.reinvite_rejection_probability = 0.1;
+            add_gateway_faults(&mut rng, class, scenario.fault_period, &mut scenario.faults);
+        }
         scenario
-    }
-
-    /// Makes the callers use a random carrier, and adds faults of gateways.
-    pub fn add_carrier(&mut self) {
-        let mut rng = SimulationRng::seed_from_u64(self.seed.rotate_left(32));
-        self.protocol = if rng.random() {
-            Protocol::Sip
-        } else {
-            Protocol::Twilio
-        };
-        self.has_redundant_media = rng.random();
-        self.faults
-            .extend(draw_gateway_faults(&mut rng, self.fault_period));
     }
 
     /// Raises the error rates of the lines, the models and the claims system.

@@ -5,8 +5,6 @@ use std::fmt;
 use kiln_protocol::ZONE_COUNT;
 use kiln_protocol::node::{Member, Role, Stage};
 
-pub(crate) const GATEWAY_COUNT: u32 = ZONE_COUNT;
-
 /// Identifies a simulated process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum NodeKind {

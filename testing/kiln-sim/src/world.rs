@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kiln_check::GatewayFaultKind;
 use kiln_protocol::Timestamp;
+use rand::Rng;
 
 use crate::carrier::network::get_gateway_address;
 use crate::clock::Clock;
@@ -133,6 +134,12 @@ impl<'a> World<'a> {
             || environment.faults.has_fault(kind, Action::Pause)
         {
             return;
+        }
+        if environment.faults.has_fault(kind, Action::Starve) {
+            node.runnable_at = true_time
+                + environment
+                    .draw_delay(0..700_000)
+                    .mul_f64(environment.rng.random());
         }
         let (now, unix_ms) = (
             node.clock.convert_to_local(true_time),

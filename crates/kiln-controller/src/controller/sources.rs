@@ -43,6 +43,7 @@ impl Controller {
             gateway: client.gateway_name.clone().unwrap_or_default(),
             instance_id: client.instance_id,
             source_key: attach.source_key,
+            age_ms: attach.age_ms,
             resume_counter: resume.resume_counter,
             acknowledged_count: resume.acknowledged_count(),
             played: PlayoutPosition {

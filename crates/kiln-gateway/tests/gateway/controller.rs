@@ -222,6 +222,7 @@ impl ControllerState {
             gateway: self.links.0[route.client_index as usize].name.clone(),
             instance_id,
             source_key: resume.attach.unwrap_or_default().source_key,
+            age_ms: None,
             resume_counter: resume.resume_counter,
             acknowledged_count: resume.acknowledged_count(),
             played: Default::default(),

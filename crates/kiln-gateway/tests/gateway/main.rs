@@ -2,6 +2,7 @@
 
 mod cluster;
 mod controller;
+mod playout;
 mod redundancy;
 mod sip;
 mod sip_carrier;

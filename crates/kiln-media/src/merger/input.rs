@@ -64,9 +64,14 @@ pub(super) struct Input {
     pub alignment: Alignment,
     pub pending: VecDeque<PendingFrame>,
     checkpoints: SmallVec<[Checkpoint; 1]>,
-    /// The source's latest owner number, which orders the primary sources as the carrier does.
+    /// Orders the primary sources as the carrier does: the source's number, or a later owner number.
     /// `None` while it waits to become the owner.
     pub rank: Option<u32>,
+    /// The owner number of a feed that got its call back. It applies from the source's next loss,
+    /// because until then the carrier may still move to the owner in between.
+    pub next_rank: Option<u32>,
+    /// The offset of the last `SourceAligned`. `None` if a gap has followed it.
+    pub logged_offset: Option<i64>,
 }
 
 impl Input {
@@ -83,12 +88,19 @@ impl Input {
             alignment: Alignment::Unknown,
             pending: VecDeque::new(),
             checkpoints: SmallVec::new(),
-            rank: Some(0),
+            rank: Some(if is_redundant { 0 } else { source }),
+            next_rank: None,
+            logged_offset: None,
         }
     }
 
     pub fn is_aligned(&self) -> bool {
         self.alignment == Alignment::Aligned
+    }
+
+    /// Returns `cursor` less the sequence number of the first frame that is pending or yet to arrive.
+    pub fn compute_offset(&self) -> i64 {
+        i64::from(self.cursor) - i64::from(self.next_sequence) + self.pending.len() as i64
     }
 
     /// Returns when the oldest pending frame that is not a filler arrived.

@@ -23,7 +23,7 @@ impl Merger {
             input.acknowledged_count = input.next_sequence;
             input.is_sequence_known = input.source == merger.feed;
             input.is_delivering = false;
-            if input.is_redundant && input.is_aligned() {
+            if input.is_redundant && input.logged_offset.is_some() {
                 // Its acknowledged frames are all in the log, so the next is a duplicate or follows it.
                 input.position = frame_count;
             }
@@ -46,7 +46,7 @@ impl Merger {
             .collect();
         (self.appended_at, self.content_at) = (appended_at, appended_at);
         let first_index = self.mark.frame_count - frames.len() as u32;
-        self.content_end = first_index;
+        (self.content_end, self.first_restored_index) = (first_index, first_index);
         for (index, frame) in (first_index..).zip(frames).filter(|_| self.has_anchors) {
             self.is_on_hold = frame.has_flag(CallerFrame::ON_HOLD);
             self.played = (frame.played_epoch, frame.played_frame_count);
@@ -76,23 +76,38 @@ impl Merger {
     fn apply_record(&mut self, kind: &Kind) -> Option<()> {
         match kind {
             Kind::SourceStarted(started) if started.source == 0 => self.has_anchors = true,
-            Kind::SourceStarted(started) => self.add_source(started.source, started.is_redundant),
-            Kind::SourceEnded(ended) => self.remove_source(ended.source),
+            Kind::SourceStarted(started) => self.add_source(started),
+            Kind::SourceEnded(ended) => {
+                if ended.is_complete {
+                    self.complete_source(ended.source);
+                }
+                self.remove_source(ended.source)
+            }
             Kind::OwnerChanged(owner) => self.set_owner(owner.source, owner.number),
             Kind::LineClosed(_) => self.close_line(),
             Kind::SourceAligned(aligned) => {
                 let index = self.find_input(aligned.source)?;
                 self.inputs[index].alignment = Alignment::Aligned;
+                self.inputs[index].logged_offset = aligned.offset;
                 self.inputs[index].position = self.mark.frame_count;
                 self.raise_logged_rank(index);
             }
             Kind::LegStarted(started) => {
                 (self.feed, self.preferred) = (started.leg, started.leg);
                 if !started.is_continuous() {
-                    self.gap_index = self.mark.frame_count;
+                    for input in &mut self.inputs {
+                        if input.is_redundant && input.logged_offset.is_some() {
+                            input.position = self.mark.frame_count;
+                        }
+                    }
+                    self.record_gap();
                 }
                 let index = self.find_input(started.leg)?;
-                self.inputs[index].next_sequence = started.first_sequence();
+                let input = &mut self.inputs[index];
+                input.rank = input.next_rank.take().or(input.rank);
+                input.next_sequence = started.first_sequence();
+                self.inputs[index].logged_offset =
+                    Some(i64::from(self.mark.frame_count) - i64::from(started.first_sequence()));
                 self.inputs[index].alignment = Alignment::Aligned;
                 self.raise_logged_rank(index);
             }

@@ -38,14 +38,21 @@ impl Harness {
             late: Vec::new(),
         };
         if has_copy {
-            harness.merger.add_source(COPY, true);
+            harness.merger.add_source(&SourceStarted {
+                source: COPY,
+                is_redundant: true,
+                ..Default::default()
+            });
         }
         harness
     }
 
     fn replace_owner(&mut self) {
         self.merger.set_delivering(0, false);
-        self.merger.add_source(SUCCESSOR, false);
+        self.merger.add_source(&SourceStarted {
+            source: SUCCESSOR,
+            ..Default::default()
+        });
         self.merger.set_owner(SUCCESSOR, SUCCESSOR);
     }
 

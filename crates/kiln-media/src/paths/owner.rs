@@ -24,7 +24,7 @@ const AUDIO_TIMEOUT: Duration = Duration::from_secs(2);
 const INVITATION_INTERVAL: Duration = Duration::from_millis(500);
 
 /// How long after an invitation the redirect that it causes may stop a stream.
-const REDIRECT_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const REDIRECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Whether the call needs another owner.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -54,6 +54,8 @@ pub(super) struct Ownership {
     unheard_since: Option<Timestamp>,
     next_invitation_at: Option<Timestamp>,
     invitation_count: u32,
+    /// The `record_count` of the `OwnerSuspected` that the due invitation waits for.
+    suspicion_record_count: Option<u32>,
     /// Until this time, a stopped stream is not a hang-up.
     pub redirect_ends_at: Timestamp,
 }
@@ -70,6 +72,7 @@ impl Ownership {
             unheard_since: None,
             next_invitation_at: None,
             invitation_count: 0,
+            suspicion_record_count: None,
             redirect_ends_at: Timestamp::ZERO,
         }
     }
@@ -171,18 +174,17 @@ impl Ownership {
         Timestamp::MAX
     }
 
-    /// Invites a gateway if the call needs another owner, with a backoff. Returns the next deadline.
-    pub fn invite_gateway(
+    /// Returns when to invite a gateway, if the call needs another owner, or else when to check again.
+    pub fn schedule_invitation(
         &mut self,
         now: Timestamp,
         condition: Condition,
-        sources: &[Source],
         is_playing: bool,
-        effects: &mut Vec<Effect>,
     ) -> Timestamp {
         match condition {
             Condition::Serving if is_playing => {
                 (self.next_invitation_at, self.invitation_count) = (None, 0);
+                self.suspicion_record_count = None;
                 return Timestamp::MAX;
             }
             Condition::Serving
@@ -196,35 +198,54 @@ impl Ownership {
             }
             | Condition::Failed => {}
         }
-        let due_at = self.next_invitation_at.get_or_insert(now + RESUME_WAIT);
-        if now >= *due_at {
-            *due_at = now + INVITATION_INTERVAL * (1 << self.invitation_count.min(3));
-            let find_route = |predicate: &dyn Fn(&Source) -> bool| {
-                sources
-                    .iter()
-                    .rev()
-                    .filter(|source| predicate(source))
-                    .find_map(|source| source.route)
-            };
-            // A carrier redirects by itself if the owner's process has died or has closed the stream.
-            let is_owner_silent = condition == Condition::Failed
-                && sources.iter().any(|source| {
-                    (source.get_number(), source.phase) == (self.source, Phase::Open)
-                        && (source.route.is_some() || self.invitation_count > 0)
-                });
-            if is_owner_silent {
-                self.redirect_ends_at = now + REDIRECT_TIMEOUT;
-            }
-            effects.push(Effect::InviteOwner {
-                is_owner_silent,
-                owner: find_route(&|source| source.get_number() == self.source),
-                standby: find_route(&|source| {
-                    source.kind == SourceKind::Redundant && self.invitation_count == 0
-                }),
-                has_owner_failed: condition == Condition::Failed,
+        *self.next_invitation_at.get_or_insert(now + RESUME_WAIT)
+    }
+
+    /// Sends the invitation that is due, and starts the backoff. Returns the next deadline.
+    pub fn invite_gateway(
+        &mut self,
+        now: Timestamp,
+        condition: Condition,
+        sources: &[Source],
+        merger: &mut Merger,
+        durable_record_count: u32,
+        effects: &mut Vec<Effect>,
+    ) -> Timestamp {
+        let owner = sources
+            .iter()
+            .find(|source| source.get_number() == self.source);
+        // A carrier redirects by itself if the owner's process has died or has closed the stream.
+        // Another redirect would restart one that is in progress.
+        let is_owner_silent = condition == Condition::Failed
+            && now + REDIRECT_TIMEOUT / 2 >= self.redirect_ends_at
+            && owner.is_some_and(|owner| {
+                owner.phase == Phase::Open && (owner.route.is_some() || self.invitation_count > 0)
             });
-            self.invitation_count += 1;
+        if is_owner_silent {
+            // The record shows that this controller still hosts the call, and warns its successor.
+            let record_count = *self.suspicion_record_count.get_or_insert_with(|| {
+                merger.append_record(Kind::OwnerSuspected(Default::default()), effects)
+            });
+            if durable_record_count < record_count {
+                return Timestamp::MAX;
+            }
+            self.redirect_ends_at = now + REDIRECT_TIMEOUT;
         }
-        *due_at
+        let mut copies = sources
+            .iter()
+            .rev()
+            .filter(|source| source.kind == SourceKind::Redundant);
+        effects.push(Effect::InviteOwner {
+            is_owner_silent,
+            owner: owner.and_then(|owner| owner.route),
+            standby: copies
+                .find_map(|copy| copy.route)
+                .filter(|_| self.invitation_count == 0),
+            has_owner_failed: condition == Condition::Failed,
+        });
+        let interval = INVITATION_INTERVAL * (1 << self.invitation_count.min(3));
+        self.invitation_count += 1;
+        self.suspicion_record_count = None;
+        *self.next_invitation_at.insert(now + interval)
     }
 }

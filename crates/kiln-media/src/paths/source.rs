@@ -21,6 +21,8 @@ pub struct Attachment {
     pub instance_id: u64,
     /// Identifies the source in that process.
     pub source_key: u64,
+    /// The time since the source started.
+    pub age_ms: Option<u32>,
     /// Rises with each request for the source.
     pub resume_counter: u32,
     /// The number of frames that the client knows to be durable.
@@ -113,6 +115,7 @@ impl Attachment {
             gateway: self.gateway.clone(),
             instance_id: self.instance_id,
             source_key: self.source_key,
+            age_ms: self.age_ms,
         }
     }
 }

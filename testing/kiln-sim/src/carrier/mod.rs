@@ -16,14 +16,15 @@ use rand::Rng;
 
 use self::network::{LATENCY, Leg, Reply, Request, get_gateway_address};
 use crate::environment::Environment;
-use crate::{Action, NodeKind, Protocol};
+use crate::{Action, NodeKind, Protocol, Trigger};
 
 /// The wait for a gateway's answer, after which the carrier tries the next gateway.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The carrier gives up a call after this many attempts to reach a gateway.
 const MAX_ATTEMPT_COUNT: u32 = 12;
+/// The time from the end of a stream to the webhook of its redirect.
+const REDIRECT_DELAY: Duration = Duration::from_millis(500);
 const COPY_RETRY_INTERVAL: Duration = Duration::from_millis(500);
-const REJECTION_PROBABILITY: f64 = 0.1;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
@@ -44,6 +45,7 @@ struct Call {
     phase: Phase,
     /// The redundant leg and the frame at which it started.
     copy: Option<(Leg, u32)>,
+    is_copy_accepted: bool,
     next_copy_at: Timestamp,
     frame_count: u32,
     /// The highest CSeq received.
@@ -122,9 +124,13 @@ impl Carrier<'_, '_> {
                 call.sequence = call.sequence.max(sequence);
                 let is_accepted = is_in_order
                     && is_connected
-                    && !self.environment.rng.random_bool(REJECTION_PROBABILITY);
+                    && !self
+                        .environment
+                        .rng
+                        .random_bool(self.environment.scenario.reinvite_rejection_probability);
                 self.send_request(leg, Request::Response(if is_accepted { 200 } else { 500 }));
                 if is_accepted {
+                    self.environment.fire_trigger(Trigger::ReinviteAccepted);
                     self.connect_leg(leg, TransportEventKind::LegReplaced);
                 }
             }
@@ -137,7 +143,17 @@ impl Carrier<'_, '_> {
                 self.try_next_gateway(leg.call);
             }
             Reply::Refused(_) | Reply::Close if call.copy.is_some_and(|(copy, _)| copy == leg) => {
-                call.copy = None
+                call.copy = None;
+                self.push_event(key, TransportEventKind::RedundantGatewayAssigned(None));
+            }
+            Reply::Started(_) if call.copy.is_some_and(|(copy, _)| copy == leg) => {
+                (call.copy, call.is_copy_accepted) = (Some((leg, call.frame_count)), true);
+                self.push_event(
+                    key,
+                    TransportEventKind::RedundantGatewayAssigned(Some(get_gateway_address(
+                        leg.gateway,
+                    ))),
+                );
             }
             _ if leg != call.leg => {}
             Reply::Started(credentials) => {
@@ -165,6 +181,10 @@ impl Carrier<'_, '_> {
             },
         );
         let key = call.key;
+        if call.copy.is_some() {
+            // A copy on the new gateway is replaced, but not at once.
+            self.get_call(leg.call).next_copy_at = self.now + 2 * COPY_RETRY_INTERVAL;
+        }
         self.push_event(key, event);
         self.push_event(
             key,
@@ -184,7 +204,20 @@ impl Carrier<'_, '_> {
             Phase::Connecting { attempt_count, .. } => {
                 self.request_leg(number, leg.gateway + 1, attempt_count + 1)
             }
-            Phase::Connected { .. } => self.request_leg(number, leg.gateway + 1, 1),
+            Phase::Connected { .. } => {
+                if let Call {
+                    key,
+                    copy: Some((copy, _)),
+                    ..
+                } = self.state.calls[&number]
+                {
+                    self.push_event(
+                        key,
+                        TransportEventKind::GatewayAssigned(get_gateway_address(copy.gateway)),
+                    );
+                }
+                self.request_leg(number, leg.gateway + 1, 1)
+            }
         }
     }
 
@@ -203,11 +236,15 @@ impl Carrier<'_, '_> {
             .environment
             .carrier_network
             .create_leg(number, gateway % ZONE_COUNT);
+        let delay = REDIRECT_DELAY * u32::from(call.credentials.is_some() && attempt_count == 1);
         call.phase = Phase::Connecting {
-            timeout_at: self.now + ANSWER_TIMEOUT,
+            timeout_at: self.now + delay + ANSWER_TIMEOUT,
             attempt_count,
         };
-        self.send_request(call.leg, request);
+        let arrives_at = self.environment.true_time + delay + LATENCY;
+        self.environment
+            .carrier_network
+            .send_request(arrives_at, call.leg, request);
         self.state.calls.insert(number, call);
     }
 
@@ -236,8 +273,10 @@ impl Carrier<'_, '_> {
             self.now + COPY_RETRY_INTERVAL,
         );
         self.send_request(leg, Request::Copy(credentials));
+        let event = TransportEventKind::RedundantGatewayAssigned(None);
+        self.push_event(self.state.calls[&number].key, event);
         let call = self.get_call(number);
-        call.next_copy_at = next_copy_at;
+        (call.next_copy_at, call.is_copy_accepted) = (next_copy_at, false);
         if let Some((old_leg, _)) = call.copy.replace((leg, call.frame_count)) {
             self.send_request(old_leg, Request::Close);
         }
@@ -257,11 +296,22 @@ impl Carrier<'_, '_> {
         self.push_event(call.key, TransportEventKind::Released("ended".to_owned()));
     }
 
-    /// Returns whether the host of `leg` has reported that its process is gone.
+    /// Returns whether the process that had `leg` is gone.
+    fn is_lost(&self, leg: Leg) -> bool {
+        self.environment.carrier_network.is_lost(leg)
+            || self
+                .environment
+                .faults
+                .is_down(NodeKind::Gateway(leg.gateway))
+    }
+
+    /// Returns whether its host has reported that.
     fn is_reset(&self, leg: Leg) -> bool {
-        let (faults, node) = (&self.environment.faults, NodeKind::Gateway(leg.gateway));
-        (self.environment.carrier_network.is_lost(leg) || faults.is_down(node))
-            && !faults.has_fault(node, Action::PowerLoss)
+        self.is_lost(leg)
+            && !self
+                .environment
+                .faults
+                .has_fault(NodeKind::Gateway(leg.gateway), Action::PowerLoss)
     }
 
     fn is_twilio(&self) -> bool {
@@ -311,6 +361,7 @@ impl Transport for Carrier<'_, '_> {
                 first_frame_index: 0,
             },
             copy: None,
+            is_copy_accepted: false,
             next_copy_at: Timestamp::ZERO,
             frame_count: 0,
             sequence: 0,
@@ -330,7 +381,8 @@ impl Transport for Carrier<'_, '_> {
             Phase::Connected { first_frame_index } => Some((call.leg, first_frame_index)),
             Phase::Connecting { .. } => None,
         };
-        let receivers = [primary, call.copy];
+        let receivers = [primary, call.copy.filter(|_| call.is_copy_accepted)];
+        let receivers = receivers.map(|receiver| receiver.filter(|(leg, _)| !self.is_lost(*leg)));
         for ((leg, first_frame_index), audio) in
             receivers.into_iter().filter_map(|leg| leg.zip(audio))
         {

@@ -1,4 +1,5 @@
 //! Whole-cluster simulations.
 
+mod gateway_faults;
 mod payout_crashes;
 mod seeds;

@@ -287,9 +287,10 @@ impl Signalling {
         }
         let environment = &mut *context.environment;
         for (leg, reply) in self.replies.take() {
-            // One re-INVITE in four is retransmitted or slow.
-            let is_slow =
-                matches!(reply, Reply::Reinvite { .. }) && environment.rng.random_bool(0.25);
+            let is_slow = matches!(reply, Reply::Reinvite { .. })
+                && environment
+                    .rng
+                    .random_bool(environment.scenario.reinvite_delay_probability);
             let delay = if is_slow {
                 environment.draw_delay(0..2_500_000)
             } else {
@@ -314,7 +315,7 @@ impl Signalling {
             .expect("the event came from the session");
         let socket = session.socket.clone();
         match (event, session.phase) {
-            (LegEvent::Started(call), Phase::Answering) => {
+            (LegEvent::Started(call), Phase::Answering | Phase::Copying) => {
                 socket.send_reply(Reply::Started(call.credentials))
             }
             (LegEvent::OwnershipChanged(Some(ownership)), _) if self.is_sip => {

@@ -1,0 +1,84 @@
+//! The sans-IO core's playout, on a clock that the test controls.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use kiln_gateway::core::*;
+use kiln_protocol::frame::AgentFrame;
+use kiln_protocol::ingest::{ControllerControl, Downlink, controller_control};
+use kiln_protocol::{ConnectionId, Epoch, Timestamp};
+use zerocopy::IntoBytes;
+
+const CALL_COUNT: u32 = 40;
+const START: Timestamp = Timestamp::from_millis(10_000);
+
+/// Its first send pauses the process.
+struct PausingPort {
+    clock: Cell<Timestamp>,
+    pause: Cell<Duration>,
+    packets: RefCell<Vec<Vec<u8>>>,
+}
+
+impl RtpPort for PausingPort {
+    fn send_datagram(&self, datagram: Datagram) {
+        self.clock.set(self.clock.get() + self.pause.take());
+        self.packets.borrow_mut().push(datagram.bytes.to_vec());
+    }
+}
+
+/// Gives each call one agent frame, and returns the packets that are sent.
+fn play_frames(pause: Duration) -> Vec<Vec<u8>> {
+    let port = Rc::new(PausingPort {
+        clock: START.into(),
+        pause: pause.into(),
+        packets: Default::default(),
+    });
+    let mut gateway = Gateway::new(&Default::default(), 0, Vec::new(), [0; 32]);
+    let (connection, mut downlink, mut frames) =
+        (ConnectionId::new(0, 0), Downlink::default(), Vec::new());
+    gateway
+        .ingest()
+        .client
+        .handle_connected(START, connection, 0);
+    gateway
+        .ingest()
+        .client
+        .handle_downlink(START, connection, &downlink)
+        .unwrap();
+    for stream in 0..CALL_COUNT {
+        let source = CallSource::New {
+            caller_number: String::new(),
+            dialled_number: None,
+            carrier_state: None,
+        };
+        let (events, _) = tokio::sync::mpsc::channel(EVENT_QUEUE_LENGTH);
+        gateway.handle_command(START, stream.into(), Command::Start(source, events));
+        let parameters = RtpParameters::for_plain_audio(([192, 0, 2, 1], 4000).into(), true, false);
+        gateway.configure_rtp(START, 0, stream as usize, port.clone(), parameters);
+        let kind = Some(controller_control::Kind::Opened(Default::default()));
+        downlink.controls.push(ControllerControl { stream, kind });
+        frames.push(AgentFrame {
+            stream,
+            epoch: Epoch::new(1, 0),
+            index: 0,
+            stamp_us: START.as_micros(),
+            audio: [9; 160],
+        });
+    }
+    downlink.frames = frames.as_bytes().to_vec().into();
+    gateway
+        .ingest()
+        .client
+        .handle_downlink(START, connection, &downlink)
+        .unwrap();
+    gateway.start_iteration(START, &|| port.clock.get());
+    port.packets.take()
+}
+
+#[test]
+fn pause_after_the_fence_delays_one_frame_which_keeps_its_rtp_timestamp() {
+    let expected = play_frames(Duration::ZERO);
+    assert_eq!(expected.len(), CALL_COUNT as usize);
+    assert_eq!(play_frames(Duration::from_millis(1500)), expected[..1]);
+}

@@ -1,0 +1,180 @@
+//! Faults of gateways. The checker excuses lost frames only for a gateway that died without a copy.
+
+use std::time::Duration;
+
+use kiln_protocol::record::record::Kind;
+use kiln_sim::{
+    Action, Fault, NodeKind, Outcome, Protocol, Scenario, Target, Trigger, run_scenario,
+};
+
+const CARRIERS: [Protocol; 2] = [Protocol::Sip, Protocol::Twilio];
+
+fn build_scenario(protocol: Protocol) -> Scenario {
+    let mut scenario = Scenario::new(1, Duration::from_secs(30));
+    (scenario.protocol, scenario.call_count) = (protocol, 4);
+    scenario
+}
+
+fn build_fault(action: Action, zones: &[u32], start_s: u64, duration_s: u64) -> Fault {
+    Fault {
+        trigger: Trigger::Start,
+        delay: Duration::from_secs(start_s),
+        duration: Duration::from_secs(duration_s),
+        action,
+        target: Target::Nodes(zones.iter().copied().map(NodeKind::Gateway).collect()),
+    }
+}
+
+#[track_caller]
+fn run_without_failures(scenario: &Scenario) -> Outcome {
+    let outcome = run_scenario(scenario);
+    assert_eq!(
+        outcome.failures,
+        [],
+        "{:?} {:?}",
+        scenario.protocol,
+        scenario.faults
+    );
+    outcome
+}
+
+fn get_count(outcome: &Outcome, name: &str) -> u64 {
+    outcome.coverage.0.get(name).copied().unwrap_or(0)
+}
+
+/// Returns the length in milliseconds of each logged gap.
+fn list_gaps(outcome: &Outcome) -> Vec<u32> {
+    (outcome.records.values().flatten())
+        .filter_map(|record| match record.kind.as_ref()? {
+            Kind::LegStarted(started) if !started.is_continuous() => Some(started.gap_ms),
+            Kind::GapDetected(gap) => Some(20 * (gap.end_frame - gap.first_frame)),
+            _ => None,
+        })
+        .collect()
+}
+
+#[test]
+fn audio_of_a_paused_cut_off_or_drained_gateway_is_logged() {
+    for protocol in CARRIERS {
+        for (action, duration_s) in [
+            (Action::Pause, 3),
+            (Action::Pause, 12),
+            (Action::Partition, 12),
+            (Action::Drain, 20),
+        ] {
+            let mut scenario = build_scenario(protocol);
+            scenario
+                .faults
+                .push(build_fault(action, &[0], 8, duration_s));
+            let outcome = run_without_failures(&scenario);
+            assert!(get_count(&outcome, "controller.owner_changes") > 0);
+            let late_count = get_count(&outcome, "controller.late_frames");
+            assert_eq!(
+                late_count > 0,
+                action != Action::Drain,
+                "{protocol:?} {action:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn no_fault_of_a_gateway_leaves_a_gap_in_a_call_with_a_copy() {
+    for protocol in CARRIERS {
+        for action in [
+            Action::Kill,
+            Action::PowerLoss,
+            Action::Pause,
+            Action::Partition,
+            Action::Drain,
+        ] {
+            let mut scenario = build_scenario(protocol);
+            scenario.has_redundant_media = true;
+            scenario.faults.push(build_fault(action, &[0], 8, 12));
+            let outcome = run_without_failures(&scenario);
+            assert!(get_count(&outcome, "controller.owner_changes") > 0);
+            assert_eq!(list_gaps(&outcome), [0; 0], "{protocol:?} {action:?}");
+        }
+    }
+}
+
+#[test]
+fn call_returns_at_once_if_the_target_of_a_drain_dies_after_its_reinvite() {
+    let mut scenario = build_scenario(Protocol::Sip);
+    let death = Fault {
+        trigger: Trigger::ReinviteAccepted,
+        ..build_fault(Action::Kill, &[1, 2], 0, 5)
+    };
+    scenario.faults = vec![build_fault(Action::Drain, &[0], 8, 20), death];
+    let mut outcome = run_without_failures(&scenario);
+    assert_eq!(get_count(&outcome, "fault.Kill"), 1);
+    let has_returned = |record: &kiln_protocol::record::Record| matches!(record.kind, Some(Kind::OwnerChanged(owner)) if owner.source == 0);
+    outcome
+        .records
+        .retain(|_, records| records.iter().any(has_returned));
+    assert!(!outcome.records.is_empty());
+    assert!(
+        list_gaps(&outcome).iter().all(|gap_ms| *gap_ms < 300),
+        "{:?}",
+        list_gaps(&outcome)
+    );
+}
+
+#[test]
+fn caller_still_hears_the_agent_while_the_carrier_rejects_every_handover() {
+    let mut scenario = build_scenario(Protocol::Sip);
+    scenario.reinvite_rejection_probability = 1.0;
+    scenario
+        .faults
+        .push(build_fault(Action::Drain, &[0], 8, 20));
+    // The calls fail when the gateway exits, 20 s into the drain.
+    let count_replies = |scenario: &Scenario| {
+        let is_reply = |entry: &kiln_sim::TraceEntry| {
+            matches!(
+                entry.event,
+                kiln_sim::TraceEvent::Caller(_, kiln_bench::timeline::CallEvent::TurnEnded)
+            ) && entry.time < Duration::from_secs(28)
+        };
+        let outcome = run_scenario(scenario);
+        (
+            outcome.trace.iter().filter(|entry| is_reply(entry)).count(),
+            get_count(&outcome, "controller.owner_changes"),
+        )
+    };
+    let (reply_count, change_count) = count_replies(&scenario);
+    let (expected_count, _) = count_replies(&build_scenario(Protocol::Sip));
+    assert!(
+        change_count > 4 && 4 * reply_count >= 3 * expected_count,
+        "{change_count} {reply_count} {expected_count}"
+    );
+}
+
+#[test]
+fn equally_starved_gateways_keep_their_calls_and_lose_no_frame() {
+    for protocol in CARRIERS {
+        let mut scenario = build_scenario(protocol);
+        scenario
+            .faults
+            .push(build_fault(Action::Starve, &[0, 1, 2], 8, 4));
+        let outcome = run_without_failures(&scenario);
+        assert_eq!(
+            get_count(&outcome, "controller.owner_changes"),
+            0,
+            "{protocol:?}"
+        );
+    }
+}
+
+#[test]
+fn crash_during_a_rolling_restart_invites_no_draining_gateway() {
+    let mut scenario = build_scenario(Protocol::Sip);
+    scenario.call_count = 8;
+    let mut crash = build_fault(Action::Kill, &[0], 8, 10);
+    crash.delay += Duration::from_millis(300);
+    scenario.faults = vec![build_fault(Action::Drain, &[1], 8, 20), crash];
+    let gaps = list_gaps(&run_without_failures(&scenario));
+    assert!(
+        !gaps.is_empty() && gaps.iter().all(|gap_ms| *gap_ms < 300),
+        "{gaps:?}"
+    );
+}
