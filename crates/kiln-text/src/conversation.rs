@@ -161,6 +161,13 @@ impl Conversation {
 
     async fn answer_turn(&mut self, trigger: Trigger, transcript: &str) -> Result<()> {
         self.events.push(Event::Caller(transcript.into()));
+        let backchannels = &self.agent.get_prompts().word_lists.backchannels;
+        if transcript
+            .split(' ')
+            .all(|word| backchannels.iter().any(|backchannel| backchannel == word))
+        {
+            return Ok(());
+        }
         let Some(mut request) = self.call.request.take() else {
             return self.run_steps(trigger, transcript).await;
         };

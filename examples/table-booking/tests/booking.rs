@@ -35,10 +35,10 @@ impl Drop for Cluster {
 fn redial_makes_one_booking() {
     let cluster = Cluster(TempDir::new().unwrap());
     cluster.run_command(&["cluster", "up", "--calls", "4"]);
-    for _ in 0..2 {
+    for expected in ["Your table is booked", "already asked"] {
         let transcript =
             cluster.run_command(&["call", concat!(env!("CARGO_MANIFEST_DIR"), "/booking.toml")]);
-        assert!(transcript.contains("Your table is booked"), "{transcript}");
+        assert!(transcript.contains(expected), "{transcript}");
     }
     let bookings = std::fs::read_dir(cluster.0.path().join("bookings")).unwrap();
     let names: Vec<_> = bookings.map(|entry| entry.unwrap().file_name()).collect();

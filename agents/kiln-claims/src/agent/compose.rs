@@ -2,137 +2,177 @@
 //!
 //! [`classify_reply`](crate::classify_reply) depends on the key phrases of these sentences.
 
-use kiln_agent::{Action, AnswerKind, Ending, Reply};
-use serde_json::json;
+use std::time::Duration;
 
-use super::Step;
-use super::state::{Payout, Phase, push_unique};
-use crate::api::{NewClaim, Operation};
-use crate::language::number::NUMBER_DIGITS;
+use kiln_agent::spoken::spell_digits;
+use kiln_agent::{AnswerKind, Ending, Reply};
+
+use super::payout::build_payout;
+use super::state::{Confirmation, Notice, Payout, Phase, push_unique};
+use super::{Closing, Step};
+use crate::language::loss::summarize_loss;
+use crate::language::number::POLICY_DIGITS;
 
 /// Questions about one request, after which the call is transferred. This bounds every cycle of
 /// the dialogue, including those in which no single turn fails.
 const MAX_QUESTION_COUNT: u32 = 8;
 /// Ends a reply when no request is in progress.
 const IDLE_QUESTION: &str = "Is there anything else?";
+/// A result plays only after its acknowledgement, so each word here delays the answer.
+const ACKNOWLEDGEMENT: &str = "One moment.";
+/// The silence before a reprompt, after the caller has asked for time.
+const PAUSE_DURATION: Duration = Duration::from_secs(90);
 
 impl Step<'_> {
     pub(super) fn compose_reply(mut self) -> Reply {
         self.open_claim_if_described();
+        let has_payout_action = self.cancels_payout || self.state.payout == Payout::Offered;
+        let payout = self
+            .state
+            .get_claim()
+            .filter(|_| has_payout_action)
+            .and_then(build_payout);
+        if self.cancels_payout && payout.is_some() {
+            self.state.payout = Payout::Requested;
+            self.state.is_transfer_due = self.closing == Closing::End(Ending::Transfer);
+            self.closing = Closing::NextQuestion;
+            self.notices
+                .retain(|notice| *notice != Notice::PayoutOutcome);
+        }
         self.count_question();
         let mut sentences = vec![std::mem::take(&mut self.remark)];
         for &notice in &self.notices {
             if let Some(sentence) = notice.build_sentence(self.state) {
-                sentences.push(sentence);
+                sentences.insert(
+                    if notice == Notice::Introduction {
+                        0
+                    } else {
+                        sentences.len()
+                    },
+                    sentence,
+                );
                 push_unique(&mut self.state.stated_notices, notice);
             }
         }
         let (last_sentence, answer_kind) = self.build_last_sentence();
+        let requests_consent = last_sentence.is_empty() && self.closing != Closing::Pause;
         sentences.push(last_sentence);
+        sentences.retain(|sentence| !sentence.is_empty());
 
-        let mut reply = Reply::new(sentences.join(" ").trim_start()).with_ending(self.ending);
-        reply = match answer_kind {
-            // She may start an incomplete number again, so the missing digits alone do not end her turn.
-            AnswerKind::Digits => reply.expect_digits(NUMBER_DIGITS as u32),
-            kind => reply.expect_answer(kind),
+        let mut reply = Reply::new(sentences.join(" "));
+        reply = match (self.closing, answer_kind) {
+            (Closing::End(ending), _) => reply.with_ending(ending),
+            (Closing::Pause, _) => reply.with_reprompt_delay(PAUSE_DURATION),
+            // An incomplete number may be started again, so the missing digits alone do not end the turn.
+            (_, AnswerKind::Digits) => reply.expect_digits(POLICY_DIGITS as u32),
+            (_, kind) => reply.expect_answer(kind),
         };
-        if let Some(key) = self.withdrawn_key {
-            reply = reply.with_withdrawal(key);
+        reply = self.actions.into_iter().fold(reply, Reply::with_action);
+        match payout {
+            Some((action, consent)) if self.cancels_payout => {
+                reply = reply.cancel_action(action, consent)
+            }
+            Some((action, consent)) if requests_consent => {
+                (self.state.payout, self.state.has_stated_offer) = (Payout::Requested, true);
+                reply = reply.request_consent(action, consent);
+            }
+            _ => {}
         }
-        if !matches!(
-            self.state.phase,
-            Phase::AwaitingPolicy | Phase::VerifyingPolicy
-        ) {
+        if self.state.has_policy() {
             reply = reply.with_label("policy", &self.state.policy_number);
         }
         if let Some(claim) = self.state.get_claim() {
             reply = reply.with_label("claim", &claim.claim_id);
         }
-        self.actions.into_iter().fold(reply, Reply::with_action)
-    }
-
-    fn open_claim_if_described(&mut self) {
-        if self.state.phase == Phase::AwaitingDescription
-            && !self.state.description.is_empty()
-            && !self.asks_to_repeat
-        {
-            let new_claim = NewClaim {
-                policy_number: self.state.policy_number.clone(),
-                caller_number: self.input.caller_number.clone(),
-                description: self.state.description.clone(),
-                distinct_from: Vec::new(),
-            };
-            self.actions.push(Action::new(
-                Operation::OpenClaim.tool_name(),
-                json!(new_claim),
-            ));
-            self.state.phase = Phase::OpeningClaim;
-        }
+        reply
     }
 
     fn count_question(&mut self) {
         let (sentence, _) = self.build_last_sentence();
         let has_number_grown = self.state.partial_digits.len() > self.previous_digit_count;
-        if sentence == IDLE_QUESTION {
+        if sentence.ends_with(IDLE_QUESTION) {
             self.state.question_count = 0;
-        } else if sentence.ends_with('?') && !has_number_grown {
+        } else if sentence != ACKNOWLEDGEMENT
+            && !matches!(self.closing, Closing::End(_))
+            && !has_number_grown
+            && !self.is_emergency
+        {
             self.state.question_count += 1;
             if self.state.question_count > MAX_QUESTION_COUNT {
-                self.transfer_stalled_call();
+                self.end_stalled_call();
             }
         }
     }
 
-    /// Returns a farewell, a question, or the acknowledgement of a request that is still running.
-    /// A result plays only after its acknowledgement, so acknowledgements are short.
+    /// Returns a farewell, a question or an acknowledgement. It is empty before a pause, and before
+    /// the platform's request for consent.
     fn build_last_sentence(&self) -> (String, AnswerKind) {
         use AnswerKind::{Description, Digits, Open, YesNo};
         let state = &*self.state;
         let has_partial_number = !state.partial_digits.is_empty();
-        let needs_approval = matches!(state.payout, Payout::Offered | Payout::Interrupted);
-        let (sentence, answer_kind) = match &state.phase {
-            _ if self.ending == Ending::HangUp => (
-                "Thank you for calling Kinross Mutual, and please take good care of yourself. Goodbye.",
-                Open,
-            ),
-            _ if self.ending == Ending::Transfer => (
+        let (sentence, answer_kind) = match (self.closing, &state.phase, &state.confirmation) {
+            (Closing::End(Ending::Transfer), ..) => (
                 "I am transferring you to a colleague, who will have the record of this call.",
                 Open,
             ),
-            Phase::ClaimOpen(
-                claim @ crate::api::Claim {
-                    offer: Some(offer), ..
-                },
-            ) if needs_approval && state.topics.is_empty() && !has_partial_number => {
+            (Closing::End(_), ..) => (
+                "Thank you for calling Kinross Mutual, and please take good care of yourself. Goodbye.",
+                Open,
+            ),
+            (Closing::Pause, ..) => ("", Open),
+            (_, Phase::AwaitingPolicy, _) if has_partial_number => {
+                let digits = spell_digits(&state.partial_digits);
                 return (
-                    format!(
-                        "Our settlement offer is {} {}. Do you approve?",
-                        offer.amount,
-                        claim.get_currency_name()
-                    ),
-                    YesNo,
+                    format!("So far I have {digits}. What is the rest of your policy number?"),
+                    Digits,
                 );
             }
-            Phase::AwaitingPolicy if has_partial_number => (
-                "I have some of the digits. What is the rest of your policy number?",
-                Digits,
-            ),
             _ if has_partial_number => (
                 "I only have part of that number. Could you finish it, or say that again?",
                 Digits,
             ),
-            Phase::AwaitingPolicy => ("What is your policy number?", Digits),
-            Phase::AwaitingDescription if self.asks_to_repeat => {
+            (Closing::RepeatRequest, Phase::AwaitingPolicy, _) => (
+                "You can also use the keypad. What is your policy number?",
+                Digits,
+            ),
+            (Closing::RepeatRequest, Phase::AwaitingDescription, None) => {
                 ("Could you say that again?", Description)
             }
-            _ if self.asks_to_repeat => ("Could you say that again?", Open),
-            Phase::VerifyingPolicy => ("One moment, finding that policy.", Open),
-            Phase::AwaitingDescription => ("What happened?", Description),
-            Phase::OpeningClaim => ("One moment, opening your claim.", Open),
-            // This plays in the hold, where a barge-in costs her a new approval.
-            Phase::ClaimOpen(_) if state.payout == Payout::Committed => ("One moment.", Open),
-            Phase::ClaimOpen(_) if !state.topics.is_empty() => ("One moment while I check.", Open),
-            Phase::ClaimOpen(_) => (IDLE_QUESTION, Open),
+            _ if state.payout == Payout::Offered && state.topics.is_empty() => ("", YesNo),
+            (Closing::RepeatRequest, ..) => ("Could you say that again?", Open),
+            _ if state.is_awaiting_result() => (ACKNOWLEDGEMENT, Open),
+            (_, Phase::AwaitingPolicy, None | Some(Confirmation::Loss(_))) => {
+                ("What is your policy number?", Digits)
+            }
+            (_, Phase::ClaimOpen(_), _) if state.has_missed_words => (
+                "The line broke up earlier, so could you say that again?",
+                Open,
+            ),
+            (.., Some(confirmation @ Confirmation::Loss(description))) => {
+                return (
+                    format!(
+                        "I heard: {}. {}",
+                        summarize_loss(description),
+                        confirmation.get_question()
+                    ),
+                    YesNo,
+                );
+            }
+            // A further detail is as likely as a yes or no.
+            (.., Some(confirmation @ Confirmation::SeparateLoss)) => {
+                (confirmation.get_question(), Open)
+            }
+            (.., Some(confirmation)) => (confirmation.get_question(), YesNo),
+            (_, Phase::AwaitingDescription, _) => ("What happened?", Description),
+            (_, Phase::ClaimOpen(claim), _)
+                if claim.is_existing && self.notices.contains(&Notice::ClaimOpened) =>
+            {
+                return (
+                    format!("Tell me if this loss is a different one. {IDLE_QUESTION}"),
+                    Open,
+                );
+            }
+            _ => (IDLE_QUESTION, Open),
         };
         (sentence.into(), answer_kind)
     }

@@ -1,16 +1,26 @@
 //! The Kinross Mutual claims dialogue.
 //!
 //! A step applies the action results ([`results`]), then the caller's turn ([`turn`]), and then
-//! composes the reply from the new state ([`compose`]).
+//! composes the reply from the new state ([`compose`]). The platform decides on consent.
 
 mod compose;
+mod endings;
+mod losses;
+mod numbers;
+mod payout;
 mod results;
 mod state;
 mod turn;
 
-use kiln_agent::{Agent, Ending, Prompts, Reply, StepInput, Trigger};
+use kiln_agent::{Action, Agent, Ending, Prompts, Reply, StepInput, Trigger};
+use serde::Serialize;
 
 use self::state::{Notice, State};
+use crate::api::Operation;
+use crate::language::number::POLICY_DIGITS;
+
+/// Starts the greeting, and a later reply if the caller talked over it.
+const INTRODUCTION: &str = "Kinross Mutual claims. This call is automated and recorded.";
 
 /// Takes a claim from the policy number to the payout.
 #[derive(Debug, Clone, Copy, Default)]
@@ -20,7 +30,10 @@ impl Agent for KinrossAgent {
     type State = State;
 
     fn prompts(&self) -> Prompts {
-        Prompts::with_greeting("Hello, this is Kinross Mutual claims. What is your policy number?")
+        let mut prompts =
+            Prompts::with_greeting(format!("Hello, {INTRODUCTION} What is your policy number?"));
+        prompts.word_lists.number_length = POLICY_DIGITS as u32;
+        prompts
     }
 
     fn build_reply(&self, state: &mut State, input: &StepInput) -> Reply {
@@ -31,9 +44,9 @@ impl Agent for KinrossAgent {
             remark: String::new(),
             notices: Vec::new(),
             actions: Vec::new(),
-            withdrawn_key: None,
-            ending: Ending::Continue,
-            asks_to_repeat: false,
+            closing: Closing::NextQuestion,
+            cancels_payout: false,
+            is_emergency: false,
         };
         let is_caller_turn = matches!(input.trigger(), Trigger::Speech | Trigger::Keypad);
         if is_caller_turn {
@@ -44,6 +57,8 @@ impl Agent for KinrossAgent {
         }
         if is_caller_turn {
             step.apply_turn();
+        } else if !input.transcript.is_empty() {
+            step.apply_refusal_reason();
         }
         step.compose_reply()
     }
@@ -57,10 +72,29 @@ struct Step<'a> {
     remark: String,
     /// The results that the reply states.
     notices: Vec<Notice>,
-    actions: Vec<kiln_agent::Action>,
-    withdrawn_key: Option<String>,
-    ending: Ending,
-    asks_to_repeat: bool,
+    actions: Vec<Action>,
+    closing: Closing,
+    /// The caller refused the payout in words that the platform's grammar did not judge.
+    cancels_payout: bool,
+    /// The reply refers to the emergency services, so no limit may replace it.
+    is_emergency: bool,
     /// The length of the incomplete number before this step.
     previous_digit_count: usize,
+}
+
+/// How a reply ends.
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Closing {
+    /// With what the state needs next.
+    NextQuestion,
+    /// With a request to repeat the turn.
+    RepeatRequest,
+    /// Without a question, and with a long wait for the caller.
+    Pause,
+    /// With a hang-up or a transfer.
+    End(Ending),
+}
+
+fn build_action(operation: Operation, arguments: &impl Serialize) -> Action {
+    Action::new(operation.tool_name(), serde_json::json!(arguments))
 }

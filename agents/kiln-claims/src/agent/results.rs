@@ -2,21 +2,26 @@
 
 use kiln_agent::{ActionResult, ActionStatus, Ending, HeardHistory};
 
-use super::Step;
 use super::state::{Notice, Payout, Phase, Topic, push_unique};
+use super::{Closing, INTRODUCTION, Step};
 use crate::api::{Claim, Operation, Policy, PolicyStatus};
 
 impl Step<'_> {
-    /// Adds to the reply each result that the caller did not hear in full.
+    /// Adds to the reply each statement that the caller did not hear in full.
     pub(super) fn restate_unheard_notices(&mut self) {
-        for &notice in &self.state.stated_notices {
-            // Talking over the read-back accepts it; the number is hers, not news.
-            if notice != Notice::PolicyVerified
-                && notice
-                    .build_sentence(self.state)
-                    .is_some_and(|sentence| !self.input.has_heard(&sentence))
-            {
-                self.notices.push(notice);
+        if self.input.state.is_empty() && !self.input.has_heard(INTRODUCTION) {
+            self.notices.push(Notice::Introduction);
+        }
+        for notice in self.state.stated_notices.clone() {
+            let is_unheard = notice
+                .build_sentence(self.state)
+                .is_some_and(|sentence| !self.input.has_heard(&sentence));
+            match notice {
+                // Talking over a read-back accepts it; the words are the caller's own.
+                Notice::PolicyVerified => {}
+                Notice::Description => self.state.is_description_unheard = is_unheard,
+                _ if is_unheard => self.notices.push(notice),
+                _ => {}
             }
         }
     }
@@ -31,9 +36,10 @@ impl Step<'_> {
         };
         let is_usable = match (operation, result.status()) {
             (Operation::PayOffer, _) => return self.apply_payout_result(result),
+            // The platform retries these, and parks them for an operator if they fail.
+            (Operation::AddNote | Operation::NotifyCaller, _) => return,
             (_, ActionStatus::Delayed) => {
-                self.remark = "I am sorry, our claims system is slow today.".into();
-                true
+                return self.remark = "I am sorry, our claims system is slow today.".into();
             }
             (Operation::LookUpPolicy, ActionStatus::Succeeded) => {
                 serde_json::from_str(&result.body)
@@ -41,7 +47,7 @@ impl Step<'_> {
                     .is_ok()
             }
             (_, ActionStatus::Succeeded) => serde_json::from_str(&result.body)
-                .map(|claim| self.apply_claim(claim))
+                .map(|claim| self.apply_claim(operation, claim))
                 .is_ok(),
             _ => false,
         };
@@ -71,68 +77,63 @@ impl Step<'_> {
         self.add_notice(notice);
     }
 
-    fn apply_claim(&mut self, mut claim: Claim) {
-        if claim.policy_number != self.state.policy_number {
-            return;
-        }
+    fn apply_claim(&mut self, operation: Operation, claim: Claim) {
         match &mut self.state.phase {
-            Phase::OpeningClaim => {
-                self.state.description.clear();
-                self.state.question_count = 0;
-                self.add_notice(Notice::ClaimOpened);
-            }
-            Phase::ClaimOpen(known) if known.offer == claim.offer => {
-                // A lookup that raced the payout may predate the payment.
-                claim.payment = claim.payment.or(known.payment.take());
-            }
-            // The offer that she approved stays current until its payout has an outcome.
-            Phase::ClaimOpen(known)
-                if !matches!(self.state.payout, Payout::Idle | Payout::Offered) =>
+            Phase::OpeningClaim
+                if operation == Operation::OpenClaim
+                    && claim.policy_number == self.state.policy_number =>
             {
-                (claim.offer, claim.payment) = (known.offer.clone(), known.payment.take());
+                self.state.phase = Phase::ClaimOpen(claim);
+                self.announce_claim();
             }
-            Phase::ClaimOpen(_) => {}
+            Phase::ClaimOpen(known) if known.claim_id == claim.claim_id => {
+                if known.offer != claim.offer && self.state.payout == Payout::Rejected {
+                    self.state.payout = Payout::Idle;
+                }
+                *known = Claim {
+                    description: std::mem::take(&mut known.description),
+                    is_existing: known.is_existing,
+                    // A lookup that raced the payout may predate the payment.
+                    payment: claim.payment.or(known.payment.take()),
+                    ..claim
+                };
+            }
             _ => return,
         }
-        let is_paid = claim.payment.is_some();
-        if is_paid {
+        self.answer_topics();
+    }
+
+    fn answer_topics(&mut self) {
+        let Some(claim) = self.state.get_claim() else {
+            return;
+        };
+        let (is_paid, has_offer) = (claim.payment.is_some(), claim.offer.is_some());
+        if is_paid || !has_offer {
             self.close_offer();
         }
-        self.state.phase = Phase::ClaimOpen(claim);
         for topic in std::mem::take(&mut self.state.topics) {
             match (topic, self.state.payout) {
                 (Topic::Cover, _) => self.add_notice(Notice::Cover),
                 _ if is_paid => self.add_notice(Notice::PayoutOutcome),
-                (_, Payout::Committed | Payout::Unconfirmed | Payout::Rejected) => {
+                (_, Payout::Requested | Payout::Unconfirmed | Payout::Rejected) => {
                     self.add_notice(Notice::PayoutOutcome)
                 }
-                (Topic::Status, _) => self.add_notice(Notice::Status),
-                (Topic::Payout, Payout::Idle) => self.state.payout = Payout::Offered,
-                (Topic::Payout, Payout::Offered | Payout::Interrupted) => {}
+                (Topic::Payout, _) if self.state.is_payout_blocked => {
+                    self.remark = "I am sorry, a person must arrange this payout.".into();
+                    self.closing = Closing::End(Ending::Transfer);
+                }
+                (Topic::Payout, _) if has_offer => {
+                    self.state.payout = Payout::Offered;
+                    if !self.state.other_claims.is_empty() {
+                        self.add_notice(Notice::Description);
+                    }
+                }
+                (Topic::Status | Topic::Payout, _) => self.add_notice(Notice::Status),
             }
         }
     }
 
-    fn apply_payout_result(&mut self, result: &ActionResult) {
-        let Phase::ClaimOpen(claim) = &mut self.state.phase else {
-            return;
-        };
-        self.state.payout = match (result.status(), serde_json::from_str(&result.body)) {
-            (ActionStatus::Withdrawn, _) => Payout::Interrupted,
-            (ActionStatus::Succeeded, Ok(payment)) => {
-                claim.payment = Some(payment);
-                Payout::Idle
-            }
-            (ActionStatus::Rejected, _) => {
-                self.ending = Ending::Transfer;
-                Payout::Rejected
-            }
-            _ => Payout::Unconfirmed,
-        };
-        self.add_notice(Notice::PayoutOutcome);
-    }
-
-    /// Transfers the call, in a state from which she can ask again if the transfer fails.
+    /// Transfers the call, in a state from which the caller can ask again if the transfer fails.
     fn apply_failure(&mut self, operation: Operation) {
         match (operation, &self.state.phase) {
             (Operation::LookUpPolicy, Phase::VerifyingPolicy) => {
@@ -146,19 +147,6 @@ impl Step<'_> {
             _ => return,
         }
         self.remark = "I am sorry, our claims system could not complete that request.".into();
-        self.ending = Ending::Transfer;
-    }
-
-    /// Stops asking for approval, and withdraws an action whose hold was interrupted.
-    pub(super) fn close_offer(&mut self) {
-        if self.state.payout == Payout::Interrupted {
-            self.withdrawn_key = self
-                .state
-                .get_claim()
-                .and_then(|claim| Some(claim.offer.clone()?.offer_id));
-        }
-        if matches!(self.state.payout, Payout::Offered | Payout::Interrupted) {
-            self.state.payout = Payout::Idle;
-        }
+        self.closing = Closing::End(Ending::Transfer);
     }
 }

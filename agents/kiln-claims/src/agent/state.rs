@@ -1,8 +1,10 @@
 //! What the agent remembers about a call.
 
+use kiln_agent::spoken::spell_digits;
 use serde::{Deserialize, Serialize};
 
-use crate::api::Claim;
+use super::INTRODUCTION;
+use crate::api::{Claim, ClaimStatus, is_default};
 
 /// The dialogue state. It is sent with every attempt, so default values are omitted.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -18,24 +20,50 @@ pub struct State {
     /// The digits of an incomplete number.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) partial_digits: String,
-    /// The description of the loss, until the claim is open.
+    /// The description of a loss that has no claim of its own yet.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) description: String,
+    /// The caller talked over the current claim's description, so cannot yet say that a loss differs.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) is_description_unheard: bool,
+    /// The yes-or-no question that ended the last reply.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) confirmation: Option<Confirmation>,
     /// The questions that the next copy of the claim answers.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) topics: Vec<Topic>,
     #[serde(skip_serializing_if = "is_default")]
     pub(super) payout: Payout,
-    /// The results stated since the caller's last turn, which she may not have heard.
+    /// This call's claims other than the current one.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) other_claims: Vec<(Claim, Payout)>,
+    /// The caller's identity or bank details are in doubt, so only a person may pay.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) is_payout_blocked: bool,
+    /// The call is transferred once the payout's cancellation has an outcome.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) is_transfer_due: bool,
+    /// The caller has been read an amount, which "that is not enough" would dispute.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) has_stated_offer: bool,
+    /// The results stated since the caller's last turn, which the caller may not have heard.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) stated_notices: Vec<Notice>,
-    /// Consecutive turns that were not understood, answered no question that she had heard, or
-    /// named an unusable policy.
+    /// The line lost part of a turn, and the caller has heard no question since.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) has_missed_words: bool,
+    /// Consecutive turns that made no progress.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) failure_count: u32,
-    /// Questions asked since the claim was opened or the agent last had no request to serve.
+    /// Questions and pauses since the dialogue last advanced or had no request to serve.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) question_count: u32,
+    /// The agent has already tried to transfer the call for lack of progress.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) has_stalled: bool,
+    /// Turns that sounded like a recorded announcement.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) recording_count: u32,
 }
 
 impl State {
@@ -43,8 +71,12 @@ impl State {
         match self.phase {
             Phase::AwaitingPolicy | Phase::AwaitingDescription => false,
             Phase::VerifyingPolicy | Phase::OpeningClaim => true,
-            Phase::ClaimOpen(_) => self.payout == Payout::Committed || !self.topics.is_empty(),
+            Phase::ClaimOpen(_) => self.payout == Payout::Requested || !self.topics.is_empty(),
         }
+    }
+
+    pub(super) fn has_policy(&self) -> bool {
+        !matches!(self.phase, Phase::AwaitingPolicy | Phase::VerifyingPolicy)
     }
 
     pub(super) fn get_claim(&self) -> Option<&Claim> {
@@ -53,10 +85,25 @@ impl State {
             _ => None,
         }
     }
-}
 
-fn is_default<T: Default + PartialEq>(value: &T) -> bool {
-    *value == T::default()
+    /// Moves the current claim to `other_claims`, and enters `phase`.
+    pub(super) fn suspend_claim(&mut self, phase: Phase) {
+        if let Phase::ClaimOpen(claim) = std::mem::replace(&mut self.phase, phase) {
+            self.other_claims
+                .push((claim, std::mem::take(&mut self.payout)));
+        }
+    }
+
+    /// Makes `other_claims[index]` the current claim.
+    pub(super) fn resume_claim(&mut self, index: usize) {
+        let (claim, payout) = self.other_claims.remove(index);
+        self.suspend_claim(Phase::ClaimOpen(claim));
+        self.payout = if payout == Payout::Offered {
+            Payout::Idle
+        } else {
+            payout
+        };
+    }
 }
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -67,6 +114,7 @@ pub(super) enum Phase {
     VerifyingPolicy,
     AwaitingDescription,
     OpeningClaim,
+    /// The claim's `description` is the summary that the agent reads back.
     ClaimOpen(Claim),
 }
 
@@ -78,33 +126,55 @@ pub(super) enum Topic {
     Payout,
 }
 
-/// This call's progress toward paying the offer. A completed payment is in [`Claim::payment`].
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Confirmation {
+    /// Whether these words describe a loss to claim for.
+    Loss(String),
+    /// Whether [`State::description`] differs from the current claim's loss.
+    SeparateLoss,
+    Transfer,
+}
+
+impl Confirmation {
+    pub(super) fn get_question(&self) -> &'static str {
+        match self {
+            Self::Loss(_) => "Is that a loss that you want to claim for?",
+            Self::SeparateLoss => "Is this a separate loss?",
+            Self::Transfer => "Would you like to speak to a colleague?",
+        }
+    }
+}
+
+/// This call's progress toward paying a claim. A completed payment is in [`Claim::payment`].
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Payout {
     #[default]
     Idle,
-    /// The agent has asked for approval.
+    /// The next reply that awaits nothing else asks for consent.
+    #[serde(alias = "interrupted")]
     Offered,
-    /// The action is committed, and is in its hold or running.
-    Committed,
-    /// The hold was interrupted and the agent has asked for a new approval.
-    Interrupted,
-    /// The outcome is unknown; the action is being retried or is parked.
+    /// The platform has the request or the cancellation, and will report its outcome.
+    #[serde(alias = "committed")]
+    Requested,
+    /// The outcome is unknown; the action is being retried, is parked or belongs to another call.
     Unconfirmed,
     /// The claims system refused the payment.
     Rejected,
 }
 
-/// A result that the caller must hear. Its sentence is built from the current state, so a
+/// A statement that the caller must hear. Its sentence is built from the current state, so a
 /// repetition is never out of date.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Notice {
+    Introduction,
     PolicyVerified,
     PolicyUnknown,
     PolicyNotHeld,
     ClaimOpened,
+    Description,
     Status,
     Cover,
     PayoutOutcome,
@@ -113,54 +183,57 @@ pub(super) enum Notice {
 impl Notice {
     /// Returns `None` if the notice no longer applies to `state`.
     pub(super) fn build_sentence(self, state: &State) -> Option<String> {
-        Some(match (self, &state.phase) {
+        let claim = match (self, &state.phase) {
+            (Self::Introduction, _) => return Some(format!("This is {INTRODUCTION}")),
             (Self::PolicyUnknown, Phase::AwaitingPolicy) => {
-                "I am sorry, I could not find a policy with those digits.".into()
+                return Some("I am sorry, I could not find a policy with those digits.".into());
             }
             (Self::PolicyNotHeld, Phase::AwaitingPolicy) => {
-                "I am sorry, that policy is not registered to this phone.".into()
+                return Some("I am sorry, that policy is not registered to this phone.".into());
             }
             (Self::PolicyVerified, Phase::AwaitingDescription | Phase::OpeningClaim) => {
-                format!("I found {}.", spell_digits(&state.policy_number))
+                return Some(format!("I found {}.", spell_digits(&state.policy_number)));
             }
-            (Self::ClaimOpened, Phase::ClaimOpen(_)) => "Your claim is now open.".into(),
-            (Self::Status, Phase::ClaimOpen(_)) => "Your claim has been accepted.".into(),
-            (Self::Cover, Phase::ClaimOpen(Claim { cover, .. })) => {
+            _ => state.get_claim()?,
+        };
+        let currency = claim.get_currency_name();
+        Some(match (self, &claim.payment) {
+            (Self::ClaimOpened, _) if claim.is_existing => "Your claim is already open.".into(),
+            (Self::ClaimOpened, _) => "Your claim is now open.".into(),
+            (Self::Description, _) if !claim.description.is_empty() => {
+                format!("You reported: {}.", claim.description)
+            }
+            (Self::Status, _) => match (claim.status, &claim.offer) {
+                (ClaimStatus::Accepted, Some(_)) => {
+                    "Your claim has been accepted, and has an offer."
+                }
+                (ClaimStatus::Accepted, None) => {
+                    "Your claim has been accepted, but has no offer yet."
+                }
+                (ClaimStatus::UnderReview, _) => {
+                    "I am sorry, there is no offer on your claim at present."
+                }
+                (ClaimStatus::Declined, _) => "I am sorry, your claim has been declined.",
+            }
+            .into(),
+            (Self::Cover, _) => format!(
+                "Your cover is {} {currency}, with {} {currency} excess.",
+                claim.cover.cover_limit, claim.cover.excess
+            ),
+            (Self::PayoutOutcome, Some(payment)) => {
                 format!(
-                    "Your cover is {} pounds, with {} pounds excess.",
-                    cover.cover_limit, cover.excess
+                    "Your {} {currency} has been paid, and the reference is {}.",
+                    payment.amount, payment.reference
                 )
             }
-            (Self::PayoutOutcome, Phase::ClaimOpen(claim)) => {
-                match (&claim.payment, state.payout) {
-                    (Some(payment), _) => {
-                        format!(
-                            "Your {} pounds has been paid, and the reference is {}.",
-                            payment.amount, payment.reference
-                        )
-                    }
-                    (None, Payout::Committed | Payout::Unconfirmed) => {
-                        "I cannot confirm your payment yet, but we will follow it up.".into()
-                    }
-                    (None, Payout::Idle | Payout::Rejected) => {
-                        "The offer has not been paid on this call.".into()
-                    }
-                    (None, Payout::Offered | Payout::Interrupted) => return None,
-                }
-            }
+            (Self::PayoutOutcome, None) => match state.payout {
+                Payout::Requested | Payout::Unconfirmed => super::payout::UNCONFIRMED.into(),
+                Payout::Idle | Payout::Rejected => super::payout::NOT_PAID.into(),
+                Payout::Offered => return None,
+            },
             _ => return None,
         })
     }
-}
-
-pub(super) fn spell_digits(digits: &str) -> String {
-    let names: Vec<_> = digits
-        .chars()
-        .filter_map(|digit| {
-            Some(crate::language::number::DIGIT_NAMES[digit.to_digit(10)? as usize])
-        })
-        .collect();
-    names.join(" ")
 }
 
 pub(super) fn push_unique<T: PartialEq>(values: &mut Vec<T>, value: T) {

@@ -1,291 +1,256 @@
 //! Applies the caller's turn to the dialogue state.
 
-use kiln_agent::{Action, ActionStatus, Ending, HeardHistory, Trigger};
-use kiln_protocol::UNKNOWN_WORD;
-use serde_json::json;
+use kiln_agent::{Ending, HeardHistory, Trigger};
 
-use super::Step;
-use super::state::{Notice, Payout, Phase, Topic, push_unique, spell_digits};
-use crate::api::{ClaimQuery, Operation, PolicyQuery};
-use crate::language::number::{Dictation, NUMBER_DIGITS, correct_last_digit, parse_dictation};
-use crate::language::{Intent, Words, classify_utterance};
+use super::state::{Confirmation, Notice, Payout, Phase, Topic, push_unique};
+use super::{Closing, Step, build_action};
+use crate::api::{ClaimQuery, NoteKind, Operation};
+use crate::language::loss::is_loss;
+use crate::language::number::find_dictation;
+use crate::language::{Rule, Utterance};
 
-/// Consecutive failed turns after which the call is transferred.
-const MAX_FAILURE_COUNT: u32 = 4;
-/// The call log keeps the whole description; the claim gets this many characters.
-const MAX_DESCRIPTION_CHARACTERS: usize = 2000;
-/// A turn of this length is taken to describe the loss even if it has another purpose.
-const MIN_DESCRIPTION_WORDS: usize = 8;
-const READ_BACK_REFUSAL_VOCABULARY: &str =
-    "no|nope|wait|sorry|thats|that|its|it|is|isnt|not|the|my|right|correct|wrong|number|policy|one";
+const TOPIC_RULES: [(Rule, Topic); 3] = [
+    (Rule::Cover, Topic::Cover),
+    (Rule::Status, Topic::Status),
+    (Rule::Payout, Topic::Payout),
+];
 
 impl Step<'_> {
     pub(super) fn apply_turn(&mut self) {
+        let mut text = self.input.transcript.as_str();
         // The star key clears what was typed before it.
-        let (text, partial_digits) = match self.input.transcript.rsplit_once('*') {
-            Some((_, text)) => (text, String::new()),
-            None => (
-                self.input.transcript.as_str(),
-                self.state.partial_digits.clone(),
-            ),
-        };
-        self.state.partial_digits.clear();
-        let stated_notices = std::mem::take(&mut self.state.stated_notices);
+        if let Some((_, rest)) = text.rsplit_once('*') {
+            text = rest;
+            self.state.partial_digits.clear();
+        }
+        let has_heard_question = self.input.heard.iter().any(|reply| {
+            reply
+                .text
+                .split(' ')
+                .take(reply.heard_word_count as usize)
+                .any(|word| word.ends_with('?'))
+        });
+        self.state.has_missed_words =
+            self.input.has_gap || (self.state.has_missed_words && !has_heard_question);
         let failure_count = self.state.failure_count;
-        if self.input.has_gap {
-            return self.ask_to_repeat("I am sorry, the line broke up while you were speaking.");
+        let earlier_description = self
+            .state
+            .get_claim()
+            .map(|_| self.state.description.clone());
+        self.apply_utterance(&Utterance::parse(text));
+        // "That is a different loss" refers only to the previous turn, or to an open question.
+        if self.state.get_claim().is_some()
+            && self.state.confirmation.is_none()
+            && earlier_description.as_ref() == Some(&self.state.description)
+        {
+            self.state.description.clear();
         }
-        let words = Words::parse(text);
-        let is_operator_key = self.input.trigger() == Trigger::Keypad
-            && partial_digits.is_empty()
-            && words.iter().eq(["0"]);
-        let unknown_count = words.iter().filter(|word| *word == UNKNOWN_WORD).count();
-        match classify_utterance(text) {
-            _ if is_operator_key => self.ending = Ending::Transfer,
-            Intent::Transfer => self.ending = Ending::Transfer,
-            Intent::Number => self.apply_number(&partial_digits, &words),
-            Intent::Decline => self.apply_refusal(&words),
-            // A quarter of the words is enough to change the meaning. This includes an empty turn.
-            _ if unknown_count * 4 >= words.len() => {
-                self.reject_turn("I am sorry, I did not catch all of those words.")
-            }
-            Intent::Repeat => {
-                self.remark = "Of course, I will go over that once more.".into();
-                self.state.partial_digits = partial_digits;
-                stated_notices
-                    .into_iter()
-                    .for_each(|notice| self.add_notice(notice));
-            }
-            Intent::Goodbye => self.end_call(),
-            Intent::Approve => self.apply_approval(&words),
-            Intent::Payout => self.request_topic(Topic::Payout, &words),
-            Intent::Status => self.request_topic(Topic::Status, &words),
-            Intent::Cover => self.request_topic(Topic::Cover, &words),
-            Intent::Detail | Intent::Unrecognized => self.apply_detail(&words),
-        }
-        let has_policy = !matches!(
-            self.state.phase,
-            Phase::AwaitingPolicy | Phase::VerifyingPolicy
-        );
-        if has_policy && self.state.failure_count == failure_count {
+        self.state.stated_notices.clear();
+        if self.state.has_policy() && self.state.failure_count == failure_count {
             self.state.failure_count = 0;
         }
     }
 
-    fn apply_number(&mut self, partial_digits: &str, words: &Words) {
-        let dictation = correct_last_digit(&self.state.last_number, words)
-            .unwrap_or_else(|| parse_dictation(partial_digits, words));
-        let number = match dictation {
-            Dictation::Complete(number) => number,
-            Dictation::Partial(digits) => return self.state.partial_digits = digits,
-            Dictation::Invalid => {
-                return self.reject_turn("I am sorry, I did not get exactly ten digits.");
-            }
-        };
-        let names_policy = match self.state.phase {
-            Phase::AwaitingPolicy | Phase::VerifyingPolicy | Phase::AwaitingDescription => true,
-            Phase::OpeningClaim | Phase::ClaimOpen(_) => {
-                words.contains_any("policy")
-                    && number != self.state.policy_number
-                    && matches!(self.state.payout, Payout::Idle | Payout::Offered)
-            }
-        };
-        if !names_policy {
-            self.remark = format!(
-                "Thank you, I noted the number ending {}.",
-                spell_digits(&number[NUMBER_DIGITS - 3..])
-            );
-        } else if number != self.state.policy_number || self.state.phase == Phase::AwaitingPolicy {
-            let query = PolicyQuery {
-                policy_number: number.clone(),
-                caller_number: self.input.caller_number.clone(),
-            };
-            self.actions.push(Action::new(
-                Operation::LookUpPolicy.tool_name(),
-                json!(query),
-            ));
-            self.state.policy_number.clone_from(&number);
-            self.state.phase = Phase::VerifyingPolicy;
-            self.state.payout = Payout::Idle;
-        } else {
-            self.add_notice(Notice::PolicyVerified);
+    fn apply_utterance(&mut self, utterance: &Utterance) {
+        let is_typed = self.input.trigger() == Trigger::Keypad;
+        let number = find_dictation(
+            utterance,
+            &self.state.partial_digits,
+            &self.state.last_number,
+        );
+        if utterance.matches(Rule::Emergency) {
+            return self.refer_to_emergency_services();
+        } else if self.input.has_gap {
+            self.state.partial_digits.clear();
+            return self.ask_to_repeat("I am sorry, the line broke up while you were speaking.");
+        } else if is_typed && self.state.partial_digits.is_empty() && utterance.words == ["0"] {
+            return self.closing = Closing::End(Ending::Transfer);
+        } else if self.apply_ending(utterance) || self.apply_payout_refusal(utterance) {
+            return;
         }
-        self.state.last_number = number;
+        let Some(number) = number else {
+            return self.apply_words(utterance);
+        };
+        self.state.confirmation = None;
+        self.apply_number(utterance, &number);
+        for range in [
+            0..number.range.start,
+            number.range.end..utterance.words.len(),
+        ] {
+            self.apply_business(&Utterance::parse(&utterance.get_text(range)));
+        }
     }
 
-    fn apply_approval(&mut self, words: &Words) {
-        let (Some(offer), Payout::Offered | Payout::Interrupted) = (
-            self.state
-                .get_claim()
-                .and_then(|claim| claim.offer.as_ref()),
-            self.state.payout,
-        ) else {
-            if words.contains_any("pay|payout|payment|offer|settlement|money") {
-                return self.request_topic(Topic::Payout, words);
-            }
-            self.remark = "All right, I am listening, so please go ahead.".into();
-            return self.count_unprompted_answer();
-        };
-        // A "yes" that itself interrupted the hold repeats an approval that was already valid.
-        let repeats_approval = self
-            .input
-            .results
-            .iter()
-            .any(|result| result.status() == ActionStatus::Withdrawn);
-        if !repeats_approval
-            && !self
-                .input
-                .has_heard_before_turn(&format!("offer is {} pounds", offer.amount))
+    /// Applies a turn without a number.
+    fn apply_words(&mut self, utterance: &Utterance) {
+        if utterance.is_unintelligible() {
+            self.state.partial_digits.clear();
+            return self.reject_turn("I am sorry, I did not catch all of those words.");
+        }
+        let confirmation = self.state.confirmation.take();
+        let partial_digits = std::mem::take(&mut self.state.partial_digits);
+        if confirmation
+            .as_ref()
+            .is_some_and(|confirmation| self.apply_answer(confirmation, utterance))
+            || self.apply_business(utterance)
         {
-            self.remark = "Before you decide, please hear the full amount.".into();
-            return self.count_failure();
+            return;
         }
-        let action = Action::new(Operation::PayOffer.tool_name(), json!(offer));
-        self.actions
-            .push(action.with_business_key(&offer.offer_id).with_hold());
-        self.state.payout = Payout::Committed;
-        self.notices
-            .retain(|notice| *notice != Notice::PayoutOutcome);
-    }
-
-    fn apply_refusal(&mut self, words: &Words) {
-        let is_paid = self
-            .state
-            .get_claim()
-            .is_some_and(|claim| claim.payment.is_some());
-        let is_plain_refusal = words.contains_only("no|nope|thanks|thank|you");
-        match self.state.payout {
-            Payout::Offered | Payout::Interrupted => {
-                self.close_offer();
-                self.remark = "Understood.".into();
-                self.add_notice(Notice::PayoutOutcome);
-            }
-            _ if is_plain_refusal && self.input.has_heard_before_turn("anything else") => {
-                self.end_call()
-            }
-            payout
-                if payout == Payout::Committed
-                    || (is_paid && self.notices.contains(&Notice::PayoutOutcome)) =>
-            {
-                self.remark = "I am sorry, I had already requested that payment.".into();
-                self.add_notice(Notice::PayoutOutcome);
-            }
-            _ if self.state.get_claim().is_some()
-                && words.contains_any("pay|payout|payment|account|cancel|stop") =>
-            {
-                self.add_notice(Notice::PayoutOutcome);
-            }
-            _ if is_plain_refusal && self.state.get_claim().is_some() => {
-                self.remark = "Understood.".into();
-                self.count_unprompted_answer();
-            }
-            _ => self.apply_detail(words),
+        if self.apply_aside(utterance) {
+            (self.state.confirmation, self.state.partial_digits) = (confirmation, partial_digits);
+        } else if utterance.matches(Rule::OtherService) {
+            self.remark = "I am sorry, I can only help with claims.".into();
+            self.state.confirmation = Some(Confirmation::Transfer);
+        } else if self.state.get_claim().is_none()
+            && (utterance.matches(Rule::Disclaimer) || utterance.matches(Rule::ClaimWithdrawal))
+        {
+            self.apply_disclaimer();
+        } else if utterance.matches(Rule::Correction) || utterance.matches(Rule::Denial) {
+            self.apply_denial(utterance);
+        } else if utterance.matches(Rule::SmallTalk) {
+            self.remark = "All right, I am listening, so please go ahead.".into();
+            self.count_idle_turn();
+        } else {
+            self.apply_detail(utterance);
         }
     }
 
-    fn apply_detail(&mut self, words: &Words) {
+    /// Applies the losses and the questions about a claim in `utterance`. Returns whether it has any.
+    fn apply_business(&mut self, utterance: &Utterance) -> bool {
+        let has_loss = is_loss(utterance);
+        let is_separate = self.state.get_claim().is_some()
+            && utterance.matches(Rule::SeparateLoss)
+            && !utterance.matches(Rule::SameLoss);
+        if is_separate {
+            // "I have another claim" announces a loss instead of referring to the last one.
+            if !utterance.matches(Rule::LossReference) {
+                self.state.description.clear();
+            }
+            self.apply_separate_loss(has_loss.then_some(utterance));
+        } else if has_loss {
+            self.apply_loss(utterance);
+        }
+        let mut has_topic = false;
+        for (rule, topic) in TOPIC_RULES {
+            if utterance.matches(rule) {
+                has_topic = true;
+                if is_separate || self.select_claim(utterance) {
+                    self.request_topic(topic);
+                }
+            }
+        }
+        is_separate || has_loss || has_topic
+    }
+
+    /// Applies `utterance` as the answer to `confirmation`. Returns whether it is one.
+    fn apply_answer(&mut self, confirmation: &Confirmation, utterance: &Utterance) -> bool {
+        let is_yes = utterance.matches(Rule::Affirmation);
+        if !is_yes && !utterance.matches(Rule::Denial) && !utterance.matches(Rule::SameLoss) {
+            return false;
+        }
+        match confirmation {
+            _ if !self
+                .input
+                .has_heard_before_turn(confirmation.get_question()) =>
+            {
+                self.state.confirmation = Some(confirmation.clone())
+            }
+            Confirmation::Loss(description) if is_yes => {
+                self.state.description.clone_from(description)
+            }
+            Confirmation::SeparateLoss if is_yes => self.apply_separate_loss(None),
+            Confirmation::Transfer if is_yes => self.closing = Closing::End(Ending::Transfer),
+            _ => {
+                self.state.description.clear();
+                self.remark = "Understood, thank you for making that clear.".into();
+            }
+        }
+        true
+    }
+
+    /// Answers a remark about the conversation itself. Returns whether `utterance` is one.
+    fn apply_aside(&mut self, utterance: &Utterance) -> bool {
+        self.remark = if utterance.matches(Rule::Repeat) {
+            for notice in self.state.stated_notices.clone() {
+                self.add_notice(notice);
+            }
+            "Of course, I will go over that once more."
+        } else if utterance.matches(Rule::RecordingQuestion) || utterance.matches(Rule::IdentityQuestion) {
+            "I am an automated assistant of Kinross Mutual, and this call is recorded. You can ask for a person at any time."
+        } else if utterance.matches(Rule::Wait) && !self.state.is_awaiting_result() && self.notices.is_empty() {
+            self.closing = Closing::Pause;
+            "Of course, take your time. I will wait, so just speak when you are ready."
+        } else {
+            return false;
+        }
+        .into();
+        true
+    }
+
+    /// Applies "no" or "that is wrong" outside a confirmation.
+    fn apply_denial(&mut self, utterance: &Utterance) {
+        let is_correction = utterance.matches(Rule::Correction);
+        let follows_read_back = self.state.stated_notices.contains(&Notice::PolicyVerified);
         match self.state.phase {
+            _ if !is_correction && self.input.has_heard_before_turn("anything else") => {
+                self.closing = Closing::End(Ending::HangUp)
+            }
             Phase::VerifyingPolicy | Phase::AwaitingDescription
-                if words.contains_any("no|nope|not|isnt|wrong")
-                    && words.contains_only(READ_BACK_REFUSAL_VOCABULARY) =>
+                if self.state.other_claims.is_empty() && (is_correction || follows_read_back) =>
             {
                 self.state.phase = Phase::AwaitingPolicy;
                 self.remark = "I am sorry about that, let us try once more.".into();
             }
-            Phase::AwaitingPolicy => {
-                if words.len() >= MIN_DESCRIPTION_WORDS {
-                    self.extend_description();
-                }
-                self.remark = "I can help with that once I have your ten digits.".into();
-                if self.input.has_heard("policy number") {
-                    self.count_failure();
-                }
+            Phase::ClaimOpen(_) if is_correction => {
+                self.add_note(NoteKind::Detail, utterance);
+                self.remark =
+                    "I am sorry. Please tell me what is wrong, and I will add it to your claim."
+                        .into();
             }
-            Phase::VerifyingPolicy | Phase::AwaitingDescription => self.extend_description(),
-            Phase::OpeningClaim | Phase::ClaimOpen(_) => {
-                self.remark = match self.state.payout {
-                    Payout::Offered | Payout::Interrupted => "I need a clear yes or no.",
-                    _ => "Thank you, I have made a note of those details.",
-                }
-                .into();
+            _ => {
+                self.remark = "Understood.".into();
+                self.count_idle_turn();
             }
         }
     }
 
-    fn request_topic(&mut self, topic: Topic, words: &Words) {
-        // She has just heard the offer, so another lookup would only delay her approval.
-        if topic == Topic::Payout && self.state.payout == Payout::Interrupted {
-            return;
-        }
+    pub(super) fn request_topic(&mut self, topic: Topic) {
         match self.state.get_claim() {
+            // The caller has just heard the offer, so another lookup would only delay the approval.
+            Some(_) if topic == Topic::Payout && self.state.payout == Payout::Offered => return,
             Some(claim) if self.state.topics.is_empty() => {
                 let query = ClaimQuery {
                     claim_id: claim.claim_id.clone(),
                 };
-                self.actions.push(Action::new(
-                    Operation::LookUpClaim.tool_name(),
-                    json!(query),
-                ));
+                self.actions
+                    .push(build_action(Operation::LookUpClaim, &query));
+                self.remark.clear();
+                self.state.confirmation = None;
             }
-            Some(_) => {}
-            None if words.len() >= MIN_DESCRIPTION_WORDS => self.extend_description(),
-            None => self.remark = "I will come to that once your claim is open.".into(),
+            None if self.state.description.is_empty() => {
+                self.remark = "I will come to that once your claim is open.".into()
+            }
+            _ => {}
         }
         push_unique(&mut self.state.topics, topic);
     }
 
-    fn extend_description(&mut self) {
-        let description = format!("{} {}", self.state.description, self.input.transcript);
-        self.state.description = description
-            .trim_start()
-            .chars()
-            .take(MAX_DESCRIPTION_CHARACTERS)
-            .collect();
-    }
-
-    fn end_call(&mut self) {
-        match self.state.payout {
-            // Her farewell interrupted the hold; hanging up now would park a payout that she wants.
-            Payout::Interrupted if !self.input.has_heard("do you approve") => {
-                return self.remark = "Before you go, I need your approval once more.".into();
-            }
-            Payout::Offered | Payout::Committed => {
-                self.close_offer();
-                self.add_notice(Notice::PayoutOutcome);
-            }
-            _ => {}
-        }
-        self.ending = Ending::HangUp;
-    }
-
     fn ask_to_repeat(&mut self, remark: &str) {
         self.remark = remark.into();
-        self.asks_to_repeat = true;
+        self.closing = Closing::RepeatRequest;
     }
 
-    fn reject_turn(&mut self, remark: &str) {
+    pub(super) fn reject_turn(&mut self, remark: &str) {
         self.ask_to_repeat(remark);
         self.count_failure();
     }
 
     /// A "yes" or "no" while an action runs only acknowledges the wait, which the result ends.
-    fn count_unprompted_answer(&mut self) {
-        if !self.state.is_awaiting_result() {
+    pub(super) fn count_idle_turn(&mut self) {
+        if self.state.is_awaiting_result() {
+            self.remark.clear();
+        } else {
             self.count_failure();
         }
-    }
-
-    pub(super) fn count_failure(&mut self) {
-        self.state.failure_count += 1;
-        if self.state.failure_count >= MAX_FAILURE_COUNT {
-            self.transfer_stalled_call();
-        }
-    }
-
-    /// Resets both limits, so that she can try again if the transfer fails.
-    pub(super) fn transfer_stalled_call(&mut self) {
-        (self.state.failure_count, self.state.question_count) = (0, 0);
-        self.remark = "I am sorry, I am having trouble with this request.".into();
-        self.ending = Ending::Transfer;
     }
 }

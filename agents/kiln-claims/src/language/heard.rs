@@ -1,6 +1,6 @@
 //! Interprets the agent's words as a caller hears them, for simulated callers and the checker.
 
-use super::Words;
+use kiln_agent::spoken::split_words;
 
 /// The question that ends a reply.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -13,7 +13,7 @@ pub enum Question {
     Approval,
     /// "... say that again?"
     Repeat,
-    /// "... anything else?"
+    /// "... anything else?", or an offer that the caller may ignore.
     AnythingElse,
     /// "... still there?"
     StillThere,
@@ -49,29 +49,35 @@ pub struct HeardReply {
     pub is_call_ending: bool,
 }
 
-const QUESTIONS: [(&str, Question); 6] = [
+const QUESTIONS: [(&str, Question); 9] = [
     ("policy number", Question::PolicyNumber),
     ("what happened", Question::Loss),
     ("do you approve", Question::Approval),
     ("say that again", Question::Repeat),
     ("anything else", Question::AnythingElse),
+    ("a separate loss", Question::AnythingElse),
+    ("want to claim for", Question::Loss),
+    ("speak to a colleague", Question::AnythingElse),
     ("still there", Question::StillThere),
 ];
 const PAYOUT_STATEMENTS: [(&str, PayoutStatement); 3] = [
     ("has been paid", PayoutStatement::Paid),
     ("has not been paid", PayoutStatement::NotPaid),
-    ("cannot confirm", PayoutStatement::Unknown),
+    ("can not confirm", PayoutStatement::Unknown),
 ];
 
 /// Classifies agent words, complete or interrupted. Case and punctuation are ignored.
 pub fn classify_reply(text: &str) -> HeardReply {
-    let words = Words::parse(text);
+    let words = split_words(text);
+    let words: Vec<&str> = words.iter().map(String::as_str).collect();
     // Every acknowledgement and filler contains "moment", and no other sentence does.
-    let acknowledgement_offset = words.find_last("moment");
+    let acknowledgement_offset =
+        find_last_phrase(&words, &[("moment", ())]).map(|(offset, ())| offset);
     let question = find_last_phrase(&words, &QUESTIONS)
         .filter(|(offset, _)| Some(*offset) > acknowledgement_offset)
         .map(|(_, question)| question);
-    let is_call_ending = question.is_none() && words.contains_any("goodbye|transferring you");
+    let is_call_ending = question.is_none()
+        && find_last_phrase(&words, &[("goodbye", ()), ("transferring you", ())]).is_some();
     let mut reply = HeardReply {
         question,
         payout: find_last_phrase(&words, &PAYOUT_STATEMENTS).map(|(_, statement)| statement),
@@ -81,9 +87,8 @@ pub fn classify_reply(text: &str) -> HeardReply {
         is_call_ending,
         ..HeardReply::default()
     };
-    let word_list: Vec<&str> = words.iter().collect();
-    for index in 0..word_list.len() {
-        match word_list[index..] {
+    for index in 0..words.len() {
+        match words[index..] {
             ["offer", "is", amount, "pounds", ..] => reply.offer_amount = amount.parse().ok(),
             [amount, "pounds", "has", "been", "paid", ..] => {
                 reply.paid_amount = amount.parse().ok()
@@ -95,9 +100,15 @@ pub fn classify_reply(text: &str) -> HeardReply {
     reply
 }
 
-fn find_last_phrase<T: Copy>(words: &Words, phrases: &[(&str, T)]) -> Option<(usize, T)> {
+fn find_last_phrase<T: Copy>(words: &[&str], phrases: &[(&str, T)]) -> Option<(usize, T)> {
     phrases
         .iter()
-        .filter_map(|&(phrase, value)| Some((words.find_last(phrase)?, value)))
+        .filter_map(|&(phrase, value)| {
+            let mut windows = words.windows(phrase.split(' ').count());
+            Some((
+                windows.rposition(|window| window.iter().copied().eq(phrase.split(' ')))?,
+                value,
+            ))
+        })
         .max_by_key(|(offset, _)| *offset)
 }

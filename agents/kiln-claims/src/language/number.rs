@@ -1,170 +1,201 @@
-//! Parses dictated and typed numbers, including self-corrections.
+//! Finds the number that a turn dictates or types, after the caller's own corrections.
 
-use super::{UNKNOWN_WORD, Words, is_listed};
+use std::ops::Range;
 
-/// The length of a policy number and of a contact number.
-pub(crate) const NUMBER_DIGITS: usize = 10;
-/// The shortest run of consecutive digits that makes a turn with other words a dictation.
+use kiln_agent::spoken::{Match, find_digit_runs};
+use kiln_protocol::UNKNOWN_WORD;
+
+use super::{Rule, Utterance};
+
+/// The length of a policy number.
+pub(crate) const POLICY_DIGITS: usize = 10;
+/// The shortest run of digits that is a dictation among other words, unlike "two rooms" or a year.
 const MIN_DICTATED_DIGITS: usize = 5;
-const CORRECTION_WORDS: &str = "no|sorry|wait|actually|mean|meant|wrong|correction|again|instead";
-pub(crate) const DIGIT_NAMES: [&str; 10] = [
-    "zero", "one", "two", "three", "four", "five", "six", "seven", "eight", "nine",
-];
-const HESITATIONS: &str = "um|uh|er|and|then|dash";
-const LEAD_IN_WORDS: &str =
-    "my|the|policy|number|is|its|it|thats|ok|okay|yes|sure|last|digit|a|was";
 
-/// The number in one turn.
-#[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Dictation {
-    /// Exactly [`NUMBER_DIGITS`] digits.
-    Complete(String),
-    /// Fewer digits, possibly none.
-    Partial(String),
-    /// Too many digits, or an unrecognized word that may have been a digit.
-    Invalid,
+/// Returns the dictated digits, of any length, and the span of their words.
+///
+/// They continue `partial_number` unless they are complete by themselves. A correction without a
+/// number of its own, such as "the last digit is five", applies to `last_number`.
+pub(crate) fn find_dictation(
+    utterance: &Utterance,
+    partial_number: &str,
+    last_number: &str,
+) -> Option<Match<String>> {
+    let words = &utterance.words;
+    let is_padding = |range: Range<usize>| {
+        let mut start = range.start;
+        words[range].split(|word| word == UNKNOWN_WORD).all(|part| {
+            let range = start..start + part.len();
+            start = range.end + 1;
+            utterance.matches_in(Rule::DictationPadding, range)
+        })
+    };
+    let mut numbers: Vec<Match<String>> = Vec::new();
+    let mut has_unknown_digit = false;
+    let runs = find_digit_runs(words);
+    let last_run_end = runs.last()?.range.end;
+    for Match {
+        value: mut digits,
+        range,
+    } in runs
+    {
+        remove_interjection(&mut digits, &words[range.clone()]);
+        let separator = numbers.last().map_or(0, |number| number.range.end)..range.start;
+        let names_last_digits = words[separator.clone()]
+            .iter()
+            .any(|word| word == "last" || word == "ends");
+        let is_correction =
+            names_last_digits || utterance.matches_in(Rule::CorrectionMarker, separator.clone());
+        if numbers.is_empty() || !is_padding(separator.clone()) {
+            let earlier_digits = match partial_number {
+                _ if !is_padding(0..range.start) || !is_padding(last_run_end..words.len()) => "",
+                "" if is_correction => last_number,
+                _ => partial_number,
+            };
+            numbers.push(Match {
+                value: earlier_digits.into(),
+                range: range.clone(),
+            });
+        }
+        let number = numbers.last_mut().expect("a number was just pushed");
+        has_unknown_digit |= words[separator.clone()]
+            .iter()
+            .any(|word| word == UNKNOWN_WORD);
+        if number.value.len() >= POLICY_DIGITS && !is_correction && digits != number.value {
+            numbers.push(Match {
+                value: digits,
+                range,
+            });
+            continue;
+        }
+        number.range.end = range.end;
+        if digits.len() >= POLICY_DIGITS {
+            number.value = digits;
+        } else if is_correction {
+            number.value = apply_correction(&number.value, digits, names_last_digits);
+        } else if !has_unknown_digit {
+            number.value += &digits;
+        }
+    }
+    // The number that follows the word "policy" wins, then the first complete one, then the longest.
+    let policy_index = utterance
+        .iter_matches(Rule::PolicyContext)
+        .next()
+        .map_or(0, |range| range.start);
+    let number = numbers.into_iter().rev().max_by_key(|number| {
+        (
+            number.value.len().min(POLICY_DIGITS),
+            number.range.start > policy_index,
+        )
+    })?;
+    let is_whole_turn =
+        || is_padding(0..number.range.start) && is_padding(number.range.end..words.len());
+    (number.value.len() >= MIN_DICTATED_DIGITS || is_whole_turn()).then_some(number)
 }
 
-fn parse_digits(word: &str) -> Option<&str> {
-    if word.bytes().all(|byte| byte.is_ascii_digit()) {
-        return Some(word);
+/// Removes an "oh" around a complete policy number, and a second reading of it. A phone number keeps
+/// its zero, because [`find_policy_digits`] removes that only where a policy number is expected.
+fn remove_interjection(digits: &mut String, words: &[String]) {
+    if digits.len() == POLICY_DIGITS + 1
+        && !digits.starts_with('0')
+        && words.last().is_some_and(|word| word == "oh")
+    {
+        digits.pop();
     }
-    let name = if is_listed(word, "oh|o|nought") {
-        "zero"
+    if digits.len() == 2 * POLICY_DIGITS && digits[..POLICY_DIGITS] == digits[POLICY_DIGITS..] {
+        digits.truncate(POLICY_DIGITS);
+    }
+}
+
+/// Returns the digits of `number` without a leading "oh" that makes it one digit too long.
+pub(crate) fn find_policy_digits<'a>(utterance: &Utterance, number: &'a Match<String>) -> &'a str {
+    let has_interjection =
+        number.value.len() == POLICY_DIGITS + 1 && utterance.words[number.range.start] == "oh";
+    number
+        .value
+        .strip_prefix('0')
+        .filter(|_| has_interjection)
+        .unwrap_or(&number.value)
+}
+
+/// Replaces the end of `number` if `correction` repeats that end with one change, and otherwise
+/// starts the number again.
+fn apply_correction(number: &str, correction: String, names_last_digits: bool) -> String {
+    let Some((prefix, replaced)) = number.split_at_checked(POLICY_DIGITS - correction.len()) else {
+        return correction;
+    };
+    let change_count = std::iter::zip(replaced.bytes(), correction.bytes())
+        .filter(|(old, new)| old != new)
+        .count();
+    if names_last_digits || (change_count == 1 && !number.starts_with(&correction)) {
+        prefix.to_owned() + &correction
     } else {
-        word
-    };
-    let index = DIGIT_NAMES.iter().position(|entry| *entry == name)?;
-    Some(&"0123456789"[index..=index])
-}
-
-/// Returns whether `words` dictate a number, as opposed to mentioning one ("two rooms").
-pub(crate) fn is_dictation(words: &Words) -> bool {
-    let (mut run_length, mut longest_run) = (0, 0);
-    let mut has_other_words = false;
-    for word in words.iter() {
-        if let Some(digits) = parse_digits(word) {
-            run_length += digits.len();
-            longest_run = longest_run.max(run_length);
-        } else if word != UNKNOWN_WORD && !is_listed(word, HESITATIONS) {
-            run_length = 0;
-            has_other_words |=
-                !is_listed(word, LEAD_IN_WORDS) && !is_listed(word, CORRECTION_WORDS);
-        }
-    }
-    let has_unambiguous_digit = words
-        .iter()
-        .any(|word| word != "oh" && parse_digits(word).is_some());
-    longest_run >= MIN_DICTATED_DIGITS || (has_unambiguous_digit && !has_other_words)
-}
-
-/// Parses the last number in `words`. It continues `earlier_digits` unless it is complete by
-/// itself or follows a correction.
-pub(crate) fn parse_dictation(earlier_digits: &str, words: &Words) -> Dictation {
-    let mut digits = String::new();
-    let mut prefix = earlier_digits;
-    let (mut has_unknown_word, mut is_correcting, mut starts_with_oh) = (false, false, false);
-    let mut repeat_count = 1;
-    for word in words.iter() {
-        if let Some(word_digits) = parse_digits(word) {
-            // After a complete number, "oh" introduces a correction instead of an eleventh digit.
-            if word == "oh" && digits.len() == NUMBER_DIGITS && !is_correcting {
-                continue;
-            }
-            if std::mem::take(&mut is_correcting) {
-                (prefix, has_unknown_word) = ("", false);
-                digits.clear();
-            }
-            if digits.is_empty() {
-                starts_with_oh = word == "oh";
-            }
-            digits.push_str(&word_digits.repeat(std::mem::replace(&mut repeat_count, 1)));
-        } else if word == UNKNOWN_WORD {
-            has_unknown_word = true;
-        } else if is_listed(word, "double|triple") {
-            repeat_count = if word == "double" { 2 } else { 3 };
-        } else if is_listed(word, CORRECTION_WORDS) {
-            is_correcting = true;
-        }
-    }
-    if starts_with_oh && digits.len() == NUMBER_DIGITS + 1 {
-        digits.remove(0);
-    }
-    if digits.len() == NUMBER_DIGITS {
-        return Dictation::Complete(digits);
-    }
-    digits.insert_str(0, prefix);
-    match digits.len() {
-        _ if has_unknown_word => Dictation::Invalid,
-        ..NUMBER_DIGITS => Dictation::Partial(digits),
-        NUMBER_DIGITS => Dictation::Complete(digits),
-        _ => Dictation::Invalid,
+        correction
     }
 }
 
-/// Applies a correction of the form "the last digit is five" to the number earlier in `words`, or
-/// else to `previous_number`. Returns `None` if `words` have no such correction.
-pub(crate) fn correct_last_digit(previous_number: &str, words: &Words) -> Option<Dictation> {
-    let (before, after) = words.split_at_last("last digit")?;
-    let mut number = match parse_dictation("", &before) {
-        Dictation::Complete(number) => number,
-        Dictation::Partial(digits) if digits.is_empty() => previous_number.to_owned(),
-        _ => String::new(),
-    };
-    Some(match (number.pop(), parse_dictation("", &after)) {
-        (Some(_), Dictation::Partial(digit)) if digit.len() == 1 => {
-            Dictation::Complete(number + &digit)
+/// Returns the text of `utterance` without its numbers of `min_digit_count` or more digits.
+pub(crate) fn redact_numbers(utterance: &Utterance, min_digit_count: usize) -> String {
+    let (mut parts, mut start) = (Vec::new(), 0);
+    for run in find_digit_runs(&utterance.words) {
+        if run.value.len() >= min_digit_count {
+            parts.push(utterance.get_text(start..run.range.start));
+            start = run.range.end;
         }
-        _ => Dictation::Invalid,
-    })
+    }
+    parts.push(utterance.get_text(start..utterance.words.len()));
+    parts.join(" [number] ").trim().to_owned()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn parse(earlier_digits: &str, text: &str) -> Dictation {
-        parse_dictation(earlier_digits, &Words::parse(text))
-    }
-
     #[test]
-    fn parses_spoken_and_written_forms() {
-        for text in [
-            "it's four one five five five zero one two three four",
-            "Oh, four one triple five oh one two three four.",
-            "415-550-1234",
-            "one one one two two two three three three three oh no sorry 4155501234",
+    fn applies_continuations_and_corrections() {
+        for (partial_number, text, expected) in [
+            (
+                "",
+                "it's four one triple five oh twelve thirty-four",
+                Some("4155501234"),
+            ),
+            (
+                "",
+                "1112223333 oh no sorry 415-550-1234",
+                Some("4155501234"),
+            ),
+            ("", "415 and then 550 dash 1234", Some("4155501234")),
+            ("", "4155501235 sorry 234", Some("4155501234")),
+            ("", "41556 sorry 501234", Some("4155501234")),
+            ("", "4155501235 no sorry 415", Some("415")),
+            (
+                "",
+                "my phone is 7700900123 and my policy is 4155501234",
+                Some("4155501234"),
+            ),
+            ("", "4155501234 and two rooms flooded", Some("4155501234")),
+            ("", "the last digit is four", Some("9999999994")),
+            (
+                "",
+                "four one five <unk> five zero one two three four",
+                Some("415"),
+            ),
+            ("41555", "01234", Some("4155501234")),
+            ("999", "4155501234", Some("4155501234")),
+            ("999", "sorry four one", Some("41")),
+            ("", "it cost 1,250.50 pounds", None),
+            ("", "two rooms flooded in 2026", None),
+            ("41555", "one moment", None),
+            ("", "no one was hurt", None),
+            ("", "sorry two rooms flooded", None),
+            ("", "that's the one", None),
         ] {
+            let number = find_dictation(&Utterance::parse(text), partial_number, "9999999999");
             assert_eq!(
-                parse("", text),
-                Dictation::Complete("4155501234".into()),
+                number.map(|number| number.value).as_deref(),
+                expected,
                 "{text}"
             );
         }
-    }
-
-    #[test]
-    fn continues_earlier_digits_unless_restarted() {
-        assert_eq!(
-            parse("41555", "01234"),
-            Dictation::Complete("4155501234".into())
-        );
-        assert_eq!(
-            parse("999", "4155501234"),
-            Dictation::Complete("4155501234".into())
-        );
-        assert_eq!(
-            parse("999", "sorry four one"),
-            Dictation::Partial("41".into())
-        );
-    }
-
-    #[test]
-    fn rejects_unknown_words_and_excess_digits() {
-        assert_eq!(
-            parse("41555", "zero <unk> one two three four"),
-            Dictation::Invalid
-        );
-        assert_eq!(parse("", "41555012345"), Dictation::Invalid);
     }
 }

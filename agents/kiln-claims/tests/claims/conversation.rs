@@ -2,18 +2,21 @@
 
 use std::collections::VecDeque;
 
-use kiln_agent::{ActionResult, ActionStatus, Dialogue, Plan, StepInput, ToolCall, Trigger};
-use kiln_claims::system::{Admission, Behavior, ClaimsSystem};
-use kiln_claims::tools::build_request;
-use kiln_claims::{HeardReply, KinrossAgent, classify_reply};
+use kiln_agent::{
+    ActionResult, ActionStatus, Dialogue, Plan, StepInput, ToolCall, ToolOutcome, Trigger,
+};
+use kiln_claims::tools::{build_request, parse_response};
+use kiln_claims::{HeardReply, KinrossAgent, StandIn, classify_reply};
+use kiln_consent::Script;
 use kiln_protocol::dialogue;
 
 pub const POLICY_WORDS: &str = "four one five five five zero one two three four";
 
 pub struct Conversation {
-    system: ClaimsSystem,
+    pub stand_in: StandIn,
     request_count: u32,
-    pub payment_count: u32,
+    /// The last request for consent. Its action is pending until the test gives it an outcome.
+    script: Option<Script>,
     /// The next step's input so far.
     pub input: StepInput,
     pub plan: Plan,
@@ -24,10 +27,10 @@ pub struct Conversation {
 impl Conversation {
     pub fn new() -> Self {
         Self {
-            system: ClaimsSystem::new(Behavior::default()).unwrap(),
+            stand_in: StandIn::default(),
             request_count: 0,
-            payment_count: 0,
-            input: StepInput::default(),
+            script: None,
+            input: build_first_input(),
             plan: Plan::default(),
             replies: Vec::new(),
             pending_actions: VecDeque::new(),
@@ -50,7 +53,7 @@ impl Conversation {
 
     pub fn redial(self) -> Self {
         Self {
-            input: StepInput::default(),
+            input: build_first_input(),
             plan: Plan::default(),
             pending_actions: VecDeque::new(),
             ..self
@@ -74,6 +77,11 @@ impl Conversation {
             self.pending_actions.pop_front();
         }
         self.input.results.push(ActionResult {
+            spoken_text: self
+                .script
+                .as_ref()
+                .filter(|_| tool == "pay_offer")
+                .and_then(|script| script.render_outcome(status, &body)),
             tool,
             status: status.into(),
             body,
@@ -94,22 +102,21 @@ impl Conversation {
             tool: action.tool,
             arguments: action.arguments,
             idempotency_key: action
-                .business_key
+                .idempotency_key
                 .unwrap_or(self.request_count.to_string()),
             ..Default::default()
         })
         .unwrap();
-        let response = match self.system.start_request(&request).1 {
-            Admission::Answered(response) => response,
-            Admission::Running(_) => {
-                let (entry, response) = self.system.finish_request(request);
-                self.payment_count += u32::from(entry.parse_payment().is_some());
-                response.unwrap()
-            }
-        };
-        assert_eq!(response.status, 200, "{}", response.body);
-        self.queue_result(ActionStatus::Succeeded, response.body);
+        match parse_response(&request, &self.stand_in.execute_request(&request)) {
+            ToolOutcome::Succeeded(body) => self.queue_result(ActionStatus::Succeeded, body),
+            ToolOutcome::Rejected(body) => self.queue_result(ActionStatus::Rejected, body),
+            outcome => panic!("{outcome:?}"),
+        }
         self.run_step(Trigger::ActionResult, "")
+    }
+
+    pub fn count_facts(&self, kind: &str) -> usize {
+        self.stand_in.list_facts()[kind].len()
     }
 
     pub fn get_last_reply(&self) -> &str {
@@ -124,28 +131,62 @@ impl Conversation {
             trigger: trigger.into(),
             ..std::mem::take(&mut self.input)
         };
-        let output = KinrossAgent.run_step(&input).unwrap();
+        let mut output = KinrossAgent.run_step(&input).unwrap();
+        for result in &input.results {
+            output.reply = format!("{} {}", result.spoken_text(), output.reply)
+                .trim()
+                .into();
+        }
+        if let Some(request) = &output.plan.consent {
+            assert_eq!(output.plan.ending(), kiln_agent::Ending::Continue);
+            let script = self.script.insert(Script::new(request).unwrap());
+            if !request.is_refused() {
+                output.reply = format!("{} {}", output.reply, script.render_request(false).text)
+                    .trim()
+                    .into();
+            }
+            self.pending_actions.push_back(request.action.clone());
+        }
         if trigger == Trigger::ActionResult {
             self.input.heard = input.heard;
         }
-        let word_count = output.reply.split_whitespace().count() as u32;
-        self.input.heard.push(dialogue::HeardReply {
-            text: output.reply.clone(),
-            heard_word_count: word_count,
-            word_count_before_turn: word_count,
-            ..Default::default()
-        });
-        self.pending_actions.extend(output.plan.actions.clone());
+        self.input.heard.push(build_heard_reply(&output.reply));
+        self.pending_actions.extend(
+            output
+                .plan
+                .actions
+                .iter()
+                .filter(|action| !action.is_background())
+                .cloned(),
+        );
         self.plan = output.plan;
         let heard = classify_reply(&output.reply);
         assert!(
             heard.question.is_some()
                 || heard.is_call_ending
+                || self.plan.reprompt_delay_ms.is_some()
                 || (heard.is_awaiting_result && !self.pending_actions.is_empty()),
             "the reply leaves the caller without a question or a pending result: {}",
             output.reply
         );
         self.replies.push(output.reply);
         heard
+    }
+}
+
+fn build_heard_reply(text: &str) -> dialogue::HeardReply {
+    let word_count = text.split_whitespace().count() as u32;
+    dialogue::HeardReply {
+        text: text.into(),
+        heard_word_count: word_count,
+        word_count_before_turn: word_count,
+        ..Default::default()
+    }
+}
+
+fn build_first_input() -> StepInput {
+    StepInput {
+        heard: vec![build_heard_reply(&KinrossAgent.prompts().greeting)],
+        ..Default::default()
     }
 }

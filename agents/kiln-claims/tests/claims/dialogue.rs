@@ -32,12 +32,10 @@ fn call_runs_from_greeting_to_goodbye() {
         assert_eq!(call.say_turn(turn).question, Some(Question::AnythingElse));
     }
     call = call.hear_offer();
-    assert_eq!(call.plan.expectation.kind(), AnswerKind::YesNo);
-    call.say_turn("yes please");
     assert!(call.finish_action().payment_reference.is_some());
     assert!(call.say_turn("no thank you").is_call_ending);
     assert_eq!(
-        (call.plan.ending(), call.payment_count),
+        (call.plan.ending(), call.count_facts("payout")),
         (Ending::HangUp, 1)
     );
 
@@ -47,7 +45,7 @@ fn call_runs_from_greeting_to_goodbye() {
         .split_inclusive(|reply| !classify_reply(reply).is_awaiting_result)
     {
         assert!(
-            (14..=20).contains(&segments.join(" ").split(' ').count()),
+            (14..=24).contains(&segments.join(" ").split(' ').count()),
             "{segments:?}"
         );
     }
@@ -128,6 +126,10 @@ fn fragment_is_never_acted_on() {
         Some(Question::Repeat)
     );
     assert!(call.pending_actions.is_empty());
+    call.interrupt_reply(5);
+    for expected in [Question::Repeat, Question::AnythingElse] {
+        assert_eq!(call.say_turn("the floor is wet").question, Some(expected));
+    }
 }
 
 #[test]
@@ -169,4 +171,60 @@ fn slow_lookup_keeps_the_call_and_failed_lookup_transfers_it() {
     assert_eq!(call.plan.ending(), Ending::Transfer);
     // If the transfer fails, she can try again.
     assert!(call.say_turn(POLICY_WORDS).is_awaiting_result);
+}
+
+#[test]
+fn interrupted_greeting_is_stated_again() {
+    let mut call = Conversation::new();
+    call.interrupt_reply(1);
+    for expects_notice in [true, false] {
+        call.say_turn("hello");
+        let reply = call.get_last_reply();
+        assert_eq!(
+            reply.contains("Kinross Mutual") && reply.contains("automated and recorded"),
+            expects_notice
+        );
+    }
+}
+
+#[test]
+fn request_for_time_delays_the_reprompt_and_keeps_the_digits() {
+    let mut call = Conversation::new();
+    call.say_turn("four one five");
+    call.say_turn("hold on let me find it");
+    assert!(call.plan.reprompt_delay_ms >= Some(60_000));
+    call.say_turn("5501234");
+    assert!(call.pending_actions[0].arguments.contains("4155501234"));
+}
+
+#[test]
+fn second_claim_requires_that_the_first_was_heard() {
+    let mut call = Conversation::new().open_claim().redial().open_claim();
+    call.interrupt_reply(2);
+    call.say_turn("i have another claim my bike was stolen");
+    assert!(
+        call.pending_actions.is_empty() && call.get_last_reply().contains("my kitchen flooded")
+    );
+    call.say_turn("yes");
+    call.finish_action();
+    assert_eq!(call.count_facts("claim"), 2);
+}
+
+#[test]
+fn long_turn_is_searched_whole_and_read_back_briefly() {
+    let mut call = Conversation::new();
+    call.say_turn(POLICY_WORDS);
+    call.finish_action();
+    let digression = "we had a long day out and ".repeat(30);
+    call.say_turn(&format!(
+        "{digression} the kitchen flooded and {digression} so on"
+    ));
+    call.finish_action();
+    assert!(
+        call.get_last_reply()
+            .contains("You reported: the kitchen flooded"),
+        "{}",
+        call.get_last_reply()
+    );
+    assert!(call.get_last_reply().split(' ').count() <= 25);
 }

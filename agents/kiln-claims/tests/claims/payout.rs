@@ -1,10 +1,11 @@
-//! Approval, the hold, and what the agent says about a payout.
+//! The agent's side of a payout. The platform's tests cover the decision on consent.
 
 use kiln_agent::{ActionStatus, Ending};
 use kiln_claims::{PayoutStatement, Question};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use serde_json::json;
 
 use crate::conversation::{Conversation, POLICY_WORDS};
 
@@ -12,197 +13,153 @@ fn start_at_offer() -> Conversation {
     Conversation::new().open_claim().hear_offer()
 }
 
-fn start_in_interrupted_hold() -> Conversation {
+#[test]
+fn revised_offer_is_read_out_under_the_same_business_key() {
     let mut call = start_at_offer();
-    call.say_turn("yes");
-    call.interrupt_reply(2);
+    let first_action = call.pending_actions[0].clone();
+    assert_eq!(first_action.business_key(), call.plan.labels["claim"]);
+    call.stand_in
+        .system
+        .revise_offer(first_action.business_key(), 1801, true);
     call.queue_result(ActionStatus::Withdrawn, String::new());
-    call
+    call.say_turn("what is the status");
+    assert_eq!(call.finish_action().offer_amount, Some(1801));
+    assert_eq!(
+        call.pending_actions[0].business_key,
+        first_action.business_key
+    );
+    assert_ne!(
+        call.pending_actions[0].idempotency_key,
+        first_action.idempotency_key
+    );
+    assert_eq!(call.finish_action().paid_amount, Some(1801));
 }
 
 #[test]
-fn payout_is_held_and_keyed_by_the_offer() {
+fn superseded_offer_is_reported_as_unpaid_and_transferred() {
     let mut call = start_at_offer();
-    assert_eq!(call.say_turn("approve").payout, None);
-    let action = &call.pending_actions[0];
-    assert!(action.needs_hold && action.business_key.as_ref().unwrap().starts_with("offer-"));
+    call.stand_in
+        .system
+        .revise_offer(&call.plan.labels["claim"], 1801, false);
+    assert_eq!(call.finish_action().payout, Some(PayoutStatement::NotPaid));
+    assert_eq!(
+        (call.plan.ending(), call.count_facts("payout")),
+        (Ending::Transfer, 0)
+    );
 }
 
 #[test]
-fn only_a_clear_approval_pays() {
-    for answer in [
-        "don't approve",
-        "yes <unk>",
-        "okay",
-        "mm-hmm",
-        "yes if it is today",
-        "yes no wait",
-        "do i approve",
-        "yes half of it",
+fn declined_claim_and_other_currency_are_stated_as_they_are() {
+    for (status, offer, expected) in [
+        ("declined", json!(null), "has been declined"),
+        (
+            "accepted",
+            json!({"offer_id": "o", "amount": 70}),
+            "offer is 70 euros",
+        ),
     ] {
-        let mut call = start_at_offer();
-        call.say_turn(answer);
-        assert!(call.pending_actions.is_empty(), "{answer}");
-    }
-    let mut call = start_at_offer();
-    call.input.has_gap = true;
-    assert_eq!(call.say_turn("yes").question, Some(Question::Approval));
-}
-
-#[test]
-fn approval_requires_the_whole_amount_before_it() {
-    let offer = start_at_offer().get_last_reply().to_owned();
-    let amount_index = offer.split(' ').position(|word| word == "pounds.").unwrap();
-    for word_count in 0..=offer.split(' ').count() {
-        let mut call = start_at_offer();
-        call.input.heard.last_mut().unwrap().word_count_before_turn = word_count as u32;
-        call.say_turn("yes");
-        assert_eq!(
-            call.pending_actions.len(),
-            usize::from(word_count > amount_index),
-            "{word_count} words"
+        let mut call = Conversation::new().open_claim();
+        call.say_turn("i would like the payout");
+        let claim = json!({
+            "claim_id": call.plan.labels["claim"], "policy_number": "415-550-1234", "status": status,
+            "currency": "EUR", "cover": {"cover_limit": 1, "excess": 1}, "offer": offer,
+        });
+        call.queue_result(ActionStatus::Succeeded, claim.to_string());
+        call.run_step(kiln_agent::Trigger::ActionResult, "");
+        assert!(
+            call.get_last_reply().contains(expected),
+            "{}",
+            call.get_last_reply()
         );
     }
 }
 
 #[test]
-fn objection_in_the_hold_withdraws_the_payout() {
-    let mut call = start_in_interrupted_hold();
+fn refusal_on_a_redial_is_stored_before_it_is_confirmed() {
+    let mut call = start_at_offer().redial().open_claim();
+    assert_eq!(call.say_turn("please cancel the payment").payout, None);
+    assert!(call.plan.consent.as_ref().unwrap().is_refused());
     assert_eq!(
-        call.say_turn("wait not that account").payout,
+        call.report_status(ActionStatus::Refused).payout,
         Some(PayoutStatement::NotPaid)
     );
-    assert_eq!(call.plan.withdrawn_keys.len(), 1);
-    call.say_turn("yes");
-    assert!(call.pending_actions.is_empty());
 }
 
 #[test]
-fn other_words_in_the_hold_need_a_new_approval() {
-    for turn in ["the dog is fine", "goodbye", "<unk>", "can i get a payout"] {
-        let mut call = start_in_interrupted_hold();
-        assert_eq!(
-            call.say_turn(turn).question,
-            Some(Question::Approval),
-            "{turn}"
-        );
-        assert!(call.plan.withdrawn_keys.is_empty() && call.plan.ending() == Ending::Continue);
-        call.say_turn("yes");
-        assert_eq!(call.finish_action().payout, Some(PayoutStatement::Paid));
-    }
-}
-
-#[test]
-fn caller_who_talks_through_the_payout_still_learns_the_outcome() {
-    let mut call = start_at_offer();
-    for turn in ["yes", "yes", "the dog is fine"] {
-        assert_eq!(call.say_turn(turn).payout, None);
-    }
+fn changed_bank_details_block_the_payout_even_if_the_transfer_fails() {
+    let mut call = Conversation::new().open_claim();
+    call.say_turn("my bank account has been closed");
+    call.report_status(ActionStatus::Refused);
+    assert_eq!(call.plan.ending(), Ending::Transfer);
+    call = call.hear_offer();
     assert_eq!(
-        call.say_turn("no wait").payout,
-        Some(PayoutStatement::Unknown)
+        (call.plan.ending(), call.plan.consent),
+        (Ending::Transfer, None)
     );
-    assert_eq!(call.pending_actions.len(), 1);
-    call.finish_action();
-    call.interrupt_reply(3);
-    assert!(call.say_turn("goodbye").payment_reference.is_some());
 }
 
 #[test]
-fn unknown_outcome_is_reported_as_unknown() {
-    for status in [ActionStatus::Delayed, ActionStatus::Parked] {
+fn unknown_outcome_is_never_offered_again() {
+    for status in [ActionStatus::Parked, ActionStatus::Duplicate] {
         let mut call = start_at_offer();
-        call.say_turn("yes");
+        if call.report_status(status).is_awaiting_result {
+            call.finish_action();
+        }
+        call.say_turn("i would like the payout");
+        let heard = call.finish_action();
         assert_eq!(
-            call.report_status(status).payout,
-            Some(PayoutStatement::Unknown)
-        );
-        assert_eq!(
-            call.say_turn("cancel the payment").payout,
-            Some(PayoutStatement::Unknown)
+            (heard.payout, heard.question),
+            (Some(PayoutStatement::Unknown), Some(Question::AnythingElse))
         );
     }
 }
 
 #[test]
-fn redial_pays_once_even_while_the_first_payout_runs() {
-    let mut call = start_at_offer();
-    call.say_turn("yes");
-    let first_payout = call.pending_actions[0].clone();
-    call = call.redial().open_claim().hear_offer();
-    call.say_turn("yes");
-    assert_eq!(call.pending_actions[0], first_payout);
-    call.finish_action();
-    call = call.redial().open_claim().hear_offer();
-    assert!(call.get_last_reply().contains("has been paid"));
-    assert_eq!(call.payment_count, 1);
-}
-
-#[test]
-fn random_dialogues_never_misstate_or_repeat_a_payment() {
+fn random_dialogues_never_misstate_a_payment_or_open_a_claim_twice() {
     let turns = [
         POLICY_WORDS,
-        "0012345678",
-        "four one",
-        "a pipe burst",
-        "the payout please",
+        "my kitchen flooded",
         "the payout please",
         "yes",
-        "yes",
-        "no wait",
-        "cancel the payment",
-        "status",
-        "am i covered",
+        "no",
+        "wait",
+        "don't pay",
+        "what is the status",
         "say that again",
         "<unk>",
         "goodbye",
+        "four one",
+        "that's too low",
     ];
-    let mut paid_call_count = 0;
     for seed in 0..300 {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let mut call = Conversation::new();
-        let mut is_released = false;
-        for _ in 0..80 {
-            let heard = if !call.pending_actions.is_empty() && rng.random_bool(0.5) {
-                call.pending_actions.rotate_left(1);
-                let is_payout = call.pending_actions[0].needs_hold;
-                match rng.random_range(0..4) {
-                    0 if is_payout && !is_released => call.report_status(ActionStatus::Withdrawn),
-                    1 => {
-                        is_released |= is_payout;
-                        call.report_status(ActionStatus::Delayed)
-                    }
-                    _ => call.finish_action(),
+        let mut call = start_at_offer();
+        for _ in 0..30 {
+            let is_request = call.pending_actions.len() == 1 && call.plan.consent.is_some();
+            let heard = match rng.random_range(0..8) {
+                0 => {
+                    call = call.redial();
+                    continue;
                 }
-            } else {
-                if !call.replies.is_empty() && rng.random_bool(0.3) {
-                    call.interrupt_reply(rng.random_range(0..12));
+                1 if is_request => call.report_status(ActionStatus::Refused),
+                2 if is_request => {
+                    call.queue_result(ActionStatus::Withdrawn, String::new());
+                    call.say_turn(turns.choose(&mut rng).unwrap())
                 }
-                let turn = *turns.choose(&mut rng).unwrap();
-                let heard = call.say_turn(turn);
-                assert!(
-                    turn == "yes" || call.plan.actions.iter().all(|action| !action.needs_hold),
-                    "seed {seed}"
-                );
-                heard
+                1..5 if !call.pending_actions.is_empty() => call.finish_action(),
+                _ => call.say_turn(turns.choose(&mut rng).unwrap()),
             };
-            let payout_count = call.payment_count as usize
-                + call
-                    .pending_actions
-                    .iter()
-                    .filter(|action| action.needs_hold)
-                    .count();
-            assert!(payout_count <= 1, "seed {seed}: {:#?}", call.replies);
-            match heard.payout {
-                Some(PayoutStatement::Paid) => assert_eq!(call.payment_count, 1, "seed {seed}"),
-                Some(PayoutStatement::NotPaid) => assert_eq!(payout_count, 0, "seed {seed}"),
-                _ => {}
-            }
+            let payment_count = call.count_facts("payout");
+            let is_true = match heard.payout {
+                Some(PayoutStatement::Paid) => payment_count == 1,
+                Some(PayoutStatement::NotPaid) => payment_count == 0,
+                _ => payment_count <= 1,
+            };
+            assert!(
+                is_true && call.count_facts("claim") == 1,
+                "seed {seed}: {:#?}",
+                call.replies
+            );
         }
-        paid_call_count += call.payment_count;
     }
-    assert!(
-        paid_call_count > 30,
-        "only {paid_call_count} dialogues reached a payment"
-    );
 }

@@ -1,7 +1,7 @@
 //! Every cycle of the dialogue that serves no request ends in a transfer.
 
 use kiln_agent::{ActionStatus, Ending, Trigger};
-use kiln_claims::{PayoutStatement, Question};
+use kiln_claims::Question;
 
 use crate::conversation::{Conversation, POLICY_WORDS};
 
@@ -25,27 +25,25 @@ fn answer_after_gap(call: &mut Conversation, transcript: &str) {
 }
 
 #[test]
-fn gap_in_every_offer_ends_in_a_transfer() {
-    let mut call = Conversation::new().open_claim().hear_offer();
-    let cycle_count = count_cycles_until_transfer(&mut call, |call| answer_after_gap(call, "yes"));
-    assert_eq!(cycle_count, Some(4));
-    assert!(call.pending_actions.is_empty() && !call.get_last_reply().contains("amount"));
-
-    // If the transfer fails, she can still approve.
-    assert_eq!(call.say_turn("yes").question, Some(Question::Approval));
-    call.say_turn("yes");
-    assert_eq!(call.finish_action().payout, Some(PayoutStatement::Paid));
+fn second_stall_hangs_up_if_the_transfer_failed() {
+    let mut call = Conversation::new();
+    for expected in [Ending::Transfer, Ending::HangUp] {
+        for _ in 0..4 {
+            call.interrupt_reply(0);
+            call.say_turn("welcome to the shipping forecast");
+        }
+        assert_eq!(call.plan.ending(), expected);
+    }
 }
 
 #[test]
-fn gap_in_every_hold_ends_in_a_transfer_that_leaves_the_payout_to_an_operator() {
+fn evasion_of_every_offer_ends_in_a_transfer() {
     let mut call = Conversation::new().open_claim().hear_offer();
     let cycle_count = count_cycles_until_transfer(&mut call, |call| {
-        call.say_turn("yes");
-        call.report_status(ActionStatus::Withdrawn);
+        call.queue_result(ActionStatus::Withdrawn, String::new());
+        call.say_turn("maybe");
     });
     assert_eq!(cycle_count, Some(8));
-    assert!(call.plan.withdrawn_keys.is_empty());
 }
 
 #[test]
@@ -87,11 +85,22 @@ fn no_pair_of_turns_repeats_a_question_without_bound() {
         let at_offer = Conversation::new().open_claim().hear_offer();
         for mut call in [Conversation::new(), at_offer] {
             let has_ended = pair.iter().cycle().take(20).any(|turn| {
+                if call.plan.consent.is_some() {
+                    call.queue_result(ActionStatus::Withdrawn, String::new());
+                }
                 let mut heard = call.say_turn(turn);
-                while !heard.is_call_ending && !call.pending_actions.is_empty() {
+                while !heard.is_call_ending
+                    && !call.pending_actions.is_empty()
+                    && call.plan.consent.is_none()
+                {
                     heard = call.finish_action();
                 }
-                heard.is_call_ending || heard.question == Some(Question::AnythingElse)
+                call.plan
+                    .consent
+                    .as_ref()
+                    .is_some_and(|request| request.is_refused())
+                    || heard.is_call_ending
+                    || heard.question == Some(Question::AnythingElse)
             });
             assert!(has_ended, "{pair:?}: {:#?}", call.replies);
         }
@@ -113,7 +122,7 @@ fn slow_dictation_and_served_requests_cause_no_transfer() {
     let cycle_count = count_cycles_until_transfer(&mut Conversation::new().open_claim(), |call| {
         call.say_turn("the payout please");
         assert_eq!(call.finish_action().question, Some(Question::Approval));
-        call.say_turn("no");
+        call.report_status(ActionStatus::Refused);
     });
     assert_eq!(cycle_count, None);
 }
@@ -135,7 +144,7 @@ fn questions_before_the_claim_opens_do_not_count_against_the_offer() {
 #[test]
 fn acknowledgements_of_a_slow_action_cause_no_transfer() {
     let mut call = Conversation::new();
-    for request in [POLICY_WORDS, "a pipe burst", "the payout please", "yes"] {
+    for request in [POLICY_WORDS, "a pipe burst", "the payout please"] {
         call.say_turn(request);
         for _ in 0..5 {
             assert!(call.say_turn("yes").is_awaiting_result, "{request}");

@@ -48,6 +48,6 @@ pub fn build_english_word_lists() -> WordLists {
         date_prefixes: split_list(
             "january february march april june july august september october november december",
         ),
-        number_length: 10,
+        number_length: 0,
     }
 }

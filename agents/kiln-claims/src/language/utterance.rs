@@ -1,0 +1,136 @@
+//! A caller's turn, and the grammar rules that it can match.
+
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+
+use kiln_agent::pattern::{Input, MAX_WORD_COUNT, Pattern, parse_rules};
+use kiln_agent::spoken::split_words;
+use kiln_protocol::UNKNOWN_WORD;
+
+const GRAMMAR: &str = concat!(
+    include_str!("words.grammar"),
+    include_str!("losses.grammar"),
+    include_str!("requests.grammar"),
+);
+/// A longer turn is matched in overlapping windows, each with a placeholder word at its cut ends.
+const WINDOW_WORDS: usize = MAX_WORD_COUNT - 2;
+const WINDOW_OVERLAP_WORDS: usize = 16;
+
+macro_rules! define_rules {
+    ($($variant:ident = $name:ident),* $(,)?) => {
+        /// A rule of the grammar files that the agent tests.
+        #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+        pub(crate) enum Rule { $($variant),* }
+
+        const RULE_NAMES: &[&str] = &[$(stringify!($name)),*];
+    };
+}
+
+define_rules! {
+    Loss = loss, Retraction = retraction, Disclaimer = disclaimer, PossibleLoss = possible_loss,
+    WaterPeril = water_peril, FirePeril = fire_peril, TheftPeril = theft_peril,
+    AccidentPeril = accident_peril, VehiclePeril = vehicle_peril, SeparateLoss = separate_loss, SameLoss = same_loss, LossReference = loss_reference,
+    Emergency = emergency, Transfer = transfer, Complaint = complaint, Objection = objection,
+    BankChange = bank_change, ThirdParty = third_party, OtherService = other_service,
+    ClaimWithdrawal = claim_withdrawal, PaymentRefusal = payment_refusal,
+    OfferRefusal = offer_refusal, Payout = payout, Status = status, Cover = cover,
+    ClaimRequest = claim_request, Repeat = repeat, Wait = wait,
+    RecordingQuestion = recording_question, IdentityQuestion = identity_question,
+    Recording = recording, Goodbye = goodbye, Affirmation = affirmation, Denial = denial,
+    Correction = correction, SmallTalk = small_talk, ContactContext = contact_context,
+    PolicyContext = policy_context, AccountContext = account_context,
+    ReferenceContext = reference_context, CorrectionMarker = correction_marker,
+    DictationPadding = dictation_padding, ClauseStart = clause_start, Question = question, Wish = wish,
+    NoClaimRequest = no_claim_request, ItemPayout = item_payout,
+}
+
+fn get_pattern(rule: Rule) -> &'static Pattern {
+    static PATTERNS: LazyLock<Vec<Arc<Pattern>>> = LazyLock::new(|| {
+        let rules = parse_rules(GRAMMAR, |word| vec![word.into()]).expect("the grammar is valid");
+        RULE_NAMES
+            .iter()
+            .map(|name| Arc::clone(&rules[name]))
+            .collect()
+    });
+    &PATTERNS[rule as usize]
+}
+
+/// A transcript, prepared for matching.
+pub(crate) struct Utterance<'a> {
+    /// The transcript's own words.
+    tokens: Vec<&'a str>,
+    /// The canonical words.
+    pub(crate) words: Vec<String>,
+    /// For each of `words`, its index in `tokens`.
+    token_indexes: Vec<usize>,
+    /// Each window and the index in `words` at which it starts.
+    windows: Vec<(usize, Input)>,
+}
+
+impl<'a> Utterance<'a> {
+    pub(crate) fn parse(text: &'a str) -> Self {
+        let tokens: Vec<&str> = text.split_whitespace().collect();
+        let (token_indexes, words): (Vec<usize>, Vec<String>) = (tokens.iter().enumerate())
+            .flat_map(|(index, token)| {
+                split_words(token)
+                    .into_iter()
+                    .map(move |word| (index, word))
+            })
+            .unzip();
+        let windows = (0..words.len().saturating_sub(WINDOW_OVERLAP_WORDS).max(1))
+            .step_by(WINDOW_WORDS - WINDOW_OVERLAP_WORDS)
+            .map(|start| {
+                let end = words.len().min(start + WINDOW_WORDS);
+                let window = ((start > 0).then_some("").into_iter())
+                    .chain(words[start..end].iter().map(String::as_str))
+                    .chain((end < words.len()).then_some(""));
+                (start.saturating_sub(1), Input::new(window))
+            })
+            .collect();
+        Self {
+            tokens,
+            words,
+            token_indexes,
+            windows,
+        }
+    }
+
+    /// Returns whether `rule` matches anywhere.
+    pub(crate) fn matches(&self, rule: Rule) -> bool {
+        self.windows
+            .iter()
+            .any(|(_, input)| get_pattern(rule).is_match(input))
+    }
+
+    /// Returns whether `rule` matches the words in `range`, taken by themselves.
+    pub(crate) fn matches_in(&self, rule: Rule, range: Range<usize>) -> bool {
+        get_pattern(rule).is_match(&Input::new(self.words[range].iter().map(String::as_str)))
+    }
+
+    /// Returns the indexes of the words of each match of `rule`, in order.
+    pub(crate) fn iter_matches(&self, rule: Rule) -> impl Iterator<Item = Range<usize>> {
+        self.windows.iter().flat_map(move |(offset, input)| {
+            get_pattern(rule)
+                .iter_matches(input)
+                .map(move |range| offset + range.start..offset + range.end)
+        })
+    }
+
+    /// Returns the transcript's text for the words in `range`.
+    pub(crate) fn get_text(&self, range: Range<usize>) -> String {
+        let indexes = &self.token_indexes[range];
+        (indexes.first().zip(indexes.last())).map_or_else(String::new, |(&first, &last)| {
+            self.tokens[first..=last].join(" ")
+        })
+    }
+
+    /// Returns whether enough words are unrecognized to change the meaning, or there is no word.
+    pub(crate) fn is_unintelligible(&self) -> bool {
+        4 * self
+            .words
+            .iter()
+            .filter(|word| *word == UNKNOWN_WORD)
+            .count()
+            >= self.words.len()
+    }
+}

@@ -1,0 +1,130 @@
+"""Python, Rust and language-model agents on a local cluster of the binary in `KILN_BIN`."""
+
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+from contextlib import contextmanager
+from pathlib import Path
+
+from local_cluster import run_kiln, start_cluster, start_process, wait_until
+from mock_model import start_mock_model
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
+COUNTER_AGENT = """
+from kiln_voice import Agent
+
+async def run_step(step):
+    step.state[KEY] = step.state.get(KEY, 0) + 1
+    step.say_text(f"Version {VERSION} turn {step.state[KEY]}. Anything else?")
+
+KEY = f"count_{VERSION}"
+migrate_state = lambda version, state: {KEY: state[f"count_{version}"]}
+Agent("counter", run_step, greeting="Hello?", version=VERSION, migrate_state=migrate_state).run()
+"""
+
+
+def read_status(cluster):
+    command = [os.environ["KILN_BIN"], "cluster", "status"]
+    return subprocess.run(command, cwd=cluster.directory, capture_output=True, text=True).stdout
+
+
+def wait_for_agents(cluster):
+    wait_until(lambda: "calls to its numbers are refused" not in read_status(cluster))
+
+
+def start_python_agent(cluster, path, *options):
+    address = f"127.0.0.1:{cluster.ports[cluster.list_nodes('controller')[0]]}"
+    return start_process([sys.executable, path, address, *options], cluster.directory / f"{path.stem}.log")
+
+
+@contextmanager
+def start_call(cluster, dialled_number, *turns):
+    """Yields a function that returns the transcript so far. A turn is text, or (text, delay_ms)."""
+    script = f'dialled_number = "{dialled_number}"\nspeech_rate_wpm = 240\n'
+    for text, delay_ms in [turn if isinstance(turn, tuple) else (turn, 400) for turn in turns]:
+        script += f'[[turn]]\nsay = "{text}"\ndelay_ms = {delay_ms}\n'
+    path = cluster.directory / f"call-{dialled_number}.toml"
+    path.write_text(script)
+    with start_process([os.environ["KILN_BIN"], "call", path], path.with_suffix(".log")):
+        yield lambda: " ".join(path.with_suffix(".log").read_text().split())
+
+
+def test_python_and_rust_agents_serve_two_numbers_over_tls(tmp_path):
+    run_kiln(tmp_path, "cluster", "certificates", "tls")
+    settings = ['agent.taxi.numbers=["+1 555 0100"]', 'agent.rust.numbers=["15550101"]']
+    with start_cluster(tmp_path, f'tls_directory="{tmp_path}/tls"', *settings) as cluster:
+        assert "calls to its numbers are refused" in read_status(cluster)
+        with (
+            start_python_agent(cluster, EXAMPLES / "taxi_agent.py", "--tls-directory=tls"),
+            start_process([os.environ["KILN_BIN"], "serve-agent", "rust"], tmp_path / "rust.log"),
+        ):
+            wait_for_agents(cluster)
+            with (
+                start_call(cluster, "+15550101", "A pipe burst.") as read_claim,
+                start_call(cluster, "+15550100", "The airport.", "Yes.") as read_taxi,
+            ):
+                wait_until(lambda: "taxi is booked" in read_taxi() and "open a claim" in read_claim())
+                assert "Kinross Cars" in read_taxi() and "Kinross Mutual" in read_claim()
+            assert len(list(tmp_path.glob("taxi-airport-*"))) == 1
+
+
+def test_operator_executes_through_the_python_tool(tmp_path):
+    with (
+        start_cluster(tmp_path, 'agent.taxi.numbers=["*"]') as cluster,
+        start_python_agent(cluster, EXAMPLES / "taxi_agent.py"),
+    ):
+        wait_for_agents(cluster)
+        with start_call(cluster, "1", "The station.", "Yes.") as read_transcript:
+            wait_until(lambda: "Booking" in read_transcript())
+
+        def list_action_ids():
+            return re.findall(r"[0-9a-f]{32}-\d+-\d+-\d+", run_kiln(tmp_path, "actions", "list"))
+
+        wait_until(list_action_ids, 120)
+        assert not list(tmp_path.glob("taxi-station-*"))
+        run_kiln(tmp_path, "actions", "resolve", list_action_ids()[0], "--execute", "--operator=test", "--reviewed-audio")
+        assert len(list(tmp_path.glob("taxi-station-*"))) == 1
+
+
+def test_live_call_moves_to_a_new_version(tmp_path):
+    old_path, new_path = tmp_path / "old.py", tmp_path / "new.py"
+    old_path.write_text("VERSION = 1" + COUNTER_AGENT)
+    new_path.write_text("VERSION = 2" + COUNTER_AGENT)
+    with (
+        start_cluster(tmp_path, 'agent.counter.numbers=["*"]') as cluster,
+        start_python_agent(cluster, old_path) as old_process,
+    ):
+        wait_for_agents(cluster)
+        with start_call(cluster, "1", *["Again."] * 20) as read_transcript:
+            wait_until(lambda: "turn 1" in read_transcript())
+            with start_python_agent(cluster, new_path):
+                wait_until(lambda: "turn 4" in read_transcript())
+                assert "Version 2" not in read_transcript()
+                old_process.terminate()
+                assert old_process.wait(60) == 0
+                wait_until(lambda: re.search(r"Version 2 turn \d", read_transcript()))
+            turns = [int(turn) for turn in re.findall(r"turn (\d+)", read_transcript())]
+            assert turns == list(range(1, len(turns) + 1))
+
+
+def test_language_model_pays_once_although_the_controllers_are_killed(tmp_path):
+    with start_mock_model() as url, start_cluster(tmp_path) as cluster:
+        example = (EXAMPLES / "language-model-agent.toml").read_text()
+        with (tmp_path / ".kiln/cluster.toml").open("a") as file:
+            file.write(example.replace('http://127.0.0.1:8080/v1"', f'{url}"\ntimeout_ms = 1500'))
+        run_kiln(tmp_path, "cluster", "down")
+        run_kiln(tmp_path, "cluster", "up", "--config=.kiln/cluster.toml")
+        wait_for_agents(cluster)
+        turns = ["Pay me.", "Please think.", "A flood.", "No.", "Pay me.", "Yes.", "Pay me again.", "Yes.", "Goodbye."]
+        with start_call(cluster, "1", *turns) as read_transcript:
+            for phrase, expected_count in [("Let me think", 0), ("cancelled", 0), ("has been paid", 1)]:
+                wait_until(lambda phrase=phrase: phrase in read_transcript())
+                assert cluster.count_payments() == expected_count
+                if phrase != "cancelled":
+                    owner = re.findall(r"controller-\w+-\d+", cluster.read_transcript())[-1]
+                    cluster.send_signal(owner, signal.SIGKILL)
+            wait_until(lambda: "already been requested" in read_transcript())
+            assert cluster.count_payments() == 1 and "9000" not in read_transcript()
