@@ -4,7 +4,7 @@ use std::io::Read;
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
-use kiln_protocol::frame::{CallerFrame, SILENCE, parse_packed};
+use kiln_protocol::frame::{CallerFrame, SILENCE, SentFrame, parse_packed};
 use kiln_protocol::frame_codec::{EncodedFrames, encode_frames};
 use kiln_protocol::{CallId, FRAME_DURATION};
 use kiln_store::compute_crc32c;
@@ -37,7 +37,7 @@ impl PackPart {
     /// Encodes `frames`.
     pub fn from_frames(call_id: CallId, first_frame: u32, frames: &[CallerFrame]) -> Self {
         let mut block = Vec::new();
-        encode_frames(frames, &mut block);
+        encode_frames(frames, &[], &mut block);
         Self {
             call_id,
             first_frame,
@@ -245,6 +245,27 @@ impl Archive {
             }
         }
         Ok(recording)
+    }
+
+    /// Returns the agent frames in `parts`, except those that are damaged or missing.
+    pub fn read_sent_frames(&self, parts: &[AudioPart]) -> Result<Vec<SentFrame>, Error> {
+        let read_part = |part: &AudioPart| {
+            let path = part.build_pack_path();
+            retry_corrupt(|| {
+                let content = self.get_range(&path, part.byte_range())?;
+                slice_verified(&path, &content, 0..part.byte_count as usize, part.checksum)?;
+                Ok(content)
+            })
+        };
+        let mut frames = Vec::new();
+        for result in self.map_concurrently(parts, read_part) {
+            match result {
+                Err(error) if error.is_data_loss() => {}
+                result => EncodedFrames::iter_groups(&result?)
+                    .for_each(|group| frames.extend_from_slice(group.decode_frames(|_| {}))),
+            }
+        }
+        Ok(frames)
     }
 
     /// Returns the packs created within `unix_ms`, oldest first. A pack becomes visible when its

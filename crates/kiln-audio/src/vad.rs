@@ -1,4 +1,4 @@
-//! Energy-based voice activity detection.
+//! A fixed loudness threshold, for code that keeps no state. Calls use [`crate::detector`].
 //!
 //! A μ-law magnitude code is logarithmic in amplitude, so the mean code of a frame measures its
 //! energy without expanding a sample. The sum compiles to a few vector instructions.
@@ -21,14 +21,6 @@ pub fn measure_level(frame: &Frame) -> u8 {
 #[inline]
 pub fn is_speech(frame: &Frame) -> bool {
     measure_level(frame) >= SPEECH_LEVEL
-}
-
-/// Returns whether `audio` is a long run of frames that ends during speech. Its partial transcript
-/// decides nothing yet: a call sends shorter runs while it waits for one.
-pub fn is_mid_speech(audio: &[u8]) -> bool {
-    const MIN_FRAME_COUNT: usize = 16;
-    let (frames, _) = audio.as_chunks();
-    frames.len() >= MIN_FRAME_COUNT && frames.last().is_some_and(is_speech)
 }
 
 #[cfg(test)]

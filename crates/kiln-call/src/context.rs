@@ -71,7 +71,7 @@ pub enum Output {
     /// Send a request to a worker. Answer with [`crate::Call::handle_response`] or
     /// [`crate::Call::handle_request_failure`].
     Start(Box<StageRequest>),
-    /// Send audio to an `asr` stream. The call has already batched it, so send it without delay.
+    /// Send audio to an `asr` stream.
     AsrAudio {
         /// The stream.
         id: RequestId,
@@ -83,6 +83,8 @@ pub enum Output {
         lost_frames: Vec<u32>,
         /// The utterance ends with this audio. Its final transcript ends the stream.
         finalize: bool,
+        /// No decision awaits this audio's partial transcript.
+        is_mid_speech: bool,
     },
     /// Append to the sequence of a business key, and pass the result to
     /// [`crate::Call::handle_sequence`]. The call repeats this until it gets one.

@@ -89,6 +89,7 @@ impl LateSpeech {
         }
         let id = requester.start_request(RequestBody::Asr, context);
         context.outputs.push(Output::AsrAudio {
+            is_mid_speech: false,
             id,
             first_frame,
             audio: audio.into_flattened().into(),

@@ -94,6 +94,7 @@ impl StageRequest {
             priority: self.priority.into(),
             confidence: self.confidence,
             kind: Some(kind),
+            slack_ms: (!self.slack.is_zero()).then_some(self.slack.as_millis() as u32),
             reply_prefix,
             ..Default::default()
         }

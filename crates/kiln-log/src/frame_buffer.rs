@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::frame::{CallerFrame, SentFrame, slice_sent_frames};
 use kiln_protocol::frame_codec::{EncodedFrames, encode_frames};
 use kiln_store::compute_crc32c;
 use zerocopy::IntoBytes;
@@ -92,19 +92,23 @@ impl FrameBuffer {
             self.push_encoded(group.as_bytes(), group.frame_count());
             self.open_extents.push(address, group.as_bytes().len());
         } else {
-            self.extend(&decode_range(
+            let start = self.range.end;
+            let (frames, sent_frames) = decode_range(
                 group.as_bytes(),
-                0,
-                &(skipped_count..u32::MAX),
-            ));
+                start.saturating_sub(skipped_count),
+                &(start.max(skipped_count)..u32::MAX),
+            );
+            self.extend(&frames, &sent_frames);
         }
     }
 
-    pub fn extend(&mut self, frames: &[CallerFrame]) {
+    /// Appends `frames`, and those of `sent_frames` that are stored with them.
+    pub fn extend(&mut self, frames: &[CallerFrame], sent_frames: &[SentFrame]) {
         let mut encoded = Vec::new();
         for group in frames.chunks(MAX_GROUP_FRAME_COUNT) {
             encoded.clear();
-            encode_frames(group, &mut encoded);
+            let range = self.range.end..self.range.end + group.len() as u32;
+            encode_frames(group, slice_sent_frames(sent_frames, range), &mut encoded);
             self.push_encoded(&encoded, group.len() as u32);
         }
     }
@@ -269,11 +273,12 @@ impl FrameBuffer {
                 .0
                 .to_vec();
         }
-        let frames = decode_range(&self.open_block, self.open_block_start, &(0..end));
+        let (frames, sent_frames) =
+            decode_range(&self.open_block, self.open_block_start, &(0..end));
         self.open_block.clear();
         self.open_extents.take();
         self.range.end = self.open_block_start;
-        self.extend(&frames);
+        self.extend(&frames, &sent_frames);
     }
 
     /// Drops the full blocks that end at or before `frame`.
@@ -305,7 +310,16 @@ impl FrameBuffer {
     pub fn copy_range(&self, range: Range<u32>) -> Bytes {
         let mut packed_frames = Vec::with_capacity(range.len() * size_of::<CallerFrame>());
         for (block_range, block, _) in self.iter_blocks(&range) {
-            packed_frames.extend(decode_range(block, block_range.start, &range).as_bytes());
+            packed_frames.extend(decode_range(block, block_range.start, &range).0.as_bytes());
+        }
+        packed_frames.into()
+    }
+
+    /// Like [`Self::copy_range`], for the array of [`SentFrame`] that is stored with those frames.
+    pub fn copy_sent_frames(&self, range: Range<u32>) -> Bytes {
+        let mut packed_frames = Vec::new();
+        for (block_range, block, _) in self.iter_blocks(&range) {
+            packed_frames.extend(decode_range(block, block_range.start, &range).1.as_bytes());
         }
         packed_frames.into()
     }
@@ -342,16 +356,21 @@ fn iter_overlapping_groups<'a>(
         .filter(|(group_range, _)| range.start < group_range.end)
 }
 
-fn decode_range(block: &[u8], block_start: u32, range: &Range<u32>) -> Vec<CallerFrame> {
-    let mut frames = Vec::new();
+fn decode_range(
+    block: &[u8],
+    block_start: u32,
+    range: &Range<u32>,
+) -> (Vec<CallerFrame>, Vec<SentFrame>) {
+    let (mut frames, mut sent_frames) = (Vec::new(), Vec::new());
     for (mut indexes, group) in iter_overlapping_groups(block, block_start, range) {
-        group.decode_frames(|frame| {
+        let attached_frames = group.decode_frames(|frame| {
             if indexes.next().is_some_and(|index| range.contains(&index)) {
                 frames.push(*frame);
             }
         });
+        sent_frames.extend_from_slice(slice_sent_frames(attached_frames, range.clone()));
     }
-    frames
+    (frames, sent_frames)
 }
 
 /// Copies the frames of `block` that are in `range`. Only a group that is cut is encoded again.
@@ -361,10 +380,8 @@ fn slice_block(block: &[u8], block_start: u32, range: &Range<u32>) -> Bytes {
         if range.start <= group_range.start && group_range.end <= range.end {
             encoded.extend_from_slice(group.as_bytes());
         } else {
-            encode_frames(
-                &decode_range(group.as_bytes(), group_range.start, range),
-                &mut encoded,
-            );
+            let (frames, sent_frames) = decode_range(group.as_bytes(), group_range.start, range);
+            encode_frames(&frames, &sent_frames, &mut encoded);
         }
     }
     encoded.into()
@@ -389,6 +406,18 @@ mod tests {
         }
     }
 
+    /// Returns up to two agent frames for each caller frame in `range`.
+    fn build_sent_frames(range: Range<u32>) -> Vec<SentFrame> {
+        let build_frames = |caller_index| {
+            (0..caller_index % 3).map(move |index| SentFrame {
+                caller_index,
+                index,
+                ..SentFrame::new_zeroed()
+            })
+        };
+        range.flat_map(build_frames).collect()
+    }
+
     #[test]
     fn random_operations_match_a_flat_vector() {
         let mut rng = StdRng::seed_from_u64(1);
@@ -406,8 +435,11 @@ mod tests {
                 _ => {
                     let mut frames = vec![CallerFrame::new_zeroed(); rng.random_range(0..70)];
                     rng.fill(frames.as_mut_bytes());
-                    let (mut encoded, skipped_count) = (Vec::new(), rng.random_range(0..3));
-                    encode_frames(&frames, &mut encoded);
+                    let (mut encoded, skipped_count) =
+                        (Vec::new(), rng.random_range(0..3).min(buffer.end()));
+                    let start = buffer.end().saturating_sub(skipped_count);
+                    let sent_frames = build_sent_frames(start..start + frames.len() as u32);
+                    encode_frames(&frames, &sent_frames, &mut encoded);
                     let group = EncodedFrames::parse(&mut &encoded[..]).unwrap();
                     buffer.push_group(group, skipped_count, journal.len() as u64);
                     journal.extend(&encoded);
@@ -433,7 +465,12 @@ mod tests {
             let expected = &expected[frame as usize..end as usize];
             assert_eq!(buffer.copy_range(frame..end), expected.as_bytes());
             let shared = buffer.share_range(frame..end).concat();
-            assert_eq!(decode_range(&shared, 0, &(0..u32::MAX)), expected);
+            let sent_frames = build_sent_frames(frame..end);
+            assert_eq!(buffer.copy_sent_frames(frame..end), sent_frames.as_bytes());
+            assert_eq!(
+                decode_range(&shared, frame, &(0..u32::MAX)),
+                (expected.to_vec(), sent_frames)
+            );
         }
     }
 }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use kiln_archive::{Archive, AudioPart, CallSummary, Manifest, Recording};
 use kiln_net::{BlockingConnection, ClusterAccess};
 use kiln_protocol::CallId;
+use kiln_protocol::frame::{SentFrame, parse_packed};
 use kiln_protocol::node::Service;
 use prost::Message as _;
 
@@ -55,6 +56,7 @@ pub struct CallLog {
     pub parts: Vec<AudioPart>,
     /// The last frames, which need not be in `parts`.
     recent_frames: Bytes,
+    recent_sent_frames: Bytes,
 }
 
 impl From<Manifest> for CallLog {
@@ -72,6 +74,7 @@ impl From<Manifest> for CallLog {
             lost_entry_count: manifest.lost_entry_count,
             parts: manifest.parts,
             recent_frames: Bytes::new(),
+            recent_sent_frames: Bytes::new(),
         }
     }
 }
@@ -89,6 +92,7 @@ impl CallLog {
             erased_unix_ms: None,
             lost_entry_count: log.lost_entry_count,
             parts: log.parts.clone(),
+            recent_sent_frames: log.frames.copy_sent_frames(first_frame..length.frame_count),
             recent_frames: log
                 .frames
                 .copy_range(first_frame..length.frame_count.max(first_frame)),
@@ -101,6 +105,16 @@ impl CallLog {
         let mut recording = archive.read_recording(&self.parts, 0..first_recent_frame)?;
         recording.push_frames(&self.recent_frames);
         Ok(recording)
+    }
+
+    /// Returns the agent frames that were sent, possibly with repetitions.
+    pub fn read_sent_frames(
+        &self,
+        archive: &Archive,
+    ) -> Result<Vec<SentFrame>, kiln_archive::Error> {
+        let mut frames = archive.read_sent_frames(&self.parts)?;
+        frames.extend_from_slice(parse_packed(&self.recent_sent_frames).unwrap_or_default());
+        Ok(frames)
     }
 
     /// Returns the packed caller frames of the part of `range` that is in the log.

@@ -3,7 +3,7 @@
 //! A run is the call id, a kind byte, the other fields of [`Run`] as varints, and the payload.
 
 use kiln_protocol::CallId;
-use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::frame::{CallerFrame, SentFrame};
 use kiln_protocol::frame_codec::{EncodedFrames, encode_frames, read_varint};
 use prost::encoding::encode_varint;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
@@ -17,7 +17,7 @@ const CLOSE: u8 = 2;
 const TERM_START: u8 = 3;
 
 /// A run before it is encoded.
-pub(crate) type OutgoingRun<'a> = Run<'a, &'a [CallerFrame]>;
+pub(crate) type OutgoingRun<'a> = Run<'a, (&'a [CallerFrame], &'a [SentFrame])>;
 
 /// Makes the first `Run::first_index` entries of the log of `base_term` the log of `Run::term`.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -110,7 +110,7 @@ impl OutgoingRun<'_> {
         encode_varint(uncommitted_count.into(), buffer);
         encode_varint(self.replay_start.into(), buffer);
         match self.payload {
-            Payload::Frames(frames) => encode_frames(frames, buffer),
+            Payload::Frames((frames, sent_frames)) => encode_frames(frames, sent_frames, buffer),
             Payload::Record { body, .. } => {
                 encode_varint(body.len() as u64, buffer);
                 buffer.extend_from_slice(body);
@@ -124,7 +124,7 @@ impl OutgoingRun<'_> {
     pub fn end_index(&self) -> u32 {
         self.first_index
             + match self.payload {
-                Payload::Frames(frames) => frames.len() as u32,
+                Payload::Frames((frames, _)) => frames.len() as u32,
                 Payload::Record { .. } => 1,
                 Payload::TermStart(_) => 0,
             }

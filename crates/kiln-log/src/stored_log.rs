@@ -236,6 +236,7 @@ impl StoredLog {
                 records: self.records[start.record_count as usize..].to_vec(),
                 first_frame,
                 frames: self.frames.copy_range(first_frame..self.frames.end()),
+                sent_frames: self.frames.copy_sent_frames(first_frame..self.frames.end()),
                 is_closed: self.is_closed,
             }
         });
@@ -283,6 +284,7 @@ impl StoredLog {
                     .to_vec(),
                 first_frame,
                 frames: self.frames.copy_range(first_frame..end.frame_count),
+                sent_frames: self.frames.copy_sent_frames(first_frame..end.frame_count),
                 is_closed: false,
             }),
             ..self.build_state(call_id, None)
@@ -378,7 +380,10 @@ impl StoredLog {
         } else {
             return;
         }
-        self.frames.extend(frames);
+        self.frames.extend(
+            frames,
+            parse_packed(&suffix.sent_frames).unwrap_or_default(),
+        );
         self.records.truncate(suffix.first_record as usize);
         // Copied, so that a record does not keep the whole message allocated.
         self.records

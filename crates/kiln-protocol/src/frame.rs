@@ -75,6 +75,29 @@ impl CallerFrame {
     }
 }
 
+/// An agent frame that was sent, as it is logged. The caller's frames show whether it was played.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned,
+)]
+#[repr(C, packed)]
+pub struct SentFrame {
+    /// The index in the call of the next caller frame, with which this one is stored.
+    pub caller_index: u32,
+    /// The epoch that the audio belongs to.
+    pub epoch: Epoch,
+    /// Index of the frame in its epoch, from 0.
+    pub index: u32,
+    /// The samples.
+    pub audio: Audio,
+}
+
+/// Returns the part of `frames`, which are in order, whose `caller_index` is in `range`.
+#[inline]
+pub fn slice_sent_frames(frames: &[SentFrame], range: std::ops::Range<u32>) -> &[SentFrame] {
+    let frames = &frames[frames.partition_point(|frame| frame.caller_index < range.start)..];
+    &frames[..frames.partition_point(|frame| frame.caller_index < range.end)]
+}
+
 /// A caller frame on an ingest connection.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned,

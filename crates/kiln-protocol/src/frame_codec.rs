@@ -1,25 +1,25 @@
 //! The lossless encoding of caller frames in journals and packs. Audio is stored as it is.
 //!
 //! ```text
-//! group  = frame_count header_byte_count header* audio*
+//! group  = frame_count byte_count header* sent_frame* audio*
 //! header = played_frame_count increase (u8, below 255), client_clock_us increase (u16)
 //!        | 255, every field as a varint
 //! ```
 //!
+//! `byte_count` covers the headers and the packed [`SentFrame`]s, which release 0.1.0 did not write.
 //! The short header is for a frame that has the next sequence number and otherwise equal fields.
 
 use prost::encoding::{decode_varint, encode_varint};
-use zerocopy::FromZeros;
+use zerocopy::{FromZeros, IntoBytes};
 
-use crate::frame::{Audio, CallerFrame, FRAME_BYTES};
+use crate::frame::{Audio, CallerFrame, FRAME_BYTES, SentFrame, parse_packed};
 
 const FULL_HEADER: u8 = 255;
 
-/// Appends `frames` to `output` as one group.
+/// Appends `frames` and the agent's `sent_frames` to `output` as one group.
 #[inline]
-pub fn encode_frames(frames: &[CallerFrame], output: &mut Vec<u8>) {
+pub fn encode_frames(frames: &[CallerFrame], sent_frames: &[SentFrame], output: &mut Vec<u8>) {
     encode_varint(frames.len() as u64, output);
-    output.push(0);
     let headers_start = output.len();
     let mut previous = None;
     for frame in frames {
@@ -29,14 +29,14 @@ pub fn encode_frames(frames: &[CallerFrame], output: &mut Vec<u8>) {
         }
         previous = Some(frame);
     }
-    match output.len() - headers_start {
-        byte_count @ ..0x80 => output[headers_start - 1] = byte_count as u8,
-        byte_count => {
-            let mut varint = Vec::new();
-            encode_varint(byte_count as u64, &mut varint);
-            output.splice(headers_start - 1..headers_start, varint);
-        }
-    }
+    let headers_end = output.len();
+    encode_varint(
+        (headers_end - headers_start + size_of_val(sent_frames)) as u64,
+        output,
+    );
+    let varint_length = output.len() - headers_end;
+    output[headers_start..].rotate_right(varint_length);
+    output.extend_from_slice(sent_frames.as_bytes());
     for frame in frames {
         output.extend_from_slice(&frame.audio);
     }
@@ -124,9 +124,10 @@ impl<'a> EncodedFrames<'a> {
         self.audio.len() as u32
     }
 
-    /// Calls `visit` for each frame. A field that a malformed header lacks is 0.
+    /// Calls `visit` for each frame, and returns the agent's frames. A field that a malformed header
+    /// lacks is 0.
     #[inline]
-    pub fn decode_frames(mut self, mut visit: impl FnMut(&CallerFrame)) {
+    pub fn decode_frames(mut self, mut visit: impl FnMut(&CallerFrame)) -> &'a [SentFrame] {
         let mut frame = CallerFrame::new_zeroed();
         for audio in self.audio {
             if let [played_increase, low, high, ref rest @ ..] = *self.headers
@@ -153,12 +154,13 @@ impl<'a> EncodedFrames<'a> {
             frame.audio = *audio;
             visit(&frame);
         }
+        parse_packed(self.headers).unwrap_or_default()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use zerocopy::IntoBytes;
+    use zerocopy::FromBytes;
 
     use super::*;
 
@@ -174,12 +176,17 @@ mod tests {
     }
 
     /// Returns the encoded length.
-    fn check_round_trip(frames: &[CallerFrame]) -> usize {
+    fn check_round_trip(frames: &[CallerFrame], sent_count: usize) -> usize {
         let (mut encoded, mut decoded) = (Vec::new(), Vec::new());
-        encode_frames(frames, &mut encoded);
+        let sent_frames =
+            vec![SentFrame::read_from_bytes(&[7; size_of::<SentFrame>()]).unwrap(); sent_count];
+        encode_frames(frames, &sent_frames, &mut encoded);
         let mut remaining = &encoded[..];
         let group = EncodedFrames::parse(&mut remaining).unwrap();
-        group.decode_frames(|frame| decoded.push(*frame));
+        assert_eq!(
+            group.decode_frames(|frame| decoded.push(*frame)),
+            sent_frames
+        );
         assert_eq!((&decoded[..], remaining.len()), (frames, 0));
         assert!(EncodedFrames::parse(&mut &encoded[..encoded.len() - 1]).is_none());
         encoded.len()
@@ -188,7 +195,7 @@ mod tests {
     #[test]
     fn regular_frame_has_a_three_byte_header() {
         let [_, one, four, _] =
-            [0, 1, 4, 500].map(|count| check_round_trip(&build_regular_frames(count)));
+            [0, 1, 4, 500].map(|count| check_round_trip(&build_regular_frames(count), 0));
         assert_eq!(four - one, 3 * (FRAME_BYTES + 3));
     }
 
@@ -198,7 +205,7 @@ mod tests {
             for value in 0..=u8::MAX {
                 let mut frames = build_regular_frames(3);
                 frames[1].as_mut_bytes()[offset] = value;
-                check_round_trip(&frames);
+                check_round_trip(&frames, usize::from(value) / 2);
             }
         }
     }

@@ -13,6 +13,7 @@ mod ids;
 mod names;
 mod prefetch;
 mod time;
+mod transcript;
 mod validation;
 
 pub use connection::{ConnectionId, Lane};
@@ -22,6 +23,7 @@ pub use ids::{CallId, Epoch, ParseCallIdError};
 pub use prefetch::prefetch_bytes;
 pub use prost::Message;
 pub use time::Timestamp;
+pub use transcript::split_transcript;
 pub use validation::{InvalidResponse, ResponseValidator};
 
 macro_rules! include_packages {

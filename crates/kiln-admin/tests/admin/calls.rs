@@ -1,5 +1,4 @@
 use kiln_admin::detail::{ActionState, Speaker};
-use kiln_models::script::{ScriptFrame, decode_frame};
 use kiln_protocol::record::record::Kind;
 
 use crate::sample_call::{APPROVAL, FRAME_COUNT};
@@ -200,12 +199,10 @@ fn recording_has_the_logged_audio_and_only_the_played_agent_frames() {
         .filter(|frame| frame.starts_with(calls[0].caller.as_bytes()));
     assert_eq!(caller_frames.count(), FRAME_COUNT as usize);
     let agent_frames = (0..)
-        .zip(channels[1].as_chunks().0)
-        .filter_map(|(index, frame)| match decode_frame(frame) {
-            ScriptFrame::Agent(word) => Some((index, word.word_index)),
-            _ => None,
-        });
-    assert!(agent_frames.eq((0..35).map(|index| (index + 10, index / 10))));
+        .zip(channels[1].chunks(160))
+        .filter(|(_, frame)| *frame != kiln_audio::SILENT_FRAME);
+    let first_samples = agent_frames.map(|(index, frame)| (index, frame[0]));
+    assert!(first_samples.eq((0..35).map(|index| (u32::from(index) + 10, index))));
 }
 
 #[test]

@@ -61,7 +61,22 @@ impl SampleCall {
             frame
         };
         let frames: Vec<_> = (0..FRAME_COUNT).map(build_frame).collect();
-        PackPart::from_frames(self.id, 0, &frames)
+        // The last two are sent but not played.
+        let build_sent_frame = |index| kiln_protocol::frame::SentFrame {
+            caller_index: index + 8,
+            epoch: Epoch::new(1, 0),
+            index,
+            audio: [index as u8; _],
+        };
+        let sent_frames: Vec<_> = (0..37).map(build_sent_frame).collect();
+        let mut block = Vec::new();
+        kiln_protocol::frame_codec::encode_frames(&frames, &sent_frames, &mut block);
+        PackPart {
+            call_id: self.id,
+            first_frame: 0,
+            frame_count: FRAME_COUNT,
+            blocks: vec![block.into()],
+        }
     }
 
     /// The manifest, without audio parts.

@@ -28,6 +28,8 @@ const UNVOICED_RUN_FRAMES: u8 = 25;
 const MAX_SPEECH_RANGE: u8 = 36;
 /// Whatever the noise, a sound that is at most 6 dB below those peaks is prominent.
 const MIN_SPEECH_RANGE: u8 = 12;
+/// A word that the caller means to be heard peaks at most 10 dB below the earlier ones.
+const MAX_HIDDEN_SPEECH_RANGE: u8 = 20;
 /// The frames in which `interference_level` falls by one step: 0.25 dB a second.
 const INTERFERENCE_DECAY_FRAMES: u32 = 100;
 const SPEECH_HANGOVER_FRAMES: u32 = 15;
@@ -63,6 +65,9 @@ pub struct VoiceDetector {
     interference_level: Level,
     run_frame_count: u8,
     is_echo: bool,
+    /// An echo that is loud enough to hide the caller's words counts as a sound. That needs more
+    /// transcripts, so set it only while a missed word could pay money.
+    pub transcribes_loud_echo: bool,
     /// `None` until the first frame with audio.
     noise: Option<NoiseFloor>,
     echo: EchoModel,
@@ -78,6 +83,7 @@ impl Default for VoiceDetector {
             interference_level: 0,
             run_frame_count: 0,
             is_echo: false,
+            transcribes_loud_echo: false,
             noise: None,
             echo: EchoModel::new(),
         }
@@ -162,13 +168,24 @@ impl VoiceDetector {
             Activity::Prominent
         } else if is_strong {
             Activity::Strong
-        } else if is_sound && !(is_echo && self.echo.is_confirmed()) {
+        } else if is_sound && !(is_echo && self.can_ignore_echo()) {
             Activity::Sound
         } else if ratio >= FAINT_RATIO {
             Activity::Faint
         } else {
             Activity::Silence
         }
+    }
+
+    /// Returns whether the line is known to return the agent's audio.
+    pub fn has_echo(&self) -> bool {
+        self.echo.is_confirmed()
+    }
+
+    fn can_ignore_echo(&self) -> bool {
+        let may_hide_speech =
+            self.level >= self.speech_level.saturating_sub(MAX_HIDDEN_SPEECH_RANGE);
+        self.has_echo() && !(self.transcribes_loud_echo && may_hide_speech)
     }
 
     fn compute_prominent_level(&self) -> Level {
@@ -199,5 +216,75 @@ impl VoiceDetector {
     /// Notes that a sound which was not the caller's speech interrupted the agent.
     pub fn note_false_interruption(&mut self) {
         self.echo.reset_path();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn generate_tone(dbfs: f32) -> Frame {
+        let amplitude = 46_341.0 * 10_f32.powf(dbfs / 20.0);
+        crate::g711::encode_frame(&std::array::from_fn(|index| {
+            (amplitude * (index as f32 * 0.6).sin()) as i16
+        }))
+    }
+
+    fn classify_frames(
+        detector: &mut VoiceDetector,
+        frame: &Frame,
+        played_dbfs: i32,
+        count: u32,
+    ) -> Activity {
+        let activities =
+            (0..count).map(|_| detector.classify_frame(Some(frame), level_from_dbfs(played_dbfs)));
+        activities.max().unwrap()
+    }
+
+    #[test]
+    fn quiet_sound_is_prominent_at_once_only_if_it_has_a_pitch() {
+        let noise = std::array::from_fn(|index| {
+            ((index as u32).pow(3).wrapping_mul(0x9E37_79B9) >> 24) as u8 | 0x40
+        });
+        for (frame, expected) in [
+            (generate_tone(-44.0), Activity::Prominent),
+            (noise, Activity::Strong),
+        ] {
+            let mut detector = VoiceDetector::restore(&[]);
+            assert_eq!(classify_frames(&mut detector, &frame, -127, 4), expected);
+        }
+    }
+
+    #[test]
+    fn word_under_a_loud_echo_can_be_transcribed() {
+        for (transcribes_loud_echo, expected) in [(false, Activity::Faint), (true, Activity::Sound)]
+        {
+            let mut detector = VoiceDetector::restore(&[level_from_dbfs(-26).into()]);
+            assert_eq!(
+                classify_frames(&mut detector, &generate_tone(-30.0), -20, 30),
+                Activity::Sound
+            );
+            detector.transcribes_loud_echo = transcribes_loud_echo;
+            assert_eq!(
+                classify_frames(&mut detector, &generate_tone(-27.0), -20, 4),
+                expected
+            );
+        }
+    }
+
+    #[test]
+    fn floor_follows_the_noise_up_and_down() {
+        let mut detector = VoiceDetector::default();
+        for dbfs in [-30.0, -60.0, -40.0] {
+            classify_frames(&mut detector, &generate_tone(dbfs), -127, 200);
+            assert_eq!(
+                classify_frames(&mut detector, &generate_tone(dbfs), -127, 9),
+                Activity::Silence
+            );
+            assert_eq!(
+                classify_frames(&mut detector, &generate_tone(dbfs + 11.0), -127, 4),
+                Activity::Prominent
+            );
+        }
     }
 }

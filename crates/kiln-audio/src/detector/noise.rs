@@ -20,6 +20,7 @@ pub(super) struct NoiseFloor {
     powers: BandPowers,
     /// The lowest sum of two consecutive frames in the current window.
     window_minimums: BandPowers,
+    window_sums: BandPowers,
     previous_powers: BandPowers,
     window_frame_count: u8,
 }
@@ -30,6 +31,7 @@ impl NoiseFloor {
         Self {
             powers: powers.map(|power| (power * f32::from(is_plausible)).max(MIN_BAND_POWER)),
             window_minimums: [f32::MAX; BAND_COUNT],
+            window_sums: [0.0; BAND_COUNT],
             previous_powers: powers,
             window_frame_count: 0,
         }
@@ -56,6 +58,7 @@ impl NoiseFloor {
         for (band, power) in powers.into_iter().enumerate() {
             self.window_minimums[band] =
                 self.window_minimums[band].min(power + self.previous_powers[band]);
+            self.window_sums[band] += power;
             let floor = &mut self.powers[band];
             *floor += (power.min(*floor * max_ratio).max(MIN_BAND_POWER) - *floor) * AVERAGE_WEIGHT;
         }
@@ -69,6 +72,16 @@ impl NoiseFloor {
                 for (floor, power) in self.powers.iter_mut().zip(minimums) {
                     *floor = floor.clamp(power, power * MAX_FLOOR_RATIO);
                 }
+            }
+            // A noise that has stopped must not mask quiet speech for long.
+            for (floor, sum) in self
+                .powers
+                .iter_mut()
+                .zip(std::mem::take(&mut self.window_sums))
+            {
+                *floor = floor
+                    .min(2.0 * sum / f32::from(WINDOW_FRAMES))
+                    .max(MIN_BAND_POWER);
             }
             (self.window_minimums, self.window_frame_count) = ([f32::MAX; BAND_COUNT], 0);
         }

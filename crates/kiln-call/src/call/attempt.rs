@@ -120,7 +120,7 @@ impl Call {
         {
             let urgency = Urgency {
                 confidence: (!turn.is_final).then_some(turn.confidence),
-                reply_due: self.estimate_wait_end(turn.wait),
+                reply_due: self.estimate_reply_due(turn.wait, context),
                 ..Urgency::COMMITTED
             };
             self.start_attempt(id, turn.input.clone(), urgency, context);

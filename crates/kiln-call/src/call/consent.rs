@@ -97,6 +97,12 @@ impl Call {
     }
 
     pub(super) fn advance_consents(&mut self, context: &mut Context) {
+        self.recognizer.detector.transcribes_loud_echo = self.is_consent_pending()
+            && self
+                .consents
+                .pending
+                .iter()
+                .any(|consent| consent.was_approved);
         if self.consents.pending.is_empty() {
             return;
         }
@@ -156,14 +162,17 @@ impl Call {
     }
 
     pub(super) fn decide_consent(&self, consent: &PendingConsent, context: &Context) -> Verdict {
-        let is_complete = self.recognizer.is_idle()
+        let is_complete = self.recognizer.is_caller_silent()
             && self.client == Client::Streaming
             && self.phase == Phase::Talking;
         kiln_consent::decide(
             &consent.evidence,
             to_frame_count(context.settings.action_hold_ms),
             if is_complete {
-                self.line.verified_frame_count
+                // Background sound may never stop, so only its transcripts so far are awaited.
+                (self.recognizer.iter_pending())
+                    .map(|utterance| utterance.first_frame)
+                    .fold(self.line.verified_frame_count, u32::min)
             } else {
                 0
             },

@@ -229,7 +229,9 @@ impl Call {
             }
             let lexicon = &context.prompts.lexicon;
             let repeats_playout = self.is_repeating_playout(&utterance);
-            let is_echo = repeats_playout && !utterance.is_prominent;
+            let is_echo = repeats_playout
+                && !utterance.is_prominent
+                && (self.recognizer.detector.has_echo() || !self.is_consent_pending());
             let is_backchannel = is_echo || utterance.is_backchannel(lexicon);
             self.train_detector(&utterance, repeats_playout);
             if !utterance.words.is_empty() && !is_backchannel {

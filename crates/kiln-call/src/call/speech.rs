@@ -180,7 +180,9 @@ impl Call {
         let wait = turn.map(|turn| turn.wait).or(self.committed_wait);
         let urgency = Urgency {
             confidence,
-            reply_due: wait.map_or(Timestamp::MAX, |wait| self.estimate_wait_end(wait)),
+            reply_due: wait.map_or(Timestamp::MAX, |wait| {
+                self.estimate_reply_due(wait, context)
+            }),
             ..Urgency::COMMITTED
         };
         self.playout
@@ -277,8 +279,9 @@ impl Call {
             if !segment.is_fixed_prompt {
                 self.silence.note_reply();
                 if let Some(wait) = self.committed_wait.take() {
-                    context.metrics.late_replies +=
-                        u64::from(context.now > self.estimate_wait_end(wait) + FRAME_DURATION);
+                    context.metrics.late_replies += u64::from(
+                        context.now > self.estimate_reply_due(wait, context) + FRAME_DURATION,
+                    );
                     context
                         .metrics
                         .reply_latency

@@ -302,6 +302,17 @@ impl Call {
         self.line.estimate_time(wait.start_frame) + to_duration(wait.duration_ms)
     }
 
+    /// Returns when a reply becomes late. A short wait is worth no extra work by the workers.
+    pub(super) fn estimate_reply_due(&self, wait: Wait, context: &Context) -> Timestamp {
+        let duration_ms = wait
+            .duration_ms
+            .max(context.settings.turn.get_goal_wait_ms());
+        self.estimate_wait_end(Wait {
+            duration_ms,
+            ..wait
+        })
+    }
+
     /// Returns whether `wait` is over on the clock and in frames. A stall or a loss is not silence.
     pub(super) fn has_wait_ended(&mut self, wait: Wait, now: Timestamp) -> bool {
         let end_frame =

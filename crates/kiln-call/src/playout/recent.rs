@@ -5,8 +5,7 @@ use std::ops::Range;
 
 use kiln_protocol::Epoch;
 use kiln_protocol::record::{SegmentStarted, record::Kind};
-
-use crate::recognizer::split_words;
+use kiln_protocol::split_transcript;
 
 const MAX_SEGMENTS: usize = 3;
 
@@ -33,7 +32,7 @@ impl RecentSegments {
                 .zip(&segment.word_frame_counts)
             {
                 if start.max(indexes.start) < (start + frame_count).min(indexes.end) {
-                    words.extend(split_words(text));
+                    words.extend(split_transcript(text));
                 }
                 start += frame_count;
             }

@@ -86,12 +86,12 @@ impl Lexicon {
         match (classes.next(), classes.next(), classes.next()) {
             (Some(Determiner | Connective), ..) => 0.0,
             (Some(Subject | Subordinator), ..) => 0.05,
-            (Some(Auxiliary), ..) => 0.2,
-            (Some(Preposition), ..) => 0.3,
+            (Some(Auxiliary), ..) => 0.1,
+            (Some(Preposition), ..) => 0.2,
             // A clause that so far is only a noun phrase: "the train", "and my aunt".
-            (_, Some(Determiner), None | Some(Connective)) => 0.1,
+            (_, Some(Determiner), None | Some(Connective)) => 0.05,
             // One word into a clause, or a subject and its verb: "but people", "we wrote".
-            (_, Some(Connective | Subject), _) => 0.3,
+            (_, Some(Connective | Subject), _) => 0.2,
             _ => 1.0,
         }
     }

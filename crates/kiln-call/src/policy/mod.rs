@@ -159,6 +159,11 @@ impl TurnSettings {
         }
     }
 
+    /// Returns the longest wait with which a reply meets the latency goal.
+    pub(crate) fn get_goal_wait_ms(&self) -> u32 {
+        self.build_cost_model().goal_wait_ms
+    }
+
     /// Returns the digits in a complete number, or 0 if a number may have any length.
     pub(crate) fn get_number_length(&self, expectation: Expectation, lexicon: &Lexicon) -> u32 {
         match expectation.digit_count {

@@ -17,7 +17,6 @@ use kiln_protocol::record::{Record, Word, record::Kind};
 use kiln_protocol::worker::{Transcript, TurnDetectorRequest};
 use kiln_protocol::{Audio, Timestamp};
 
-pub(crate) use self::transcript::split_words;
 pub(crate) use self::utterance::Utterance;
 use crate::policy::Preset;
 use crate::request::Requester;
@@ -246,7 +245,8 @@ impl Recognizer {
             _ => false,
         };
         if is_due && utterance.is_prominent {
-            utterance.send_new_audio(requester, context);
+            let is_mid_speech = !needs_partial();
+            utterance.send_new_audio(is_mid_speech, requester, context);
         }
         becomes_prominent || (has_sound && !follows_sound)
     }
@@ -267,7 +267,7 @@ impl Recognizer {
         utterance.end_frame += padding;
         utterance.logged_end_frame = logged_end_frame;
         utterance.has_ended = true;
-        utterance.send_new_audio(requester, context);
+        utterance.send_new_audio(false, requester, context);
         if context.settings.turn.preset != Preset::SilenceTimer {
             // Lost frames must not push the last word out of the window.
             let lost_count = utterance

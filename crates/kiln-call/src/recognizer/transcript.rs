@@ -3,23 +3,7 @@
 use std::ops::Range;
 
 use kiln_protocol::record::Word;
-use kiln_protocol::{UNKNOWN_WORD, worker};
-
-/// Splits `text` into lower-case words without surrounding punctuation.
-pub(crate) fn split_words(text: &str) -> impl Iterator<Item = String> {
-    let is_punctuation =
-        |character: char| !character.is_alphanumeric() && !"$£€¥%".contains(character);
-    text.split_whitespace()
-        .map(move |word| match word.contains(UNKNOWN_WORD) {
-            true => UNKNOWN_WORD,
-            false => word.trim_matches(is_punctuation),
-        })
-        .filter(|word| !word.is_empty())
-        .map(|word| match word.contains('’') {
-            true => word.to_lowercase().replace('’', "'"),
-            false => word.to_lowercase(),
-        })
-}
+use kiln_protocol::{split_transcript, worker};
 
 /// Normalizes the `words` that were recognized in `frames`. If any of them lies elsewhere, all are
 /// spread evenly over `frames`.
@@ -30,7 +14,7 @@ pub(super) fn normalize_words(words: &[worker::Word], frames: Range<u32>) -> Vec
     });
     let mut normalized = Vec::with_capacity(words.len());
     for word in words {
-        normalized.extend(split_words(&word.text).map(|text| Word {
+        normalized.extend(split_transcript(&word.text).map(|text| Word {
             text,
             first_frame: word.first_frame,
             end_frame: word.end_frame.min(frames.end),

@@ -122,12 +122,17 @@ impl Utterance {
     }
 
     /// Sends the frames that the stream lacks, and opens the stream with the first of them.
-    pub fn send_new_audio(&mut self, requester: &mut Requester, context: &mut Context) {
+    pub fn send_new_audio(
+        &mut self,
+        is_mid_speech: bool,
+        requester: &mut Requester,
+        context: &mut Context,
+    ) {
         if self.sent_end_frame == self.first_frame {
             self.streams[0] = Some(requester.start_request(RequestBody::Asr, context));
         }
         for id in self.streams.into_iter().flatten() {
-            self.send_audio(id, self.sent_end_frame, context);
+            self.send_audio(id, self.sent_end_frame, is_mid_speech, context);
         }
         self.sent_end_frame = self.end_frame;
         if self.has_ended {
@@ -136,7 +141,13 @@ impl Utterance {
         }
     }
 
-    fn send_audio(&self, id: RequestId, mut first_frame: u32, context: &mut Context) {
+    fn send_audio(
+        &self,
+        id: RequestId,
+        mut first_frame: u32,
+        is_mid_speech: bool,
+        context: &mut Context,
+    ) {
         let unsent = &self.audio[(first_frame - self.first_frame) as usize..];
         for run in unsent.chunks(MAX_MESSAGE_FRAMES) {
             let frames = first_frame..first_frame + run.len() as u32;
@@ -151,6 +162,7 @@ impl Utterance {
                     .filter(|index| frames.contains(index))
                     .collect(),
                 finalize: self.has_ended && frames.end == self.end_frame,
+                is_mid_speech,
             });
             first_frame = frames.end;
         }
@@ -242,7 +254,7 @@ impl Utterance {
                 .extend(self.streams[slot].map(Output::Abort));
             let id = requester.start_request(RequestBody::Asr, context);
             self.streams[slot] = Some(id);
-            self.send_audio(id, self.stream_start_frame, context);
+            self.send_audio(id, self.stream_start_frame, false, context);
             self.sent_end_frame = self.end_frame;
             self.replay_count += 1;
             context.metrics.asr_replays += 1;

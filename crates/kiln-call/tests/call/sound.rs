@@ -142,3 +142,52 @@ fn words_of_the_last_second_of_playout_are_marked_as_a_possible_echo() {
         );
     }
 }
+
+#[test]
+fn hold_completes_and_can_be_withdrawn_through_noise_or_echo() {
+    let conditions: [fn(&mut Session); 2] = [
+        |session| {
+            add_noise(session, |host| {
+                if host.frames.len() % 12 < 8 {
+                    -35.0
+                } else {
+                    -58.0
+                }
+            })
+        },
+        |session| add_echo(session, 10.0, 300),
+    ];
+    for add_sound in conditions {
+        for withdraws in [false, true] {
+            let mut session = Session::start_with_open_claim();
+            add_sound(&mut session);
+            session.say_sentence("i would like the payout");
+            session.wait_for_words("approve?");
+            session.send_silence(700);
+            session.approve_payout();
+            session.send_silence(1_000);
+            if withdraws {
+                session.withdraw_approval();
+            }
+            session.send_silence(7_000);
+            assert_eq!(session.finish_call(), u64::from(!withdraws));
+        }
+    }
+}
+
+#[test]
+fn noise_after_a_turn_keeps_its_prepared_reply() {
+    for offset_ms in (40..400).step_by(20) {
+        let mut session = Session::start_with_open_claim();
+        let miss_count = session.host.context.metrics.speculation_misses;
+        session.say_sentence("the floor is ruined");
+        session.send_silence(offset_ms);
+        session.send_noise();
+        assert!(session.wait_for_agent() < 330, "offset {offset_ms}");
+        assert_eq!(
+            session.host.context.metrics.speculation_misses, miss_count,
+            "offset {offset_ms}"
+        );
+        session.finish_call();
+    }
+}

@@ -50,9 +50,9 @@ pub fn get_last_utterance(session: &Session) -> &UtteranceFinalized {
 }
 
 const CHUNK_FAULTS: [fn(&mut AudioChunk, u32); 4] = [
-    |chunk, index| chunk.is_last |= index == 2,
+    |chunk, index| chunk.is_last |= index == 0,
     |chunk, index| chunk.audio = chunk.audio.repeat(1 + usize::from(index == 0)).into(),
-    |chunk, index| chunk.audio = chunk.audio.repeat(usize::from(index != 2)).into(),
+    |chunk, index| chunk.audio = chunk.audio.repeat(usize::from(index != 1)).into(),
     |chunk, _| chunk.word_frame_counts.clear(),
 ];
 

@@ -86,6 +86,8 @@ impl Controller {
                 self.clients[route.client_index as usize]
                     .push_frames(&self.context.frames, starts_segment);
             }
+            self.writer
+                .attach_agent_frames(self.calls[index].handle, &self.context.frames);
             self.metrics.agent_frames += self.context.frames.len() as u64;
             self.context.frames.clear();
         }
@@ -151,6 +153,7 @@ impl Controller {
                 audio,
                 lost_frames,
                 finalize,
+                is_mid_speech,
             } => {
                 let audio = StreamAudio {
                     request_id: id.0.into(),
@@ -158,7 +161,7 @@ impl Controller {
                     audio,
                     lost_frames,
                     finalize,
-                    ..Default::default()
+                    is_mid_speech: is_mid_speech.then_some(true),
                 };
                 self.scheduler.send_audio(index, audio, now);
             }

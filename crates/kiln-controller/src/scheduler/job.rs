@@ -304,8 +304,11 @@ impl Scheduler {
         });
         let mut request = Request {
             request_id: wire_id,
+            // A reply's first clause may play before it is due, so only queued audio is slack.
             slack_ms: job
-                .needed_at
+                .request
+                .slack_ms
+                .and(job.needed_at)
                 .map(|needed_at| (needed_at - now).as_millis() as u32),
             ..job.request.clone()
         };

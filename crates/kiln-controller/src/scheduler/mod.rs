@@ -170,7 +170,7 @@ impl Scheduler {
         if audio.finalize {
             dispatch.awaited_since.get_or_insert(now);
         }
-        let linger_ms = if kiln_audio::vad::is_mid_speech(&audio.audio) {
+        let linger_ms = if audio.is_mid_speech() {
             self.settings.audio_linger_ms
         } else {
             0

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 pub use api::*;
 use bytes::Bytes;
-use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::frame::{AgentFrame, CallerFrame};
 use kiln_protocol::{CallId, ConnectionId, FRAME_DURATION, Timestamp};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -400,6 +400,17 @@ impl Writer {
             self.encode_or_hold_call(self.calls[handle.index()].key, Flush::Deferred);
         }
         Ok(length)
+    }
+
+    /// Stores agent frames that were sent with the next caller frame. They are not entries.
+    #[inline]
+    pub fn attach_agent_frames(&mut self, handle: CallHandle, frames: &[AgentFrame]) {
+        if let Some(Call {
+            tail: Some(tail), ..
+        }) = self.calls.get_mut(handle.index())
+        {
+            tail.push_agent_frames(frames);
+        }
     }
 
     /// Declares that a new owner needs no frame before `frame`, given the entries appended so far.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::frame::{AgentFrame, CallerFrame, SentFrame, slice_sent_frames};
 use kiln_protocol::{CallId, Timestamp};
 
 use super::CallKey;
@@ -13,6 +13,8 @@ use crate::{FRAME_SIZE, LogLength, REPLICA_COUNT};
 
 /// The capacity that the frame buffer returns to after a stall.
 const RETAINED_CAPACITY: usize = 32;
+/// The most agent frames that are stored with one caller frame. Playout sends fewer distinct ones.
+const MAX_SENT_FRAMES: usize = 64;
 
 pub(super) struct Tail {
     pub call_id: CallId,
@@ -31,6 +33,8 @@ pub(super) struct Tail {
     /// The entries that each replica has synced in this term, on its current connection.
     pub synced_counts: [Option<u32>; REPLICA_COUNT],
     frames: Vec<CallerFrame>,
+    /// The agent frames that are stored with `frames`, or with the next caller frame.
+    sent_frames: Vec<SentFrame>,
     /// Each record with its entry index.
     records: VecDeque<(u32, Bytes)>,
     record_bytes: usize,
@@ -59,6 +63,7 @@ impl Tail {
             announced_count: 0,
             synced_counts: [None; REPLICA_COUNT],
             frames: Vec::new(),
+            sent_frames: Vec::new(),
             records: VecDeque::new(),
             record_bytes: 0,
             replay_start: 0,
@@ -118,6 +123,30 @@ impl Tail {
             self.frames.push(*frame);
         }
         self.end_count += frames.len() as u32;
+    }
+
+    #[inline]
+    pub fn push_agent_frames(&mut self, frames: &[AgentFrame]) {
+        let caller_index = self.end_length().frame_count;
+        for &AgentFrame {
+            epoch,
+            index,
+            audio,
+            ..
+        } in frames
+        {
+            if let Some(oldest) = self.sent_frames.len().checked_sub(MAX_SENT_FRAMES)
+                && self.sent_frames[oldest].caller_index == caller_index
+            {
+                self.sent_frames.remove(oldest);
+            }
+            self.sent_frames.push(SentFrame {
+                caller_index,
+                epoch,
+                index,
+                audio,
+            });
+        }
     }
 
     #[inline]
@@ -188,7 +217,7 @@ impl Tail {
         let mut index = start.unwrap_or(self.base_count);
         match (start, &self.term_start) {
             (None, Some(term_start)) => push_run(index, Payload::TermStart(term_start)),
-            _ if index == end => push_run(index, Payload::Frames(&[][..])),
+            _ if index == end => push_run(index, Payload::Frames((&[][..], &[][..]))),
             _ => {}
         }
         let mut record_offset = self.records.partition_point(|record| record.0 < index);
@@ -204,7 +233,12 @@ impl Tail {
                     let run_end = next_record.map_or(end, |record| record.0.min(end));
                     let to_offset = |index: u32| (index - self.base_count) as usize - record_offset;
                     let frames = &self.frames[to_offset(index)..to_offset(run_end)];
-                    push_run(index, Payload::Frames(frames));
+                    let first_frame = self.base_length().frame_count + to_offset(index) as u32;
+                    let sent_frames = slice_sent_frames(
+                        &self.sent_frames,
+                        first_frame..first_frame + frames.len() as u32,
+                    );
+                    push_run(index, Payload::Frames((frames, sent_frames)));
                     index = run_end;
                 }
             }
@@ -228,8 +262,12 @@ impl Tail {
             frame_count -= 1;
         }
         self.frames.drain(..frame_count);
+        let sent_count =
+            slice_sent_frames(&self.sent_frames, 0..count - self.base_record_count).len();
+        self.sent_frames.drain(..sent_count);
         if self.frames.len() <= RETAINED_CAPACITY / 4 {
             self.frames.shrink_to(RETAINED_CAPACITY);
+            self.sent_frames.shrink_to(RETAINED_CAPACITY);
         }
         for (frame, entry_count) in self.pending_replay_starts {
             if entry_count <= count {

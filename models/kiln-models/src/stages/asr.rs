@@ -66,11 +66,7 @@ impl Stream {
                 .draw_ms(context.profile.asr.revision_delay_ms, key);
             (delay_ms / f64::from(FRAME_MS)).ceil() as u32
         });
-        self.schedule_partial(
-            context,
-            &utterance,
-            kiln_audio::vad::is_mid_speech(&audio.audio),
-        );
+        self.schedule_partial(context, &utterance, audio.is_mid_speech());
         if !audio.finalize {
             self.utterance = Some(utterance);
             return ControlFlow::Continue(());

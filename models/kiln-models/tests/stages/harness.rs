@@ -97,6 +97,7 @@ impl Harness {
             audio: audio.to_vec().into(),
             lost_frames,
             finalize,
+            is_mid_speech: audio.last_chunk().map(kiln_audio::vad::is_speech),
         };
         self.send_message(ToWorker {
             audio: vec![audio],

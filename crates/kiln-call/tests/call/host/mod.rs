@@ -400,6 +400,7 @@ impl Host {
                 audio,
                 lost_frames,
                 finalize,
+                is_mid_speech,
             } => {
                 let audio = StreamAudio {
                     request_id: to_wire_id(id),
@@ -407,7 +408,7 @@ impl Host {
                     audio,
                     lost_frames,
                     finalize,
-                    ..Default::default()
+                    is_mid_speech: is_mid_speech.then_some(true),
                 };
                 self.stages.send_message(
                     Stage::Asr,
