@@ -144,6 +144,12 @@ impl Balancer {
             .position(|gateway| gateway.listener.address == address)
     }
 
+    pub fn find_by_name(&self, name: &str) -> Option<usize> {
+        self.gateways
+            .iter()
+            .position(|gateway| gateway.listener.name == name)
+    }
+
     pub fn get_link(&self, index: usize) -> &CarrierLink {
         &self.gateways[index].listener.link
     }

@@ -12,7 +12,7 @@ use super::frames::LogIndexes;
 use super::key_presses::parse_key;
 use crate::findings::Exemption;
 use crate::findings::ViolationKey::WordsLost;
-use crate::observation::{SpokenWord, Transport, WordKind};
+use crate::observation::{HeardRun, SpokenWord, Transport, WordKind};
 
 impl<'a> CallCheck<'a> {
     /// Returns, for each spoken word, the step that committed it.
@@ -135,19 +135,21 @@ impl<'a> CallCheck<'a> {
         })
     }
 
-    /// Returns false if the first question after `word` shows that the agent has moved on.
+    /// Returns false if the agent moved on after `word`, and never began to ask for it again.
     fn is_requested_again(&self, word: &SpokenWord) -> bool {
-        let mut text = String::new();
-        for run in self
-            .iter_runs_after(word.frames.end)
-            .filter(|run| run.ends_word())
-        {
-            text = text + run.first.text.as_str() + " ";
-            if text.ends_with("? ") {
-                return classify_reply(&text).question != Some(Question::AnythingElse);
-            }
-        }
-        true
+        let mut runs = self.iter_runs_after(word.frames.end);
+        // The caller may have interrupted a reply before its question.
+        let find_question = |run: &HeardRun| {
+            let mut steps = self.iter_steps().filter(|_| !run.first.is_fixed_prompt);
+            let step =
+                steps.find(|step| (step.turn, step.step) == (run.first.turn, run.first.step))?;
+            classify_reply(&step.reply).question
+        };
+        runs.clone().find_map(find_question) != Some(Question::AnythingElse)
+            || runs.any(|run| {
+                find_question(run) == Some(Question::Repeat)
+                    || (run.first.is_fixed_prompt && run.first.text.as_str() == "Sorry,")
+            })
     }
 
     fn is_half_acknowledged(&self, word: &SpokenWord, log_indexes: &LogIndexes) -> bool {

@@ -84,6 +84,8 @@ impl TwilioApi {
             format!("account_sid={ACCOUNT_SID}"),
             format!("api_url=http://{}", self.address),
             format!("auth_token_file={}", self.token_file.path().display()),
+            // Peers cannot derive a gateway's listener from its address behind the fault proxy.
+            "stream_url=ws://{gateway}/twilio/stream".to_owned(),
             format!("redundant_stream={has_redundant_media}"),
         ]
         .iter()

@@ -233,15 +233,21 @@ impl Call {
         target: &StreamTarget,
         network: &mut Network,
     ) -> Result<()> {
-        // Any host but a gateway's own address stands for the load balancer.
-        let address = target
+        let gateway_index = match target
             .url
             .split('/')
             .nth(2)
-            .and_then(|host| host.parse().ok());
-        let gateway_index = address
-            .and_then(|address| network.balancer.find_gateway(address))
-            .unwrap_or(self.gateway_index);
+            .and_then(|host| host.parse().ok())
+        {
+            Some(address) => network
+                .balancer
+                .find_gateway(address)
+                .context("no gateway has the stream's address")?,
+            // The load balancer routes by the gateway's name, if the URL has one.
+            None => (target.url.split(['/', '.', ':']))
+                .find_map(|part| network.balancer.find_by_name(part))
+                .unwrap_or(self.gateway_index),
+        };
         let media = MediaStream::connect(
             network.balancer.get_address(gateway_index),
             target,
