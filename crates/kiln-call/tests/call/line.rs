@@ -102,8 +102,8 @@ fn carrier_hold_pauses_the_reply_and_the_prompts() {
 
 #[test]
 fn new_leg_inside_a_turn_marks_it_as_a_fragment() {
-    let mut session = Session::start_after_offer();
-    session.say_words("yes", 0.98, WordKind::Speech);
+    let mut session = Session::start_with_open_claim();
+    session.say_words("the floor is ruined", 0.98, WordKind::Speech);
     session.host.replace_gateway();
     assert_contains(&session.listen_to_reply(), "line broke up");
     assert_eq!(session.finish_call(), 0);
@@ -259,16 +259,18 @@ fn word_that_a_long_stall_splits_is_committed_once_and_keeps_its_wait() {
 }
 
 #[test]
-fn new_leg_during_her_silence_asks_again() {
-    let mut session = Session::start_after_offer();
+fn new_leg_during_silence_asks_again() {
+    let mut session = Session::start_with_open_claim();
     session.host.replace_gateway();
     assert!(session.wait_for_agent() < 1_000);
     assert_eq!(
         session.listen_to_reply(),
         get_prompt_text(PromptKind::SayAgain)
     );
+    session.take_turn("i would like the payout");
+    session.host.replace_gateway();
     // The failed gateway may not have delivered the offer.
-    assert!(session.take_turn("yes").contains("offer is"));
+    assert_contains(&session.take_turn("yes"), "offer is");
     session.approve_payout();
     session.wait_for_words("reference");
     assert_eq!(session.finish_call(), 1);
@@ -302,10 +304,7 @@ fn new_leg_in_the_hold_needs_a_new_approval() {
     session.host.replace_gateway();
     session.wait_for_words("Do you approve?");
     session.finish_call();
-    assert_eq!(
-        session.list_payout_statuses(),
-        [ActionStatus::Withdrawn, ActionStatus::Parked]
-    );
+    assert_eq!(session.list_payout_statuses(), [ActionStatus::Parked]);
 }
 
 #[test]

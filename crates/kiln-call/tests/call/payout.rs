@@ -85,9 +85,9 @@ fn unknown_outcome_is_reported_as_delayed_and_then_parked() {
     session.inject_fault(is_tool_response, u32::MAX, Delivery::Fail);
     session.send_silence(25_000);
     assert_eq!(session.list_payout_statuses(), [Delayed]);
-    session.finish_call();
-    assert_eq!(session.list_payout_statuses(), [Delayed, Parked]);
+    session.wait_until(|session| session.list_payout_statuses() == [Delayed, Parked]);
     assert!((8..25).contains(&session.host.context.metrics.action_retries));
+    session.finish_call();
 }
 
 #[test]

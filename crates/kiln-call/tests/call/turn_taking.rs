@@ -181,10 +181,10 @@ fn audio_and_tool_request_wait_for_the_commit_record() {
 fn words_around_the_start_of_the_reply_form_one_transcript() {
     for pause_ms in (20..1_400).step_by(20) {
         let mut session = Session::start_with_open_claim();
-        session.say_sentence("the floor is ruined");
+        session.say_sentence("can you repeat that");
         session.send_silence(pause_ms);
         let resumed_at = session.get_time();
-        session.say_sentence("so is the fridge");
+        session.say_sentence("once more please");
         let last_frame_at = session.host.played_frames.last().unwrap().time;
         assert!(
             last_frame_at - resumed_at < Duration::from_millis(40),
@@ -194,7 +194,7 @@ fn words_around_the_start_of_the_reply_form_one_transcript() {
         session.send_silence(400);
         assert_eq!(
             session.get_last_turn().input.transcript,
-            "the floor is ruined so is the fridge"
+            "can you repeat that once more please"
         );
         session.finish_call();
     }

@@ -36,7 +36,7 @@ fn whole_answers_get_their_class() {
     );
     assert_class(
         "thank you|no problem|no rush|no worries|cheers bye|goodbye|please|right|uh-huh|thanks for your help|\
-         good bye|okay thanks bye|okay i see|yes i'll stay on the line|please continue",
+         good bye|okay thanks bye|okay i see|yes i'll stay on the line|please continue|i would like the payout",
         PhraseClass::Courtesy,
     );
     assert_class(
