@@ -62,3 +62,28 @@ had inflated the utilization. The controllers' counters show 4,919 refusals for 
 and none for `utilization`, and 2,348 calls that left their controller. The likely cause is one or two
 slow controllers: their calls filled the others' slack of 210 slots, and they advertised none of their own.
 One controller was 3.3% of the rating. Nothing was changed, because the cluster had lost that capacity.
+
+## Admission by headroom
+Equal fixed shares failed in four ways: a burst of the whole rating gave a p90 of 1.5 s, a lost controller refused 2% of
+calls in `node-faults`, a frozen one let 270 calls onto a rating of 200, and nothing measured gateways, replicas, the
+journal or the claims system. In a virtual-time model, control by delay (AIMD or gradient) gave 2.9 s in the burst.
+So each resource extrapolates from its utilization, and the rate is limited. Eight cores, one run each:
+
+| Run | Before | After |
+|---|---|---|
+| `burst`, 4,000 calls: p90, worst window, mean concurrency | 1,430-1,510 ms, 2.7 s | 644 ms, 662 ms, 3,357 |
+| `node-faults`, 2,000 calls: refused | About 2% | 0 of 3,731 |
+
+| Question | Chosen | Alternative, not built |
+|---|---|---|
+| How does a controller learn the others' load? | Clients relay the sum. Without a report it keeps an equal share | A mesh between controllers |
+| Where does a call ring? | At the controller, which counts exactly and serves all gateways oldest first | At the gateway, where every token would be raced for |
+| What limits small clusters? | At least 32 calls at once and 10 a second for each controller | The plain rate answers 3 of 10 simultaneous callers on a rating of 10 |
+
+Event loops alone do not show a machine that thousands of small processes are about to fill, so its cores remain a
+resource. The first version counted other programs' load, and kept its last estimate while the machine was saturated.
+Beside compilers it carried 597 of 4,000 calls at a p90 of 647 ms. It now counts only what the calls can explain.
+
+The journal grows by 32 MiB segments. At 100 calls most 10 s windows show no growth, the limit recovered between
+segments, and the journal filled in a virtual-time test. A 120 s window failed the same way once few calls remained.
+The growth is now the largest over 10, 60 and 300 s.

@@ -31,6 +31,7 @@ pub(crate) struct Connection<Id> {
     pub is_draining: bool,
     pub is_overloaded: bool,
     pub is_ringing: bool,
+    pub max_gateway_load: f32,
     pub quorum_group_mask: u64,
     /// The controller's last report, plus the calls sent to it since.
     pub load: Load,
@@ -57,6 +58,7 @@ impl<Id> Connection<Id> {
             is_draining: false,
             is_overloaded: false,
             is_ringing: false,
+            max_gateway_load: f32::INFINITY,
             quorum_group_mask: 0,
             load: Load::UNKNOWN,
             has_late_audio: None,

@@ -6,6 +6,7 @@ use std::io::ErrorKind;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
+use kiln_liveness::LoopMeter;
 use kiln_net::{Event, Node, read_clock, read_unix_ms};
 use kiln_protocol::Timestamp;
 use mio::Token;
@@ -56,6 +57,7 @@ impl Driver {
     pub fn run(mut self) -> anyhow::Result<()> {
         let mut next_status_at = Timestamp::ZERO;
         let mut commands = Vec::new();
+        let mut loop_meter = LoopMeter::new(read_clock());
         while !self.gateway.is_drained(read_clock()) {
             if self.gateway.call_count() == 0 && self.commands.is_empty() {
                 self.node
@@ -86,14 +88,19 @@ impl Driver {
                 next_status_at = now + STATUS_INTERVAL;
                 self.signalling
                     .link
-                    .set_capacity(self.gateway.has_capacity(now));
-                self.node.publish_status(self.gateway.build_status(now));
+                    .set_capacity(self.gateway.has_capacity());
+                self.node.publish_status(self.gateway.build_status());
             }
             self.gateway.ingest().flush(&mut self.node, polled_at);
             let ended_at = read_clock();
-            self.gateway.admission.record_iteration(now, ended_at);
+            loop_meter.record_wait(self.node.take_wait_duration());
+            if let Some(utilization) = loop_meter.poll_utilization(ended_at) {
+                self.gateway.record_loop_utilization(utilization);
+            }
             if self.commands.is_empty() && self.input.ready_sockets.is_empty() {
-                std::thread::sleep(now + TICK - ended_at);
+                let sleep_duration = now + TICK - ended_at;
+                std::thread::sleep(sleep_duration);
+                loop_meter.record_wait(sleep_duration);
             }
         }
         drop((self.gateway, self.commands));

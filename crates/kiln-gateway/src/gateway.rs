@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kiln_client::{ClientDriver, ClientEvent, ClientSettings, Invitation};
-use kiln_liveness::{LinkState, Load};
+use kiln_liveness::LinkState;
 use kiln_protocol::ingest::{GatewayReport, Open, SourceKind};
 use kiln_protocol::node::NodeStatus;
 use kiln_protocol::{Audio, Timestamp, prefetch_bytes};
@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 use crate::Settings;
 use crate::admission::Admission;
 use crate::call::{Call, Context};
+use crate::carrier_silence::{CarrierSilence, get_silence_weight};
 use crate::isolation::Isolation;
 use crate::leg::{CallSource, Command, LegEvent, LegId, LegOutcome};
 use crate::media::{Media, MediaEnd, RtpPort, StreamSocket};
@@ -49,7 +50,8 @@ pub struct Gateway {
     indexes_by_handle: Vec<usize>,
     invitations: Vec<Invitation>,
     removed_indexes: Vec<usize>,
-    pub(crate) admission: Admission,
+    admission: Admission,
+    carrier_silence: CarrierSilence,
     isolation: Isolation,
     /// The gateway is slow, and a controller has found a better one.
     is_evacuating: bool,
@@ -84,6 +86,7 @@ impl Gateway {
             invitations: Vec::new(),
             removed_indexes: Vec::new(),
             admission: Admission::new(settings),
+            carrier_silence: CarrierSilence::default(),
             isolation: Isolation::default(),
             is_evacuating: false,
             rng,
@@ -199,6 +202,7 @@ impl Gateway {
                 .handle_packet(now, source, packet, &mut call.timeline)
                 .is_some()
         {
+            self.carrier_silence.has_input = true;
             call.handle_media_result(now, &mut self.context, Ok(()));
             self.deadlines[index] = call.poll_timeout();
         } else {
@@ -215,6 +219,7 @@ impl Gateway {
         read_clock: &impl Fn() -> Timestamp,
     ) -> bool {
         let mut has_more = false;
+        self.carrier_silence.has_input = true;
         self.update_call(index, |call, context| {
             if let Media::Twilio(stream) = &mut call.media {
                 let result = stream.read_messages(
@@ -257,6 +262,16 @@ impl Gateway {
         self.isolation.record_connectivity(clock);
     }
 
+    /// Records the event loop's utilization, every 250 ms. It limits new calls.
+    pub fn record_loop_utilization(&mut self, utilization: f64) {
+        let calls = self
+            .calls
+            .iter()
+            .filter(|(_, call)| !matches!(call.media, Media::None));
+        self.admission
+            .record_loop_sample(calls.count(), utilization);
+    }
+
     /// Refuses new calls, and has the controllers move the others. Idempotent.
     pub fn start_draining(&mut self, now: Timestamp) {
         self.drain_deadline.get_or_insert(now + DRAIN_TIMEOUT);
@@ -278,19 +293,23 @@ impl Gateway {
     }
 
     /// Returns whether a new call would probably be admitted.
-    pub fn has_capacity(&self, now: Timestamp) -> bool {
-        self.context.driver.client.has_capacity(now) && self.has_room()
+    pub fn has_capacity(&self) -> bool {
+        self.context.driver.client.has_capacity() && self.has_room()
     }
 
     /// Builds the status that the node publishes.
-    pub fn build_status(&self, now: Timestamp) -> NodeStatus {
-        let controller_count = self.context.driver.client.count_live_controllers(now);
+    pub fn build_status(&self) -> NodeStatus {
+        let controller_count = self.context.driver.client.count_live_controllers();
         let mut status = NodeStatus {
             is_ready: controller_count > 0,
             ..Default::default()
         };
         let gauges = [
             ("carrier_calls", self.calls.len() as f64),
+            (
+                "carrier_call_limit",
+                self.admission.compute_load(0).limit.into(),
+            ),
             ("live_controllers", controller_count as f64),
             ("gateway_utilization", self.admission.utilization),
         ];
@@ -307,7 +326,18 @@ impl Gateway {
     fn has_room(&self) -> bool {
         self.drain_deadline.is_none()
             && !self.is_slow()
-            && self.admission.has_capacity(self.calls.len())
+            && self
+                .admission
+                .compute_load(self.calls.len())
+                .compute_headroom()
+                > 0
+    }
+
+    fn is_busier_than_peers(&self) -> bool {
+        self.admission
+            .compute_load(self.calls.len())
+            .compute_ratio()
+            > self.context.driver.client.get_max_gateway_load()
     }
 
     fn admit_call(&mut self, now: Timestamp, source: &CallSource) -> Result<(), LegOutcome> {
@@ -318,12 +348,15 @@ impl Gateway {
             }
             // Every live controller reports no room, so asking one only adds delay.
             CallSource::New { .. }
-                if !client.has_capacity(now) && client.count_live_controllers(now) > 0 =>
+                if !client.has_capacity() && client.count_live_controllers() > 0 =>
             {
+                self.context.driver.client.record_refusal();
                 LegOutcome::Refused
             }
             CallSource::New { .. }
-                if !self.has_room() || !self.admission.admit_call(now, self.calls.len()) =>
+                if !self.has_room()
+                    || self.is_busier_than_peers()
+                    || !self.admission.check_call_rate(now) =>
             {
                 LegOutcome::GatewayFull
             }
@@ -426,12 +459,15 @@ impl Gateway {
 
     /// Reports to the controllers, and lets go of the calls that this gateway cannot serve.
     fn check_health(&mut self, now: Timestamp) {
+        let open_calls = self.calls.iter().filter(|(_, call)| call.is_open());
+        let silence_weight = open_calls
+            .map(|(_, call)| get_silence_weight(&call.media))
+            .sum();
         let report = GatewayReport {
-            load: Load {
-                call_count: self.calls.len() as u32,
-                limit: self.admission.get_limit(),
-            }
-            .into(),
+            load: self.admission.compute_load(self.calls.len()).into(),
+            hears_carrier: self
+                .carrier_silence
+                .check_interval(CHECK_INTERVAL, silence_weight),
             is_draining: self.drain_deadline.is_some(),
             is_slow: self.is_slow(),
         };

@@ -7,6 +7,7 @@
 
 mod admission;
 mod call;
+mod carrier_silence;
 mod driver;
 #[cfg(test)]
 mod fuzz;

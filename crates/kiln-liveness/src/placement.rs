@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 
 use crate::LinkState;
 
-/// A node whose load exceeds the mean by more than this passes new calls on.
+/// A node whose load exceeds its peers' by more than this passes new calls on.
 pub const LOAD_MARGIN: f64 = 0.1;
 /// Calls move between healthy nodes only if their loads differ by more than this.
 const REBALANCE_MARGIN: f64 = 2.0 * LOAD_MARGIN;

@@ -5,7 +5,6 @@
 
 mod actions;
 mod connection;
-mod delay;
 pub mod frame;
 pub mod frame_codec;
 mod histogram;
@@ -17,7 +16,6 @@ mod transcript;
 mod validation;
 
 pub use connection::{ConnectionId, Lane};
-pub use delay::DelayEstimator;
 pub use frame::{Audio, FRAME_BYTES, FRAME_DURATION};
 pub use ids::{CallId, Epoch, ParseCallIdError};
 pub use prefetch::prefetch_bytes;

@@ -70,6 +70,12 @@ pub enum Action {
     PartitionOutbound,
     /// Blocks only what the targets receive.
     PartitionInbound,
+    /// Drops the RTP between a gateway and a SIP carrier, and the carrier's new calls to it.
+    PartitionCarrier,
+    /// Blocks all traffic between the targets and the claims system.
+    PartitionClaims,
+    /// Delays each message that the targets send by 250 ms.
+    SlowLink,
     /// Blocks what the first target sends to the other targets.
     BlockLink,
     /// Closes the targets' connections and drops the messages in flight.
@@ -140,6 +146,9 @@ impl ActiveFaults {
                 Action::Partition => has_sender != has_receiver,
                 Action::PartitionOutbound => has_sender && !has_receiver,
                 Action::PartitionInbound => has_receiver && !has_sender,
+                Action::PartitionClaims => {
+                    (has_sender || has_receiver) && [sender, receiver].contains(&NodeKind::Claims)
+                }
                 Action::BlockLink => has_receiver && targets[0] == sender,
                 _ => false,
             }

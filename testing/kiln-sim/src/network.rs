@@ -332,6 +332,9 @@ fn draw_latency(environment: &mut Environment, nodes: [NodeKind; 2]) -> Duration
         _ => 1200,
     };
     let mut latency = environment.draw_delay(50..max_latency_us);
+    if environment.faults.has_fault(nodes[0], Action::SlowLink) {
+        latency += Duration::from_millis(250);
+    }
     while is_lossy && environment.rng.random_bool(0.1) {
         latency += RETRANSMISSION_TIMEOUT;
     }

@@ -25,7 +25,7 @@ impl<Id: Copy + Eq> Client<Id> {
     }
 
     /// Counts the controllers with which messages pass in both directions.
-    pub fn count_live_controllers(&self, _now: Timestamp) -> usize {
+    pub fn count_live_controllers(&self) -> usize {
         self.iter_live_connections().count()
     }
 
@@ -44,9 +44,22 @@ impl<Id: Copy + Eq> Client<Id> {
     }
 
     /// Returns whether a live controller reports room for a new call.
-    pub fn has_capacity(&self, _now: Timestamp) -> bool {
+    pub fn has_capacity(&self) -> bool {
         self.iter_live_connections()
             .any(|connection| !connection.is_draining && connection.free_call_count > 0)
+    }
+
+    /// Counts a call that the user refused because [`Self::has_capacity`] was false.
+    pub fn record_refusal(&mut self) {
+        self.unreported_refusal_count += 1;
+    }
+
+    /// Returns the load above which a gateway should pass new calls on to the others.
+    pub fn get_max_gateway_load(&self) -> f64 {
+        let loads = self
+            .iter_live_connections()
+            .map(|connection| f64::from(connection.max_gateway_load));
+        loads.reduce(f64::max).unwrap_or(f64::INFINITY)
     }
 
     /// Describes the controller `name` on connection `id`, if it is avoided.
@@ -76,6 +89,7 @@ impl<Id: Copy + Eq> Client<Id> {
         connection.last_received_at = now;
         connection.free_call_count = downlink.free_call_count.unwrap_or(u32::MAX);
         connection.load = downlink.load.map_or(Load::UNKNOWN, Load::from);
+        connection.max_gateway_load = downlink.max_gateway_load.unwrap_or(f32::INFINITY);
         connection.is_ringing = downlink.is_ringing();
         connection.is_draining = downlink.is_draining();
         connection.is_overloaded = downlink.is_overloaded();

@@ -164,8 +164,7 @@ impl Admission {
         now >= self.next_estimate_at
     }
 
-    /// Records the state of the resources that all controllers share.
-    pub fn record_shared_resources(&mut self, pools: &PoolSamples, log_limit: u32, now: Timestamp) {
+    pub fn record_pool_samples(&mut self, pools: &PoolSamples, now: Timestamp) {
         self.next_estimate_at = now + ESTIMATE_INTERVAL;
         self.reservations.update_ages(now);
         let own_share = f64::from(self.get_load().call_count.max(1))
@@ -176,7 +175,6 @@ impl Admission {
             own_share,
             self.compute_rated_limit(),
         );
-        self.log_limit = log_limit;
     }
 
     fn compute_cluster_load(&self) -> Load {
@@ -209,8 +207,8 @@ impl Admission {
 
     /// Takes this controller's share of the cluster's headroom and rate. The quota changes only
     /// with a new `report`, so that controllers which admit at the same time do not exceed the limit.
-    pub fn update_quota(&mut self, report: Option<ClientReport>) {
-        self.cluster = report;
+    pub fn update_quota(&mut self, report: Option<ClientReport>, log_limit: u32) {
+        (self.cluster, self.log_limit) = (report, log_limit);
         let (own_load, cluster_load) = (self.get_load(), self.compute_cluster_load());
         let (limit, refusal) = self.compute_cluster_limit();
         let share = f64::from(own_load.limit) / f64::from(cluster_load.limit);

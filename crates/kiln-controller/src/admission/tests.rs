@@ -74,7 +74,7 @@ impl Fixture {
                 controller_count: 3,
             }),
         });
-        admission.record_shared_resources(&samples, self.log_limit, self.now);
+        admission.record_pool_samples(&samples, self.now);
     }
 
     /// Offers calls without end. Returns the calls in progress and the last reason for a refusal.
@@ -92,11 +92,14 @@ impl Fixture {
                     .iter()
                     .enumerate()
                     .filter(|(other, _)| *other != index);
-                admission.update_quota(Some(ClientReport {
-                    other_controllers: other_loads.map(|(_, load)| *load).sum::<Load>().into(),
-                    controller_count: loads.len() as u32,
-                    ..Default::default()
-                }));
+                admission.update_quota(
+                    Some(ClientReport {
+                        other_controllers: other_loads.map(|(_, load)| *load).sum::<Load>().into(),
+                        controller_count: loads.len() as u32,
+                        ..Default::default()
+                    }),
+                    self.log_limit,
+                );
                 while admission
                     .count_free_slots()
                     .inspect_err(|refusal| last_refusal = *refusal)

@@ -29,6 +29,7 @@ pub(crate) struct ClientConnection {
     /// The link is not `Down`.
     pub is_live: bool,
     pub report: Option<ClientReport>,
+    pub max_gateway_load: Option<f32>,
     /// The call index of each stream.
     streams: Vec<Option<u32>>,
     controls: Vec<ControllerControl>,
@@ -50,6 +51,7 @@ impl ClientConnection {
             last_heard_at: now,
             is_live: true,
             report: None,
+            max_gateway_load: None,
             streams: Vec::new(),
             controls: Vec::new(),
             adoptions: Vec::new(),
@@ -130,6 +132,7 @@ impl ClientConnection {
         let downlink = Downlink {
             echoed_clock_us: (self.clock_us != 0).then_some(self.clock_us),
             uplink_age_us: Some((now - self.last_heard_at).as_micros() as u64),
+            max_gateway_load: self.max_gateway_load,
             controls: std::mem::take(&mut self.controls),
             acks: self.acks.split().freeze(),
             frames: self.frames.split().freeze(),

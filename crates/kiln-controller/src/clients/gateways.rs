@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiln_call::Call;
-use kiln_liveness::{LinkState, Load, Purpose};
+use kiln_liveness::{AvoidanceReason, LinkState, Load, Purpose};
 use kiln_media::{GatewayHealth, Gateways, Route};
 use kiln_protocol::Timestamp;
 use kiln_protocol::record::SourceStarted;
@@ -44,6 +44,13 @@ impl Gateways for GatewayView<'_> {
         let may_interrupt = match self.clients.find_move_purpose(index) {
             _ if !client.is_live => return GatewayHealth::Down,
             None => return GatewayHealth::Healthy,
+            // The caller is not heard, so there is no pause to wait for.
+            Some(_)
+                if self.clients.monitor.get_avoidance_reason(index)
+                    == Some(AvoidanceReason::Failing) =>
+            {
+                true
+            }
             // A slow gateway plays little or nothing.
             Some(Purpose::Evacuation) => self.call.is_some_and(Call::is_caller_silent),
             Some(_) => {

@@ -6,7 +6,9 @@ mod gateways;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use kiln_liveness::{Candidate, Heartbeat, LinkMonitor, LinkState, Load, Purpose, place_call};
+use kiln_liveness::{
+    Candidate, Heartbeat, LOAD_MARGIN, LinkMonitor, LinkState, Load, Purpose, place_call,
+};
 use kiln_media::Route;
 use kiln_protocol::ingest::controller_control::Kind as Control;
 use kiln_protocol::ingest::{ClientReport, GatewayReport, RefusalReason, Refused, Uplink};
@@ -31,6 +33,7 @@ pub(crate) struct Clients {
     /// The callers that the cluster refused, each counted on one controller.
     pub refused_call_count: u64,
     has_new_report: bool,
+
     rng: SmallRng,
 }
 
@@ -97,6 +100,9 @@ impl Clients {
         if let Some(report) = uplink.report {
             (client.report, self.has_new_report) = (Some(report), true);
             self.refused_call_count += u64::from(report.refused_call_count);
+            if let Some(hears_carrier) = report.gateway.and_then(|gateway| gateway.hears_carrier) {
+                self.monitor.record_result(index, !hears_carrier);
+            }
         }
         client.instance_id = uplink.instance_id();
         client.draining_since =
@@ -138,6 +144,24 @@ impl Clients {
             .iter()
             .filter(|(_, client)| client.is_live)
             .filter_map(|(_, client)| client.report)
+    }
+
+    /// Uses the median of the healthy gateways that have calls. With a mean, one that the carrier
+    /// does not reach could make all others pass their calls on.
+    pub fn update_max_gateway_load(&mut self) {
+        let mut ratios: Vec<f64> = (self.connections.iter())
+            .filter(|(index, _)| self.monitor.is_stable(*index))
+            .map(|(_, client)| get_gateway_report(client))
+            .filter(|report| !report.is_draining && report.load.call_count > 0)
+            .map(|report| Load::from(report.load).compute_ratio())
+            .collect();
+        ratios.sort_by(|left, right| right.total_cmp(left));
+        let max_load = ratios
+            .get(ratios.len() / 2)
+            .map(|median| (median + LOAD_MARGIN) as f32);
+        for (_, client) in &mut self.connections {
+            client.max_gateway_load = max_load;
+        }
     }
 
     /// Draws the index of a gateway that is not draining and that `is_excluded` does not accept.

@@ -56,17 +56,19 @@ impl Controller {
     pub(super) fn advance_admission(&mut self) {
         let now = self.context.now;
         if self.admission.is_estimate_due(now) {
+            self.clients.update_max_gateway_load();
             let samples = self
                 .scheduler
                 .sample_pools(self.admission.count_connected_controllers(), |index| {
                     self.admission.reservations.is_established(index, now)
                 });
-            self.admission
-                .record_shared_resources(&samples, u32::MAX, now);
+            self.admission.record_pool_samples(&samples, now);
         }
         if self.clients.poll_report_change() {
-            self.admission
-                .update_quota(self.clients.get_cluster_report());
+            self.admission.update_quota(
+                self.clients.get_cluster_report(),
+                self.writer.compute_call_limit(now),
+            );
         }
         self.answer_ringing_calls();
     }

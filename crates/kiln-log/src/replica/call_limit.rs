@@ -13,7 +13,7 @@ const JOURNAL_HORIZON_S: f64 = 300.0;
 /// The growth is the largest of those over 10, 60 and 300 s, because few calls fill a segment slowly.
 const GROWTH_SAMPLE_COUNTS: [usize; 3] = [40, 240, 1200];
 /// What an open call appends. Space is allocated by segments, so a faster growth is only rounding.
-const CALL_BYTES_PER_S: f64 = 10_000.0;
+const CALL_BYTES_PER_S: f64 = 14_000.0;
 /// How much of an open call the journal holds while the archive works.
 const WORKING_SET_S: f64 = 15.0;
 

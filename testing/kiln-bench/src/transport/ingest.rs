@@ -86,7 +86,7 @@ impl IngestTransport<NetworkHost> {
         loop {
             driver.poll(&mut node, read_clock() + Duration::from_millis(10))?;
             let now = read_clock();
-            let live_count = driver.client.count_live_controllers(now);
+            let live_count = driver.client.count_live_controllers();
             let controllers = node
                 .members()
                 .iter()

@@ -97,6 +97,9 @@ impl Carrier<'_, '_> {
     }
 
     fn handle_reply(&mut self, arrived_at: Timestamp, leg: Leg, reply: Reply) {
+        if self.is_cut_off(leg) && matches!(reply, Reply::Media(_)) {
+            return;
+        }
         let is_twilio = self.is_twilio();
         let call = self.get_call(leg.call);
         let (key, is_connected) = (call.key, matches!(call.phase, Phase::Connected { .. }));
@@ -242,9 +245,11 @@ impl Carrier<'_, '_> {
             attempt_count,
         };
         let arrives_at = self.environment.true_time + delay + LATENCY;
-        self.environment
-            .carrier_network
-            .send_request(arrives_at, call.leg, request);
+        if !self.is_cut_off(call.leg) {
+            self.environment
+                .carrier_network
+                .send_request(arrives_at, call.leg, request);
+        }
         self.state.calls.insert(number, call);
     }
 
@@ -312,6 +317,14 @@ impl Carrier<'_, '_> {
                 .environment
                 .faults
                 .has_fault(NodeKind::Gateway(leg.gateway), Action::PowerLoss)
+    }
+
+    fn is_cut_off(&self, leg: Leg) -> bool {
+        !self.is_twilio()
+            && self
+                .environment
+                .faults
+                .has_fault(NodeKind::Gateway(leg.gateway), Action::PartitionCarrier)
     }
 
     fn is_twilio(&self) -> bool {
@@ -382,7 +395,9 @@ impl Transport for Carrier<'_, '_> {
             Phase::Connecting { .. } => None,
         };
         let receivers = [primary, call.copy.filter(|_| call.is_copy_accepted)];
-        let receivers = receivers.map(|receiver| receiver.filter(|(leg, _)| !self.is_lost(*leg)));
+        let receivers = receivers.map(|receiver| {
+            receiver.filter(|(leg, _)| !self.is_lost(*leg) && !self.is_cut_off(*leg))
+        });
         for ((leg, first_frame_index), audio) in
             receivers.into_iter().filter_map(|leg| leg.zip(audio))
         {

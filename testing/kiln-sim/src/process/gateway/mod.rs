@@ -69,8 +69,8 @@ impl Process for GatewayProcess {
         (self.gateway.call_count() > 0).then(|| "calls are not released".to_owned())
     }
 
-    fn report_coverage(&self, now: Timestamp, coverage: &mut Coverage) {
-        for (name, count) in self.gateway.build_status(now).counters {
+    fn report_coverage(&self, _now: Timestamp, coverage: &mut Coverage) {
+        for (name, count) in self.gateway.build_status().counters {
             coverage.add_count(format_args!("gateway.{name}"), count);
         }
     }

@@ -1,0 +1,59 @@
+//! Nodes that answer heartbeats but fail or delay their work.
+
+use std::time::Duration;
+
+use kiln_protocol::node::Stage;
+use kiln_sim::{Action, Fault, NodeKind, Protocol, Scenario, Target, Trigger, run_scenario};
+
+/// Applies `action` for 30 s. Returns a reader of the run's counts, after checking that no promise
+/// was broken and no call dropped.
+fn run_fault(
+    protocol: Protocol,
+    call_count: u32,
+    action: Action,
+    nodes: Vec<NodeKind>,
+) -> impl Fn(&str) -> u64 {
+    let mut scenario = Scenario::new(1, Duration::from_secs(45));
+    (scenario.protocol, scenario.call_count) = (protocol, call_count);
+    scenario.faults.push(Fault {
+        trigger: Trigger::Start,
+        delay: Duration::from_secs(10),
+        duration: Duration::from_secs(30),
+        action,
+        target: Target::Nodes(nodes),
+    });
+    let outcome = run_scenario(&scenario);
+    assert_eq!(outcome.failures, []);
+    move |prefix| {
+        let counts = outcome.coverage.0.iter();
+        counts
+            .filter(|(name, _)| name.starts_with(prefix))
+            .map(|(_, count)| count)
+            .sum()
+    }
+}
+
+#[test]
+fn calls_leave_a_gateway_that_hears_no_carrier() {
+    let get_count = run_fault(
+        Protocol::Sip,
+        4,
+        Action::PartitionCarrier,
+        vec![NodeKind::Gateway(0)],
+    );
+    assert!((1..=4).contains(&get_count("controller.owner_changes")));
+}
+
+#[test]
+fn requests_leave_a_tool_worker_that_reaches_no_claims_system() {
+    let nodes = vec![NodeKind::Worker(Stage::Tool, 0)];
+    let get_count = run_fault(Protocol::Ingest, 8, Action::PartitionClaims, nodes);
+    assert!(get_count("controller.slow_worker_penalties") > 0 && get_count("payouts.paid") > 0);
+}
+
+#[test]
+fn zone_of_slow_workers_is_avoided() {
+    let nodes = Stage::ALL.map(|stage| NodeKind::Worker(stage, 0)).into();
+    let get_count = run_fault(Protocol::Ingest, 4, Action::SlowLink, nodes);
+    assert!(get_count("controller.slow_worker_penalties") >= 5);
+}
