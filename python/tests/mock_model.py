@@ -23,7 +23,9 @@ class Handler(BaseHTTPRequestHandler):
             self.send_call(0, "end_call")
         else:
             for index in range(2):
-                self.send_call(index, "pay_offer", amount=90000 + len(messages), offer_id=str(index))
+                self.send_call(
+                    index, "pay_offer", amount=90000 + len(messages), offer_id=str(index)
+                )
         self.wfile.write(b"data: [DONE]\n\n")
 
     def send_call(self, index, name, **arguments):

@@ -1,6 +1,5 @@
 """Python, Rust and language-model agents on a local cluster of the binary in `KILN_BIN`."""
 
-import json
 import os
 import re
 import signal
@@ -9,7 +8,7 @@ import sys
 from contextlib import contextmanager
 from pathlib import Path
 
-from local_cluster import run_kiln, start_cluster, start_process, wait_until
+from local_cluster import Cluster, run_kiln, start_process, wait_until
 from mock_model import start_mock_model
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
@@ -26,6 +25,24 @@ Agent("counter", run_step, greeting="Hello?", version=VERSION, migrate_state=mig
 """
 
 
+class AgentCluster(Cluster):
+    """A cluster whose status may report that an agent has no workers."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        rows = re.findall(r"^(\S+) +\d +127\.0\.0\.1:(\d+)", read_status(self), re.MULTILINE)
+        self.ports = {name: int(port) for name, port in rows}
+
+
+@contextmanager
+def start_cluster(directory, *settings):
+    try:
+        run_kiln(directory, "cluster", "up", "--calls=4", *[f"--set={text}" for text in settings])
+        yield AgentCluster(directory)
+    finally:
+        run_kiln(directory, "cluster", "down")
+
+
 def read_status(cluster):
     command = [os.environ["KILN_BIN"], "cluster", "status"]
     return subprocess.run(command, cwd=cluster.directory, capture_output=True, text=True).stdout
@@ -37,7 +54,9 @@ def wait_for_agents(cluster):
 
 def start_python_agent(cluster, path, *options):
     address = f"127.0.0.1:{cluster.ports[cluster.list_nodes('controller')[0]]}"
-    return start_process([sys.executable, path, address, *options], cluster.directory / f"{path.stem}.log")
+    return start_process(
+        [sys.executable, path, address, *options], cluster.directory / f"{path.stem}.log"
+    )
 
 
 @contextmanager
@@ -66,7 +85,9 @@ def test_python_and_rust_agents_serve_two_numbers_over_tls(tmp_path):
                 start_call(cluster, "+15550101", "A pipe burst.") as read_claim,
                 start_call(cluster, "+15550100", "The airport.", "Yes.") as read_taxi,
             ):
-                wait_until(lambda: "taxi is booked" in read_taxi() and "open a claim" in read_claim())
+                wait_until(
+                    lambda: "taxi is booked" in read_taxi() and "open a claim" in read_claim()
+                )
                 assert "Kinross Cars" in read_taxi() and "Kinross Mutual" in read_claim()
             assert len(list(tmp_path.glob("taxi-airport-*"))) == 1
 
@@ -85,7 +106,15 @@ def test_operator_executes_through_the_python_tool(tmp_path):
 
         wait_until(list_action_ids, 120)
         assert not list(tmp_path.glob("taxi-station-*"))
-        run_kiln(tmp_path, "actions", "resolve", list_action_ids()[0], "--execute", "--operator=test", "--reviewed-audio")
+        run_kiln(
+            tmp_path,
+            "actions",
+            "resolve",
+            list_action_ids()[0],
+            "--execute",
+            "--operator=test",
+            "--reviewed-audio",
+        )
         assert len(list(tmp_path.glob("taxi-station-*"))) == 1
 
 
@@ -115,16 +144,31 @@ def test_language_model_pays_once_although_the_controllers_are_killed(tmp_path):
         example = (EXAMPLES / "language-model-agent.toml").read_text()
         with (tmp_path / ".kiln/cluster.toml").open("a") as file:
             file.write(example.replace('http://127.0.0.1:8080/v1"', f'{url}"\ntimeout_ms = 1500'))
-        run_kiln(tmp_path, "cluster", "down")
-        run_kiln(tmp_path, "cluster", "up", "--config=.kiln/cluster.toml")
+        run_kiln(tmp_path, "cluster", "reload")
         wait_for_agents(cluster)
-        turns = ["Pay me.", "Please think.", "A flood.", "No.", "Pay me.", "Yes.", "Pay me again.", "Yes.", "Goodbye."]
+        turns = [
+            "Pay me.",
+            "Please think.",
+            "A flood.",
+            "No.",
+            "Pay me.",
+            "Yes.",
+            "Pay me again.",
+            "Yes.",
+            "Goodbye.",
+        ]
         with start_call(cluster, "1", *turns) as read_transcript:
-            for phrase, expected_count in [("Let me think", 0), ("cancelled", 0), ("has been paid", 1)]:
+            for phrase, expected_count in [
+                ("Let me think", 0),
+                ("cancelled", 0),
+                ("has been paid", 1),
+            ]:
                 wait_until(lambda phrase=phrase: phrase in read_transcript())
                 assert cluster.count_payments() == expected_count
                 if phrase != "cancelled":
-                    owner = re.findall(r"controller-\w+-\d+", cluster.read_transcript())[-1]
+                    call_id = re.search(r"[0-9a-f]{32}", read_transcript())[0]
+                    detail = run_kiln(tmp_path, "calls", "show", call_id, "--json")
+                    owner = re.findall(r"controller-\w+-\d+", detail)[-1]
                     cluster.send_signal(owner, signal.SIGKILL)
             wait_until(lambda: "already been requested" in read_transcript())
             assert cluster.count_payments() == 1 and "9000" not in read_transcript()

@@ -183,7 +183,10 @@ impl StreamingAgent for LanguageModelAgent {
             }
         }
         Ok(Reply::new(if speech.get_text().trim().is_empty() {
-            &self.prompts.say_again
+            self.settings
+                .apology
+                .as_deref()
+                .unwrap_or("Sorry, I could not do that. How else can I help?")
         } else {
             ""
         }))

@@ -19,6 +19,7 @@ pub struct Settings {
     pub(crate) instructions: String,
     pub(crate) prompts: BTreeMap<String, String>,
     pub(crate) follow_up: Option<String>,
+    pub(crate) apology: Option<String>,
     pub(crate) timeout_ms: Option<std::num::NonZeroU32>,
     #[serde(default)]
     pub(crate) options: Map<String, Value>,
