@@ -1,5 +1,6 @@
 //! The gateway's settings.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
@@ -70,6 +71,9 @@ pub struct TwilioSettings {
     /// (`journal/carrier-failover.md`). It is off because Twilio bills each stream. Turn it on unless
     /// asking the caller to repeat a sentence is acceptable.
     pub redundant_stream: bool,
+    /// Each gateway's host and port for streams, by name. They come from the cluster's layout.
+    #[serde(skip)]
+    pub gateway_addresses: BTreeMap<String, String>,
     /// Serves HTTPS and WSS instead of HTTP and WS.
     pub tls: Option<TlsSettings>,
 }

@@ -1,5 +1,6 @@
 //! The URLs at which Twilio reaches this gateway, possibly through a reverse proxy.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use hyper::header::HOST;
@@ -18,6 +19,7 @@ pub(super) struct UrlSettings {
     /// The path of `public_url`, without a final slash.
     path_prefix: String,
     stream_template: Option<String>,
+    gateway_addresses: BTreeMap<String, String>,
     member: Member,
     listen_address: SocketAddr,
 }
@@ -49,6 +51,7 @@ impl UrlSettings {
             origin: settings.public_url.is_some().then(|| origin.to_owned()),
             path_prefix: path_prefix.to_owned(),
             stream_template: settings.stream_url.clone(),
+            gateway_addresses: settings.gateway_addresses.clone(),
             member: member.clone(),
             listen_address,
         }
@@ -88,19 +91,15 @@ impl UrlSettings {
         }
     }
 
-    /// Without `stream_url`, the port of `peer` is as far from its cluster port as this gateway's is.
     pub fn build_peer_stream_url(&self, peer: &Member) -> Option<String> {
-        let (host, port) = peer.address.rsplit_once(':')?;
-        let (_, own_port) = self.member.address.rsplit_once(':')?;
-        let offset = self
-            .listen_address
-            .port()
-            .wrapping_sub(own_port.parse().ok()?);
-        let origin = format!(
-            "{}://{host}:{}",
-            self.scheme,
-            offset.wrapping_add(port.parse().ok()?)
-        );
+        let origin = match self.stream_template {
+            Some(_) => String::new(),
+            None => format!(
+                "{}://{}",
+                self.scheme,
+                self.gateway_addresses.get(&peer.name)?
+            ),
+        };
         Some(self.build_stream_url(&origin, peer))
     }
 

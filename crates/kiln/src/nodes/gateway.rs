@@ -58,6 +58,15 @@ pub(crate) fn run(context: &NodeContext) -> Result<()> {
             .find(SocketAddr::is_ipv4)
             .map(|address| address.ip());
     }
+    let gateways = context
+        .config
+        .file
+        .list_nodes()
+        .into_iter()
+        .filter(|node| node.kind == context.spec.kind);
+    settings.twilio.gateway_addresses = gateways
+        .map(|node| (node.name.clone(), node.get_address(Port::Twilio)))
+        .collect();
     let apology = load_apology(&settings)?;
     kiln_gateway::run(settings, context.start_node()?, listeners, apology)
 }
