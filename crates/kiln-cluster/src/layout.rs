@@ -102,6 +102,8 @@ pub fn plan_local_cluster(options: &LocalOptions) -> Result<(ClusterFile, PortRe
             })
             .into_iter()
             .collect(),
+        // All the gateways share one host's ports, and no firewall limits them.
+        gateway: toml::toml! { sip.rtp_ports = [10000, 65535] },
         hosts,
         ..ClusterFile::default()
     };

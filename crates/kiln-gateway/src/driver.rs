@@ -43,7 +43,7 @@ impl Driver {
         let rtp_ip = (listeners.sip).map_or(Ipv4Addr::LOCALHOST.into(), |address| address.ip());
         let mut ports = PortPool::new(rtp_ip, &settings.sip);
         if listeners.sip.is_some() {
-            ports.open_spare_ports(read_clock(), node.registry(), 0);
+            ports.open_spare_ports(read_clock(), node.registry());
         }
         Self {
             gateway,

@@ -40,6 +40,9 @@ const MAX_BLOCKED_ROUTE_COUNT: usize = 65_536;
 pub(crate) const PORT_OBSERVATION_PERIOD: Duration = Duration::from_millis(50);
 /// Beside these, one port is bound ahead of its use for every four calls.
 const MIN_SPARE_PORT_COUNT: usize = 24;
+/// Bounds the time that binding takes from the event loop. This many random ports include a free one
+/// until the range is about 97% full.
+const MAX_BIND_ATTEMPT_COUNT: usize = 128;
 
 /// A local socket and a peer's address.
 type Route = (Token, SocketAddr);
@@ -94,8 +97,8 @@ pub(crate) struct PortPool {
     range: [u16; 2],
     entries: Vec<PortEntry>,
     shares_ports: bool,
-    /// Includes the spare ports.
-    target_port_count: usize,
+    /// The ports that have a call.
+    used_port_count: usize,
     /// By call index.
     assignments: FxHashMap<usize, Assignment>,
     /// The call index of each route.
@@ -114,7 +117,7 @@ impl PortPool {
             range: settings.rtp_ports,
             shares_ports: settings.share_rtp_ports,
             entries: Vec::new(),
-            target_port_count: 0,
+            used_port_count: 0,
             assignments: FxHashMap::default(),
             routes: FxHashMap::default(),
             blocked_routes: FxHashMap::default(),
@@ -162,11 +165,12 @@ impl PortPool {
             .extend(routes.iter().map(|route| (*route, call_index)));
         self.assignments
             .insert(call_index, Assignment { port_index, routes });
+        self.used_port_count += usize::from(self.entries[port_index].usage == Usage::FREE);
         match &mut self.entries[port_index].usage {
             Usage::Shared { call_count } if shared_remote.is_some() => *call_count += 1,
             usage => *usage = Usage::Owned { call_index },
         }
-        self.open_spare_ports(now, registry, port_index + 1);
+        self.open_spare_ports(now, registry);
         Ok(self.entries[port_index].port.clone())
     }
 
@@ -197,17 +201,34 @@ impl PortPool {
         }
     }
 
-    /// Binds the spare ports that follow the first `used_count`, as far as the range allows.
-    pub fn open_spare_ports(&mut self, now: Timestamp, registry: &Registry, used_count: usize) {
-        let port_count = used_count + used_count / 4 + MIN_SPARE_PORT_COUNT;
-        if port_count > self.target_port_count {
-            self.target_port_count = port_count;
-            while self.entries.len() < port_count && self.open_port(now, registry).is_ok() {}
-        }
+    /// Binds the spare ports, as far as the range allows.
+    pub fn open_spare_ports(&mut self, now: Timestamp, registry: &Registry) {
+        while self.entries.len() < self.used_port_count + self.count_spare_ports()
+            && self.open_port(now, registry).is_ok()
+        {}
+    }
+
+    /// Leaves the ports of a past peak to other gateways on the host. Calls fill the first entries.
+    fn close_surplus_ports(&mut self, now: Timestamp) {
+        while self.entries.len() > self.used_port_count + 2 * self.count_spare_ports()
+            && self
+                .entries
+                .pop_if(|entry| {
+                    entry.usage == Usage::FREE
+                        && entry.usable_at + ROUTE_REUSE_DELAY <= now
+                        && entry.quiet_at <= now
+                })
+                .is_some()
+        {}
+    }
+
+    fn count_spare_ports(&self) -> usize {
+        self.used_port_count / 4 + MIN_SPARE_PORT_COUNT
     }
 
     /// Removes a call's routes, and returns the index of the port that it had.
     pub fn release_port(&mut self, now: Timestamp, call_index: usize) -> Option<usize> {
+        self.close_surplus_ports(now);
         let assignment = self.assignments.remove(&call_index)?;
         for route in assignment.routes {
             self.routes.remove(&route);
@@ -219,6 +240,7 @@ impl PortPool {
             Usage::Shared { call_count } => *call_count -= 1,
             Usage::Owned { .. } => (entry.usage, entry.usable_at) = (Usage::FREE, entry.quiet_at),
         }
+        self.used_port_count -= usize::from(entry.usage == Usage::FREE);
         Some(assignment.port_index)
     }
 
@@ -231,7 +253,9 @@ impl PortPool {
         mut handle_packet: impl FnMut(Option<usize>, SocketAddr, &[u8]),
     ) -> bool {
         let socket_index = token.0 - FIRST_PORT_TOKEN;
-        let entry = &mut self.entries[socket_index / 2];
+        let Some(entry) = self.entries.get_mut(socket_index / 2) else {
+            return false;
+        };
         let (port, usage) = (&entry.port, entry.usage);
         // Preparing a header has a cost, and a call's own port seldom has more than one packet.
         let mut batch_size = if matches!(usage, Usage::Owned { .. }) {
@@ -287,15 +311,16 @@ impl PortPool {
         true
     }
 
-    /// Binds a pair of ports, searching from a random one because gateways may share a host.
+    /// Binds a pair of ports, at random because gateways may share a host.
     fn open_port(&mut self, now: Timestamp, registry: &Registry) -> io::Result<()> {
-        let numbers = (self.range[0]..self.range[1]).step_by(2);
-        let first_index = rand::random_range(0..numbers.len());
-        for number in numbers
-            .clone()
-            .skip(first_index)
-            .chain(numbers.take(first_index))
-        {
+        let pair_count = usize::from(self.range[1] - self.range[0]).div_ceil(2);
+        let pair_indexes = rand::seq::index::sample(
+            &mut rand::rng(),
+            pair_count,
+            pair_count.min(MAX_BIND_ATTEMPT_COUNT),
+        );
+        for pair_index in pair_indexes {
+            let number = self.range[0] + 2 * pair_index as u16;
             let bind = |number| UdpSocket::bind(SocketAddr::new(self.ip, number));
             let (mut rtp_socket, mut rtcp_socket) =
                 match bind(number).and_then(|socket| Ok((socket, bind(number + 1)?))) {
@@ -362,6 +387,25 @@ mod tests {
         [false, true].into_iter().for_each(check_blocked_route);
     }
 
+    #[test]
+    fn ports_of_a_past_peak_are_closed() {
+        let poll = Poll::new().unwrap();
+        let mut pool = PortPool::new([127, 0, 0, 1].into(), &SipSettings::default());
+        pool.open_spare_ports(Timestamp::ZERO, poll.registry());
+        let mut now = Timestamp::ZERO;
+        for call_index in 0..100 {
+            now += PORT_OBSERVATION_PERIOD;
+            pool.assign_port(now, poll.registry(), call_index, None)
+                .unwrap();
+        }
+        assert_eq!(pool.entries.len(), 149);
+        for call_index in (0..100).rev() {
+            now += 2 * ROUTE_REUSE_DELAY;
+            pool.release_port(now, call_index);
+        }
+        assert_eq!(pool.entries.len(), 2 * MIN_SPARE_PORT_COUNT + 1);
+    }
+
     fn check_blocked_route(share_rtp_ports: bool) {
         let mut poll = Poll::new().unwrap();
         let carrier = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
@@ -372,7 +416,7 @@ mod tests {
             ..Default::default()
         };
         let mut pool = PortPool::new(address.ip(), &settings);
-        pool.open_spare_ports(Timestamp::ZERO, poll.registry(), 0);
+        pool.open_spare_ports(Timestamp::ZERO, poll.registry());
         let early_result = pool.assign_port(Timestamp::ZERO, poll.registry(), 0, Some(&remote));
         assert_eq!(early_result.err().unwrap().kind(), ErrorKind::WouldBlock);
         let first_port = pool.entries[0].port.number;

@@ -60,7 +60,6 @@ pub(crate) fn run(context: &NodeContext) -> Result<()> {
     }
     let gateways = context
         .config
-        .file
         .list_nodes()
         .into_iter()
         .filter(|node| node.kind == context.spec.kind);

@@ -181,7 +181,7 @@ impl Session {
         }
     }
 
-    /// Sends the negotiated parameters to the event loop. On a failure, closes the call.
+    /// Sends the negotiated parameters to the event loop. On a failure, gives up the call.
     pub(super) async fn configure_media(&mut self) -> bool {
         let negotiation = &self.state.negotiation;
         let parameters = RtpParameters {
@@ -195,6 +195,10 @@ impl Session {
         let port = self.leg.configure_rtp(parameters).await;
         match port {
             Some(port) => self.rtp_port = port,
+            // Another gateway may have a port.
+            None if self.is_adopted && !self.is_established => {
+                self.leg.send_command(Command::EndSource).await
+            }
             None => self.close_call(CloseReason::PlatformFailure).await,
         }
         port.is_some()
