@@ -163,7 +163,7 @@ impl Consent {
         self
     }
 
-    /// Runs `notification` if the action is parked after the caller has left.
+    /// Runs `notification` if the action is parked.
     pub fn with_notification(mut self, notification: Action) -> Self {
         self.0.notification = Some(notification.0);
         self

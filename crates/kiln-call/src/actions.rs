@@ -66,7 +66,7 @@ impl Actions {
     }
 
     /// Applies a log record. `released` is what [`crate::consent::Consents::apply_record`] returned.
-    pub fn apply_record(&mut self, kind: &Kind, released: Option<Action>, is_line_closed: bool) {
+    pub fn apply_record(&mut self, kind: &Kind, released: Option<Action>, _is_line_closed: bool) {
         let mut add_action = |id, action, is_notification| {
             self.pending.push(PendingAction {
                 id,
@@ -85,10 +85,7 @@ impl Actions {
                 }
             }
             (Kind::ActionReleased(release), Some(action)) => add_action(release.id, action, false),
-            // A caller who is still on the line hears the outcome instead.
-            (Kind::ActionFinished(result), Some(action)) if is_line_closed => {
-                add_action(result.id, action, true)
-            }
+            (Kind::ActionFinished(result), Some(action)) => add_action(result.id, action, true),
             _ => {}
         }
         if let Kind::ActionFinished(result) | Kind::NotificationFinished(result) = kind {
