@@ -9,9 +9,9 @@ use kiln_protocol::{Epoch, FRAME_DURATION, Timestamp};
 use crate::CallHandle;
 
 /// No frame is held beyond this age of its own stamp, because a reply's last stamp is not renewed.
-const MAX_HOLD_AGE: Duration = Duration::from_millis(68);
+const MAX_BUFFERED_AGE: Duration = Duration::from_millis(68);
 const TICK_US: u64 = 4_000;
-/// The timer wheel spans more than [`MAX_HOLD_AGE`].
+/// The timer wheel spans more than [`MAX_BUFFERED_AGE`].
 const SLOT_COUNT: u64 = 20;
 
 /// A call's newest run of consecutive frames.
@@ -61,7 +61,7 @@ impl PlayoutBuffer {
         let run = &mut self.runs[call.index()];
         let stamped_at = Timestamp::from_micros(frame.stamp_us).min(now);
         run.last_due_at = (run.last_due_at + FRAME_DURATION)
-            .min(stamped_at + MAX_HOLD_AGE)
+            .min(stamped_at + MAX_BUFFERED_AGE)
             .max(run.last_due_at.max(now));
         run.next_position = Some((frame.epoch, frame.index.wrapping_add(1)));
         run.newest_stamp_us = frame.stamp_us;

@@ -9,7 +9,7 @@ const READ_INTERVAL: Duration = Duration::from_millis(4);
 /// With this much on one connection, the socket's buffer may be what limits its throughput.
 const BULK_BYTES: usize = 384 << 10;
 /// How long reads are not paced after bulk traffic.
-const BULK_HOLD: Duration = Duration::from_millis(50);
+const UNPACED_DURATION: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(crate) struct Pacing {
@@ -26,7 +26,7 @@ impl Pacing {
         let (_, burst_bytes) = self.burst.get_or_insert((connection, 0));
         *burst_bytes += byte_count;
         if *burst_bytes >= BULK_BYTES {
-            self.bulk_until = now + BULK_HOLD;
+            self.bulk_until = now + UNPACED_DURATION;
         }
     }
 

@@ -12,7 +12,7 @@ const MAX_PACKS_IN_FLIGHT: usize = 4;
 /// The disk is overloaded once parts have been deferred for this long.
 const MAX_DEFERRAL_DURATION: Duration = Duration::from_millis(1500);
 /// How long the disk counts as overloaded after that has ended.
-const SLOW_HOLD: Duration = Duration::from_secs(2);
+const SLOW_STATE_DURATION: Duration = Duration::from_secs(2);
 /// After a slow sync, parts wait for this long.
 const DEFERRAL_DURATION: Duration = Duration::from_millis(500);
 /// Larger journals defer parts only once syncs have been slow for `SATURATION_DURATION`. Some
@@ -72,7 +72,7 @@ impl ArchiveThrottle {
     pub fn record_deferral(&mut self, has_deferred_part: bool, now: Timestamp) {
         self.deferred_since = has_deferred_part.then(|| self.deferred_since.unwrap_or(now));
         if (self.deferred_since).is_some_and(|since| now >= since + MAX_DEFERRAL_DURATION) {
-            self.slow_until = now + SLOW_HOLD;
+            self.slow_until = now + SLOW_STATE_DURATION;
         }
     }
 

@@ -41,7 +41,7 @@ impl Writer {
                 if now < deadline {
                     break;
                 }
-                self.encode_or_hold_call(key, Flush::Deferred);
+                self.encode_or_defer_call(key, Flush::Deferred);
             }
             self.lingering_calls.pop_front();
         }
@@ -63,7 +63,7 @@ impl Writer {
 
     /// Adds the call's unsent entries to the batch, unless they must wait for a congested group.
     #[inline]
-    pub(super) fn encode_or_hold_call(&mut self, key: CallKey, flush: Flush) {
+    pub(super) fn encode_or_defer_call(&mut self, key: CallKey, flush: Flush) {
         let Some(call) = find_call(&mut self.calls, key) else {
             return;
         };
@@ -75,10 +75,10 @@ impl Writer {
             return;
         };
         let must_wait =
-            group.is_congested || (flush == Flush::Deferred && !group.held_calls.is_empty());
+            group.is_congested || (flush == Flush::Deferred && !group.deferred_calls.is_empty());
         if must_wait && tail.sent_count.is_some() {
-            if !std::mem::replace(&mut tail.is_held, true) {
-                group.held_calls.push_back(key);
+            if !std::mem::replace(&mut tail.is_deferred, true) {
+                group.deferred_calls.push_back(key);
             }
             return;
         }
@@ -93,17 +93,17 @@ impl Writer {
             group.update_congestion(&self.outbox, now);
         }
         for key in std::mem::take(&mut self.urgent_calls) {
-            self.encode_or_hold_call(key, Flush::Immediate);
+            self.encode_or_defer_call(key, Flush::Immediate);
         }
         for group_index in 0..self.groups.len() {
             while !self.groups[group_index].is_congested
-                && let Some(key) = self.groups[group_index].held_calls.pop_front()
+                && let Some(key) = self.groups[group_index].deferred_calls.pop_front()
             {
                 if let Some(tail) =
                     find_call(&mut self.calls, key).and_then(|call| call.tail.as_mut())
                 {
-                    tail.is_held = false;
-                    self.encode_or_hold_call(key, Flush::Immediate);
+                    tail.is_deferred = false;
+                    self.encode_or_defer_call(key, Flush::Immediate);
                 }
             }
         }
@@ -112,7 +112,10 @@ impl Writer {
     fn has_urgent_work(&self) -> bool {
         !self.urgent_calls.is_empty()
             || !self.due_reads.is_empty()
-            || self.groups.iter().any(|group| !group.held_calls.is_empty())
+            || self
+                .groups
+                .iter()
+                .any(|group| !group.deferred_calls.is_empty())
     }
 
     fn get_deferred_interval(&self) -> Duration {

@@ -249,7 +249,7 @@ pub(super) struct Group {
     /// As of the last [`Self::update_congestion`].
     pub is_congested: bool,
     /// The calls whose entries wait for the congestion to end, oldest first.
-    pub held_calls: VecDeque<CallKey>,
+    pub deferred_calls: VecDeque<CallKey>,
     /// The sequences of recent batches whose runs are all committed, each at its remainder. Further
     /// votes on them change nothing.
     pub committed_batches: [Option<u64>; 32],

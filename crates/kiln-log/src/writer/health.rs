@@ -16,7 +16,7 @@ const SLOW: Threshold = Threshold {
     hold: Duration::from_secs(2),
 };
 /// How long a replica counts as lagging after it rejected a large share of a batch.
-const LAG_HOLD: Duration = Duration::from_millis(250);
+const LAG_STATE_DURATION: Duration = Duration::from_millis(250);
 
 /// Exceeded once replies have been later than `latency` for `window` longer than they have been on
 /// time. A single disk stall counts as at most half of `window`.
@@ -70,7 +70,7 @@ impl Health {
         self.strained.record_latency(latency, &STRAINED, now);
         self.slow.record_latency(latency, &SLOW, now);
         if gap_count > 1 + run_count / 8 {
-            self.lagging_until = now + LAG_HOLD;
+            self.lagging_until = now + LAG_STATE_DURATION;
         }
     }
 

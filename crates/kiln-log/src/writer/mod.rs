@@ -397,7 +397,7 @@ impl Writer {
         tail.push_frames(frames);
         let length = tail.end_length();
         if tail.count_unsent_entries() >= self.run_length {
-            self.encode_or_hold_call(self.calls[handle.index()].key, Flush::Deferred);
+            self.encode_or_defer_call(self.calls[handle.index()].key, Flush::Deferred);
         }
         Ok(length)
     }

@@ -45,8 +45,8 @@ pub(super) struct Tail {
     /// No deferred entry has been appended in this term.
     pub is_new: bool,
     pub is_closed: bool,
-    /// The call is in its group's `held_calls`.
-    pub is_held: bool,
+    /// The call is in its group's `deferred_calls`.
+    pub is_deferred: bool,
     pub sent_at: Timestamp,
 }
 
@@ -70,7 +70,7 @@ impl Tail {
             pending_replay_starts: [(0, 0); 2],
             is_new: true,
             is_closed: false,
-            is_held: false,
+            is_deferred: false,
             sent_at: Timestamp::ZERO,
         }
     }
