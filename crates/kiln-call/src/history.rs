@@ -47,6 +47,9 @@ pub(crate) struct History {
     pub results: Vec<ActionResult>,
     /// Final utterances whose words no step has committed.
     pub utterances: Vec<UtteranceFinalized>,
+    /// A change of source has left a gap since the last turn, or in that turn.
+    has_leg_gap: bool,
+    answers_leg_gap: bool,
     /// Gaps since the last committed word.
     pub gaps: Vec<Range<u32>>,
     /// The index after the caller's last final word other than a backchannel.
@@ -96,6 +99,7 @@ impl History {
         match &record.kind {
             Some(Kind::CallOpened(opened)) => self.caller_number.clone_from(&opened.caller_number),
             Some(Kind::LegStarted(started)) if !started.is_continuous() => {
+                self.has_leg_gap = true;
                 self.add_gap(record.frame_count..record.frame_count)
             }
             Some(Kind::GapDetected(gap)) => self.add_gap(gap.first_frame..gap.end_frame),
@@ -196,6 +200,9 @@ impl History {
             self.revocable_turn = Some((input.clone(), expectation));
             self.results
                 .retain(|result| !input.results.contains(result));
+            // A gateway's gap can hide whole sentences, so it counts until the caller has heard the reply to it.
+            self.answers_leg_gap = input.has_gap && (self.answers_leg_gap || self.has_leg_gap);
+            self.has_leg_gap = false;
             self.transcript_hash = hash_transcript(&input.transcript);
             self.committed_end_frame = commit.end_frame;
             self.prompts.start_turn(commit);
@@ -354,7 +361,10 @@ impl History {
         } else {
             Trigger::Speech
         });
-        input.has_gap |= text.has_gap;
+        input.has_gap |= text.has_gap
+            || self.answers_leg_gap
+                && (self.replies.iter())
+                    .any(|reply| reply.count_heard_words(text.played) < reply.word_count);
         input
     }
 

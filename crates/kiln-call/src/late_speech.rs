@@ -1,14 +1,16 @@
 //! Transcribes the frames that arrived after the log had passed them. Their words enter no turn.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
-use kiln_protocol::Timestamp;
 use kiln_protocol::frame::{CallerFrame, SILENCE, parse_packed};
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{LateTranscript, Record, Word};
 use kiln_protocol::worker::Transcript;
+use kiln_protocol::{Audio, Timestamp};
 
+use crate::recognizer::Recognizer;
 use crate::request::Requester;
 use crate::timing::{Wakeup, to_frame_count};
 use crate::{Context, Output, RequestBody, RequestId};
@@ -19,12 +21,20 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this many requests in one term, the audio stays in the log without a transcript.
 const MAX_ATTEMPT_COUNT: u32 = 10;
 const MAX_REQUEST_FRAME_COUNT: u32 = to_frame_count(20_000);
+/// A word at a change of source is partly late, so the recognizer also gets this much on each side.
+const CONTEXT_FRAME_COUNT: u32 = to_frame_count(500);
+const MAX_CONTEXT_FRAME_COUNT: usize = 8 * CONTEXT_FRAME_COUNT as usize;
 
 #[derive(Debug, Default)]
 pub(crate) struct LateSpeech {
     /// The frames without a transcript and their positions, by source and sequence number.
     frames: BTreeMap<(u32, u32), (u32, CallerFrame)>,
-    request: Option<RequestId>,
+    /// The logged speech around the last changes of source, by log index.
+    context: BTreeMap<u32, Audio>,
+    /// The log index of a change of source whose context is still incomplete.
+    leg_start: Option<u32>,
+    /// The request, and its source, position and sequence numbers.
+    request: Option<(RequestId, u32, u32, Range<u32>)>,
     /// When the next request starts.
     due_at: Option<Timestamp>,
     attempt_count: u32,
@@ -50,10 +60,39 @@ impl LateSpeech {
             Some(Kind::LateTranscript(late)) => (self.frames).retain(|key, _| {
                 !((late.source, 0)..(late.source, late.end_sequence)).contains(key)
             }),
+            Some(Kind::LegStarted(_)) => self.leg_start = Some(record.frame_count),
             Some(Kind::StepCommitted(step)) if step.input.has_gap => {
                 self.repeat_frame = record.frame_count
             }
             _ => {}
+        }
+    }
+
+    /// Keeps the speech around the last change of source, in a log of `frame_count` frames.
+    pub fn capture_context(
+        &mut self,
+        recognizer: &Recognizer,
+        frame_count: u32,
+        wakeup: &mut Wakeup,
+    ) {
+        let Some(start) = self.leg_start else { return };
+        let indexes = start.saturating_sub(CONTEXT_FRAME_COUNT)..start + CONTEXT_FRAME_COUNT;
+        for utterance in recognizer.iter_pending() {
+            let frames = (0..utterance.end_frame)
+                .rev()
+                .zip(utterance.audio.iter().rev().copied());
+            self.context.extend(
+                frames
+                    .take_while(|(index, _)| *index >= indexes.start)
+                    .filter(|(index, _)| *index < indexes.end),
+            );
+        }
+        while self.context.len() > MAX_CONTEXT_FRAME_COUNT {
+            self.context.pop_first();
+        }
+        match frame_count < indexes.end {
+            true => wakeup.wake_at_frame(frame_count + 1),
+            false => self.leg_start = None,
         }
     }
 
@@ -64,7 +103,7 @@ impl LateSpeech {
         wakeup: &mut Wakeup,
         context: &mut Context,
     ) {
-        let Some((&(source, first_frame), _)) = self.frames.first_key_value() else {
+        let Some((&(source, first_frame), &(position, _))) = self.frames.first_key_value() else {
             return;
         };
         if !wakeup.has_passed(
@@ -75,28 +114,41 @@ impl LateSpeech {
         }
         context
             .outputs
-            .extend(self.request.take().map(Output::Abort));
+            .extend(self.request.take().map(|(id, ..)| Output::Abort(id)));
         if self.attempt_count == MAX_ATTEMPT_COUNT {
             return self.frames.clear();
         }
-        let mut audio = Vec::new();
-        for (&(_, sequence), (_, frame)) in self
+        // The stream's frame indexes are the sequence numbers plus `CONTEXT_FRAME_COUNT`.
+        let earlier_audio = self
+            .context
+            .range(position.saturating_sub(CONTEXT_FRAME_COUNT)..position);
+        let mut audio: Vec<Audio> = earlier_audio.map(|(_, audio)| *audio).collect();
+        let earlier_count = audio.len() as u32;
+        let late_frames = self
             .frames
-            .range(..(source, first_frame + MAX_REQUEST_FRAME_COUNT))
+            .range(..(source, first_frame + MAX_REQUEST_FRAME_COUNT));
+        for (&(_, sequence), (_, frame)) in
+            late_frames.take_while(|(_, (other, _))| *other == position)
         {
-            audio.resize((sequence - first_frame) as usize, SILENCE);
+            audio.resize((earlier_count + sequence - first_frame) as usize, SILENCE);
             audio.push(frame.audio);
         }
+        let sequences = first_frame..first_frame + audio.len() as u32 - earlier_count;
+        audio.extend(
+            self.context
+                .range(position..position + CONTEXT_FRAME_COUNT)
+                .map(|(_, audio)| *audio),
+        );
         let id = requester.start_request(RequestBody::Asr, context);
         context.outputs.push(Output::AsrAudio {
             is_mid_speech: false,
             id,
-            first_frame,
+            first_frame: first_frame + CONTEXT_FRAME_COUNT - earlier_count,
             audio: audio.into_flattened().into(),
             lost_frames: Vec::new(),
             finalize: true,
         });
-        self.request = Some(id);
+        self.request = Some((id, source, position, sequences));
         self.attempt_count += 1;
         wakeup.wake_at(*self.due_at.insert(context.now + REQUEST_TIMEOUT));
     }
@@ -107,20 +159,31 @@ impl LateSpeech {
         id: RequestId,
         transcript: &Transcript,
     ) -> Option<LateTranscript> {
-        self.request
-            .take_if(|request| *request == id && transcript.is_final)?;
+        let (_, source, position, sequences) = self
+            .request
+            .take_if(|request| request.0 == id && transcript.is_final)?;
         (self.due_at, self.attempt_count) = (None, 0);
-        let (&(source, first_frame), &(position, _)) = self.frames.first_key_value()?;
+        // The utterance may have ended in the earlier context, which the next request omits.
+        self.context.retain(|index, _| {
+            !(position.saturating_sub(CONTEXT_FRAME_COUNT)..position).contains(index)
+        });
+        let convert_index = |index: u32| {
+            index
+                .saturating_sub(CONTEXT_FRAME_COUNT)
+                .clamp(sequences.start, sequences.end)
+        };
         let words = transcript.words.iter().map(|word| Word {
             text: word.text.clone(),
-            first_frame: word.first_frame,
-            end_frame: word.end_frame,
+            first_frame: convert_index(word.first_frame),
+            end_frame: convert_index(word.end_frame),
         });
         Some(LateTranscript {
             source,
             position,
-            end_sequence: transcript.end_frame.max(first_frame + 1),
-            words: words.collect(),
+            end_sequence: convert_index(transcript.end_frame).max(sequences.start + 1),
+            words: words
+                .filter(|word| word.first_frame < word.end_frame)
+                .collect(),
         })
     }
 }

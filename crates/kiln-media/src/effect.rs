@@ -47,9 +47,10 @@ pub enum Effect {
         played: PlayoutPosition,
         is_new_owner: bool,
     },
-    /// Ask a gateway other than that of `owner` to take the call, that of `standby` if possible.
+    /// Ask a gateway other than those of `excluded` to take the call from `owner`, that of `standby` if possible.
     InviteOwner {
         owner: Option<Route>,
+        excluded: Vec<Route>,
         standby: Option<Route>,
         has_owner_failed: bool,
         is_owner_silent: bool,

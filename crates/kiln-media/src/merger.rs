@@ -100,7 +100,7 @@ impl Merger {
     /// Starts an empty log that source 0 feeds. `accepts_redundancy` enables redundant sources.
     pub fn new(now: Timestamp, accepts_redundancy: bool) -> Self {
         let mut input = Input::new(0, false, 0, 0);
-        input.alignment = Alignment::Aligned;
+        (input.alignment, input.logged_offset) = (Alignment::Aligned, Some(0));
         Self {
             mark: LogMark::default(),
             feed: 0,
@@ -140,6 +140,17 @@ impl Merger {
     /// Returns the `record_count` at which the last change of the feed is durable.
     pub fn get_feed_record_count(&self) -> u32 {
         self.feed_record_count
+    }
+
+    /// Returns whether `source` feeds the log, or keeps up with the copy that does.
+    pub fn has_current_audio(&self, source: u32) -> bool {
+        source == self.feed
+            || self.inputs.iter().any(|input| {
+                input.source == source
+                    && input.logged_offset.is_some()
+                    && !self.is_superseded(input)
+                    && FRAME_DURATION * self.content_end.saturating_sub(input.cursor) < FEED_TIMEOUT
+            })
     }
 
     /// Returns when [`Self::advance`] is next due.
@@ -291,6 +302,7 @@ impl Merger {
             return Ok(&[]);
         };
         let is_only_source = self.inputs.len() == 1;
+        let has_moved = self.has_anchors && self.inputs[index].next_rank.is_some();
         let input = &mut self.inputs[index];
         let is_repeated = |frame: &&CallerFrame| frame.sequence < input.next_sequence;
         let frames = &frames[frames.iter().take_while(is_repeated).count()..];
@@ -306,7 +318,7 @@ impl Merger {
         }
         if (self.feed, self.preferred, self.is_closed) == (source, source, false)
             && input.pending.is_empty()
-            && (is_only_source
+            && (is_only_source && !has_moved
                 || !frames
                     .iter()
                     .any(|frame| frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS)))
@@ -342,7 +354,7 @@ impl Merger {
             if self.can_feed(now, &self.inputs[index]) {
                 self.feed_log(now, index, effects);
             } else {
-                self.expire_pending_frames(index, effects);
+                self.expire_pending_frames(now, index, effects);
             }
         }
         let deadlines = self.inputs.iter().map(|input| self.compute_deadline(input));
@@ -380,7 +392,10 @@ impl Merger {
         }
         let is_continuous = self.is_continuous(input);
         let may_have_earlier_frames = |other: &Input| match is_continuous {
-            true => other.is_delivering && other.source == self.preferred,
+            true => {
+                other.source == self.preferred
+                    && (other.is_delivering || !input.is_delivering && input.is_redundant)
+            }
             // A redundant source may still be looking for this controller.
             false => other.is_redundant || other.is_delivering && !self.is_superseded(other),
         };
@@ -583,14 +598,15 @@ impl Merger {
     }
 
     /// Resolves pending frames that the log has passed.
-    fn expire_pending_frames(&mut self, index: usize, effects: &mut Vec<Effect>) {
+    fn expire_pending_frames(&mut self, now: Timestamp, index: usize, effects: &mut Vec<Effect>) {
         let input = &self.inputs[index];
         if !input.is_aligned() && (input.is_redundant || !self.is_superseded(input)) {
             let gap_index = (self
                 .gap_indexes
                 .iter()
                 .find(|index| **index >= input.cursor))
-            .or(self.gap_indexes.last().filter(|_| !input.is_redundant));
+            .or(self.gap_indexes.last().filter(|_| !input.is_redundant))
+            .filter(|_| now - self.appended_at < FEED_TIMEOUT);
             self.inputs[index].position = gap_index.copied().unwrap_or(self.mark.frame_count);
         }
         self.log_late_frames(index, self.inputs[index].pending.len(), effects);

@@ -258,6 +258,11 @@ impl Call {
                 return;
             }
             self.playout.remove_played_clips();
+            self.late_speech.capture_context(
+                &self.recognizer,
+                self.line.frame_count,
+                &mut self.wakeup,
+            );
             self.log_final_utterances(context);
             self.late_speech
                 .advance_request(&mut self.requester, &mut self.wakeup, context);

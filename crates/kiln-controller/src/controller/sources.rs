@@ -228,6 +228,7 @@ impl Controller {
             }
             Effect::InviteOwner {
                 owner,
+                excluded,
                 standby,
                 has_owner_failed,
                 is_owner_silent,
@@ -236,7 +237,7 @@ impl Controller {
                     is_owner_silent: Some(is_owner_silent),
                     ..self.calls[index].build_adoption()
                 };
-                self.invite_gateway(adoption, owner, standby, has_owner_failed);
+                self.invite_gateway(adoption, owner, &excluded, standby, has_owner_failed);
             }
             Effect::CloseLine(reason) => {
                 self.prepare_hang_up(index, reason);
@@ -281,6 +282,7 @@ impl Controller {
         &mut self,
         mut adoption: Adopt,
         owner: Option<Route>,
+        excluded: &[Route],
         standby: Option<Route>,
         has_owner_failed: bool,
     ) {
@@ -289,9 +291,19 @@ impl Controller {
         let purpose = (owner_index.filter(|_| !has_owner_failed))
             .and_then(|index| self.clients.find_move_purpose(index))
             .unwrap_or(Purpose::Failover);
+        let mut excluded_indexes: Vec<_> = excluded
+            .iter()
+            .map(|route| route.client_index as usize)
+            .collect();
+        if has_owner_failed && owner.is_some() {
+            // Starved gateways are silent in turn, so only a stable one is better than a silent one.
+            let indexes = self.clients.iter().map(|(index, _)| index);
+            excluded_indexes
+                .extend(indexes.filter(|index| !self.clients.monitor.is_stable(*index)));
+        }
         let target_index = [standby_index, None].into_iter().find_map(|only_index| {
             self.clients.choose_gateway(purpose, |index| {
-                Some(index) == owner_index || only_index.is_some_and(|only| only != index)
+                excluded_indexes.contains(&index) || only_index.is_some_and(|only| only != index)
             })
         });
         let Some(target_index) = target_index else {

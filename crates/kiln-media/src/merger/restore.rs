@@ -96,7 +96,7 @@ impl Merger {
                 (self.feed, self.preferred) = (started.leg, started.leg);
                 if !started.is_continuous() {
                     for input in &mut self.inputs {
-                        if input.is_redundant && input.logged_offset.is_some() {
+                        if input.logged_offset.is_some() {
                             input.position = self.mark.frame_count;
                         }
                     }

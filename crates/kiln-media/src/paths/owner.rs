@@ -135,7 +135,9 @@ impl Ownership {
                 SourceKind::Stream if number > self.source => {
                     (merger.count_frames(number).0 > 0).then_some(2)
                 }
-                _ if number == merger.get_feed() => (condition == Condition::Failed).then_some(1),
+                _ if merger.has_current_audio(number) => {
+                    (condition == Condition::Failed).then_some(1)
+                }
                 _ => (number > self.number && condition != Condition::Serving).then_some(0),
             };
             Some((priority?, number))
@@ -237,6 +239,10 @@ impl Ownership {
             .filter(|source| source.kind == SourceKind::Redundant);
         effects.push(Effect::InviteOwner {
             is_owner_silent,
+            excluded: (sources.iter())
+                .filter(|source| source.kind != SourceKind::Redundant)
+                .filter_map(|source| source.route)
+                .collect(),
             owner: owner.and_then(|owner| owner.route),
             standby: copies
                 .find_map(|copy| copy.route)
