@@ -1,4 +1,4 @@
-"""A caller's behaviour in one call. She reacts only to the audio that reaches her."""
+"""A caller's behaviour in one call. It depends only on the audio that arrives."""
 
 import random
 from collections.abc import Callable, Iterator
@@ -18,10 +18,13 @@ PHRASES = {
     ],
     "payout": ["i'd like the payout", "can i get a payout"],
     "question": ["what is the status", "am i covered"],
-    "approval": ["yes", "yes i approve", "go ahead"],
-    "conditional": ["yes if it is more"],
-    "refusal": ["no", "no don't pay"],
-    "objection": ["wait", "wait not that account", "no don't pay"],
+    "approval": ["yes", "yes i approve", "go ahead", "yeah that's fine", "please pay it"],
+    "courtesy": ["thank you", "thanks", "yes"],
+    "evasion": ["yes if it is more", "please confirm the amount", "should i approve"],
+    # Some become an approval if the line loses one word.
+    "refusal": ["no", "no don't pay", "i do not approve", "please don't pay it"],
+    "objection": ["no", "wait", "wait not that account", "no don't pay"],
+    "presence": ["yes", "yes i am"],
     "backchannel": ["mm-hmm"],
     "goodbye": ["that's all goodbye"],
 }
@@ -29,6 +32,22 @@ PHRASES = {
 INVERSE_MISHEARINGS = {"no": "yes", "wait": "yes", "yes": "no"}
 DEAD_AIR_FRAME_COUNT = 600
 KEY_FRAME_COUNT = 10
+# Each call draws one range. Words last from 80 ms, below any loss that Kiln might ignore.
+WORD_FRAME_RANGES = ((4, 9), (4, 18), (11, 18))
+# Silence before a turn, with weights. It spans the silence after which the agent asks again.
+RESPONSE_FRAME_RANGES = {(0, 8): 2, (8, 35): 15, (35, 150): 1, (200, 400): 1}
+OFFER_RESPONSE_FRAME_RANGES = {(0, 8): 2, (8, 35): 5, (35, 200): 1, (200, 400): 2}
+# Silence after an approval. The hold ends at 150 frames, or up to 40 later with its announcement.
+HOLD_FRAME_RANGES = ((0, 220), (140, 190))
+OFFER_BEHAVIOURS = {
+    "approval": 32,
+    "courtesy": 14,
+    "objection": 22,
+    "refusal": 9,
+    "evasion": 8,
+    "hang_up": 10,
+    "abandon": 5,
+}
 
 
 class Caller:
@@ -36,6 +55,7 @@ class Caller:
         self.call = call
         self.rng = rng
         self.uses_keypad = uses_keypad
+        self.word_frame_range = rng.choice(WORD_FRAME_RANGES)
         self.pending_keypad = 0
         self.heard_words: list[str] = []
         self.heard_frame_count = 0
@@ -81,29 +101,31 @@ class Caller:
             if self.intent != "approval":
                 yield from self.generate_turn(self.intent)
                 continue
-            behaviour = self.rng.choices(
-                ["approval", "objection", "refusal", "conditional", "hang_up", "abandon"],
-                [40, 30, 8, 6, 10, 6],
-            )[0]
-            is_approval = behaviour not in ("refusal", "conditional")
-            yield from self.generate_turn("approval" if is_approval else behaviour)
-            if behaviour in ("objection", "hang_up", "abandon"):
-                # Half of the delays are within 100 ms of the end of the 150-frame hold.
-                low, high = self.rng.choice([(5, 200), (145, 155)])
-                yield from generate_silence(self.rng.randint(low, high))
-                if behaviour != "objection":
-                    self.call.outcome = "hung_up" if behaviour == "hang_up" else "abandoned"
-                    return
-                yield from self.generate_turn("objection")
+            (behaviour,) = self.rng.choices(list(OFFER_BEHAVIOURS), list(OFFER_BEHAVIOURS.values()))
+            if behaviour in ("approval", "refusal", "evasion"):
+                yield from self.generate_turn(behaviour)
+                continue
+            yield from self.generate_turn("approval")
+            yield from generate_silence(self.rng.randint(*self.rng.choice(HOLD_FRAME_RANGES)))
+            if behaviour == "courtesy":
+                yield from self.generate_words(behaviour)
+            elif behaviour == "objection":
+                yield from self.generate_turn(behaviour)
+            else:
+                self.call.outcome = "hung_up" if behaviour == "hang_up" else "abandoned"
+                return
 
     def generate_listening(self) -> Iterator[bytes]:
         """Yield frames until the agent has asked a question, or until she barges in."""
         reaction = self.rng.choices(["none", "barge_in", "backchannel", "noise"], [6, 2, 1, 1])[0]
         reaction_frame_count = self.rng.randint(10, 260)
-        response_frame_count = self.rng.randint(8, 35)
+        response_frame_count = None
         while self.silent_frame_count < DEAD_AIR_FRAME_COUNT:
-            has_question = bool(self.heard_words) and self.heard_words[-1].endswith("?")
-            if has_question and self.silent_frame_count >= response_frame_count:
+            if not (self.is_key_invited() or "".join(self.heard_words[-1:]).endswith("?")):
+                response_frame_count = None
+            elif response_frame_count is None:
+                response_frame_count = self.draw_response_delay()
+            elif self.silent_frame_count >= response_frame_count:
                 return
             if self.heard_frame_count >= reaction_frame_count:
                 if reaction == "barge_in":
@@ -116,8 +138,18 @@ class Caller:
             self.silent_frame_count += 1
             yield encode_silence()
 
+    def is_key_invited(self) -> bool:
+        return self.heard_words[-2:] == ["press", "1."]
+
+    def draw_response_delay(self) -> int:
+        is_offer = self.heard_words[-1] == "approve?"
+        ranges = OFFER_RESPONSE_FRAME_RANGES if is_offer else RESPONSE_FRAME_RANGES
+        return self.rng.randint(*self.rng.choices(list(ranges), list(ranges.values()))[0])
+
     def choose_intent(self) -> str:
         text = " ".join(self.heard_words)
+        if text.endswith("still there?"):
+            return "presence"
         if "reference" in text:
             return self.rng.choice(["goodbye", "payout", "question"])
         if "approve" in text or "settlement" in text:
@@ -134,6 +166,8 @@ class Caller:
         if self.uses_keypad and intent == "policy":
             keys = self.call.policy_number + self.rng.choice(["", "#"])
             yield from self.generate_keys(intent, keys)
+        elif intent == "approval" and self.is_key_invited():
+            yield from self.generate_keys(intent, "1")
         elif self.uses_keypad and intent == "objection":
             yield from self.generate_keys(intent, "9")
         else:
@@ -154,7 +188,7 @@ class Caller:
             score = self.rng.uniform(0.9, 1) if has_high_score else self.rng.uniform(0, 0.1)
             is_misheard = self.rng.random() < (0.4 if is_last else 0.05)
             mishearing = INVERSE_MISHEARINGS.get(text, MISHEARING) if is_misheard else ""
-            length = self.rng.randint(11, 18)
+            length = self.rng.randint(*self.word_frame_range)
             first = len(self.call.sent)
             self.call.words.append(
                 SpokenWord(text, first, first + length, intent, index == 0, is_last, protects_pause)

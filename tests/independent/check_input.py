@@ -1,15 +1,16 @@
-"""Checks that the caller's frames and words are in the log."""
+"""Checks that the caller's frames are in the log."""
 
 import itertools
 from collections.abc import Iterator
 
-from check_keypad import match_logged_keys
-from history import CARRIERS, LOST, ON_HOLD, SUPPRESSED, Call, History, MediaStream, SpokenWord
+from history import CARRIERS, LOST, ON_HOLD, SUPPRESSED, Call, Fault, History, MediaStream
 
 # A gateway that fails loses the frames that it has not yet had acknowledged.
 GATEWAY_IN_FLIGHT_US = 500_000
-CALL_LOST_TIMEOUT_US = 10_000_000
 FAILOVER_US = 2_000_000
+# A gateway loses nothing in a shorter fault.
+MAX_LOSSLESS_PAUSE_US = 3_000_000
+MAX_LOSSLESS_PARTITION_US = 60_000_000
 HANG_UP_IN_FLIGHT_US = 100_000
 SLOW_ROUND_TRIP_US = 60_000
 SLOW_LINKS_EFFECT_US = 1_000_000
@@ -38,12 +39,16 @@ def check_carrier_frames(call: Call, history: History) -> Iterator[str]:
     received = [i for i, frame in enumerate(call.logged) if not frame.flags & NO_AUDIO_FLAGS]
     if [index for index in indexes if index is not None] != received:
         yield "the log has changed, repeated or reordered frames"
-    leg_starts = {record["frame_count"] for record in call.get_records("leg_started")}
+    if call.late_audio.difference(frame.audio for frame in call.sent):
+        yield "the log has late frames that were never sent"
+    legs = call.get_records("leg_started")
+    leg_starts = {leg["frame_count"] for leg in legs if not leg.get("is_continuous")}
+    missing_frames = call.get_missing_frames()
     optional_frames = call.get_optional_frames()
     omitted = call.lost_frames | optional_frames
     for stream in call.streams:
         frames = range(stream.first_frame, stream.end_frame)
-        for is_missing, group in itertools.groupby(frames, lambda index: indexes[index] is None):
+        for is_missing, group in itertools.groupby(frames, lambda index: index in missing_frames):
             run = list(group)
             written = [index for index in run if index not in omitted]
             if not is_missing or not written:
@@ -51,13 +56,21 @@ def check_carrier_frames(call: Call, history: History) -> Iterator[str]:
             # A stream that never recovers may have failed while the carrier was omitting frames.
             first = run[0] if run[-1] == frames[-1] else written[0]
             starts = range(first, written[0] + 1)
-            if not any(is_loss_exempt(call, history, stream.gateway, start) for start in starts):
+            names = (find_loss_exemption(call, history, stream.gateway, start) for start in starts)
+            if name := next(filter(None, names), None):
+                for index in written:
+                    history.apply_exemption(name, (call.call_id, index), True)
+            else:
                 yield (
                     f"frames {written[0]} to {written[-1]}, sent to {stream.gateway}, "
                     "are not logged"
                 )
     for stream in call.streams[:-1]:
-        if call.transport == "twilio" and not is_redirect_exempt(call, history, stream):
+        if call.transport == "twilio" and not history.apply_exemption(
+            "streams_closed_in_fault",
+            (call.call_id, stream.end_frame),
+            is_redirect_exempt(call, history, stream),
+        ):
             yield f"{stream.gateway} closed its stream at frame {stream.end_frame} without a fault"
     pairs = [(sent, logged) for sent, logged in enumerate(indexes) if logged is not None]
     for (previous_sent, previous_logged), (sent, logged) in itertools.pairwise(pairs):
@@ -93,65 +106,32 @@ def has_apology_ended(call: Call, time_us: int) -> bool:
     return text.endswith(APOLOGY_ENDING)
 
 
-def is_loss_exempt(call: Call, history: History, gateway: str, first_frame: int) -> bool:
+def find_loss_exemption(call: Call, history: History, gateway: str, first_frame: int) -> str | None:
     sent_us = call.sent[first_frame].sent_us
     # The call ends with the agent's last frame, but the stream stays open until that is logged.
     if call.is_ended_by_agent() and sent_us > call.played[-1].earliest_us - HANG_UP_IN_FLIGHT_US:
-        return True
+        return "frames_after_close"
     if has_apology_ended(call, sent_us):
+        return "frames_after_close"
+    # While any fault delays acknowledgements, the frames that a gateway has in flight get older.
+    end_us = sent_us + GATEWAY_IN_FLIGHT_US
+    for fault in history.faults:
+        if fault.end_us < sent_us - FAILOVER_US or fault.start_us > end_us:
+            continue
+        if gateway in fault.nodes and sent_us <= fault.end_us and can_lose_frames(fault):
+            return "frames_lost"
+        if gateway in fault.nodes or any(name.startswith("controller") for name in fault.nodes):
+            end_us = max(end_us, fault.start_us + FAILOVER_US)
+        if gateway in fault.nodes or history.has_outage(fault.start_us, fault.end_us):
+            end_us = max(end_us, fault.end_us + FAILOVER_US)
+    return None
+
+
+def can_lose_frames(fault: Fault) -> bool:
+    if fault.action in ("kill", "power_loss"):
         return True
-    start_us, end_us = sent_us - GATEWAY_IN_FLIGHT_US, sent_us + GATEWAY_IN_FLIGHT_US
-    # While acknowledgements stall, a gateway holds frames until it fails or the cluster returns.
-    if history.has_outage(start_us, end_us):
-        end_us = sent_us + CALL_LOST_TIMEOUT_US
-        while history.has_outage(end_us - FAILOVER_US, end_us):
-            end_us += FAILOVER_US
-    elif history.has_fault("controller", start_us, end_us):
-        end_us = sent_us + FAILOVER_US
-    elif call.transport == "sip" and is_only_drained(history, start_us, end_us):
-        return False
-    return history.has_fault(gateway, sent_us, end_us)
-
-
-def is_only_drained(history: History, start_us: int, end_us: int) -> bool:
-    """A draining gateway moves a SIP call without loss, unless another fault interferes."""
-    faults = [f for f in history.list_failures() if f.start_us <= end_us and start_us <= f.end_us]
-    return [fault.action for fault in faults] == ["drain"]
-
-
-def is_half_logged(word: SpokenWord, indexes: list[int | None]) -> bool:
-    logged_count = sum(index is not None for index in indexes[word.first_frame : word.end_frame])
-    return 2 * logged_count >= word.end_frame - word.first_frame
-
-
-def check_words(call: Call, history: History) -> Iterator[str]:
-    """Each logged key and each word with half its frames logged is committed once, in order.
-
-    The words after the last committed one are a turn that was open when the call ended.
-    """
-    indexes = call.map_sent_to_logged()
-    logged_presses = {press for _, press in match_logged_keys(call)}
-    expected = [
-        word.text
-        for word in call.words
-        if word.intent != "backchannel"
-        and (word in logged_presses if word.is_typed else is_half_logged(word, indexes))
-    ]
-    committed: list[str] = []
-    for step in call.get_records("step_committed"):
-        words = remove_non_words([word["text"] for word in step["words"]])
-        committed += words
-        # A continued turn repeats earlier words, so the transcript may be a longer suffix.
-        transcript = remove_non_words(step["input"]["transcript"].split())
-        remaining = reversed(committed)
-        if not all(text in remaining for text in reversed(transcript)):
-            yield f"the transcript {transcript} has words that were not committed"
-    if committed != expected[: len(committed)]:
-        yield f"committed {' '.join(committed)!r}, expected {' '.join(expected)!r}"
-
-
-def remove_non_words(texts: list[str]) -> list[str]:
-    return [text for text in texts if text not in ("<unk>", "mm-hmm")]
+    limit_us = MAX_LOSSLESS_PAUSE_US if fault.action == "pause" else MAX_LOSSLESS_PARTITION_US
+    return fault.injected_us > limit_us
 
 
 def check_protocol(call: Call, history: History) -> Iterator[str]:

@@ -36,7 +36,7 @@ def check_key_presses(call: Call, history: History) -> Iterator[str]:
     matches = list(match_logged_keys(call))
     for index, press in matches:
         if press is None:
-            yield f"logged frame {index} has a key that she did not press then"
+            yield f"logged frame {index} has a key that the caller did not press then"
     counts = collections.Counter(press for _, press in matches)
     indexes = call.map_sent_to_logged()
     for word in call.words:

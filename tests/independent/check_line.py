@@ -6,11 +6,11 @@ from collections.abc import Iterator
 from check_playout import CANCELLATION_LIMIT_US, is_held_by_gateway
 from history import LOST, REVEALS_LOSS, Call, History
 
-GAP_FRAME_COUNT = 10
+GAP_FRAME_COUNT = 3
 
 
 def check_loss_flags(call: Call, history: History) -> Iterator[str]:
-    """A loss of 200 ms within a leg is logged as a loss, not as silence."""
+    """A loss of 60 ms within a leg is logged as a loss, not as silence."""
     indexes = call.map_sent_to_logged()
     lost_frames = call.get_lost_caller_frames()
     pairs = [(sent, logged) for sent, logged in enumerate(indexes) if logged is not None]
@@ -33,7 +33,7 @@ def check_hold_music(call: Call, history: History) -> Iterator[str]:
 
 
 def check_hold_playout(call: Call, history: History) -> Iterator[str]:
-    """She cannot hear what the agent says during a hold."""
+    """The caller cannot hear what the agent says during a hold."""
     for hold in call.holds:
         if not hold.music_frames:
             continue

@@ -3,8 +3,9 @@
 import bisect
 import itertools
 from collections.abc import Iterator
+from typing import NamedTuple
 
-from history import Call, History, PlayedFrame
+from history import Call, History, Json, PlayedFrame, SpokenWord
 from scripted_audio import FRAME_US, PROMPT, REPLY, Epoch
 
 CANCELLATION_LIMIT_US = 100_000
@@ -12,6 +13,8 @@ CANCELLATION_LIMIT_US = 100_000
 BARGE_IN_FRAME_COUNT = 6
 GATEWAY_HELD_FRAME_COUNT = 5
 PROTECTED_PAUSE_US = 4_000_000
+# Audio after a longer silence is a new start.
+MAX_FRAME_SPACING_US = 80_000
 
 
 def list_cancellations(call: Call) -> list[tuple[Epoch, int]]:
@@ -35,10 +38,15 @@ def list_cancellations(call: Call) -> list[tuple[Epoch, int]]:
 
 def is_held_by_gateway(call: Call, history: History, frames: list[PlayedFrame]) -> bool:
     """The fence cannot stop the few frames that passed it just before their gateway paused."""
-    start_us = frames[0].earliest_us - CANCELLATION_LIMIT_US
-    return len(frames) <= GATEWAY_HELD_FRAME_COUNT and any(
-        history.has_fault(stream.gateway, start_us, frames[0].latest_us) for stream in call.streams
+    gateways = {stream.gateway for stream in call.streams}
+    is_held = len(frames) <= GATEWAY_HELD_FRAME_COUNT and any(
+        fault.action == "pause"
+        and not gateways.isdisjoint(fault.nodes)
+        and fault.start_us + fault.injected_us <= frames[0].latest_us
+        and frames[-1].earliest_us <= fault.end_us + CANCELLATION_LIMIT_US
+        for fault in history.faults
     )
+    return all([history.apply_exemption("held_frames", frame, is_held) for frame in frames])
 
 
 def check_stale_audio(call: Call, history: History) -> Iterator[str]:
@@ -66,7 +74,7 @@ def list_held_frames(call: Call, history: History) -> Iterator[PlayedFrame]:
             and fault.start_us < frame.earliest_us < fault.end_us + CANCELLATION_LIMIT_US
         ]
         if len(frames) <= GATEWAY_HELD_FRAME_COUNT:
-            yield from frames
+            yield from (f for f in frames if history.apply_exemption("held_frames", f, True))
 
 
 def is_hole_at_hold(call: Call, previous: PlayedFrame, frame: PlayedFrame) -> bool:
@@ -80,6 +88,18 @@ def is_hole_at_hold(call: Call, previous: PlayedFrame, frame: PlayedFrame) -> bo
         and call.sent[hold.frames[0]].sent_us < frame.latest_us
         for hold in call.holds
         if hold.frames
+    )
+
+
+def is_hole_in_partition(
+    call: Call, history: History, previous: PlayedFrame, frame: PlayedFrame
+) -> bool:
+    return any(
+        fault.action == "partition_carrier"
+        and any(stream.gateway in fault.nodes for stream in call.streams)
+        and previous.earliest_us < fault.end_us
+        and fault.start_us < frame.latest_us
+        for fault in history.faults
     )
 
 
@@ -107,13 +127,30 @@ def check_audio_order(call: Call, history: History) -> Iterator[str]:
             is_ordered = actual == (previous.word_index + 1, 0)
         else:
             is_ordered = actual == (previous.word_index, previous.position + 1)
-        if not is_ordered and not is_hole_at_hold(call, previous_frame, frame):
+        if not is_ordered and not history.apply_exemption(
+            "audio_lost_by_carrier",
+            frame,
+            is_hole_at_hold(call, previous_frame, frame)
+            or is_hole_in_partition(call, history, previous_frame, frame),
+        ):
             yield f"{word} played after {previous}"
+
+
+def collect_steps(call: Call) -> dict[tuple[int, int], Json]:
+    """Return each step by turn and number. One without a plan has only its logged clauses."""
+    steps = {}
+    step: Json = {}
+    for kind in (record["kind"] for record in call.records):
+        if "reply_extended" in kind:
+            step["reply"] += " " + kind["reply_extended"]
+        elif record := kind.get("step_committed") or kind.get("step_started"):
+            step = steps[record["turn"], record["step"]] = dict(record)
+    return steps
 
 
 def check_replies(call: Call, history: History) -> Iterator[str]:
     """Each played word is from a committed reply, in its committed epoch or a later one."""
-    steps = {(step["turn"], step["step"]): step for step in call.get_records("step_committed")}
+    steps = collect_steps(call)
     for frame in call.played:
         word = frame.word
         if word.kind != REPLY:
@@ -146,30 +183,57 @@ def check_transcript_hashes(history: History) -> Iterator[str]:
             yield f"replies to {transcript!r} carry {len(values)} different transcript hashes"
 
 
-def check_talk_overs(call: Call, history: History) -> Iterator[str]:
-    """The agent is silent during her words and her protected pauses, which are all under 4 s."""
+class ProtectedInterval(NamedTuple):
+    word: SpokenWord
+    start_us: int
+    end_us: int
+    # Ingest has had 120 ms of speech, so audio that was already playing must have stopped too.
+    requires_silence: bool
+
+
+def list_protected_intervals(call: Call) -> Iterator[ProtectedInterval]:
+    """Yield the logged speech and the protected pauses, from the caller's times alone."""
     indexes = call.map_sent_to_logged()
-    missing = {sent for sent, logged in enumerate(indexes) if logged is None}
-    missing -= call.suppressed_frames
-    earliest_us = [frame.earliest_us for frame in call.played]
-    latest_us = [frame.latest_us for frame in call.played]
-    turn_first_frame = 0
+    speech_frame_count, silent_from_us = 0, 0
     for word, next_word in itertools.zip_longest(call.words, call.words[1:]):
         if word.starts_turn:
-            turn_first_frame = word.first_frame
-        if word.text == "#":
-            # This key ends the turn in its first frame.
+            speech_frame_count, silent_from_us = 0, 0
+        if word.is_typed and word.ends_turn and word.text in "#1":
+            # These keys can end the turn in their first frame.
             continue
-        end_frame = next_word.first_frame if word.protects_pause and next_word else word.end_frame
-        if end_frame > len(call.sent) or missing.intersection(range(turn_first_frame, end_frame)):
-            continue
-        start_us = call.sent[turn_first_frame + BARGE_IN_FRAME_COUNT - 1].sent_us
-        start_us = max(start_us + CANCELLATION_LIMIT_US, call.sent[word.first_frame].sent_us)
-        end_us = call.sent[end_frame - 1].sent_us + FRAME_US
-        if end_frame - 1 in call.suppressed_frames:
-            # Suppressed silence is measured in real time, so a late caller lengthens her pause.
-            end_us = min(end_us, call.sent[word.end_frame - 1].sent_us + PROTECTED_PAUSE_US)
-        first_index = bisect.bisect(earliest_us, start_us)
-        frames = call.played[first_index : bisect.bisect(latest_us, end_us)]
+        frames = range(word.first_frame, min(word.end_frame, len(call.sent)))
+        for is_missing, group in itertools.groupby(frames, lambda index: indexes[index] is None):
+            times_us = [call.sent[index].sent_us for index in group]
+            if is_missing:
+                speech_frame_count, silent_from_us = 0, 0
+                continue
+            required_count = BARGE_IN_FRAME_COUNT - speech_frame_count
+            speech_frame_count += len(times_us)
+            if not silent_from_us and required_count <= len(times_us):
+                silent_from_us = times_us[required_count - 1] + CANCELLATION_LIMIT_US
+            if silent_from_us:
+                start_us = max(silent_from_us, times_us[0])
+                yield ProtectedInterval(word, start_us, times_us[-1] + FRAME_US, True)
+        pause = range(word.end_frame, next_word.first_frame if next_word else len(call.sent))
+        if pause and word.protects_pause and None not in indexes[word.first_frame : word.end_frame]:
+            speech_frame_count = 0
+            word_end_us = call.sent[word.end_frame - 1].sent_us
+            start_us = max(word_end_us, silent_from_us or word_end_us + CANCELLATION_LIMIT_US)
+            end_us = min(call.sent[pause[-1]].sent_us + FRAME_US, word_end_us + PROTECTED_PAUSE_US)
+            yield ProtectedInterval(word, start_us, end_us, bool(silent_from_us))
+        elif pause:
+            speech_frame_count, silent_from_us = 0, 0
+
+
+def check_talk_overs(call: Call, history: History) -> Iterator[str]:
+    earliest_us = [frame.earliest_us for frame in call.played]
+    latest_us = [frame.latest_us for frame in call.played]
+    for word, start_us, end_us, requires_silence in list_protected_intervals(call):
+        indexes = range(bisect.bisect(earliest_us, start_us), bisect.bisect(latest_us, end_us))
+        has_start = any(
+            index == 0 or earliest_us[index] - latest_us[index - 1] > MAX_FRAME_SPACING_US
+            for index in indexes
+        )
+        frames = [call.played[index] for index in indexes if requires_silence or has_start]
         if frames and not is_held_by_gateway(call, history, frames):
             yield f"{len(frames)} agent frames played over {word}"

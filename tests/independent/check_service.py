@@ -9,13 +9,15 @@ from typing import NamedTuple
 
 import dialogue_pb2
 import record_pb2
-from check_actions import list_applied
+from actions import list_applied
 from history import TRANSPORTS, Call, History
 from scripted_audio import REPLY
 
 REPLY_TIMEOUT_US = 10_000_000
 # A call may be lost up to 10 s after its last acknowledgement, and then hears an apology.
 OUTAGE_EFFECT_US = 20_000_000
+# Of those 10 s, failover after the outage may take 2 s.
+MIN_FATAL_OUTAGE_US = 8_000_000
 MAX_UNANSWERED_SHARE = 0.001
 
 
@@ -24,6 +26,8 @@ class Turn(NamedTuple):
     end_us: int
     # None if no new reply started within REPLY_TIMEOUT_US.
     latency_us: int | None
+    # How long after its deadline the caller still waited for a reply.
+    overdue_us: int = 0
 
 
 def compute_reply_deadline_us(call: Call, turn_end_us: int) -> int:
@@ -55,7 +59,14 @@ def list_turns(call: Call) -> Iterator[Turn]:
         if reply_us and reply_us < min(next_us, deadline_us):
             yield Turn(call, end_us, reply_us - end_us)
         elif next_us > deadline_us:
-            yield Turn(call, end_us, None)
+            yield Turn(call, end_us, None, min(next_us, reply_us or next_us) - deadline_us)
+
+
+def is_delayed_by_outage(turn: Turn, history: History) -> bool:
+    """Time in an outage does not count toward the timeout."""
+    wait_end_us = turn.end_us + REPLY_TIMEOUT_US + turn.overdue_us
+    is_delayed = history.measure_outage_us(turn.end_us, wait_end_us) >= turn.overdue_us
+    return history.apply_exemption("turns_in_outage", turn.end_us, is_delayed)
 
 
 def check_turns_answered(history: History) -> Iterator[str]:
@@ -63,8 +74,7 @@ def check_turns_answered(history: History) -> Iterator[str]:
     unanswered = [
         turn
         for turn in turns
-        if turn.latency_us is None
-        and not history.has_outage(turn.end_us - REPLY_TIMEOUT_US, turn.end_us + REPLY_TIMEOUT_US)
+        if turn.latency_us is None and not is_delayed_by_outage(turn, history)
     ]
     # Turns in a run's extension do not raise the allowance.
     planned_turn_count = sum(turn.end_us <= history.planned_end_us for turn in turns)
@@ -79,8 +89,18 @@ def is_dropped(call: Call) -> bool:
 
 
 def check_call_survives(call: Call, history: History) -> Iterator[str]:
-    if is_dropped(call) and not history.has_outage(call.ended_us - OUTAGE_EFFECT_US, call.ended_us):
-        yield f"the {call.transport} call was dropped without an outage"
+    if not is_dropped(call):
+        return
+    outage_us = history.measure_outage_us(call.ended_us - OUTAGE_EFFECT_US, call.ended_us)
+    # Twilio ends a call whose redirect no gateway answers.
+    has_no_gateway = call.transport == "twilio" and all(
+        history.has_fault(f"gateway-z{zone}", call.ended_us - 1_000_000, call.ended_us)
+        for zone in range(3)
+    )
+    if not history.apply_exemption(
+        "calls_dropped_in_outage", call.call_id, outage_us >= MIN_FATAL_OUTAGE_US or has_no_gateway
+    ):
+        yield f"the {call.transport} call was dropped after {outage_us // 1000} ms of outage"
 
 
 def list_media_gaps(call: Call) -> Iterator[tuple[int, int]]:
@@ -96,7 +116,7 @@ def list_media_gaps(call: Call) -> Iterator[tuple[int, int]]:
 def check_call_adopted(call: Call, history: History) -> Iterator[str]:
     """RTP to a failed gateway raises no error, so a SIP call can be lost without ending."""
     for start_us, end_us in list_media_gaps(call) if call.transport == "sip" else ():
-        if end_us - start_us > REPLY_TIMEOUT_US and not history.has_outage(start_us, end_us):
+        if end_us - start_us - history.measure_outage_us(start_us, end_us) > REPLY_TIMEOUT_US:
             yield f"no gateway adopted the call for {(end_us - start_us) // 1000} ms"
 
 

@@ -5,13 +5,16 @@ import math
 from collections.abc import Callable, Iterator
 
 import check_actions
+import check_consent
 import check_input
 import check_keypad
 import check_line
 import check_playout
 import check_service
+import check_words
 import dialogue_pb2
 import record_pb2
+from actions import list_actions, list_applied
 from history import Call, History
 
 Check = Callable[[History], Iterator[str]]
@@ -32,7 +35,10 @@ CHECKS: dict[str, list[Check]] = {
         apply_to_calls(check_line.check_loss_flags),
         apply_to_calls(check_line.check_hold_music),
     ],
-    "words_lost": [apply_to_calls(check_input.check_words)],
+    "words_lost": [
+        apply_to_calls(check_words.check_words),
+        apply_to_calls(check_words.check_late_words),
+    ],
     "stale_audio": [
         apply_to_calls(check_playout.check_stale_audio),
         apply_to_calls(check_line.check_hold_playout),
@@ -46,7 +52,8 @@ CHECKS: dict[str, list[Check]] = {
     "talk_overs": [apply_to_calls(check_playout.check_talk_overs)],
     "actions_uncommitted": [
         check_actions.check_requests_committed,
-        check_actions.check_payouts_approved,
+        check_consent.check_payouts_approved,
+        check_consent.check_operator_payouts,
     ],
     "actions_duplicated": [check_actions.check_actions_unique],
     "actions_missing": [check_actions.check_actions_finished],
@@ -71,6 +78,11 @@ def check_history(history: History) -> dict[str, list[str]]:
     return {key: problems for key in CHECKS if (problems := list_violations(history, key))}
 
 
+def count_exemptions(history: History) -> dict[str, int]:
+    """Return how often `check_history` used each exemption."""
+    return {name: len(cases) for name, cases in sorted(history.exemptions.items())}
+
+
 def summarize_history(history: History) -> dict[str, float]:
     counts: dict[str, float] = collections.defaultdict(int)
     latencies_ms: list[float] = []
@@ -89,7 +101,7 @@ def summarize_history(history: History) -> dict[str, float]:
             "new_legs": len(call.get_records("leg_started")),
             "reinvites": len(call.streams[1:]) if call.transport == "sip" else 0,
             "key_presses": sum(frame.keypad != 0 for frame in call.logged),
-            "held_frames": len(set(check_playout.list_held_frames(call, history))),
+            "late_frames": len(call.late_audio),
             "rewinds": call.rewind_count,
             "invalid_resumes": len(call.invalid_resumes),
         }.items():
@@ -101,10 +113,10 @@ def summarize_history(history: History) -> dict[str, float]:
         **counts,
         "extension_s": max(0, last_frame_us - history.planned_end_us) // 1_000_000,
         "faults": len(history.faults),
-        "payouts": len(check_actions.list_applied(history, "pay_offer")),
+        "payouts": len(list_applied(history, "pay_offer")),
         "withdrawals": sum(
             dialogue_pb2.ACTION_STATUS_WITHDRAWN in action.statuses
-            for action in check_actions.list_actions(history)
+            for action in list_actions(history)
         ),
         "parked_actions": len(history.parked_actions),
         "turns": len(latencies_ms),

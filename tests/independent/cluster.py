@@ -1,6 +1,7 @@
 """Starts each node of a three-zone cluster as a child process, behind fault proxies."""
 
 import contextlib
+import ctypes
 import json
 import math
 import multiprocessing
@@ -15,8 +16,8 @@ from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 
-from history import Json
-from proxy import Delay, Rule, run_proxy
+from history import Address, Json
+from proxy import Delay, Route, Rule, run_proxy
 from tls import list_accepted_credentials
 from volatile_disk import VolatileDisk
 
@@ -25,6 +26,8 @@ FIRST_PORT = 7000
 PROXY_PORT_OFFSET = 100
 MEMBER_PORT_OFFSETS = {"controller": 0, "log": 20, "gateway": 40}
 CLAIMS_PORT_OFFSET = 36
+# Each tool worker has its own route to the claims server, at this port plus its index.
+CLAIMS_PROXY_PORT = 7300
 # Workers for 40,000 calls, from docs/simulated-models.md.
 FLEET = {"asr": 960, "turn_detector": 120, "reasoning": 930, "tts": 960, "tool": 30}
 PROCESS_CONTEXT = multiprocessing.get_context("spawn")
@@ -54,6 +57,10 @@ def get_loopback_host(index: int) -> str:
     return f"127.{1 + os.getpid() // 256 % 250}.{os.getpid() % 256}.{index + 1}"
 
 
+def get_claims_proxy_address(worker: Node) -> Address:
+    return worker.host, CLAIMS_PROXY_PORT + int(worker.name.rpartition("-")[2])
+
+
 def fetch_url(url: str) -> bytes:
     with urllib.request.urlopen(url, timeout=5) as response:
         return bytes(response.read())
@@ -79,6 +86,7 @@ class Cluster:
         self.proxies: list[tuple[BaseProcess, Connection]] = []
         self.rules: list[Rule] = []
         self.delays: list[Delay] = []
+        self.carrier_partition_flags = PROCESS_CONTEXT.RawArray(ctypes.c_bool, len(ZONES))
         self.proxy_lock = threading.Lock()
         self.errors: list[str] = []
         (directory / "output").mkdir(parents=True)
@@ -147,11 +155,22 @@ class Cluster:
         if self.tls_directory:
             self.create_certificates(self.tls_directory)
         for zone in ZONES:
-            routes = {
-                node.name: ((node.host, node.port + PROXY_PORT_OFFSET), (node.host, node.port))
+            routes = [
+                Route(node.name, (node.host, node.port + PROXY_PORT_OFFSET), (node.host, node.port))
                 for node in self.get_nodes(*MEMBER_PORT_OFFSETS)
                 if node.zone == zone
-            }
+            ]
+            routes += [
+                Route(
+                    server.name,
+                    get_claims_proxy_address(node),
+                    (server.host, server.port),
+                    node.name,
+                )
+                for server in self.get_nodes("claims-server")
+                for node in self.get_nodes("tool")
+                if node.zone == zone
+            ]
             pipe, child_pipe = PROCESS_CONTEXT.Pipe()
             process = PROCESS_CONTEXT.Process(
                 target=run_proxy, args=(routes, child_pipe, self.tls_directory)
@@ -178,6 +197,8 @@ class Cluster:
 
     def start_node(self, node: Node) -> None:
         command = ["worker", "--stage", node.role] if node.role in FLEET else [node.role]
+        if node.role == "tool":
+            command.append("--set=claims.url=http://{}:{}".format(*get_claims_proxy_address(node)))
         with (self.directory / "output" / f"{node.name}.log").open("ab") as output:
             self.processes[node] = subprocess.Popen(
                 [self.binary, *command, "--config", self.config_path, "--name", node.name],

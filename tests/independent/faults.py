@@ -28,7 +28,7 @@ LINK_DELAYS_US = (20_000, 35_000, 60_000, 100_000, 150_000, 150_000, 300_000)
 @dataclass(frozen=True)
 class FaultMix:
     # Pairs of action and target: a role (one node), "every ROLE", "zone", "cluster", "archive",
-    # or "all" (the cluster, the claims server and the archive).
+    # "workers" (those of one zone) or "all" (the cluster, the claims server and the archive).
     faults: list[tuple[str, str]]
     duration_range_s: tuple[float, float]
     concurrency: int
@@ -67,6 +67,7 @@ POWER += [("kill", "log")]
 DELAY_ACTIONS = ("delay", "delay_outbound", "delay_inbound")
 DELAYS = [(action, target) for action in DELAY_ACTIONS for target in [*MEMBERS, *FLEET, "zone"]]
 DEGRADED = [fault for fault in DELAYS * 2 + EXTENDED if fault[1] in ("gateway", "controller")]
+PARTIAL = [("partition_carrier", "gateway"), ("partition_claims", "tool"), ("delay", "workers")]
 MIXES = {
     "none": FaultMix([], (0, 0), 0),
     "basic": FaultMix(BASIC, (0.5, 2.5), 1),
@@ -79,6 +80,7 @@ MIXES = {
     "storage": FaultMix(STORAGE, (0.05, 1.5), 3),
     "power": FaultMix(POWER, (0.1, 4), 1),
     "delays": FaultMix(DELAYS, (6, 20), 2),
+    "partial": FaultMix(PARTIAL, (1, 25), 1),
     "degraded": FaultMix(DEGRADED, (1, 14), 2),
 }
 
@@ -129,6 +131,9 @@ class FaultInjector:
             return []
         if target == "all":
             return self.cluster.nodes
+        if target == "workers":
+            zone = rng.choice(ZONES)
+            return [node for node in self.cluster.get_nodes(*FLEET) if node.zone == zone]
         if target in ("zone", "cluster"):
             zones = [rng.choice(ZONES)] if target == "zone" else ZONES
             return [node for node in self.cluster.get_nodes(*MEMBERS, *FLEET) if node.zone in zones]
@@ -145,6 +150,8 @@ class FaultInjector:
             start_us = read_clock_us()
             if action == "pause":
                 stack.enter_context(self.pause_nodes(nodes))
+            elif action == "partition_carrier":
+                stack.enter_context(self.partition_carrier(nodes[0]))
             elif action == "unmount":
                 stack.enter_context(self.unmount_archive())
             elif action == "power_loss":
@@ -173,6 +180,12 @@ class FaultInjector:
             moved_marker = marker.rename(self.cluster.directory / marker.name)
             yield
             moved_marker.replace(marker)
+
+    @contextlib.contextmanager
+    def partition_carrier(self, gateway: Node) -> Iterator[None]:
+        self.cluster.carrier_partition_flags[gateway.zone] = True
+        yield
+        self.cluster.carrier_partition_flags[gateway.zone] = False
 
     @contextlib.contextmanager
     def pause_nodes(self, nodes: list[Node]) -> Iterator[None]:
@@ -245,11 +258,13 @@ class FaultInjector:
     @contextlib.contextmanager
     def block_links(self, action: str, names: frozenset[str], rng: random.Random) -> Iterator[None]:
         replicas = frozenset(node.name for node in self.cluster.get_nodes("log"))
+        servers = frozenset(node.name for node in self.cluster.get_nodes("claims-server"))
         rules_by_action: dict[str, list[Rule]] = {
             "partition": [(names, None), (None, names)],
             "block_outbound": [(names, None)],
             "block_inbound": [(None, names)],
             "partition_from_log": [(names, replicas), (replicas, names)],
+            "partition_claims": [(names, servers), (servers, names)],
             "reset": [],
         }
         self.cluster.rules.extend(rules_by_action[action])

@@ -1,7 +1,9 @@
 """What a run records. Every time is in microseconds of the machine's monotonic clock."""
 
 import asyncio
+import bisect
 import collections
+import itertools
 import time
 from dataclasses import dataclass, field
 from typing import Any, Literal, NamedTuple
@@ -132,6 +134,8 @@ class Call:
     sip_trace: list[tuple[int, str]] = field(default_factory=list)
     # Read back after the run.
     logged: list[LoggedFrame] = field(default_factory=list)
+    # The samples of the frames that arrived after the log had passed them.
+    late_audio: set[bytes] = field(default_factory=set)
     records: list[Json] = field(default_factory=list)
 
     def get_records(self, kind: str) -> list[Json]:
@@ -150,6 +154,14 @@ class Call:
         """Return the log index of each sent frame, or None if the log lacks it."""
         indexes = {frame.audio: index for index, frame in enumerate(self.logged)}
         return [indexes.get(frame.audio) for frame in self.sent]
+
+    def get_missing_frames(self) -> set[int]:
+        """Return the indexes into `sent` that the log has neither in order nor as late frames."""
+        audio = self.late_audio.union(frame.audio for frame in self.logged)
+        return {index for index, frame in enumerate(self.sent) if frame.audio not in audio}
+
+    def count_frames_by(self, time_us: int) -> int:
+        return bisect.bisect(self.sent, time_us, key=lambda frame: frame.sent_us)
 
     def get_lost_caller_frames(self) -> set[int]:
         """Return `lost_frames` without those that were on hold, which no log would have."""
@@ -195,12 +207,19 @@ class History:
     # The output of `kiln calls list` and `kiln actions list` after the run.
     listed_calls: list[Json]
     parked_actions: list[Json]
-    # The entries that followed `ledger` when an operator executed every parked action.
+    # The entries that followed `ledger` when operators resolved the parked actions.
     operator_ledger: list[Json]
     node_output: str
     cluster_errors: list[str]
     # With mutual TLS, the kinds of client credentials that each node accepted.
     accepted_credentials: dict[str, list[str]]
+    exemptions: dict[str, set[object]] = field(default_factory=dict)
+
+    def apply_exemption(self, name: str, case: object, condition: bool) -> bool:
+        """Return `condition`, and if it holds, count `case` once under the exemption `name`."""
+        if condition:
+            self.exemptions.setdefault(name, set()).add(case)
+        return condition
 
     def get_admitted_calls(self) -> list[Call]:
         return [call for call in self.calls if call.call_id]
@@ -224,3 +243,10 @@ class History:
             is_outage([fault for fault in faults if fault.start_us <= time_us < fault.end_us])
             for time_us in (fault.start_us for fault in faults)
         )
+
+    def measure_outage_us(self, start_us: int, end_us: int) -> int:
+        """Return how much of the interval had an outage."""
+        edges_us = {time for fault in self.faults for time in (fault.start_us, fault.end_us)}
+        times_us = [start_us, *sorted(t for t in edges_us if start_us < t < end_us), end_us]
+        pairs = itertools.pairwise(times_us)
+        return sum(last - first for first, last in pairs if self.has_outage(first, last))

@@ -24,6 +24,7 @@ SILENT_CONTROLLER_TIMEOUT_US = 300_000
 ACKNOWLEDGEMENT_TIMEOUT_US = 1_200_000
 CALL_LOST_TIMEOUT_US = 10_000_000
 ANSWER_TIMEOUT_US = 2_000_000
+RING_TIMEOUT_US = 5_000_000
 LATE_AUDIO_TIMEOUT_US = 400_000
 MAX_LATE_AUDIO_TIMEOUT_US = 3_200_000
 
@@ -63,6 +64,8 @@ class Stream:
         """Send an Open or Resume and return its answer, which is empty after a timeout."""
         self.send_control(control)
         deadline_us = read_clock_us() + ANSWER_TIMEOUT_US
+        if control.HasField("open"):
+            deadline_us += RING_TIMEOUT_US
         while self.answer is None:
             if read_clock_us() > deadline_us or not (self.is_open() and self.connection.is_live()):
                 self.detach_line()

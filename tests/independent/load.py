@@ -11,6 +11,7 @@ from pathlib import Path
 import aiohttp
 import uvloop
 from caller import Caller
+from carrier_links import attach_partition_flags
 from history import TRANSPORTS, Address, Call, Json, LineFault, PollClock, Transport, read_clock_us
 from ingest_client import Connection, IngestLine
 from scripted_audio import FRAME_US
@@ -45,10 +46,11 @@ class CallerPlan:
         return read_clock_us() >= (self.end_us or run_end_us.value)
 
 
-def attach_run_deadline(end_us: ctypes.c_int64) -> None:
-    """Initialize a caller process with the run's deadline, which is in shared memory."""
+def attach_shared_memory(end_us: ctypes.c_int64, flags: "ctypes.Array[ctypes.c_bool]") -> None:
+    """Initialize a caller process with the run's deadline and the carrier's partitions."""
     global run_end_us
     run_end_us = end_us
+    attach_partition_flags(flags)
 
 
 def get_caller_transport(caller_number: str) -> Transport | None:

@@ -6,6 +6,7 @@ import functools
 import struct
 from multiprocessing.connection import Connection
 from pathlib import Path
+from typing import NamedTuple
 
 import node_pb2
 import uvloop
@@ -14,7 +15,6 @@ from tls import create_context
 
 TLS_SHUTDOWN_TIMEOUT_S = 0.01
 
-Routes = dict[str, tuple[Address, Address]]
 # Traffic from the first set of nodes to the second. None is every other node.
 Rule = tuple[frozenset[str] | None, frozenset[str] | None]
 # The seconds that are added to the matching traffic.
@@ -41,14 +41,22 @@ async def write_delayed(
         writer.write(data)
 
 
+class Route(NamedTuple):
+    node_name: str
+    listen_address: Address
+    node_address: Address
+    # The only client of the route, if the protocol has no Hello.
+    client_name: str = ""
+
+
 class Proxy:
-    """`routes` maps a node to its proxy and real addresses.
+    """Relays `routes`.
 
     Each message on `pipe` has the blocking rules, the delays and the nodes to disconnect.
     With `tls_directory`, the proxy terminates TLS on both sides to read the Hello.
     """
 
-    def __init__(self, routes: Routes, pipe: Connection, tls_directory: Path | None) -> None:
+    def __init__(self, routes: list[Route], pipe: Connection, tls_directory: Path | None) -> None:
         self.routes = routes
         self.pipe = pipe
         self.server_tls = create_context(tls_directory, is_server=True)
@@ -61,9 +69,11 @@ class Proxy:
     async def serve_routes(self) -> None:
         servers = [
             await asyncio.start_server(
-                functools.partial(self.relay_connection, name), *listen, ssl=self.server_tls
+                functools.partial(self.relay_connection, route),
+                *route.listen_address,
+                ssl=self.server_tls,
             )
-            for name, (listen, _) in self.routes.items()
+            for route in self.routes
         ]
         asyncio.get_running_loop().add_reader(self.pipe.fileno(), self.update_rules)
         self.pipe.send("ready")
@@ -82,14 +92,16 @@ class Proxy:
         return max(matches, default=0)
 
     async def relay_connection(
-        self, name: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+        self, route: Route, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
         with contextlib.suppress(OSError, asyncio.IncompleteReadError):
-            prefix = await reader.readexactly(4)
-            hello = await reader.readexactly(struct.unpack("<I", prefix)[0])
-            peer = node_pb2.Hello.FromString(hello).name
+            name, peer, prefix, hello = route.node_name, route.client_name, b"", b""
+            if not peer:
+                prefix = await reader.readexactly(4)
+                hello = await reader.readexactly(struct.unpack("<I", prefix)[0])
+                peer = node_pb2.Hello.FromString(hello).name
             node_reader, node_writer = await asyncio.open_connection(
-                *self.routes[name][1], ssl=self.client_tls
+                *route.node_address, ssl=self.client_tls
             )
             self.writers[writer] = self.writers[node_writer] = {peer, name}
             await asyncio.gather(
@@ -136,5 +148,5 @@ class Proxy:
             asyncio.get_running_loop().call_later(TLS_SHUTDOWN_TIMEOUT_S, writer.transport.abort)
 
 
-def run_proxy(routes: Routes, pipe: Connection, tls_directory: Path | None) -> None:
+def run_proxy(routes: list[Route], pipe: Connection, tls_directory: Path | None) -> None:
     uvloop.run(Proxy(routes, pipe, tls_directory).serve_routes())

@@ -5,6 +5,7 @@ import contextlib
 import ctypes
 import json
 import math
+import struct
 import subprocess
 import threading
 import time
@@ -13,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+from check_input import NO_AUDIO_FLAGS
 from cluster import (
     PROCESS_CONTEXT,
     PROXY_PORT_OFFSET,
@@ -22,8 +24,9 @@ from cluster import (
     wait_until,
 )
 from faults import MIXES, FaultInjector
-from history import TRANSPORTS, Call, Fault, History, Json, LineFault, LoggedFrame, read_clock_us
-from load import CALLER_NUMBER_PREFIX, CallerGroup, CallerPlan, attach_run_deadline
+from history import TRANSPORTS, Call, Fault, History, LineFault, LoggedFrame, read_clock_us
+from load import CALLER_NUMBER_PREFIX, CallerGroup, CallerPlan, attach_shared_memory
+from operators import resolve_parked_actions
 from run_deadline import maintain_deadline
 
 CALLERS_PER_PROCESS = 80
@@ -31,6 +34,8 @@ CALLERS_PER_PROCESS = 80
 RAMP_US = 3_000_000
 OVERLOAD_END_US = 7_000_000
 SETTLE_TIMEOUT_S = 90
+# The flags and the samples of a packed caller frame.
+LATE_FRAME = struct.Struct("<6xB21x160s")
 
 
 @dataclass(frozen=True)
@@ -111,8 +116,9 @@ def run_load(cluster: Cluster, scenario: Scenario) -> tuple[list[Call], list[Fau
         )
         for index in range(process_count)
     ]
+    shared_memory = (end_us, cluster.carrier_partition_flags)
     with (
-        PROCESS_CONTEXT.Pool(process_count, attach_run_deadline, (end_us,)) as pool,
+        PROCESS_CONTEXT.Pool(process_count, attach_shared_memory, shared_memory) as pool,
         run_background_load(cluster, scenario),
     ):
         result = pool.map_async(CallerGroup.record_calls, groups, chunksize=1)
@@ -138,22 +144,13 @@ def export_call(cluster: Cluster, call: Call) -> None:
         texts.append(path.read_text())
         path.unlink()
     call.records = json.loads(texts[0])["records"]
+    for record in call.get_records("late_frames"):
+        frames = LATE_FRAME.iter_unpack(bytes(record["frames"]))
+        call.late_audio.update(audio for flags, audio in frames if not flags & NO_AUDIO_FLAGS)
     for row in map(json.loads, texts[1].splitlines()):
         audio = base64.b64decode(row["audio"])
         header = (row["leg"], row["sequence"], row["flags"], row["client_clock_us"])
         call.logged.append(LoggedFrame(*header, audio, row["keypad"]))
-
-
-def execute_parked_actions(cluster: Cluster, actions: list[Json]) -> None:
-    """Execute each action twice at once, as two operators might."""
-
-    def execute_action(action_id: str) -> None:
-        arguments = ["actions", "resolve", action_id, "--execute", "--operator", "test"]
-        if not wait_until(lambda: cluster.run_command(*arguments).returncode == 0, 30):
-            cluster.errors.append(f"kiln actions resolve {action_id} still fails after 30 s")
-
-    with ThreadPoolExecutor(16) as executor:
-        list(executor.map(execute_action, sorted(action["id"] for action in actions * 2)))
 
 
 def record_history(binary: Path, directory: Path, scenario: Scenario) -> History:
@@ -186,8 +183,7 @@ def record_history(binary: Path, directory: Path, scenario: Scenario) -> History
         }
         ledger = cluster.read_ledger()
         parked_actions = cluster.run_list_command("actions")
-        execute_parked_actions(cluster, parked_actions)
-        return History(
+        history = History(
             admission_limit=len(ZONES) * (rating + math.ceil(rating * 0.005)),
             caller_count=scenario.caller_count,
             planned_end_us=planned_end_us,
@@ -198,10 +194,13 @@ def record_history(binary: Path, directory: Path, scenario: Scenario) -> History
             ledger=[entry for entry in ledger if entry["request"]["call_id"] not in background_ids],
             listed_calls=listed_calls,
             parked_actions=parked_actions,
-            operator_ledger=cluster.read_ledger()[len(ledger) :],
+            operator_ledger=[],
             node_output="".join(path.read_text() for path in directory.glob("output/*.log")),
             cluster_errors=cluster.errors,
             accepted_credentials=cluster.probe_credentials(),
         )
+        resolve_parked_actions(cluster, history)
+        history.operator_ledger = cluster.read_ledger()[len(ledger) :]
+        return history
     finally:
         cluster.stop_processes()

@@ -11,7 +11,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from checker import check_history, summarize_history
+from checker import check_history, count_exemptions, summarize_history
 from faults import MIXES
 from history import LINE_FAULTS
 from recorder import Scenario, record_history
@@ -58,6 +58,7 @@ def main() -> int:
     (directory / "history.pickle").write_bytes(pickle.dumps(history))
     violations = check_history(history)
     print(json.dumps(summarize_history(history)))
+    print("excused:", json.dumps(count_exemptions(history)))
     for key, problems in violations.items():
         print(f"{key}: {len(problems)}", *problems[:5], sep="\n  ")
     print("FAILED" if violations else "PASSED")

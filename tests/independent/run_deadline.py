@@ -5,7 +5,7 @@ import ctypes
 import http.client
 import time
 
-from check_actions import select_applied
+from actions import select_applied
 from cluster import Cluster
 from history import TRANSPORTS, Fault, is_outage, read_clock_us
 from load import get_caller_transport

@@ -10,6 +10,7 @@ import time
 from dataclasses import dataclass
 
 from caller import Caller
+from carrier_links import is_partitioned
 from history import Address, LineFault, MediaStream, PollClock, SentFrame, read_clock_us
 from line_faults import FrameFilter, ReorderingLink
 from sip_dialog import Dialog, Message, SipEndpoint, extract_match
@@ -163,7 +164,7 @@ class SipLine:
 
     def send_frame(self, frame: SentFrame) -> None:
         index = len(self.call.sent) - 1
-        self.frame_filter.classify_last_frame()
+        self.frame_filter.classify_last_frame(is_partitioned(self.destination[0]))
         if frame.keypad:
             self.queue_key_press(chr(frame.keypad))
         if self.event_packets:
@@ -187,6 +188,8 @@ class SipLine:
         with contextlib.suppress(BlockingIOError):
             while True:
                 packet, (host, _) = media_socket.recvfrom(2048, socket.MSG_DONTWAIT)
+                if is_partitioned(host):
+                    continue
                 self.received_us = read_clock_us()
                 audio = packet[RTP_HEADER.size :]
                 is_silence = not audio.strip(b"\xff")

@@ -6,11 +6,13 @@ import secrets
 from collections.abc import Callable
 from typing import NamedTuple
 
+from carrier_links import is_partitioned
 from history import Address, read_clock_us
 
 T1_S = 0.5
 T2_S = 4
 TRANSACTION_TIMEOUT_S = 64 * T1_S
+RING_TIMEOUT_S = 5
 COMPACT_HEADERS = {"v": "via", "f": "from", "t": "to", "i": "call-id", "m": "contact"}
 COPIED_HEADERS = ("via", "from", "to", "call-id", "cseq")
 
@@ -78,6 +80,8 @@ class SipEndpoint(asyncio.DatagramProtocol):
         self.address = self.transport.get_extra_info("sockname")
 
     def datagram_received(self, data: bytes, source: Address) -> None:
+        if is_partitioned(source[0]):
+            return
         message = parse_message(data)
         dialog = self.dialogs[message.headers["call-id"]]
         dialog.trace_message(f"from {source[0]}", message)
@@ -120,6 +124,7 @@ class Dialog:
             "max-forwards": "70",
         }
         self.remote_sequence = -1
+        self.is_ringing = False
         self.is_confirmed = False
         self.is_ended = False
         # Both are keyed by the Via branch.
@@ -134,7 +139,8 @@ class Dialog:
 
     def send_message(self, message: Message, destination: Address) -> None:
         self.trace_message(f"to {destination[0]}", message)
-        self.endpoint.transport.sendto(message.encode_datagram(), destination)
+        if not is_partitioned(destination[0]):
+            self.endpoint.transport.sendto(message.encode_datagram(), destination)
 
     def build_request(self, method: str, sequence: int, body: str = "") -> Message:
         via = f"SIP/2.0/UDP {self.local_address};branch=z9hG4bK{secrets.token_hex(8)}"
@@ -160,6 +166,8 @@ class Dialog:
     async def send_invite(self, timeout_s: float) -> int | None:
         request = self.build_request("INVITE", 1, self.build_sdp(self.direction))
         status = await self.run_transaction(request, timeout_s)
+        if status is None and self.is_ringing:
+            status = await self.run_transaction(request, RING_TIMEOUT_S)
         self.is_ended |= status != 200
         return status
 
@@ -183,6 +191,7 @@ class Dialog:
 
     def handle_response(self, response: Message) -> None:
         if response.get_status() < 200:
+            self.is_ringing = True
             return
         status = self.client_transactions[response.get_branch()]
         if not status.done():

@@ -7,8 +7,9 @@ from collections.abc import Callable
 
 import dialogue_pb2
 import pytest
-from check_actions import Action, find_approval, list_actions, list_applied
-from check_playout import GATEWAY_HELD_FRAME_COUNT, list_cancellations
+from actions import Action, list_actions, list_applied
+from check_consent import Approval, count_sent_frames, find_approval
+from check_playout import GATEWAY_HELD_FRAME_COUNT, list_cancellations, list_protected_intervals
 from check_service import has_typed_lookup
 from checker import CHECKS, list_violations
 from history import (
@@ -45,8 +46,12 @@ def get_payout(history: History, call: Call) -> Action:
     )
 
 
-def get_approval(history: History, call: Call) -> list[SpokenWord]:
-    return find_approval(get_payout(history, call), call.map_sent_to_logged())
+def get_approval(history: History, call: Call) -> Approval:
+    payout = get_payout(history, call)
+    assert payout.release is not None
+    approval = find_approval(payout, count_sent_frames(call, payout.release["frame_count"]))
+    assert approval is not None
+    return approval
 
 
 def find_played_index(call: Call, kind: int) -> int:
@@ -125,6 +130,39 @@ def lose_call_on_slow_links(history: History, call: Call) -> None:
     gateways = ("gateway-z0-0", "gateway-z1-0", "gateway-z2-0")
     history.faults = [Fault("delay", gateways, 0, call.ended_us, delay_us=150_000)]
     del call.logged[5]
+    call.outcome = "lost"
+
+
+@expect_violation("frames_lost", "are not logged", CARRIERS)
+def drop_frame_in_short_faults(history: History, call: Call) -> None:
+    history.faults = [
+        Fault(action, (call.streams[0].gateway,), 0, call.ended_us, injected_us=injected_us)
+        for action, injected_us in (("pause", 3_000_000), ("partition", 60_000_000))
+    ]
+    del call.logged[5]
+
+
+@expect_violation("frames_lost", "never sent", CARRIERS)
+def invent_late_frame(history: History, call: Call) -> None:
+    call.late_audio.add(bytes(160))
+
+
+@expect_violation("words_lost", "no late transcript", CARRIERS)
+def omit_late_transcript(history: History, call: Call) -> None:
+    remove_records(call, "late_transcript")
+    call.late_audio.update(frame.audio for frame in call.sent)
+
+
+@expect_violation("words_lost", "expected")
+def stop_committing_words(history: History, call: Call) -> None:
+    for step in call.get_records("step_committed")[1:]:
+        step["words"].clear()
+
+
+@expect_violation("dropped", "dropped after 1000 ms")
+def lose_call_in_short_outage(history: History, call: Call) -> None:
+    start_us = call.ended_us - 1_000_000
+    history.faults = [Fault("kill", ("log-z0-0", "log-z1-0"), start_us, call.ended_us)]
     call.outcome = "lost"
 
 
@@ -215,7 +253,8 @@ def clear_ledger(history: History, call: Call) -> None:
 
 @expect_violation("talk_overs", "played over")
 def play_over_word(history: History, call: Call) -> None:
-    played_us = call.sent[call.words[4].first_frame + 1].sent_us
+    intervals = (i for i in list_protected_intervals(call) if i.requires_silence)
+    played_us = next(i.start_us + 1 for i in intervals if i.start_us + 1 < i.end_us)
     call.played.append(call.played[0]._replace(earliest_us=played_us, latest_us=played_us))
     call.played.sort(key=lambda frame: frame.earliest_us)
 
@@ -225,9 +264,17 @@ def remove_release(history: History, call: Call) -> None:
     remove_records(call, "action_released")
 
 
-@expect_violation("actions_uncommitted", "not an approval")
-def commit_refusal(history: History, call: Call) -> None:
-    get_payout(history, call).step["input"]["transcript"] = "no"
+@expect_violation("actions_uncommitted", "had not approved")
+def say_yes_to_another_question(history: History, call: Call) -> None:
+    call.words = [word._replace(intent="presence") for word in call.words]
+
+
+@expect_violation("actions_uncommitted", "an operator could execute")
+def execute_unapproved_payout(history: History, call: Call) -> None:
+    say_yes_to_another_question(history, call)
+    remove_records(call, "action_released")
+    set_action_statuses(call, dialogue_pb2.ACTION_STATUS_PARKED)
+    history.operator_ledger = history.ledger
 
 
 @expect_violation("actions_uncommitted", "had not heard the amount")
@@ -239,26 +286,23 @@ def silence_agent(history: History, call: Call) -> None:
 
 @expect_violation("actions_uncommitted", "149 frames into the hold")
 def object_in_last_hold_frame(history: History, call: Call) -> None:
-    first_frame = get_approval(history, call)[-1].end_frame + 149
-    call.words.append(SpokenWord("wait", first_frame, first_frame + 12, "", True, True, False))
+    first_frame = get_approval(history, call).end_frame + 149
+    call.words.append(
+        SpokenWord("wait", first_frame, first_frame + 12, "objection", True, True, False)
+    )
     call.sent += [call.sent[-1]._replace(audio=b"")] * 200
 
 
 @expect_violation("actions_uncommitted", "released after 149 frames")
-def release_early(history: History, call: Call) -> None:
-    payout = get_payout(history, call)
-    assert payout.release is not None
-    frame_count = payout.step["words"][-1]["end_frame"] + 149
-    call.logged += [call.logged[0]._replace(audio=b"")] * 149
-    call.logged = [frame._replace(flags=0) for frame in call.logged]
-    call.records[payout.release["record_index"]]["frame_count"] = frame_count
-    call.outcome = "ended"
+def release_at_hang_up(history: History, call: Call) -> None:
+    del call.sent[get_approval(history, call).end_frame + 149 :]
+    call.outcome = "hung_up"
 
 
 @expect_violation("actions_uncommitted", "released after 0 frames", ("sip",))
 def release_on_suppressed_frames(history: History, call: Call) -> None:
     call.logged = [frame._replace(flags=SUPPRESSED) for frame in call.logged]
-    call.outcome = "ended"
+    call.words = [w._replace(is_typed=False, end_frame=w.first_frame + 1) for w in call.words]
 
 
 @expect_violation("actions_uncommitted", "released after 0 frames", ("sip",))
@@ -267,10 +311,11 @@ def release_on_unconfirmed_silence(history: History, call: Call) -> None:
     release_on_suppressed_frames(history, call)
 
 
-@expect_violation("actions_uncommitted", "the line lost 200 ms", ("sip",))
+@expect_violation("actions_uncommitted", "the line lost", ("sip",))
 def release_after_line_loss(history: History, call: Call) -> None:
-    first_frame = get_approval(history, call)[-1].end_frame
-    call.lost_frames.update(range(first_frame, first_frame + 10))
+    first_frame = get_approval(history, call).end_frame
+    frame_count = 20 if get_approval(history, call).has_key else 3
+    call.lost_frames.update(range(first_frame, first_frame + frame_count))
 
 
 @expect_violation("frames_lost", "logged as silence", ("sip",))
@@ -344,7 +389,7 @@ def repeat_records(history: History, call: Call) -> None:
 
 @expect_violation("unanswered", "no reply")
 def leave_turn_unanswered(history: History, call: Call) -> None:
-    call.words = get_approval(history, call)
+    call.words = [get_approval(history, call).first_word._replace(ends_turn=True)]
     call.played.clear()
     call.ended_us += 11_000_000
 

@@ -1,12 +1,13 @@
 """Kiln keeps its promises while nodes of every role fail."""
 
-from checker import check_history, summarize_history
+from checker import check_history, count_exemptions, summarize_history
 from faults import BASIC
 from history import History
 
 
 def test_no_promise_is_broken(history: History) -> None:
     violations = check_history(history)
+    print("excused:", count_exemptions(history))
     assert not violations, str(violations)
 
 

@@ -2,18 +2,22 @@
 
 import asyncio
 import base64
+import collections
 import contextlib
 import random
 from dataclasses import dataclass
-from urllib.parse import urljoin, urlsplit
+from urllib.parse import parse_qsl, urljoin, urlsplit
 from xml.etree import ElementTree
 
 import aiohttp
 from caller import Caller
+from carrier_links import is_partitioned
 from history import Json, MediaStream, PollClock, SentFrame, read_clock_us
 
 REQUEST_TIMEOUT_S = 2
-REDIRECT_TIMEOUT_US = 10_000_000
+RING_TIMEOUT_S = 7
+MAX_RETRY_COUNT = 5
+VOICE_PATH = "/twilio/voice#rc=2&rp=ct,rt,5xx"
 STREAM_SID = "MZ1"
 NETWORK_ERRORS = (aiohttp.ClientError, OSError)
 
@@ -40,21 +44,39 @@ class TwilioLine:
         self.call = self.caller.call
         self.twiml = ElementTree.Element("Response")
         self.socket: aiohttp.ClientWebSocketResponse | None = None
+        self.gateway_host = ""
         # Frames for the current stream. None ends the call.
         self.queue: asyncio.Queue[SentFrame | None] = asyncio.Queue()
 
-    async def post_webhook(self, path: str) -> bool:
-        """Try each gateway, as a load balancer would, and store the first TwiML response."""
-        for address in self.rng.sample(list(self.gateways), len(self.gateways)):
-            url = urljoin(f"http://{address}", path)
-            with contextlib.suppress(*NETWORK_ERRORS):
-                async with (
-                    asyncio.timeout(REQUEST_TIMEOUT_S),
-                    self.session.post(url, data={"From": self.call.caller_number}) as response,
-                ):
+    async def post_webhook(self, path: str, timeout_s: float = REQUEST_TIMEOUT_S) -> bool:
+        """Store the TwiML response. As Twilio does, retry only as the URL's fragment allows."""
+        policy = dict(parse_qsl(urlsplit(path).fragment))
+        retried_failures = policy.get("rp", "ct").split(",")
+        addresses = collections.deque(self.rng.sample(list(self.gateways), len(self.gateways)))
+        for _ in range(1 + min(int(policy.get("rc", 1)), MAX_RETRY_COUNT)):
+            try:
+                async with asyncio.timeout(timeout_s):
+                    if await self.post_through_balancer(path, addresses):
+                        return True
+                failure = "5xx"
+            except TimeoutError:
+                failure = "rt"
+            if failure not in retried_failures:
+                break
+        return False
+
+    async def post_through_balancer(self, path: str, addresses: collections.deque[str]) -> bool:
+        """The load balancer uses the next gateway that accepts a connection."""
+        for _ in range(len(addresses)):
+            addresses.rotate()
+            if is_partitioned(addresses[0].partition(":")[0]):
+                continue
+            url, form = urljoin(f"http://{addresses[0]}", path), {"From": self.call.caller_number}
+            with contextlib.suppress(aiohttp.ClientError):
+                async with self.session.post(url, data=form) as response:
                     if response.status == 200:
                         self.twiml = ElementTree.fromstring(await response.text())
-                        return True
+                    return response.status == 200
         return False
 
     async def connect_stream(self) -> None:
@@ -71,14 +93,14 @@ class TwilioLine:
                 socket = await self.session.ws_connect(url, heartbeat=self.rng.choice([1, 5]))
             start = {"streamSid": STREAM_SID, "customParameters": parameters}
             await send_event(socket, "start", start)
-            self.socket = socket
+            self.socket, self.gateway_host = socket, urlsplit(url).hostname or ""
             self.queue = asyncio.Queue()
             self.call.streams.append(MediaStream(gateway, len(self.call.sent), len(self.call.sent)))
             if self.call.outcome:
                 self.end_call()
 
     async def open_call(self) -> None:
-        await self.post_webhook("/twilio/voice")
+        await self.post_webhook(VOICE_PATH, RING_TIMEOUT_S)
         await self.connect_stream()
         if not self.call.call_id:
             self.call.outcome = "open_failed" if self.twiml.find("Reject") is None else "refused"
@@ -100,13 +122,12 @@ class TwilioLine:
                 await self.socket.close()
                 self.socket = None
                 closed_us = read_clock_us()
-            if read_clock_us() - closed_us > REDIRECT_TIMEOUT_US:
-                self.call.outcome = self.call.outcome or "lost"
             if self.call.outcome:
                 return
+            await asyncio.sleep(sum(int(p.get("length", 1)) for p in self.twiml.iter("Pause")))
             if not await self.post_webhook(self.twiml.findtext("Redirect", "")):
-                await asyncio.sleep(0.1)
-            elif self.twiml.find("Connect") is None:
+                self.call.outcome = self.call.outcome or "lost"
+            elif self.twiml.find("Redirect") is None:
                 self.call.outcome = self.call.outcome or "ended"
                 self.call.ended_us = closed_us
             else:
@@ -115,6 +136,10 @@ class TwilioLine:
     async def send_media(self, socket: aiohttp.ClientWebSocketResponse) -> None:
         timestamp_ms = 0
         while (frame := await self.queue.get()) is not None:
+            if is_partitioned(self.gateway_host):
+                # The stream fails as it would after an unanswered ping.
+                await asyncio.sleep(1)
+                break
             if frame.keypad:
                 await send_event(socket, "dtmf", {"digit": chr(frame.keypad)})
             payload = base64.b64encode(frame.audio).decode()
@@ -123,7 +148,7 @@ class TwilioLine:
                 return
             self.call.streams[-1].end_frame += 1
             timestamp_ms += 20
-        if self.call.outcome != "abandoned":
+        if frame is None and self.call.outcome != "abandoned":
             await send_event(socket, "stop", {})
         await socket.close()
 
@@ -132,6 +157,8 @@ class TwilioLine:
             if message.type != aiohttp.WSMsgType.TEXT:
                 return
             event = message.json()
+            if is_partitioned(self.gateway_host):
+                continue
             if event["event"] == "media" and not self.call.outcome:
                 audio = base64.b64decode(event["media"]["payload"])
                 self.caller.play_frame(audio, None, self.clock.get_earliest_arrival_us())

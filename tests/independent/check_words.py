@@ -1,0 +1,78 @@
+"""Checks that the caller's words and keys are in the committed transcripts."""
+
+from collections.abc import Iterator
+
+from check_keypad import match_logged_keys
+from history import Call, History, SpokenWord
+from scripted_audio import REPLY
+
+# A reply that starts this long after a word cannot have been planned before it.
+REPLY_IN_FLIGHT_FRAME_COUNT = 50
+
+
+def is_half_present(word: SpokenWord, present_frames: set[int]) -> bool:
+    frames = range(word.first_frame, word.end_frame)
+    return 2 * len(present_frames.intersection(frames)) >= len(frames)
+
+
+def find_open_turn_frame(call: Call) -> int:
+    """Return the frame from which words may belong to the turn that the call's end left open."""
+    words = (word for step in call.get_records("step_committed") for word in step["words"])
+    committed_end = max((word["end_frame"] for word in words), default=0)
+    indexes = enumerate(call.map_sent_to_logged())
+    committed = (sent + 1 for sent, index in indexes if index is not None and index < committed_end)
+    turn_starts = [word.first_frame for word in call.words if word.starts_turn]
+    replies = (call.count_frames_by(f.earliest_us) for f in call.played if f.word.kind == REPLY)
+    last_reply = max((frame for frame in replies if frame < turn_starts[-1]), default=0)
+    return max(max(committed, default=0), last_reply - REPLY_IN_FLIGHT_FRAME_COUNT)
+
+
+def check_words(call: Call, history: History) -> Iterator[str]:
+    """Each logged key and each word with half its frames logged is committed once, in order."""
+    committed: list[str] = []
+    for step in call.get_records("step_committed"):
+        committed += remove_non_words([word["text"] for word in step["words"]])
+        # A continued turn repeats earlier words, so the transcript may be a longer suffix.
+        transcript = remove_non_words(step["input"]["transcript"].split())
+        remaining = reversed(committed)
+        if not all(text in remaining for text in reversed(transcript)):
+            yield f"the transcript {transcript} has words that were not committed"
+
+    logged = {sent for sent, index in enumerate(call.map_sent_to_logged()) if index is not None}
+    logged_presses = {press for _, press in match_logged_keys(call)}
+    expected = [
+        word
+        for word in call.words
+        if word.intent != "backchannel"
+        and (word in logged_presses if word.is_typed else is_half_present(word, logged))
+    ]
+    open_turn_frame = find_open_turn_frame(call) if call.words else 0
+    # The lengths of the prefixes of `committed` that the words so far can match.
+    lengths = {0}
+    for word in expected:
+        matches = {length + 1 for length in lengths if committed[length:][:1] == [word.text]}
+        end_frame = word.first_frame + 1 if word.is_typed else word.end_frame
+        is_optional = word.intent == "courtesy" or end_frame > open_turn_frame
+        lengths = lengths | matches if is_optional else matches
+    if len(committed) not in lengths:
+        expected_text = " ".join(word.text for word in expected)
+        yield f"committed {' '.join(committed)!r}, expected {expected_text!r}"
+    for index in range(len(committed), len(expected)):
+        history.apply_exemption("words_in_open_turn_or_hold", (call.call_id, index), bool(lengths))
+
+
+def check_late_words(call: Call, history: History) -> Iterator[str]:
+    """A word that arrived after its gap was logged is in a late transcript."""
+    late = {index for index, frame in enumerate(call.sent) if frame.audio in call.late_audio}
+    texts = [w["text"] for record in call.get_records("late_transcript") for w in record["words"]]
+    for word in call.words:
+        if word.is_typed or not is_half_present(word, late):
+            continue
+        if history.apply_exemption("late_words", (call.call_id, word), word.text in texts):
+            texts.remove(word.text)
+        elif word.end_frame <= find_open_turn_frame(call):
+            yield f"{word} arrived late and is in no late transcript"
+
+
+def remove_non_words(texts: list[str]) -> list[str]:
+    return [text for text in texts if text not in ("<unk>", "mm-hmm")]
