@@ -291,5 +291,5 @@ pub struct Report {
     /// The payouts.
     pub payouts: PayoutCounts,
     /// What followed the first few approvals that were not paid.
-    pub unpaid_examples: Vec<String>,
+    pub unpaid_examples: Vec<(CallId, String)>,
 }

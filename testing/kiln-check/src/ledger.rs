@@ -193,7 +193,7 @@ impl Findings {
             unpaid_examples: calls
                 .iter()
                 .filter(|call| !index.payments.contains_key(call.caller_number.as_str()))
-                .filter_map(|call| call.unpaid_approval.clone())
+                .filter_map(|call| call.call_id.zip(call.unpaid_approval.clone()))
                 .take(MAX_EXAMPLES_PER_KEY)
                 .collect(),
         };

@@ -159,7 +159,10 @@ impl Measurements {
             .insert("frames_lost".to_owned(), check.excused.count_lost_frames());
         self.totals.payouts = convert_counts(&check.payouts)?;
         self.violation_examples = check.violations.examples;
-        self.unpaid_examples = check.unpaid_examples;
+        for (call_id, description) in check.unpaid_examples {
+            self.totals.examples.add_call("unpaid", call_id);
+            self.unpaid_examples.push(description);
+        }
         Ok(())
     }
 }

@@ -176,6 +176,12 @@ fn format_record(record: Record) -> String {
             result.status()
         ),
         Some(Kind::CarrierState(state)) => format!("carrier state of {} bytes", state.len()),
+        Some(Kind::LateFrames(late)) => format!(
+            "{} late frames of source {} before index {}",
+            late.frames.len() / size_of::<kiln_protocol::frame::CallerFrame>(),
+            late.source,
+            late.position
+        ),
         Some(other) => format!("{other:?}"),
         None => "unknown record".to_owned(),
     }

@@ -62,10 +62,7 @@ impl CallCheck<'_> {
         {
             return Some("the line closed before the caller's turn had ended".into());
         }
-        // A hang-up ends the hold of an action that does not ask the platform for consent.
-        let is_released_by_hang_up = action.needs_hold
-            && !open_line_kinds.any(|kind| matches!(kind, Kind::ActionReleased(_)));
-        if release_frame < approval.hold_end_frame && !is_released_by_hang_up {
+        if release_frame < approval.hold_end_frame {
             return Some(format!(
                 "it was released at frame {release_frame}, in a hold that would have ended at {}",
                 approval.hold_end_frame

@@ -802,3 +802,13 @@ fn undelivered_frames_must_be_a_logged_gap() {
         });
     }
 }
+
+#[test]
+fn hang_up_does_not_complete_a_hold() {
+    assert_key(ActionsUncommitted, |history| {
+        close_line(history, FRAME_COUNT, CloseReason::CallerHungUp);
+        history.records[5..].rotate_right(1);
+        history.records[6].frame_count = FRAME_COUNT;
+        history.approval_frame = Some(FRAME_COUNT - 100);
+    });
+}
