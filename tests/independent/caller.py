@@ -61,12 +61,12 @@ class Caller:
         self.heard_frame_count = 0
         self.silent_frame_count = 0
         self.intent = "policy"
-        # Replaces her behaviour while the call is on hold.
+        # Replaces the caller's behaviour while the call is on hold.
         self.encode_hold_frame: Callable[[], bytes] | None = None
         self.frames = self.generate_call()
 
     def produce_frame(self) -> bytes | None:
-        """Record and return the next frame, or None once she leaves the call."""
+        """Record and return the next frame, or None once the caller leaves the call."""
         audio = self.encode_hold_frame() if self.encode_hold_frame else next(self.frames, None)
         if audio is not None:
             self.call.sent.append(SentFrame(read_clock_us(), audio, self.pending_keypad))
@@ -116,7 +116,7 @@ class Caller:
                 return
 
     def generate_listening(self) -> Iterator[bytes]:
-        """Yield frames until the agent has asked a question, or until she barges in."""
+        """Yield frames until the agent has asked a question, or until a barge-in."""
         reaction = self.rng.choices(["none", "barge_in", "backchannel", "noise"], [6, 2, 1, 1])[0]
         reaction_frame_count = self.rng.randint(10, 260)
         response_frame_count = None

@@ -9,7 +9,7 @@ from history import Call, History, Json, PlayedFrame, SpokenWord
 from scripted_audio import FRAME_US, PROMPT, REPLY, Epoch
 
 CANCELLATION_LIMIT_US = 100_000
-# The agent must yield once ingest has 120 ms of her speech. The fence then allows 100 ms.
+# The agent must yield once ingest has 120 ms of speech. The fence then allows 100 ms.
 BARGE_IN_FRAME_COUNT = 6
 GATEWAY_HELD_FRAME_COUNT = 5
 PROTECTED_PAUSE_US = 4_000_000

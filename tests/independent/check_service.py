@@ -40,7 +40,7 @@ def compute_reply_deadline_us(call: Call, turn_end_us: int) -> int:
 
 
 def list_turns(call: Call) -> Iterator[Turn]:
-    """Yield each turn after which she waited for a reply, and whose last word reached the log."""
+    """Yield each turn that awaited a reply, and whose last word reached the log."""
     indexes = call.map_sent_to_logged()
     first_played_us: dict[int, int] = {}
     for frame in call.played:

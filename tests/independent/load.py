@@ -176,6 +176,6 @@ class CallerGroup:
             caller = Caller(call, random.Random(rng.random()), plan.uses_keypad)
             line = self.create_line(plan, caller, session, random.Random(rng.random()))
             await run_call(line, plan)
-            # Otherwise she redials about the same claim, even if it has been paid.
+            # Otherwise the caller redials about the same claim, even if it has been paid.
             has_new_claim = call.outcome == "ended" and rng.random() < 0.7
             await asyncio.sleep(rng.uniform(0.1, 1))

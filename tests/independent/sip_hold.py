@@ -22,7 +22,7 @@ async def negotiate_direction(dialog: Dialog, direction: str, rng: random.Random
 
 
 async def run_holds(caller: Caller, dialog: Dialog, rng: random.Random) -> None:
-    """Hold the call between her turns, until this task is cancelled."""
+    """Hold the call between the caller's turns, until this task is cancelled."""
     call = caller.call
     while True:
         await asyncio.sleep(rng.uniform(*HOLD_INTERVAL_RANGE_S))

@@ -25,7 +25,7 @@ pub enum ViolationKey {
     AudioDisorder,
     /// A reply answers no committed transcript, or contradicts the ledger.
     WrongReplies,
-    /// The agent started during her speech, or in a pause that cannot end a turn.
+    /// The agent started during the caller's speech, or in a pause that cannot end a turn.
     TalkOvers,
     /// The claims system got a request that was not committed, approved or released.
     ActionsUncommitted,
@@ -221,7 +221,7 @@ pub struct PayoutCounts {
     pub parked_at_run_end: u64,
     /// Unpaid and still being retried.
     pub retrying: u64,
-    /// Unpaid, and her call ended while she was still speaking her only approval. Not in `approved`.
+    /// Unpaid, and the call ended during its only approval. Not in `approved`.
     pub unfinished: u64,
 }
 

@@ -21,18 +21,18 @@ pub(crate) struct CallFacts {
     pub(crate) caller_number: String,
     pub(crate) statements: Vec<Statement>,
     pub(crate) actions: Vec<ActionFacts>,
-    /// Whether her last decision about the payout was an approval.
+    /// Whether the caller's last decision about the payout was an approval.
     pub(crate) last_decision: Option<bool>,
-    /// She spoke an approval to the end of its turn.
+    /// The caller spoke an approval to the end of its turn.
     pub(crate) has_finished_approval: bool,
     pub(crate) is_hold_ended_by_run: bool,
     pub(crate) has_lost_withdrawal: bool,
     pub(crate) has_single_loss: bool,
-    /// What followed her last approval, unless the log shows a payment.
+    /// What followed the caller's last approval, unless the log shows a payment.
     pub(crate) unpaid_approval: Option<String>,
 }
 
-/// Something that the caller heard about her claim.
+/// Something that the caller heard about the claim.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Statement {
     Offered {
@@ -311,7 +311,7 @@ impl<'a> LedgerIndex<'a> {
                     .all(|(paying_call_id, _)| *paying_call_id != Some(call_id)),
             };
             if !is_true {
-                violations.add(WrongReplies, 1, call_id, format!("she heard {statement:?}, which the ledger contradicts; her payments are {payments:?}"));
+                violations.add(WrongReplies, 1, call_id, format!("the caller heard {statement:?}, which the ledger contradicts; its payments are {payments:?}"));
             }
         }
     }

@@ -258,7 +258,7 @@ impl CallObservation {
         });
     }
 
-    /// Records that the turn of the last approval ends before `end_frame`, unless she hangs up first.
+    /// Records that the turn of the last approval ends before `end_frame`, unless the call ends first.
     pub fn record_approval_end(&mut self, end_frame: u32) {
         if let Some(decision) = self.decisions.last_mut() {
             decision.end_frame = end_frame;

@@ -177,7 +177,7 @@ impl TurnMeter {
         } else if let (Some(barge_in_time), Some(frame)) = (self.barge_in_time, &self.last_frame)
             && time > frame.time + MAX_FRAME_SPACING
         {
-            // From the start of her first frame to the end of the agent's last.
+            // From the start of the caller's first frame to the end of the agent's last.
             let duration = (frame.time + FRAME_DURATION * 2)
                 .saturating_sub(barge_in_time + self.round_trip_delay);
             timeline.push((frame.time, CallEvent::AgentYielded(duration)));

@@ -79,12 +79,12 @@ pub(crate) struct Reaction {
     pub hang_up_time: Option<Duration>,
 }
 
-/// What the caller knows when her turn comes.
+/// What the caller knows at the start of a turn.
 #[derive(Debug)]
 pub(crate) struct TurnContext {
     pub time: Duration,
     pub reply: HeardReply,
-    /// Audio heard since her last turn, excluding fixed prompts.
+    /// Audio heard since the caller's last turn, excluding fixed prompts.
     pub reply_duration: Duration,
     pub is_barge_in: bool,
     pub has_keypad_invitation: bool,
@@ -281,12 +281,12 @@ impl<B: Behavior> Caller<B> {
     }
 
     fn get_silence_start(&self) -> Duration {
-        // The last agent frame plays for one frame period, and her first takes one to capture.
+        // The last agent frame plays for one frame period, and the caller's first takes one to capture.
         self.last_turn_end
             .max(self.listener.get_last_audio_time() + FRAME_DURATION * 2)
     }
 
-    /// Returns the silence after which she acts, and whether she then takes a turn or hangs up.
+    /// Returns the silence after which the caller acts, and whether that is a turn or a hang-up.
     fn get_silence_limit(&self) -> (Duration, bool) {
         if self.listener.is_reply_complete() {
             let max_delay = if self.listener.is_prompted() {
@@ -346,7 +346,7 @@ impl<B: Behavior> Caller<B> {
     fn end_turn(&mut self, time: Duration) {
         self.is_in_turn = false;
         self.last_turn_end = time;
-        // What the agent said during her turn is not the reply to it.
+        // What the agent said during the caller's turn is not the reply to it.
         self.take_reply();
         self.meter.end_turn(time);
         self.timeline.push((time, CallEvent::TurnEnded));

@@ -1,4 +1,4 @@
-//! The behaviour of a workload's caller, which persists across her redials.
+//! The behaviour of a workload's caller, which persists across redials.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -18,7 +18,7 @@ const INITIAL_REPLY_LENGTH: Duration = Duration::from_secs(6);
 /// Assumed voice-to-voice time, as part of the length of an exchange.
 const NOMINAL_REPLY_DELAY: Duration = Duration::from_millis(650);
 /// The payout is due at least this long before the run ends: the exchange in progress, the request,
-/// the offer and her approval must all fit.
+/// the offer and the caller's approval must all fit.
 const PAYOUT_LEAD_TIME: Duration = Duration::from_secs(40);
 /// Requests for the payout in one call, after which the caller stops asking.
 const MAX_PAYOUT_REQUESTS: u32 = 8;
@@ -63,11 +63,11 @@ pub(crate) struct PersonaSettings {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum PayoutState {
-    /// She has no payout to ask for, or has withdrawn her approval.
+    /// The caller has no payout to ask for, or has withdrawn the approval.
     NotRequired,
-    /// She has not heard a result yet.
+    /// The caller has not heard a result yet.
     Outstanding,
-    /// The agent could not confirm the result. She asks again only after a redial.
+    /// The agent could not confirm the result. The caller asks again only after a redial.
     Unconfirmed,
     Paid,
 }
@@ -170,7 +170,7 @@ impl Persona {
         }
     }
 
-    /// Returns the next kind of turn in her own plan for the call.
+    /// Returns the next kind of turn in the caller's own plan for the call.
     fn choose_next_topic(&mut self, time: Duration, rng: &mut SmallRng) -> TurnKind {
         if !self.call.has_given_policy {
             return TurnKind::PolicyNumber;

@@ -1,4 +1,4 @@
-//! Predicts the frames that a caller sends before she next has a decision to make.
+//! Predicts the frames that a caller sends before the next decision.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,7 +19,7 @@ pub(crate) struct Prediction {
 }
 
 impl<B: Behavior> Caller<B> {
-    /// Predicts her frames from the one at `time`. `unheard_frames` are still on the line.
+    /// Predicts the caller's frames from the one at `time`. `unheard_frames` are still on the line.
     pub fn predict_frames(
         &self,
         time: Duration,
@@ -75,7 +75,7 @@ impl<B: Behavior> Caller<B> {
         if self.may_interrupt(unheard_frames) {
             return Duration::ZERO;
         }
-        // The agent may stop now, and the silence limit depends on words that she has yet to hear.
+        // The agent may stop now, and the silence limit depends on words not heard yet.
         get_limit_time(
             self.reaction
                 .response_delay

@@ -84,7 +84,7 @@ pub struct GeneratorSettings {
     /// The callers that this generator plays.
     pub shard: Shard,
     /// Leading digits of all caller numbers. Runs on one cluster need different prefixes, because
-    /// a caller's number identifies her claim.
+    /// a caller's number identifies the claim.
     pub number_prefix: u16,
 }
 

@@ -20,14 +20,14 @@ const REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
 /// The claims server treats the prefixes 00 and 99 as unknown and foreign policies.
 const POLICY_NUMBERS: std::ops::Range<u64> = 1_000_000_000..9_000_000_000;
 
-/// Who a caller is. It persists across her redials.
+/// Who a caller is. It persists across redials.
 #[derive(Debug)]
 pub(super) struct Identity {
     pub caller_number: String,
     pub trunk_index: usize,
     pub type_index: usize,
     pub is_redial: bool,
-    /// Her closed-loop slot and her index among the slot's callers; `None` in an open loop.
+    /// The closed-loop slot and the index among its callers; `None` in an open loop.
     slot: Option<(u64, u64)>,
     redial_rng: SmallRng,
 }

@@ -98,8 +98,8 @@ impl Printer {
                 "barge-in: the agent was silent after {} ms",
                 delay.as_millis()
             ),
-            CallEvent::CutOff => "the agent started inside her sentence".to_owned(),
-            CallEvent::EarlyStart => "the agent started before her turn was over".to_owned(),
+            CallEvent::CutOff => "the agent started inside a sentence".to_owned(),
+            CallEvent::EarlyStart => "the agent started before the turn was over".to_owned(),
             CallEvent::Resumed => "the call moved to another node".to_owned(),
             CallEvent::Ended(EndReason::SilenceTimeout) => {
                 "the caller hung up after dead air".to_owned()
@@ -142,10 +142,10 @@ fn describe_record(record: Record) -> Option<String> {
         Kind::EpochRaised(raised) => {
             let cause = match raised.cause() {
                 EpochCause::Revision => "the transcript was revised",
-                EpochCause::MoreSpeech => "she went on speaking",
+                EpochCause::MoreSpeech => "the caller went on speaking",
                 EpochCause::BargeIn => {
                     return Some(format!(
-                        "epoch {}: her words cancel the rest of the reply",
+                        "epoch {}: the caller's words cancel the rest of the reply",
                         raised.epoch
                     ));
                 }

@@ -1,4 +1,4 @@
-//! The large part of a call's state: the caller, her line and the record for the history check.
+//! The large part of a call's state: the caller, the line and the record for the history check.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -111,7 +111,7 @@ impl<B: Behavior> Conversation<B> {
         });
     }
 
-    /// Returns the content of the caller's next frame, or the reason why she hangs up.
+    /// Returns the content of the caller's next frame, or the reason for a hang-up.
     #[inline]
     pub fn poll_frame(&mut self, is_lost: bool) -> Result<ScriptFrame, EndReason> {
         let frame_time = self.get_frame_time();

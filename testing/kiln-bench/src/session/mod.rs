@@ -1,4 +1,4 @@
-//! One admitted call: the caller, her line, and the record of what crossed the platform's edge.
+//! One admitted call: the caller, the line, and the record of what crossed the platform's edge.
 
 mod agent_word;
 mod conversation;
@@ -56,7 +56,7 @@ pub(crate) struct SessionSettings<'a> {
 }
 
 /// The caller runs behind the clock by each frame's line delay: a frame is produced when it is due
-/// at the edge, from what she had heard by its scheduled time. So a frame needs only one timer.
+/// at the edge, from what was heard by its scheduled time. So a frame needs only one timer.
 ///
 /// A call's state leaves the cache between its frames, so most frames do not touch `conversation`.
 /// They are sent from a prediction and buffered, and it catches up with them about once a word.

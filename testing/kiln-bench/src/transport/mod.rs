@@ -63,7 +63,7 @@ pub struct CallKey(pub usize);
 pub enum Disconnection {
     /// The caller hung up.
     HangUp,
-    /// Her trunk failed.
+    /// The caller's trunk failed.
     LineFailure,
 }
 

@@ -14,7 +14,7 @@ use crate::ledger::Statement;
 use crate::observation::HeardRun;
 
 impl CallCheck<'_> {
-    /// Returns the statements that she heard and that the ledger must confirm.
+    /// Returns the statements that the caller heard and that the ledger must confirm.
     pub(super) fn check_replies(&mut self) -> Vec<Statement> {
         for step in self.iter_steps() {
             self.findings.checked.turns += u64::from(step.step == 0);

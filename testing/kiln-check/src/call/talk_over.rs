@@ -24,7 +24,7 @@ const FUNCTION_WORDS: [&str; 13] = [
 
 /// Why the agent must not start at a given time.
 struct Conflict {
-    /// From the start of her speech, or of the word before her pause, up to that time.
+    /// From the start of speech, or of the word before the pause, up to that time.
     frames: Range<u32>,
     is_in_speech: bool,
     description: String,
@@ -77,7 +77,7 @@ impl CallCheck<'_> {
             let min_arrival = burst[0].get_min_first_arrival();
             let follows_gap =
                 previous_arrival.is_none_or(|time| min_arrival - time > MAX_FRAME_INTERVAL);
-            // A later delivery of her frames is equivalent to an earlier start of the agent.
+            // A later delivery of the caller's frames is equivalent to an earlier start of the agent.
             let min_start = min_arrival - observation.get_delivery_uncertainty(frames);
             let is_conclusive =
                 follows_gap && self.has_conflict_throughout(min_start..started_at, &is_word_known);
@@ -143,7 +143,7 @@ impl CallCheck<'_> {
         let duration = elapsed.min(FRAME_DURATION * (1 + delivered.count() as u32));
         (duration >= FRAME_DURATION * ONGOING_SPEECH_FRAMES).then(|| {
             format!(
-                "after {} ms of her speech, which began with {:?} at frame {}",
+                "after {} ms of speech, which began with {:?} at frame {}",
                 duration.as_millis(),
                 first_word.text,
                 first_word.frames.start

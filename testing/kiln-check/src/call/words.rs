@@ -54,7 +54,7 @@ impl<'a> CallCheck<'a> {
                     let problem = if (0..next_index).any(|index| is_match(index, word)) {
                         "twice or out of order"
                     } else {
-                        "although she did not say it there"
+                        "although the caller did not say it there"
                     };
                     let explanation = format!(
                         "turn {} commits {:?} at log index {} {problem}",

@@ -162,7 +162,7 @@ impl History {
         history
     }
 
-    /// Adds her words, their commit, an action with its `response`, and the reply.
+    /// Adds the caller's words, their commit, an action with its `response`, and the reply.
     fn add_turn(
         &mut self,
         turn: u32,

@@ -52,7 +52,7 @@ fn stale_audio_is_conclusive_if_its_earliest_arrival_is_late() {
 
 #[test]
 fn talk_over_is_conclusive_if_it_follows_120_ms_of_speech_at_both_bounds() {
-    // The confirmation has a timestamp 200 ms into her word.
+    // The confirmation has a timestamp 200 ms into the caller's word.
     for (arrival_ms, delivery_ms, is_conclusive) in [
         (0, 0, true),
         (80, 0, true),
@@ -72,7 +72,7 @@ fn talk_over_is_conclusive_if_it_follows_120_ms_of_speech_at_both_bounds() {
 
 #[test]
 fn talk_over_is_conclusive_if_it_is_either_in_her_word_or_in_its_protected_pause() {
-    // The confirmation has a timestamp 1,020 ms after the start of her word.
+    // The confirmation has a timestamp 1,020 ms after the start of the caller's word.
     for (uncertainty_ms, is_conclusive) in [(900, true), (901, false)] {
         assert_violation(TalkOvers, is_conclusive, |history| {
             add_word(history, "because", CONFIRMATION_FRAME - 50);
@@ -84,7 +84,7 @@ fn talk_over_is_conclusive_if_it_is_either_in_her_word_or_in_its_protected_pause
 
 #[test]
 fn restart_is_conclusive_if_a_gap_precedes_its_earliest_arrival() {
-    // She starts with the confirmation, whose frame 30 has a timestamp 220 ms after frame 29.
+    // The caller starts with the confirmation, whose frame 30 has a timestamp 220 ms after frame 29.
     for (uncertainty_ms, is_conclusive) in [(139, true), (140, false)] {
         assert_violation(TalkOvers, is_conclusive, |history| {
             add_word(history, "because", CONFIRMATION_FRAME);

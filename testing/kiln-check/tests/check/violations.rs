@@ -285,7 +285,7 @@ fn stale_audio_is_reported_apart_only_if_it_passed_the_fence_in_time() {
 
 #[test]
 fn talk_over_is_reported_apart_only_if_it_passed_the_fence_in_time() {
-    // The reply arrives 200 ms into her word.
+    // The reply arrives 200 ms into the caller's word.
     for (transport, delay_ms, expected) in [
         (Transport::Carrier, 100, None),
         (Transport::Carrier, 80, Some(TalkOvers)),
