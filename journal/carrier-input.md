@@ -38,7 +38,7 @@ resolve 3.5% in frequency, so the frequency comes from the phase advance between
 | The first limits, with each tone's leakage into the other subtracted | 0 | 0 |
 
 All misses were `7` and `*`, whose tones are closest, which pointed to leakage. The same recordings chose
-the limits, so they are not a held-out test.
+the limits, so I then ran the 3,000 recordings of the Free Spoken Digit Dataset, which gave no key either.
 
 A recognized tone is muted, or it would be speech without a transcript. Up to two frames precede recognition.
 Delaying all audio by 30 ms would remove those too, and add that to every reply.

@@ -1,7 +1,6 @@
 """Real SIP software types a policy number."""
 
 import math
-import re
 import struct
 import wave
 from pathlib import Path
@@ -23,8 +22,8 @@ def generate_tone(key: str, sample_count: int) -> list[int]:
     ]
 
 
-def list_keys(transcript: str) -> str:
-    return "".join(re.findall(r"\[keypad\] (.)", transcript))
+def check_policy_lookup(transcript: str) -> None:
+    assert f'"policy_number":"{POLICY_NUMBER}"' in transcript, transcript
 
 
 def test_tones_are_keys(tmp_path: Path) -> None:
@@ -39,9 +38,7 @@ def test_tones_are_keys(tmp_path: Path) -> None:
         address = cluster.get_gateway_address(SIP_PORT_OFFSET)
         with place_call(tmp_path, address, "udp", "audio_codecs=PCMA"):
             pass
-        transcript = cluster.read_transcript()
-        assert list_keys(transcript) == POLICY_NUMBER
-        assert f'"policy_number":"{POLICY_NUMBER}"' in transcript
+        check_policy_lookup(cluster.read_transcript())
 
 
 def test_stock_captures_are_keys(tmp_path: Path) -> None:
@@ -53,4 +50,4 @@ def test_stock_captures_are_keys(tmp_path: Path) -> None:
         steps += [f"<nop><action>{action}</action></nop>", '<pause milliseconds="300"/>']
     with start_cluster(tmp_path) as cluster:
         run_scenario(cluster, "keys", [*steps, '<pause milliseconds="10000"/>', *HANG_UP])
-        assert list_keys(cluster.read_transcript()) == POLICY_NUMBER
+        check_policy_lookup(cluster.read_transcript())

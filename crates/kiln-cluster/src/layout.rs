@@ -83,6 +83,8 @@ pub fn plan_local_cluster(options: &LocalOptions) -> Result<(ClusterFile, PortRe
     for host in hosts.iter_mut().filter(|host| host.has_listeners()) {
         host.first_port = reservation.reserve_block()?;
     }
+    // All the gateways share one host's ports. Only a large cluster needs the ephemeral ones too.
+    let last_rtp_port = if calls > 2000 { 65535 } else { 32767 };
     let file = ClusterFile {
         calls,
         profile: options
@@ -102,8 +104,7 @@ pub fn plan_local_cluster(options: &LocalOptions) -> Result<(ClusterFile, PortRe
             })
             .into_iter()
             .collect(),
-        // All the gateways share one host's ports, and no firewall limits them.
-        gateway: toml::toml! { sip.rtp_ports = [10000, 65535] },
+        gateway: toml::toml! { sip.rtp_ports = [10000, last_rtp_port] },
         hosts,
         ..ClusterFile::default()
     };
