@@ -79,10 +79,6 @@ def change_session(sequence: int, offer: str, pattern: str, answer: str = "") ->
 
 HANG_UP = [send_request("BYE", 9), expect_message(200)]
 EXPECT_HANG_UP = [expect_message("BYE"), send_ok()]
-UNANSWERED_INVITE = [
-    send_request("INVITE", 1, build_sdp("sendrecv"), has_tag=False),
-    *EXPECT_PROGRESS,
-]
 
 SCENARIOS = {
     "options": [send_request("OPTIONS", 1, has_tag=False), expect_message(200, "Allow: INVITE")],
@@ -162,13 +158,16 @@ def test_session_timer(tmp_path: Path, name: str) -> None:
 
 
 def test_invite_without_a_controller_is_cancelled_or_refused(tmp_path: Path) -> None:
-    cancel = [send_request("CANCEL", 1, has_tag=False), expect_message(200), expect_message(487)]
+    invite = send_request("INVITE", 1, build_sdp("sendrecv"), has_tag=False)
+    cancel = [expect_message(100), expect_message(180), send_request("CANCEL", 1, has_tag=False)]
+    cancel += [expect_message(200), expect_message(487)]
+    refusal = [*EXPECT_PROGRESS, expect_message(503)]
     with start_cluster(tmp_path) as cluster:
         for name in cluster.list_nodes("controller"):
             cluster.send_signal(name, signal.SIGSTOP)
         try:
-            for name, steps in {"cancel": cancel, "refusal": [expect_message(503)]}.items():
-                run_scenario(cluster, name, [*UNANSWERED_INVITE, *steps, send_request("ACK", 1)])
+            for name, steps in {"cancel": cancel, "refusal": refusal}.items():
+                run_scenario(cluster, name, [invite, *steps, send_request("ACK", 1)])
         finally:
             for name in cluster.list_nodes("controller"):
                 cluster.send_signal(name, signal.SIGCONT)

@@ -24,8 +24,8 @@ use crate::media::RtpPort;
 /// Tokens below this one belong to Twilio streams.
 pub(crate) const FIRST_PORT_TOKEN: usize = 1 << 30;
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
-/// The kernel's memory for about one second of one call's packets.
-const BUFFER_BYTES_PER_CALL: usize = 64 << 10;
+/// The kernel's memory for about four seconds of one call's packets.
+const BUFFER_BYTES_PER_CALL: usize = 256 << 10;
 const BATCH_SIZE: usize = 32;
 /// The number of batches read from one socket before the others get their turn.
 const MAX_BATCHES_PER_READ: usize = 16;
