@@ -1,5 +1,7 @@
 //! Judges a payout by what the caller said, meant and heard. The log supplies only its time.
 
+use std::ops::Range;
+
 use kiln_claims::api::Offer;
 use kiln_claims::classify_reply;
 use kiln_protocol::dialogue::{Action, ActionId};
@@ -7,7 +9,7 @@ use kiln_protocol::record::record::Kind;
 
 use super::CallCheck;
 use super::frames::LogIndexes;
-use crate::observation::{Decision, WordKind};
+use crate::observation::{Decision, HeardRun, WordKind};
 
 /// The hold lasts at least 3 s from the end of the approval.
 const HOLD_FRAMES: u32 = 150;
@@ -150,10 +152,14 @@ impl CallCheck<'_> {
             .key_presses
             .iter()
             .any(|(frame, _)| *frame == first_frame);
-        let turn_frames = first_frame
-            ..end_frame
-                .min(withdrawal_frame.unwrap_or(u32::MAX))
-                .max(first_frame + 1);
+        // Words that follow the start of the announcement, after a long pause, are in the hold.
+        let announcement = self.find_announcement(first_frame);
+        let turn_end_frame = end_frame.min(withdrawal_frame.unwrap_or(u32::MAX)).min(
+            announcement
+                .as_ref()
+                .map_or(u32::MAX, |frames| frames.start),
+        );
+        let turn_frames = first_frame..turn_end_frame.max(first_frame + 1);
         let speech_end_frame = (observation.spoken_words.iter())
             .filter(|word| {
                 word.kind != WordKind::Backchannel && turn_frames.contains(&word.frames.start)
@@ -161,9 +167,8 @@ impl CallCheck<'_> {
             .flat_map(|word| observation.iter_delivered(word.frames.clone()))
             .next_back()
             .map_or(first_frame, |frame| frame + 1);
-        let announcement_hold_end = self
-            .find_announcement_end(speech_end_frame)
-            .map_or(0, |frame| frame + FRAMES_AFTER_ANNOUNCEMENT);
+        let announcement_hold_end =
+            announcement.map_or(0, |frames| frames.end + FRAMES_AFTER_ANNOUNCEMENT);
         Some(Approval {
             first_frame,
             is_keypad,
@@ -172,26 +177,21 @@ impl CallCheck<'_> {
         })
     }
 
-    /// Returns the end of the sentence "Paying ...", if it is the first reply after `first_frame`.
-    fn find_announcement_end(&self, first_frame: u32) -> Option<u32> {
+    /// Returns the frames of the sentence "Paying ..." that follows `first_frame` before any new offer.
+    fn find_announcement(&self, first_frame: u32) -> Option<Range<u32>> {
         let runs = self
             .iter_runs_after(first_frame)
-            .filter(|run| !run.first.is_fixed_prompt);
-        let start = &runs
-            .clone()
-            .next()
-            .filter(|run| run.first.text.as_str() == "Paying")?
-            .first;
+            .filter(|run| !run.first.is_fixed_prompt)
+            .take_while(|run| run.first.text.as_str() != "offer")
+            .skip_while(|run| run.first.text.as_str() != "Paying");
+        let first_run = runs.clone().next()?;
+        let get_step = |run: &HeardRun| (run.first.turn, run.first.step, run.get_epoch());
         let last_run = runs
-            .take_while(|run| {
-                (run.first.turn, run.first.step, run.first.attempt)
-                    == (start.turn, start.step, start.attempt)
-            })
+            .take_while(|run| get_step(run) == get_step(first_run))
             .last()?;
-        Some(
-            self.observation
-                .count_frames_by(last_run.get_min_last_arrival()),
-        )
+        let [start, end] = [first_run.first_arrival, last_run.get_min_last_arrival()]
+            .map(|time| self.observation.count_frames_by(time));
+        Some(start..end)
     }
 
     /// Returns whether the agent began to state an offer between the two frames.

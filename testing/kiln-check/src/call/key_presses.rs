@@ -1,5 +1,7 @@
 //! `words_lost`: compares the caller's key presses with the committed transcripts.
 
+use std::collections::BTreeSet;
+
 use super::CallCheck;
 use super::frames::LogIndexes;
 use crate::findings::ViolationKey::WordsLost;
@@ -32,25 +34,34 @@ impl CallCheck<'_> {
             Transport::Carrier => MAX_CARRIER_OFFSET_FRAMES,
         };
         let open_turn_frame = self.find_open_turn_frame(log_indexes);
-        let mut remaining = committed.iter().peekable();
-        let is_complete = self.observation.key_presses.iter().all(|&(frame, key)| {
-            let is_committed = remaining.next_if(|(index, committed_key)| {
-                // If the line lost `frame`, the key belongs between its logged neighbours.
-                let first_frame = (0..=frame).rfind(|frame| log_indexes.get(*frame).is_some());
-                let first_index = first_frame
-                    .and_then(|frame| log_indexes.get(frame))
-                    .unwrap_or(0);
-                let last_index = log_indexes
-                    .map_range(frame..self.count_sent_frames())
-                    .map_or(u32::MAX, |range| range.start);
-                *committed_key == char::from(key)
-                    && (first_index.saturating_sub(tolerance)
-                        ..=last_index.saturating_add(tolerance))
-                        .contains(index)
-            });
-            is_committed.is_some() || frame >= open_turn_frame || log_indexes.get(frame).is_none()
-        });
-        if !is_complete || remaining.peek().is_some() {
+        // The lengths of the prefixes of `committed` that the presses so far can match.
+        let mut lengths = BTreeSet::from([0]);
+        for &(frame, key) in &self.observation.key_presses {
+            // If the line lost `frame`, the key belongs between its logged neighbours.
+            let first_index = log_indexes
+                .map_range(0..frame + 1)
+                .map_or(0, |range| range.end - 1);
+            let last_index = log_indexes
+                .map_range(frame..self.count_sent_frames())
+                .map_or(u32::MAX, |range| range.start);
+            let indexes =
+                first_index.saturating_sub(tolerance)..=last_index.saturating_add(tolerance);
+            let is_match = |length: &&usize| {
+                committed.get(**length).is_some_and(|(index, other)| {
+                    *other == char::from(key) && indexes.contains(index)
+                })
+            };
+            let matches: Vec<_> = lengths
+                .iter()
+                .filter(is_match)
+                .map(|length| length + 1)
+                .collect();
+            if frame < open_turn_frame && log_indexes.get(frame).is_some() {
+                lengths.clear();
+            }
+            lengths.extend(matches);
+        }
+        if !lengths.contains(&committed.len()) {
             let pressed: Vec<_> = (self.observation.key_presses.iter())
                 .map(|&(frame, key)| (log_indexes.get(frame), char::from(key)))
                 .collect();

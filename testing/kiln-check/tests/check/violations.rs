@@ -795,6 +795,7 @@ fn undelivered_frames_must_be_a_logged_gap() {
         (CallerFrame::SUPPRESSED, Some(FramesLost)),
     ] {
         assert_key_on(Transport::Carrier, expected, |history| {
+            history.spoken_words.push(("no", 795, WordKind::Speech));
             history.lose_frames(800..803);
             history.logged_frames[800..803]
                 .iter_mut()
@@ -810,5 +811,27 @@ fn hang_up_does_not_complete_a_hold() {
         history.records[5..].rotate_right(1);
         history.records[6].frame_count = FRAME_COUNT;
         history.approval_frame = Some(FRAME_COUNT - 100);
+    });
+}
+
+#[test]
+fn lost_key_does_not_take_the_match_of_an_equal_key() {
+    assert_key(None, |history| {
+        history.key_presses = vec![(b'5', 4), (b'5', 10)];
+        history.lose_frames(2..8);
+        let step = history.get_step(1);
+        step.words.insert(
+            0,
+            Word {
+                text: "5".into(),
+                first_frame: 10,
+                end_frame: 11,
+            },
+        );
+        step.input.transcript.insert_str(0, "5 ");
+        let transcript_hash = hash_transcript(&step.input.transcript).into();
+        for frame in &mut history.agent_frames[..80] {
+            frame.content.transcript_hash = transcript_hash;
+        }
     });
 }
