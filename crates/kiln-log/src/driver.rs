@@ -202,6 +202,13 @@ impl Settings {
     }
 }
 
+struct Drain {
+    timeout: Duration,
+    requested_at: Timestamp,
+    /// When writers and peers were told.
+    announced_at: Option<Timestamp>,
+}
+
 struct PeerDialer {
     id: ReplicaId,
     connection: Option<ConnectionId>,
@@ -228,7 +235,7 @@ struct Driver {
 
 impl Driver {
     fn run_until_drained(mut self, drain_timeout: Duration) -> Result<(), RunError> {
-        let mut drain_started_at = None;
+        let mut drain = None;
         loop {
             self.wait_for_input()?;
             let now = read_clock();
@@ -256,29 +263,37 @@ impl Driver {
                 self.publish_status();
             }
             if self.node.is_draining() {
-                self.replica.start_drain();
-                let drain_duration = now - *drain_started_at.get_or_insert(now);
-                if self.can_stop(drain_duration, drain_timeout, now) {
+                let drain = drain.get_or_insert(Drain {
+                    timeout: drain_timeout,
+                    requested_at: now,
+                    announced_at: None,
+                });
+                if self.advance_drain(drain, now) {
                     return self.stop(now);
                 }
             }
         }
     }
 
-    fn can_stop(
-        &mut self,
-        drain_duration: Duration,
-        drain_timeout: Duration,
-        now: Timestamp,
-    ) -> bool {
-        let peers = self.replica.peers_mut();
-        // Waiting for a peer that has long been lost would only refuse new calls for longer.
-        let has_waited = peers.are_healthy(now)
-            || peers.has_lost_one_for(drain_timeout, now)
-            || drain_duration >= drain_timeout;
+    /// Returns whether the replica can stop.
+    fn advance_drain(&mut self, drain: &mut Drain, now: Timestamp) -> bool {
         // A removed replica never returns, so it must outlive its calls.
-        drain_duration >= MIN_DRAIN_DURATION
-            && (self.replica.call_count() == 0 || (has_waited && !self.node.is_removed()))
+        let will_return = !self.node.is_removed();
+        let has_calls = self.replica.call_count() > 0;
+        let peers = self.replica.peers_mut();
+        let has_waited = peers.are_healthy(now)
+            || peers.has_lost_one_for(drain.timeout, now)
+            || now >= drain.requested_at + drain.timeout;
+        let is_due = !has_calls || (will_return && has_waited);
+        // On two zones the announcement stops admission, so it comes last.
+        if is_due || !will_return || !peers.has_lost_one_for(MIN_DRAIN_DURATION, now) {
+            self.replica.start_drain();
+            drain.announced_at.get_or_insert(now);
+        }
+        is_due
+            && drain
+                .announced_at
+                .is_some_and(|time| now >= time + MIN_DRAIN_DURATION)
     }
 
     fn stop(mut self, now: Timestamp) -> Result<(), RunError> {

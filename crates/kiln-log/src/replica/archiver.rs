@@ -17,9 +17,9 @@ use super::archive_throttle::ArchiveThrottle;
 use super::backlog::Selection;
 use super::call_map::CallMap;
 use super::calls::Call;
+use crate::REPLICA_COUNT;
 use crate::frame_buffer::EVICTED_BLOCK_FRAMES;
 use crate::wire::{ReadReply, SequenceRequest};
-use crate::{FRAME_SIZE, REPLICA_COUNT};
 
 const MAX_PACK_BYTES: usize = 16 << 20;
 /// How many part intervals a call is left to each replica of a lower rank.
@@ -234,12 +234,13 @@ impl Archiver {
             } else if !resident_frames.is_empty() && is_confirmed {
                 if free_pack_count > 0 {
                     call.is_archiving = true;
-                    pack_bytes += resident_frames.len() * FRAME_SIZE;
+                    let blocks = call.log.frames.share_range(resident_frames.clone());
+                    pack_bytes += blocks.iter().map(|block| block.len()).sum::<usize>();
                     parts.push(PackPart {
                         call_id,
                         first_frame: resident_frames.start,
                         frame_count: resident_frames.len() as u32,
-                        blocks: call.log.frames.share_range(resident_frames),
+                        blocks,
                     });
                 }
             } else if !resident_frames.is_empty() {

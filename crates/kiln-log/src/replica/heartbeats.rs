@@ -7,7 +7,7 @@ use crate::ProtocolError;
 use crate::incarnation::build_incarnation;
 use crate::wire::{Body, CallList, ListCalls, ReplicaStatus, WriterHello};
 
-/// The journal bytes of one call in one millisecond: frames, run headers and records.
+/// The least journal bytes of one call in one millisecond: caller frames, run headers and records.
 const CALL_BYTES_PER_MS: u64 = 9;
 
 impl Replica {
