@@ -1,6 +1,6 @@
 """Evaluates Kiln's turn policy on the English pauses of livekit/eot-bench (Apache-2.0).
 
-Half of the conversations are for fitting the policy and half are held out. Needs pandas and pyarrow.
+Half of the conversations are for fitting, and half are held out. Needs pandas and pyarrow.
 """
 
 import argparse

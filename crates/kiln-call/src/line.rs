@@ -30,9 +30,9 @@ pub(crate) struct Line {
     origin_micros: i64,
     /// A gap up to this frame may be a stall, whose time the delayed frames then count again.
     pub stall_end_frame: u32,
-    /// The decayed count of gaps and noises, as of `disturbance_frame`.
-    disturbance_count: f32,
-    disturbance_frame: u32,
+    pub gaps: EventRate,
+    /// Noises that were taken for the caller.
+    pub noises: EventRate,
 }
 
 impl Line {
@@ -45,8 +45,8 @@ impl Line {
             is_on_hold: false,
             origin_micros: 0,
             stall_end_frame: frame_count,
-            disturbance_count: 0.0,
-            disturbance_frame: frame_count,
+            gaps: EventRate::new(frame_count),
+            noises: EventRate::new(frame_count),
         };
         line.reset_clock(now);
         line
@@ -78,18 +78,6 @@ impl Line {
             self.verified_frame_count = self.frame_count;
         }
         gap
-    }
-
-    /// Counts a gap, or a noise that was taken for the caller.
-    pub fn note_disturbance(&mut self) {
-        (self.disturbance_count, self.disturbance_frame) =
-            (self.estimate_disturbance_rate() + 1.0, self.frame_count);
-    }
-
-    /// Estimates the disturbances per minute.
-    pub fn estimate_disturbance_rate(&self) -> f32 {
-        let age_ms = (self.frame_count - self.disturbance_frame) as f32 * FRAME_MS as f32;
-        self.disturbance_count * (-age_ms / 60_000.0).exp()
     }
 
     /// Returns the first frame of the suppressed silence that no packet has confirmed.
@@ -127,5 +115,39 @@ impl Line {
         Timestamp::from_micros(
             (self.origin_micros + i64::from(frame_count) * FRAME_MICROS).max(0) as u64,
         )
+    }
+}
+
+/// Estimates how often something has happened in about the last minute.
+#[derive(Debug)]
+pub(crate) struct EventRate {
+    first_frame: u32,
+    /// The decayed count of events as of `last_frame`.
+    event_count: f32,
+    last_frame: u32,
+}
+
+fn compute_decay(frame_count: u32) -> f32 {
+    (frame_count as f32 * FRAME_MS as f32 / -60_000.0).exp()
+}
+
+impl EventRate {
+    fn new(first_frame: u32) -> Self {
+        Self {
+            first_frame,
+            event_count: 0.0,
+            last_frame: first_frame,
+        }
+    }
+
+    pub fn add_event(&mut self, frame: u32) {
+        self.event_count = self.event_count * compute_decay(frame - self.last_frame) + 1.0;
+        self.last_frame = frame;
+    }
+
+    /// Returns events per minute. A short observation counts as half a minute.
+    pub fn estimate_rate(&self, frame: u32) -> f32 {
+        let observed_minutes = (1.0 - compute_decay(frame - self.first_frame)).max(0.5);
+        self.event_count * compute_decay(frame - self.last_frame) / observed_minutes
     }
 }

@@ -162,7 +162,7 @@ impl Call {
 
     pub(super) fn log_gap(&mut self, gap: Range<u32>, context: &mut Context) {
         if !self.history.gaps.contains(&gap) {
-            self.line.note_disturbance();
+            self.line.gaps.add_event(self.line.frame_count);
             if may_hide_utterance(&gap) {
                 self.silence.note_gap(gap.end);
             } else {
@@ -212,7 +212,7 @@ impl Call {
         } else if utterance.words.is_empty() {
             detector.note_noise(utterance.extent.peak_level);
             if utterance.is_prominent {
-                self.line.note_disturbance();
+                self.line.noises.add_event(self.line.frame_count);
             }
         }
         if utterance.is_prominent && utterance.frames_since_playout <= ECHO_FRAMES {

@@ -27,8 +27,6 @@ const SCORE_TIMEOUT_FRAMES: u32 = to_frame_count(260);
 const MIN_PHRASE_FRAMES: u32 = to_frame_count(600);
 /// A gap that ends this close before a turn's first word may hide the start of the turn.
 const GAP_REACH_FRAMES: u32 = to_frame_count(2_000);
-/// A line with more gaps and noises a minute is disturbed.
-const MAX_CLEAN_DISTURBANCE_RATE: f32 = 1.8;
 /// A sound without words may be a cough or a click for this long.
 const MAX_NOISE_FRAMES: u32 = to_frame_count(260);
 /// At most this much of an utterance's sound is taken for noise after its last word.
@@ -210,9 +208,13 @@ impl Call {
                     .clone()
                     .any(|gap| gap.len() as u32 >= MAX_SOUNDLESS_FRAMES),
             may_have_lost_phrase: input.has_gap
-                && (!text.has_gap || gaps.clone().any(|gap| may_hide_utterance(&gap))),
+                && (!text.has_gap
+                    || gaps
+                        .clone()
+                        .any(|gap| may_hide_utterance(&gap) && gap.start <= last_part.frames.end)),
             statistics: self.history.pauses,
-            is_line_disturbed: self.line.estimate_disturbance_rate() > MAX_CLEAN_DISTURBANCE_RATE,
+            gap_rate: self.line.gaps.estimate_rate(self.line.frame_count),
+            noise_rate: self.line.noises.estimate_rate(self.line.frame_count),
         };
         let decision = context
             .settings

@@ -85,13 +85,12 @@ impl Lexicon {
         let mut classes = transcript.rsplit(' ').map(|word| self.classify_word(word));
         match (classes.next(), classes.next(), classes.next()) {
             (Some(Determiner | Connective), ..) => 0.0,
-            (Some(Subject | Subordinator), ..) => 0.05,
-            (Some(Auxiliary), ..) => 0.1,
-            (Some(Preposition), ..) => 0.2,
+            (Some(Subject | Subordinator), ..) => 0.08,
+            (Some(Auxiliary | Preposition), ..) => 0.1,
             // A clause that so far is only a noun phrase: "the train", "and my aunt".
             (_, Some(Determiner), None | Some(Connective)) => 0.05,
             // One word into a clause, or a subject and its verb: "but people", "we wrote".
-            (_, Some(Connective | Subject), _) => 0.2,
+            (_, Some(Connective | Subject), _) => 0.35,
             _ => 1.0,
         }
     }

@@ -28,6 +28,11 @@ const MAX_GAP_WAIT_MS: u32 = 2_400;
 const CALIBRATION_EXPONENT: f32 = 0.8;
 /// The extra cost of a reply that misses the latency goal.
 const LATENESS_COST_MS: f32 = 5_800.0;
+/// On a line with gaps, the further cost of missing the goal by over [`DEAD_AIR_MARGIN_MS`].
+const DEAD_AIR_COST_MS: f32 = 5_800.0;
+const DEAD_AIR_MARGIN_MS: u32 = 400;
+/// A clean line has at most this many gaps or noises a minute.
+const MAX_CLEAN_RATE: f32 = 2.0;
 /// The score that stands in for a missing one.
 const NEUTRAL_SCORE: f32 = 0.3;
 
@@ -35,7 +40,7 @@ const NEUTRAL_SCORE: f32 = 0.3;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Preset {
-    /// Aims at a p90 of 620 ms.
+    /// Interrupts about twice as often, for a lower mean latency.
     Fast,
     /// Aims at a p90 of 700 ms.
     #[default]
@@ -82,10 +87,12 @@ pub struct Pause<'a> {
     pub has_gap: bool,
     /// A gap was long enough to end an utterance, so one word may appear as two.
     pub may_have_split_word: bool,
-    /// A gap may hide several words, such as the restart of a number.
+    /// A gap before the last word may hide several, such as the restart of a number.
     pub may_have_lost_phrase: bool,
-    /// Gaps or noises often delay replies on this line.
-    pub is_line_disturbed: bool,
+    /// Recent gaps per minute.
+    pub gap_rate: f32,
+    /// Recent noises per minute that were taken for the caller.
+    pub noise_rate: f32,
     /// The caller's earlier pauses.
     pub statistics: PauseStatistics,
 }
@@ -104,17 +111,32 @@ struct CostModel {
     min_wait_ms: u32,
     /// The longest wait with which a reply meets the latency goal.
     goal_wait_ms: u32,
+    /// Gaps and noises per minute.
+    disturbance_rate: f32,
+    has_recent_gaps: bool,
     interruption_cost_ms: u32,
 }
 
 impl CostModel {
+    fn compute_delay_cost(&self, wait_ms: u32) -> f32 {
+        // A noise or a gap during the wait makes the reply late too.
+        let late_probability = match wait_ms > self.goal_wait_ms {
+            true => 1.0,
+            false => (self.disturbance_rate * wait_ms as f32 / 60_000.0).min(1.0),
+        };
+        // On a line that breaks up, a longer silence sounds like a dropped call.
+        let is_dead_air = self.has_recent_gaps && wait_ms > self.goal_wait_ms + DEAD_AIR_MARGIN_MS;
+        wait_ms as f32
+            + LATENESS_COST_MS * late_probability
+            + DEAD_AIR_COST_MS * f32::from(is_dead_air)
+    }
+
     /// Returns the cheapest wait if the turn has ended with these `odds`.
     fn choose_wait(&self, odds: f32, pause_scale: f32, max_wait_ms: u32) -> u32 {
         // At high odds, a caller who goes on has finished a sentence, and minds an early start less.
         let severity = 0.1 + 0.9 / (1.0 + odds / 3.0);
         let compute_cost = |wait_ms: u32| {
-            let delay_cost =
-                wait_ms as f32 + LATENESS_COST_MS * f32::from(wait_ms > self.goal_wait_ms);
+            let delay_cost = self.compute_delay_cost(wait_ms);
             self.interruption_cost_ms as f32 * severity * compute_survival(wait_ms, pause_scale)
                 + odds * delay_cost
         };
@@ -149,12 +171,14 @@ impl TurnSettings {
         let (min_wait_ms, goal_wait_ms, interruption_cost_ms) = match self.preset {
             Preset::Fast => (300, 580, 8_000),
             Preset::Balanced => (300, 630, 20_000),
-            Preset::Conservative => (600, 1_150, 150_000),
+            Preset::Conservative => (1_000, 1_150, 60_000),
             Preset::SilenceTimer => (600, 600, 100),
         };
         CostModel {
             min_wait_ms: self.base_wait_ms.unwrap_or(min_wait_ms),
             goal_wait_ms,
+            disturbance_rate: 0.0,
+            has_recent_gaps: false,
             interruption_cost_ms: self.interruption_cost_ms.unwrap_or(interruption_cost_ms),
         }
     }
@@ -174,7 +198,11 @@ impl TurnSettings {
 
     /// Decides how long `pause` must last to end the turn.
     pub fn decide_wait(&self, pause: &Pause, lexicon: &Lexicon) -> Decision {
-        let mut model = self.build_cost_model();
+        let mut model = CostModel {
+            disturbance_rate: pause.gap_rate + pause.noise_rate,
+            has_recent_gaps: pause.gap_rate > MAX_CLEAN_RATE,
+            ..self.build_cost_model()
+        };
         let number = lexicon.find_trailing_number(pause.transcript);
         let number_length = self.get_number_length(pause.expectation, lexicon);
         if pause.is_keypad {
@@ -201,7 +229,10 @@ impl TurnSettings {
         {
             model.min_wait_ms = model.min_wait_ms.max(2 * model.goal_wait_ms);
         }
-        let max_wait_ms = match pause.has_gap || pause.is_line_disturbed {
+        let max_wait_ms = match pause.has_gap
+            || number.has_unknown_word
+            || model.disturbance_rate > MAX_CLEAN_RATE
+        {
             // The caller also waits through gaps and noises, which do not count as silence.
             true => PROTECTED_WAIT_MS,
             false => (MAX_WAIT_MS[0]
@@ -223,11 +254,11 @@ impl TurnSettings {
 fn decide_keypad_wait(pause: &Pause, is_complete: bool) -> Decision {
     let (wait_ms, confidence) = match (
         pause.transcript.ends_with('#'),
-        is_complete && !pause.has_gap,
+        is_complete && !pause.may_have_lost_phrase,
     ) {
         (true, _) => (300, 1.0),
         // Long enough for a closing "#".
-        (false, true) => (1_200, 0.8),
+        (false, true) => (1_000, 0.8),
         (false, false) => (PROTECTED_WAIT_MS, 0.0),
     };
     Decision {

@@ -3,7 +3,7 @@
 /// The median of conversational pauses that are long enough to end an utterance.
 const TYPICAL_PAUSE_MS: f32 = 480.0;
 /// The weight of the typical pause in the estimate, in pauses.
-const PRIOR_PAUSE_COUNT: f32 = 3.0;
+const PRIOR_PAUSE_COUNT: f32 = 2.5;
 /// Each pause multiplies the weight of the earlier ones by this.
 const DECAY_FACTOR: f32 = 0.9;
 

@@ -79,6 +79,7 @@ fn number_with_a_gap_is_complete_only_if_the_gap_is_short_and_the_score_agrees()
         Pause {
             transcript: "3 5 8 1 2 0 4 3 5 8",
             is_keypad: true,
+            may_have_lost_phrase: true,
             ..complete
         },
     ] {
@@ -112,4 +113,28 @@ fn word_lists_come_from_the_agent() {
     };
     assert!(decide("es ist der") >= PROTECTED_WAIT_MS);
     assert!(decide("ich rufe an") < 640);
+}
+
+#[test]
+fn line_with_gaps_shortens_doubtful_waits_but_not_protected_ones() {
+    let doubtful = Pause {
+        score: Some(0.2),
+        ..build_pause("the floor is ruined")
+    };
+    assert!(decide_wait_ms(&doubtful, 10) > 1_500);
+    assert!(
+        decide_wait_ms(
+            &Pause {
+                gap_rate: 5.0,
+                ..doubtful
+            },
+            10
+        ) < 1_100
+    );
+    let unfinished = Pause {
+        gap_rate: 50.0,
+        noise_rate: 50.0,
+        ..build_pause("it ruined the")
+    };
+    assert_eq!(decide_wait_ms(&unfinished, 10), PROTECTED_WAIT_MS);
 }

@@ -8,7 +8,7 @@ use kiln_log::{
     AppendError, CallHandle, CallLog, Claim, Flush, Replay, Replica, ReplicaId, ReplicaSettings,
     TakeoverError, Writer, WriterEvent, WriterSettings,
 };
-use kiln_protocol::frame::{CallerFrame, parse_packed};
+use kiln_protocol::frame::{AgentFrame, CallerFrame, parse_packed};
 use kiln_protocol::{CallId, Timestamp};
 use kiln_store::{JournalPair, MemoryDisk};
 use rand::rngs::StdRng;
@@ -56,6 +56,15 @@ pub enum EntryKind {
 enum ArchiveOperation {
     Execute(Request),
     Respond(Option<Response>),
+}
+
+/// Returns the agent frame that is stored with about one in eight caller frames.
+fn build_agent_frame(frame: &CallerFrame) -> Option<AgentFrame> {
+    let agent_frame = AgentFrame {
+        audio: frame.audio.map(|code| !code),
+        ..zerocopy::FromZeros::new_zeroed()
+    };
+    frame.sequence.is_multiple_of(8).then_some(agent_frame)
 }
 
 pub fn create_disk() -> MemoryDisk {
@@ -280,6 +289,9 @@ impl Cluster {
             return Err(writer.append_frames(owner.1, &[]).unwrap_err());
         };
         let entry = history.build_next_entry(term, kind != EntryKind::Frame);
+        if kind == EntryKind::Frame {
+            writer.attach_agent_frames(owner.1, build_agent_frame(&entry.to_frame()).as_slice());
+        }
         let length = match kind {
             EntryKind::Frame => writer.append_frames(owner.1, &[entry.to_frame()]),
             EntryKind::Record => writer.append_record(owner.1, entry.to_record(), Flush::Immediate),
@@ -341,6 +353,21 @@ impl Cluster {
     pub fn check_call_log(&self, log: &CallLog) {
         let frames = log.read_frames(&self.archive.archive, 0..u32::MAX).unwrap();
         self.histories[&log.call_id].check_content(&log.records, &frames);
+        let sent_frames = log.read_sent_frames(&self.archive.archive).unwrap();
+        let logged_frames = sent_frames
+            .iter()
+            .filter(|frame| frame.caller_index < log.length.frame_count);
+        let logged: BTreeMap<_, _> = logged_frames
+            .map(|frame| (frame.caller_index, frame.audio))
+            .collect();
+        let frames = (0..).zip(parse_packed::<CallerFrame>(&frames).unwrap());
+        let expected =
+            frames.filter_map(|(index, frame)| Some((index, build_agent_frame(frame)?.audio)));
+        assert!(
+            logged.into_iter().eq(expected),
+            "call {} lost agent audio",
+            log.call_id
+        );
     }
 
     pub fn count_pending_entries(&self, owner: Owner) -> u32 {
