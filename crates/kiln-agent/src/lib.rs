@@ -83,7 +83,7 @@ pub struct Prompts {
     pub filler: String,
     /// Plays when the caller stays silent.
     pub still_there: String,
-    /// Plays when her speech was recognized as nothing.
+    /// Plays when the caller's speech was recognized as nothing.
     pub say_again: String,
     /// Announces a transfer that the platform starts.
     pub transfer: String,

@@ -24,14 +24,7 @@ impl FromStr for Turn {
 
     fn from_str(text: &str) -> Result<Self> {
         let Some(rest) = text.trim().strip_prefix('[') else {
-            let words: Vec<String> = text
-                .split_whitespace()
-                .map(|word| {
-                    word.trim_matches(|character: char| ".,!?;:\"-".contains(character))
-                        .to_lowercase()
-                })
-                .filter(|word| !word.is_empty())
-                .collect();
+            let words: Vec<String> = kiln_protocol::split_transcript(text).collect();
             ensure!(
                 !words.is_empty(),
                 "the turn {text:?} has no words; write [silence] instead"

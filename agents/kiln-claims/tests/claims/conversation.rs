@@ -64,7 +64,7 @@ impl Conversation {
         self.run_step(Trigger::Speech, transcript)
     }
 
-    /// Makes the caller begin her next turn after `word_count` words of the last reply.
+    /// Makes the caller begin the next turn after `word_count` words of the last reply.
     pub fn interrupt_reply(&mut self, word_count: u32) {
         let reply = self.input.heard.last_mut().unwrap();
         (reply.heard_word_count, reply.word_count_before_turn) = (word_count, word_count);

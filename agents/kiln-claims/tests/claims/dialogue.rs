@@ -61,7 +61,7 @@ fn number_split_across_turns_is_joined() {
             call.plan.expectation.digit_count
         ),
         (AnswerKind::Digits, 10),
-        "she may start the number again"
+        "the caller may start the number again"
     );
     call.say_turn("five five zero one two three four");
     assert!(call.pending_actions[0].arguments.contains("4155501234"));
@@ -169,7 +169,7 @@ fn slow_lookup_keeps_the_call_and_failed_lookup_transfers_it() {
     assert!(call.report_status(ActionStatus::Delayed).is_awaiting_result);
     call.report_status(ActionStatus::Parked);
     assert_eq!(call.plan.ending(), Ending::Transfer);
-    // If the transfer fails, she can try again.
+    // If the transfer fails, the caller can try again.
     assert!(call.say_turn(POLICY_WORDS).is_awaiting_result);
 }
 
