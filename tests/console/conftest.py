@@ -40,7 +40,9 @@ class Console:
 
     def has_action(self, caller: str, state: str) -> bool:
         calls = [self.read_json("calls", "show", call["id"]) for call in self.find_calls(caller)]
-        return any(action["state"] == state for call in calls for action in call["actions"])
+        actions = [action for call in calls for action in call["actions"]]
+        verdicts = [action["evidence"]["verdict"] for action in actions if action["evidence"]]
+        return state in verdicts or any(action["state"] == state for action in actions)
 
 
 def place_paid_call_with_takeover(console: Console) -> None:
@@ -65,7 +67,7 @@ def place_call_lost_in_hold(console: Console) -> None:
     (directory / "lost.toml").write_text(script.replace(PAID_CALLER, PARKED_CALLER))
     command = [os.environ["KILN_BIN"], "call", "lost.toml"]
     with start_process(command, directory / "lost.log") as caller:
-        wait_until(lambda: console.has_action(PARKED_CALLER, "held"), timeout_seconds=120)
+        wait_until(lambda: console.has_action(PARKED_CALLER, "holding"), timeout_seconds=120)
         caller.kill()
 
 

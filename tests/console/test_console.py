@@ -19,6 +19,7 @@ from conftest import PAID_CALLER, PARKED_CALLER, REPOSITORY, SYNTHETIC_CALLER, C
 from playwright.sync_api import Page, expect
 
 METRICS_PORT_OFFSET = 1
+ACCEPT_CONFIRMATIONS = "() => { window.confirm = (text) => (window.confirmation = text); }"
 
 # These tests share one cluster, in order.
 pytestmark = pytest.mark.xdist_group("console")
@@ -77,6 +78,31 @@ def test_html_in_a_transcript_shows_as_text(page: Page) -> None:
     expect(page.locator("main img, main b")).to_have_count(0)
 
 
+def test_parked_actions_are_searched_paged_and_batched(page: Page, console: Console) -> None:
+    listing = console.read_json("actions", "list")
+    (action,) = listing["actions"]
+    page.get_by_role("link", name="1 parked").click()
+    for text, expected in [("555 010 0199", "No parked actions"), ("(555) 010-0177", "Answer")]:
+        page.get_by_label("Caller, label").fill(text)
+        page.get_by_role("button", name="Search").click()
+        expect(page.locator(".card")).to_contain_text(expected)
+
+    # The page is told that the action is old. The server knows that it is not.
+    action.update(is_batch_eligible=True, needs_audio_review=True)
+    listing["next_after"] = action["call_id"]
+    page.route("**/api/actions?*", lambda route: route.fulfill(json=listing), times=1)
+    page.get_by_role("button", name="Refresh").click()
+    page.evaluate(ACCEPT_CONFIRMATIONS)
+    page.locator(".card", has_text="Run the batch").get_by_label("Operator").fill("operator-1")
+    page.get_by_role("button", name="Run the batch").click()
+    expect(page.get_by_role("alert")).to_contain_text("0 succeeded")
+    page.get_by_role("button", name="Listen from the offer").click()
+    expect(page.locator("audio")).to_be_visible()
+    page.get_by_role("link", name="Newer actions").click()
+    expect(page.locator(".card")).to_have_text(["No parked actions."])
+    assert console.run_command("actions", "execute-batch", "--operator=2").startswith("0 succeeded")
+
+
 def test_parked_payout_is_found_resolved_and_paid_once(page: Page, console: Console) -> None:
     (action,) = console.read_json("actions", "list")["actions"]
     assert console.cluster.count_payments() == 1, "only the completed call is paid"
@@ -89,15 +115,15 @@ def test_parked_payout_is_found_resolved_and_paid_once(page: Page, console: Cons
     save_screenshot(page, "actions")
     assert console.read_json("actions", "list")["actions"] == [action], "Enter must not execute"
 
-    confirmations = []
-    page.on("dialog", lambda dialog: (confirmations.append(dialog.message), dialog.accept()))
+    page.evaluate(ACCEPT_CONFIRMATIONS)
     if action["needs_audio_review"]:
         page.get_by_label("I have listened").check()
     page.get_by_role("button", name="Execute").click()
     expect(page.locator(".badge")).to_have_text("succeeded")
     repeated = console.read_json("actions", "resolve", action["id"], "--execute", "--operator=2")
     assert [entry["operator"] for entry in repeated["audit"]] == ["operator-1", "operator-1", "2"]
-    assert PARKED_CALLER in confirmations[0] and "amount: " in confirmations[0]
+    confirmation = page.evaluate("window.confirmation")
+    assert PARKED_CALLER in confirmation and "amount: " in confirmation
     assert console.cluster.count_payments() == 2
     assert console.run_command("actions", "list") == "No parked actions.\n"
 

@@ -3,7 +3,7 @@
 use jiff::Timestamp;
 use kiln_consent::sequence::{Obstacle, check_append, find_effective_release, is_same_action};
 use kiln_protocol::CallId;
-use kiln_protocol::record::Record;
+use kiln_protocol::record::{Record, record::Kind};
 use kiln_protocol::sequence::{Entry, EntryKind};
 use serde::{Deserialize, Serialize};
 
@@ -72,6 +72,9 @@ impl Admin {
         records: &[Record],
     ) -> Result<Vec<ActionDetail>, Error> {
         let mut actions = list_actions(call_id, records);
+        let is_closed = records
+            .last()
+            .is_some_and(|record| matches!(record.kind, Some(Kind::CallClosed(_))));
         let duration_ms = to_milliseconds(records.last().map_or(0, |record| record.frame_count));
         let is_batch_due =
             kiln_net::read_unix_ms() >= call_id.unix_ms() + duration_ms + BATCH_DELAY_MS;
@@ -88,6 +91,9 @@ impl Admin {
                     .archive()
                     .read_sequence(&action.release.business_key)?,
             );
+            // Until the log closes, a gateway may still deliver the caller's last words.
+            action.needs_audio_review |= !is_closed && !action.is_sent;
+            action.needs_audio_review &= action.state == ActionState::Parked;
             action.is_batch_eligible = is_batch_due
                 && action.state == ActionState::Parked
                 && action.obstacle.is_none()
