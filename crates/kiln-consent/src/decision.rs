@@ -13,6 +13,8 @@ use crate::{Evidence, PhraseClass, Script, Turn, to_frame_count};
 const SECOND_FRAMES: u32 = to_frame_count(1_000);
 /// An earlier answer cannot be a reaction to the last word of the terms.
 const MIN_REACTION_FRAMES: u32 = to_frame_count(500);
+/// A gateway fills a stall with silence, so the log may run this far ahead of the caller.
+const MAX_TIMING_ERROR_FRAMES: u32 = to_frame_count(200);
 /// The frames that the line may lose in any second around a spoken approval. One more could hide
 /// most of an 80 ms word.
 pub const MAX_LOST_FRAMES: u32 = to_frame_count(60) - 1;
@@ -59,7 +61,7 @@ pub enum Defect {
 
 /// Decides whether `evidence` shows consent.
 ///
-/// The hold lasts at least `hold_frame_count` after the answer. `evidence` must have every sound
+/// The hold lasts at least `hold_frame_count` after the last turn. `evidence` must have every sound
 /// and every loss below `confirmed_end_frame`. Only frames end a hold, never a clock, so a stall
 /// cannot hide a withdrawal. A reader of a log passes 0 and relies on its `HoldCompleted` record.
 pub fn decide(evidence: &Evidence, hold_frame_count: u32, confirmed_end_frame: u32) -> Verdict {
@@ -93,7 +95,9 @@ pub fn decide(evidence: &Evidence, hold_frame_count: u32, confirmed_end_frame: u
         return Verdict::Ended;
     }
 
-    let min_end_frame = answer.frames.end + hold_frame_count;
+    // A later turn may be the rest of the answer, as in "yes ... please".
+    let min_end_frame =
+        turns.last().unwrap_or(answer).frames.end + hold_frame_count + MAX_TIMING_ERROR_FRAMES;
     let end_frame = match (evidence.key_request_turn_count, request) {
         (Some(turn_count), _) => {
             let mut later_turns = turns[turn_count..].iter();
@@ -104,9 +108,8 @@ pub fn decide(evidence: &Evidence, hold_frame_count: u32, confirmed_end_frame: u
                 None => return Verdict::Unclear(Defect::MissingAudio),
             }
         }
-        (None, Some(request)) => {
-            (request.announcement_end_frame).map(|frame| min_end_frame.max(frame + SECOND_FRAMES))
-        }
+        (None, Some(request)) => (request.announcement_end_frame)
+            .map(|frame| min_end_frame.max(frame + SECOND_FRAMES + MAX_TIMING_ERROR_FRAMES)),
         (None, None) => Some(min_end_frame),
     };
     if !evidence.is_turn_open && end_frame.is_some_and(|frame| frame < confirmed_end_frame) {

@@ -14,8 +14,6 @@ use crate::{Grammar, PhraseClass, Script, Template, to_frame_count};
 
 /// The key that [`Template::KeyQuestion`] invites.
 const APPROVAL_KEY: char = '1';
-/// A gateway times suppressed silence itself, so delayed speech may be logged this much too late.
-const MAX_TIMING_ERROR_FRAMES: u32 = to_frame_count(200);
 /// A shorter sound, such as the start of a key's tone, cannot be a word.
 const MIN_WORD_FRAMES: u32 = to_frame_count(60);
 /// Words of the terms that may have played in the second before a timely answer.
@@ -28,7 +26,7 @@ pub struct Turn {
     pub text: String,
     /// The keys pressed.
     pub keys: String,
-    /// The caller's frames from the first sound to the end of the last utterance.
+    /// The caller's frames from the first sound to the end of the last.
     pub frames: Range<u32>,
     /// The class of `text` and `keys` together.
     pub class: PhraseClass,
@@ -216,9 +214,8 @@ impl Evidence {
     }
 
     fn add_utterance(&mut self, utterance: &UtteranceFinalized) {
-        let end_frame = (utterance.sound_end_frame)
-            .map_or(utterance.end_frame, |frame| frame + MAX_TIMING_ERROR_FRAMES);
-        let frames = utterance.first_frame..end_frame;
+        let frames =
+            utterance.first_frame..utterance.sound_end_frame.unwrap_or(utterance.end_frame);
         if utterance.may_be_speech()
             && utterance.sound_end_frame() >= frames.start + MIN_WORD_FRAMES
         {

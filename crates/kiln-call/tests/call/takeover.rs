@@ -123,7 +123,7 @@ fn greeting_is_repeated_only_if_it_was_cut_short() {
 
 #[test]
 fn orphan_parks_a_held_payout_and_completes_a_released_one() {
-    for (delay_ms, expected) in [(2_000, Parked), (4_200, Succeeded)] {
+    for (delay_ms, expected) in [(2_000, Parked), (4_600, Succeeded)] {
         let mut session = Session::start_at_approval();
         session.send_silence(delay_ms);
         session.host.take_over(true, true);

@@ -119,7 +119,7 @@ fn hold_lasts_three_seconds_and_one_second_after_the_announcement() {
     );
     for delay_ms in (0..end_ms - 200)
         .step_by(140)
-        .chain((end_ms - 200..end_ms + 300).step_by(20))
+        .chain((end_ms - 200..end_ms + 400).step_by(20))
     {
         let mut session = start_after_request();
         session.say_sentence("yes");
@@ -128,12 +128,12 @@ fn hold_lasts_three_seconds_and_one_second_after_the_announcement() {
         let (statuses, heard_text) = (session.settle_call(), session.get_heard_text(start));
         if statuses == [Refused] {
             assert!(
-                delay_ms < end_ms + 100 && heard_text.contains("cancelled"),
+                delay_ms < end_ms + 300 && heard_text.contains("cancelled"),
                 "{delay_ms}: {heard_text}"
             );
         } else {
             assert!(
-                delay_ms >= end_ms && statuses == [Succeeded],
+                delay_ms >= end_ms + 200 && statuses == [Succeeded],
                 "{delay_ms}: {statuses:?}"
             );
             assert!(
@@ -231,4 +231,14 @@ fn outcome_that_the_caller_talks_over_is_said_again() {
         "It is paid with reference 77. I see.",
     );
     assert_eq!(session.take_turn("the floor is ruined"), "I see.");
+}
+
+#[test]
+fn hold_restarts_when_the_answer_continues_after_a_long_pause() {
+    let mut session = start_in_hold();
+    session.send_silence(1_900);
+    session.say_sentence("please");
+    session.send_silence(2_980);
+    session.say_sentence("no");
+    assert_eq!(session.settle_call(), [Refused]);
 }

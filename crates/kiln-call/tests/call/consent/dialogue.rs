@@ -11,7 +11,7 @@ use crate::session::assert_contains;
 fn agent_that_judges_approvals_itself_keeps_its_hold() {
     type Event = fn(&mut Session);
     let cases: [(Event, &[ActionStatus]); 5] = [
-        (|session| session.send_silence(2_400), &[Succeeded]),
+        (|session| session.send_silence(2_600), &[Succeeded]),
         (|session| session.send_silence(2_000), &[Parked]),
         (
             |session| drop(session.take_turn("hello")),

@@ -19,7 +19,7 @@ const OBJECTIONS: [&str; 6] = [
 /// From the end of the request to the answer.
 const REACTION_FRAMES: usize = 20;
 /// From the start of the answer until an undisturbed payout has been sent.
-const PAYOUT_FRAMES: usize = 215;
+const PAYOUT_FRAMES: usize = 225;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
