@@ -15,14 +15,20 @@ use crate::{CommittedAction, Context, Output, RequestBody, RequestId};
 const MIN_BACKOFF_MS: u32 = 200;
 const MAX_BACKOFF_MS: u32 = 8_000;
 
+/// The kind of record that authorizes an action.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Origin {
+    Plan,
+    Release,
+    /// The action tells the caller that the one with the same id was parked.
+    Notification,
+}
+
 #[derive(Debug)]
 struct PendingAction {
     id: ActionId,
     action: Action,
-    /// `action` tells the caller that action `id` was parked.
-    is_notification: bool,
-    /// A record after its step authorizes it.
-    is_released: bool,
+    origin: Origin,
     /// `None` until the record that authorizes the action is durable.
     execution: Option<Box<Execution>>,
     is_reported_delayed: bool,
@@ -66,33 +72,36 @@ impl Actions {
     }
 
     /// Applies a log record. `released` is what [`crate::consent::Consents::apply_record`] returned.
-    pub fn apply_record(&mut self, kind: &Kind, released: Option<Action>, _is_line_closed: bool) {
-        let mut add_action = |id, action, is_notification| {
+    pub fn apply_record(&mut self, kind: &Kind, released: Option<Action>) {
+        let mut add_action = |id, action, origin| {
             self.pending.push(PendingAction {
                 id,
                 action,
-                is_notification,
-                is_released: !matches!(kind, Kind::StepCommitted(_)),
+                origin,
                 execution: None,
-                is_reported_delayed: is_notification,
+                is_reported_delayed: origin == Origin::Notification,
             })
         };
         match (kind, released) {
             (Kind::StepCommitted(step), _) => {
                 let actions = step.iter_actions().take(step.plan.actions.len());
                 for (id, action) in actions.filter(|(_, action)| !action.needs_hold) {
-                    add_action(id, action.clone(), false);
+                    add_action(id, action.clone(), Origin::Plan);
                 }
             }
-            (Kind::ActionReleased(release), Some(action)) => add_action(release.id, action, false),
-            (Kind::ActionFinished(result), Some(action)) => add_action(result.id, action, true),
+            (Kind::ActionReleased(release), Some(action)) => {
+                add_action(release.id, action, Origin::Release)
+            }
+            (Kind::ActionFinished(result), Some(action)) => {
+                add_action(result.id, action, Origin::Notification)
+            }
             _ => {}
         }
         if let Kind::ActionFinished(result) | Kind::NotificationFinished(result) = kind {
             let is_notification = matches!(kind, Kind::NotificationFinished(_));
             self.pending.retain_mut(|pending| {
-                let is_match =
-                    pending.id == result.id && pending.is_notification == is_notification;
+                let is_match = pending.id == result.id
+                    && (pending.origin == Origin::Notification) == is_notification;
                 pending.is_reported_delayed |= is_match;
                 !is_match || result.status() == ActionStatus::Delayed
             });
@@ -106,12 +115,12 @@ impl Actions {
             .iter_mut()
             .filter(|pending| pending.execution.is_none())
         {
-            if pending.is_notification && pending.action.business_key.is_none() {
+            if pending.origin == Origin::Notification && pending.action.business_key.is_none() {
                 let build_key = || format!("{}-notice", pending.id.format_with_call(self.call_id));
                 pending.action.idempotency_key.get_or_insert_with(build_key);
             }
             let authorized = match proof {
-                Durable::Step(step) if !pending.is_released => {
+                Durable::Step(step) if pending.origin == Origin::Plan => {
                     step.authorize_action(self.call_id, pending.id, &pending.action)
                 }
                 Durable::Release(release) => {
@@ -196,7 +205,7 @@ impl Actions {
 
 impl PendingAction {
     fn build_result(&self, status: ActionStatus, body: String) -> Kind {
-        let build_record = if self.is_notification {
+        let build_record = if self.origin == Origin::Notification {
             Kind::NotificationFinished
         } else {
             Kind::ActionFinished

@@ -18,7 +18,7 @@ use crate::heard::{PlayedPrompts, Reply};
 use crate::policy::PauseStatistics;
 use crate::timing::FRAME_MS;
 
-/// Speech that begins before the caller has heard more words than this continues her last turn.
+/// Speech that begins before the caller has heard more words than this continues the last turn.
 const MAX_WORDS_BEFORE_CONTINUATION: u32 = 2;
 const MAX_GAPS: usize = 16;
 
@@ -76,7 +76,7 @@ pub(crate) struct TurnText {
     pub transcript: String,
     /// A gap may hide some of the words.
     pub has_gap: bool,
-    /// What she had heard when she began.
+    /// What the caller had heard when the turn began.
     pub played: PlayoutPosition,
     pub is_keypad: bool,
 }

@@ -23,6 +23,20 @@ pub(crate) fn compute_stage_backoff(failure_count: u32) -> Duration {
     }
 }
 
+/// Consecutive failures of a stage request, and when to send it again.
+#[derive(Debug, Default)]
+pub(crate) struct Backoff {
+    pub failure_count: u32,
+    pub retry_at: Timestamp,
+}
+
+impl Backoff {
+    pub fn record_failure(&mut self, now: Timestamp) {
+        self.failure_count += 1;
+        self.retry_at = now + compute_stage_backoff(self.failure_count);
+    }
+}
+
 /// The earliest time and frame count at which a call has something to decide.
 ///
 /// Each test that fails registers its own threshold, so no timer is set or cancelled separately.

@@ -10,7 +10,7 @@ use super::consent_steps::Route;
 use super::turn::OpenTurn;
 use crate::commit::StepId;
 use crate::request::Urgency;
-use crate::timing::{compute_stage_backoff, to_duration};
+use crate::timing::{Backoff, to_duration};
 use crate::{Context, Output, RequestBody, RequestId, SpeculationMode};
 
 /// A longer reply counts as a failure of `reasoning`.
@@ -102,7 +102,7 @@ impl Call {
             && mode != SpeculationMode::Off
             && !self.is_consent_pending()
             && turn.confidence >= context.load.min_speculation_confidence
-            && self.reasoning_failure_count == 0;
+            && self.reasoning_backoff.failure_count == 0;
         let start_at =
             self.estimate_wait_end(turn.wait.shorten(context.settings.reasoning_lead_ms));
         // A low score has lengthened the wait, so the attempt would probably be wasted.
@@ -196,7 +196,10 @@ impl Call {
         urgency: Urgency,
         context: &mut Context,
     ) {
-        if !self.wakeup.has_passed(self.reasoning_retry_at, context.now) {
+        if !self
+            .wakeup
+            .has_passed(self.reasoning_backoff.retry_at, context.now)
+        {
             return;
         }
         let open_step = self
@@ -295,8 +298,7 @@ impl Call {
     /// Discards the attempt. The next one may reply differently, so none of its output is kept.
     pub(super) fn fail_attempt(&mut self, context: &mut Context) {
         context.metrics.stage_failures += 1;
-        self.reasoning_failure_count += 1;
-        self.reasoning_retry_at = context.now + compute_stage_backoff(self.reasoning_failure_count);
+        self.reasoning_backoff.record_failure(context.now);
         self.discard_attempt(EpochCause::StageFailure, context);
     }
 
@@ -327,8 +329,7 @@ impl Call {
         let (mut input, reply) = (std::mem::take(&mut attempt.input), attempt.reply.clone());
         let requested_word_count = std::mem::take(&mut attempt.requested_word_count);
         self.attempt.take_if(|_| plan.is_some());
-        self.reasoning_failure_count = 0;
-        self.reasoning_retry_at = Timestamp::ZERO;
+        self.reasoning_backoff = Backoff::default();
         let build_record = if plan.is_some() {
             Kind::StepCommitted
         } else {

@@ -143,10 +143,9 @@ impl Call {
             return;
         }
         self.recognizer.end_utterance(&mut self.requester, context);
-        if self
-            .wakeup
-            .has_passed(self.last_input_at + LAST_TRANSCRIPT_TIMEOUT, context.now)
-        {
+        let deadline = (self.consents.transcript_deadline)
+            .get_or_insert(context.now + LAST_TRANSCRIPT_TIMEOUT);
+        if self.wakeup.has_passed(*deadline, context.now) {
             let first_frames = self
                 .recognizer
                 .iter_pending()

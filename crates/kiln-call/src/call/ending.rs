@@ -54,7 +54,7 @@ impl Phase {
 }
 
 impl Call {
-    /// Handles the client's report that the caller is gone, after her last frame. Idempotent.
+    /// Handles the client's report that the caller is gone, after the last frame. Idempotent.
     pub fn handle_close(&mut self, reason: CloseReason, context: &mut Context) {
         self.close_line(reason, context);
         self.advance_state(context);
@@ -99,7 +99,6 @@ impl Call {
         }
         self.abandon_open_step(context);
         self.log_truncated_evidence(context);
-        self.last_input_at = context.now;
         self.client = Client::Absent;
         self.append_record(
             Kind::LineClosed(LineClosed {

@@ -37,7 +37,7 @@ use crate::line::Line;
 use crate::playout::Playout;
 use crate::recognizer::Recognizer;
 use crate::request::Requester;
-use crate::timing::{Wakeup, to_duration};
+use crate::timing::{Backoff, Wakeup, to_duration};
 use crate::{Context, Output, PromptKind, Receipt, RequestId};
 
 /// One call under one owner term.
@@ -60,12 +60,9 @@ pub struct Call {
     history: History,
     actions: Actions,
     consents: Consents,
-    /// When the line closed or this owner began, whichever is later.
-    last_input_at: Timestamp,
     attempt: Option<Box<Attempt>>,
     /// Failures of `reasoning` since the last commit.
-    reasoning_failure_count: u32,
-    reasoning_retry_at: Timestamp,
+    reasoning_backoff: Backoff,
     durable_step: Option<DurableStep>,
     /// The wait of the last committed turn, which outlasts its commit by `commit_lead_ms`.
     committed_wait: Option<Wait>,
@@ -118,10 +115,8 @@ impl Call {
             history: History::default(),
             actions: Actions::new(call_id, context.now + key_lifetime),
             consents: Consents::new(call_id),
-            last_input_at: context.now,
             attempt: None,
-            reasoning_failure_count: 0,
-            reasoning_retry_at: Timestamp::ZERO,
+            reasoning_backoff: Backoff::default(),
             durable_step: None,
             committed_wait: None,
             silence: Silence::default(),
@@ -337,8 +332,7 @@ impl Call {
             let released = self
                 .consents
                 .apply_record(record, self.history.speech_end_frame);
-            self.actions
-                .apply_record(kind, released, self.phase.is_line_closed());
+            self.actions.apply_record(kind, released);
             if !self.consents.pending.is_empty() {
                 // The pass may have advanced the consents before this record.
                 self.wakeup.wake_at_frame(0);

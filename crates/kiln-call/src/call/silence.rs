@@ -123,7 +123,7 @@ impl Call {
             if !self.has_wait_ended(wait, context.now) {
                 return None;
             }
-            // After a gap she has also waited through the outage.
+            // After a gap the caller has also waited through the outage.
             if turn.is_none_or(|turn| !turn.input.has_gap) {
                 due = due.max(self.estimate_wait_end(wait) + FILLER_GRACE);
             }
@@ -184,7 +184,7 @@ impl Call {
         self.silence.reprompt_count += 1;
         Some(match missed_answer {
             _ if self.silence.has_said_goodbye(context) => PromptKind::Goodbye,
-            // Repeated sounds without words may be noise on a line that she has left.
+            // Repeated sounds without words may be noise on a line that the caller has left.
             Some(_) if self.silence.reprompt_count != 2 => PromptKind::SayAgain,
             _ => PromptKind::StillThere,
         })

@@ -9,10 +9,10 @@ mod sequence_client;
 mod speech;
 
 use kiln_consent::{Evidence, PhraseClass, Script};
-use kiln_protocol::CallId;
 use kiln_protocol::dialogue::{Action, ActionId, ActionResult, ActionStatus, Ending, Plan};
 use kiln_protocol::record::{ConsentStepKind, EpochCause, Record, StepCommitted, record::Kind};
 use kiln_protocol::sequence::{Append, EntryKind};
+use kiln_protocol::{CallId, Timestamp};
 
 use self::losses::Losses;
 pub(crate) use self::pending::{PendingConsent, Stage};
@@ -28,6 +28,8 @@ pub(crate) struct Consents {
     pub losses: Losses,
     pub speech: Speech,
     pub sequence_client: SequenceClient,
+    /// After the line has closed, the end of this owner's wait for the last transcript.
+    pub transcript_deadline: Option<Timestamp>,
 }
 
 impl Consents {
@@ -38,6 +40,7 @@ impl Consents {
             losses: Losses::default(),
             speech: Speech::default(),
             sequence_client: SequenceClient::default(),
+            transcript_deadline: None,
         }
     }
 

@@ -287,7 +287,7 @@ fn new_leg_repeats_the_words_that_may_not_have_left_the_failed_gateway() {
 }
 
 #[test]
-fn noisy_line_is_asked_whether_she_is_there_before_the_goodbye() {
+fn noisy_line_gets_the_still_there_prompt_before_the_goodbye() {
     use PromptKind::{SayAgain, StillThere};
     let mut session = Session::start_after_greeting();
     remove_speech_verdicts(&mut session);
