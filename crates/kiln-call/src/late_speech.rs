@@ -177,12 +177,23 @@ impl LateSpeech {
             first_frame: convert_index(word.first_frame),
             end_frame: convert_index(word.end_frame),
         });
+        let end_sequence = convert_index(transcript.end_frame).max(sequences.start + 1);
+        let keys = (self
+            .frames
+            .range((source, sequences.start)..(source, end_sequence)))
+        .filter(|(_, (_, frame))| frame.keypad.is_ascii_graphic())
+        .map(|(&(_, sequence), (_, frame))| Word {
+            text: char::from(frame.keypad).into(),
+            first_frame: sequence,
+            end_frame: sequence + 1,
+        });
         Some(LateTranscript {
             source,
             position,
-            end_sequence: convert_index(transcript.end_frame).max(sequences.start + 1),
+            end_sequence,
             words: words
                 .filter(|word| word.first_frame < word.end_frame)
+                .chain(keys)
                 .collect(),
         })
     }

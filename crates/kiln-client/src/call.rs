@@ -1,7 +1,7 @@
 //! The client's state for one call.
 
 use kiln_protocol::ingest::{Attach, Open, Resume, SourceKind, client_control};
-use kiln_protocol::{Timestamp, prefetch_bytes};
+use kiln_protocol::{FRAME_DURATION, Timestamp, prefetch_bytes};
 use smallvec::SmallVec;
 
 use crate::fence::PlayoutFence;
@@ -75,7 +75,6 @@ pub(crate) struct Call {
     pub owner_number: Option<u32>,
     pub source_kind: SourceKind,
     pub source_key: u64,
-    started_at: Timestamp,
     pub pending_move: Move,
     /// Connections that failed since the last backoff.
     pub tried_connections: SmallVec<[usize; 2]>,
@@ -91,7 +90,6 @@ impl Call {
             identity,
             source_kind: SourceKind::Stream,
             source_key: 0,
-            started_at: now,
             next_sequence: 0,
             unacknowledged_frames: FrameQueue::default(),
             unacknowledged_controls: Vec::new(),
@@ -153,14 +151,14 @@ impl Call {
     }
 
     /// Builds the open or the resume for the next attempt.
-    pub fn build_request(&mut self, now: Timestamp) -> client_control::Kind {
+    pub fn build_request(&mut self) -> client_control::Kind {
         match &self.identity {
             Identity::New { open, .. } => client_control::Kind::Open(open.clone()),
             Identity::Admitted(credentials) => {
                 let attach = Attach {
                     kind: self.source_kind.into(),
                     source_key: self.source_key,
-                    age_ms: Some((now - self.started_at).as_millis() as u32),
+                    age_ms: Some((FRAME_DURATION * self.next_sequence).as_millis() as u32),
                     may_adopt: self.resume_counter > 0 && self.tried_connections.is_empty(),
                 };
                 self.resume_counter += 1;

@@ -205,6 +205,7 @@ impl<Id: Copy + Eq> Client<Id> {
                 frame_count,
                 reason: reason.into(),
                 may_be_redirect,
+                clock_us: Some(now.as_micros()),
             })
         });
     }

@@ -37,6 +37,8 @@ pub(crate) struct Context {
     pub latest_time: Timestamp,
     /// Until this time, the CPU goes to the callers' audio. The fence already drops late agent audio.
     sheds_output_until: Timestamp,
+    /// Until this time, the gateway reports that it is too slow for the fence.
+    pub starved_until: Timestamp,
 }
 
 impl Context {
@@ -48,6 +50,7 @@ impl Context {
             last_cut_off_at: None,
             latest_time: Timestamp::ZERO,
             sheds_output_until: Timestamp::ZERO,
+            starved_until: Timestamp::ZERO,
         }
     }
 
@@ -55,6 +58,9 @@ impl Context {
     pub fn record_poll_interval(&mut self, now: Timestamp, interval: Duration) {
         if interval > MAX_STAMP_AGE / 2 {
             self.sheds_output_until = now + SHEDDING_PERIOD;
+        }
+        if interval > MAX_STAMP_AGE {
+            self.starved_until = now + SHEDDING_PERIOD / 2;
         }
         if interval > PLAYOUT_LEASE {
             self.last_cut_off_at = Some(now);

@@ -469,7 +469,7 @@ impl Gateway {
                 .carrier_silence
                 .check_interval(CHECK_INTERVAL, silence_weight),
             is_draining: self.drain_deadline.is_some(),
-            is_slow: self.is_slow(),
+            is_slow: self.is_slow() || now < self.context.starved_until,
         };
         self.is_evacuating &= report.is_slow;
         let client = &mut self.context.driver.client;
@@ -485,7 +485,7 @@ impl Gateway {
         for index in 0..self.deadlines.len() {
             self.update_call(index, |call, context| {
                 if ends_copies {
-                    call.end_source(now, context);
+                    call.release_copy(now);
                 } else if is_partitioned && !call.is_redundant() {
                     call.redirect_stream(now);
                 }

@@ -169,15 +169,13 @@ impl Merger {
     /// Adds a source that has delivered nothing yet.
     pub fn add_source(&mut self, started: &SourceStarted) {
         let backlog_count = started.age_ms() / FRAME_DURATION.as_millis() as u32;
-        let cursor = self
-            .mark
-            .frame_count
-            .saturating_sub(backlog_count + OVERLAP_FRAME_COUNT);
+        let position = self.mark.frame_count.saturating_sub(backlog_count);
+        let cursor = position.saturating_sub(OVERLAP_FRAME_COUNT);
         self.inputs.push(Input::new(
             started.source,
             started.is_redundant,
             cursor,
-            self.mark.frame_count,
+            position,
         ));
     }
 
@@ -190,12 +188,12 @@ impl Merger {
     pub fn complete_source(&mut self, source: u32) {
         let is_only_rival = (self.inputs.iter()).all(|input| {
             input.is_redundant
-                || input.source <= self.feed
+                || input.source <= self.owner
                 || input.source == source && input.next_sequence == 0
         });
         if let Some(index) = self
-            .find_input(self.feed)
-            .filter(|_| is_only_rival && source > self.feed)
+            .find_input(self.owner)
+            .filter(|_| is_only_rival && source > self.owner)
         {
             let input = &mut self.inputs[index];
             input.rank = input.next_rank.take().or(input.rank);
@@ -227,7 +225,7 @@ impl Merger {
         self.owner = source;
         if let Some(index) = self.find_input(source) {
             let input = &mut self.inputs[index];
-            match source == self.feed {
+            match input.is_aligned() && number > source {
                 true => input.next_rank = Some(number),
                 false => input.rank = Some(number),
             }
@@ -236,7 +234,6 @@ impl Merger {
 
     /// Makes all further frames late, because the line has closed.
     pub fn close_line(&mut self) {
-        self.supersede_ranks_below(u32::MAX);
         self.is_closed = true;
     }
 
@@ -318,7 +315,8 @@ impl Merger {
         }
         if (self.feed, self.preferred, self.is_closed) == (source, source, false)
             && input.pending.is_empty()
-            && (is_only_source && !has_moved
+            && !has_moved
+            && (is_only_source
                 || !frames
                     .iter()
                     .any(|frame| frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS)))
@@ -354,7 +352,7 @@ impl Merger {
             if self.can_feed(now, &self.inputs[index]) {
                 self.feed_log(now, index, effects);
             } else {
-                self.expire_pending_frames(now, index, effects);
+                self.expire_pending_frames(index, effects);
             }
         }
         let deadlines = self.inputs.iter().map(|input| self.compute_deadline(input));
@@ -431,6 +429,12 @@ impl Merger {
         match input.is_redundant {
             _ if self.is_superseded(input) || input.rank.is_none() => false,
             _ if self.is_continuous(input) => true,
+            _ if input.is_aligned()
+                && (!input.is_delivering || input.position < self.first_restored_index)
+                && input.position + input.pending.len() as u32 <= self.content_end =>
+            {
+                false
+            }
             // An aligned copy that is behind has audio of a gap, or audio from before the anchors.
             true if input.is_aligned() => {
                 has_stalled
@@ -456,7 +460,8 @@ impl Merger {
         frame: &CallerFrame,
         effects: &mut Vec<Effect>,
     ) {
-        if frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS)
+        let follows_silence = frame.flags == 0 && now - self.content_at >= FEED_TIMEOUT;
+        if (follows_silence || frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS))
             && let Some(rank) = self.inputs[index].next_rank.take()
         {
             self.advance(now, effects);
@@ -481,7 +486,10 @@ impl Merger {
             self.record_match(index, skipped_count, anchor, effects);
         } else if input.is_redundant && self.is_on_hold {
             // The copy has the carrier's hold music.
-        } else if is_comparable && self.is_owner_in_common_silence(now, input) {
+        } else if is_comparable
+            && !frame.has_flag(CallerFrame::LOST)
+            && self.is_owner_in_common_silence(now, input)
+        {
             self.inputs[index].pending.clear();
             self.align_input(index, end_index, effects);
         } else if is_comparable
@@ -515,6 +523,7 @@ impl Merger {
         let input = &self.inputs[index];
         let lag = FRAME_DURATION * self.mark.frame_count.saturating_sub(input.position);
         if input.source == self.owner
+            && input.is_delivering
             && (self.is_continuous(input) || has_matched && lag < FEED_TIMEOUT)
         {
             self.preferred = self.owner;
@@ -583,30 +592,17 @@ impl Merger {
     }
 
     fn raise_logged_rank(&mut self, index: usize) {
-        self.supersede_ranks_below(self.inputs[index].rank.unwrap_or(0));
-    }
-
-    fn supersede_ranks_below(&mut self, rank: u32) {
-        let superseded_ranks = self.logged_rank..rank;
-        for input in &mut self.inputs {
-            if !input.is_aligned() && superseded_ranks.contains(&input.rank.unwrap_or(u32::MAX - 1))
-            {
-                input.position = self.mark.frame_count;
-            }
-        }
-        self.logged_rank = self.logged_rank.max(rank);
+        self.logged_rank = self.logged_rank.max(self.inputs[index].rank.unwrap_or(0));
     }
 
     /// Resolves pending frames that the log has passed.
-    fn expire_pending_frames(&mut self, now: Timestamp, index: usize, effects: &mut Vec<Effect>) {
+    fn expire_pending_frames(&mut self, index: usize, effects: &mut Vec<Effect>) {
         let input = &self.inputs[index];
-        if !input.is_aligned() && (input.is_redundant || !self.is_superseded(input)) {
-            let gap_index = (self
+        if !input.is_aligned() {
+            let gap_index = self
                 .gap_indexes
                 .iter()
-                .find(|index| **index >= input.cursor))
-            .or(self.gap_indexes.last().filter(|_| !input.is_redundant))
-            .filter(|_| now - self.appended_at < FEED_TIMEOUT);
+                .find(|index| **index >= input.position);
             self.inputs[index].position = gap_index.copied().unwrap_or(self.mark.frame_count);
         }
         self.log_late_frames(index, self.inputs[index].pending.len(), effects);

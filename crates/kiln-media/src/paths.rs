@@ -175,11 +175,13 @@ impl MediaPaths {
     /// See [`Merger::restore_frames`].
     pub fn restore_frames(
         &mut self,
+        now: Timestamp,
         appended_at: Timestamp,
         records: &[Record],
         frames: &[CallerFrame],
     ) {
-        self.merger.restore_frames(appended_at, records, frames);
+        self.merger
+            .restore_frames(now, appended_at, records, frames);
     }
 
     /// The input side.

@@ -145,7 +145,9 @@ impl Streams {
                 state.log = state.durable_log.clone();
                 let (records, frames) = (state.log.list_records(), state.log.list_frames());
                 state.merger = Merger::restore(&records, frames.len() as u32);
-                state.merger.restore_frames(state.now, &records, &frames);
+                state
+                    .merger
+                    .restore_frames(state.now, state.now, &records, &frames);
                 state.sent_counts = state.acknowledged_counts;
             }
         }

@@ -137,7 +137,7 @@ impl Rules {
                 (state.log, state.unsynced_record_count) = (state.durable_log.clone(), 0);
                 let (records, frames) = (state.log.list_records(), state.log.list_frames());
                 let mut paths = MediaPaths::restore(now, &records, frames.len() as u32);
-                paths.restore_frames(now, &records, &frames);
+                paths.restore_frames(now, now, &records, &frames);
                 state.controllers.push(paths);
             }
             Action::Sync => {

@@ -26,7 +26,9 @@ const ZONE_ACTIONS: [Action; 12] = [
     Action::SlowDisk,
     Action::ClockStep,
 ];
-const OTHER_ACTIONS: [Action; 7] = [
+const OTHER_ACTIONS: [Action; 9] = [
+    Action::PartitionClaims,
+    Action::SlowLink,
     Action::BlockLink,
     Action::ResetConnections,
     Action::Delay,
@@ -59,7 +61,8 @@ pub(crate) fn add_gateway_faults(
     period: Duration,
     faults: &mut Vec<Fault>,
 ) {
-    const ACTIONS: [Action; 10] = [
+    const ACTIONS: [Action; 11] = [
+        Action::PartitionCarrier,
         Action::Kill,
         Action::PowerLoss,
         Action::Drain,
@@ -238,6 +241,9 @@ fn draw_target(rng: &mut SimulationRng, action: Action, includes_workers: bool) 
     Target::Nodes(match (action, rng.random_range(0..20)) {
         (Action::ClaimsBrownout, _) | (Action::Kill | Action::Partition, 0) => {
             vec![NodeKind::Claims]
+        }
+        (Action::PartitionClaims, _) | (Action::SlowLink, 10..) => {
+            Stage::ALL.map(|stage| NodeKind::Worker(stage, zone)).into()
         }
         (Action::BlockLink, choice) => {
             let (controller, replica) = (NodeKind::Controller(zone), NodeKind::Log(other_zone));

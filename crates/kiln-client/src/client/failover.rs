@@ -229,7 +229,7 @@ impl<Id: Copy + Eq> Client<Id> {
         }
         connection.load = connection.load.add_calls(1);
         call.lease.requested_at = now;
-        connection.push_control(stream, call.build_request(now));
+        connection.push_control(stream, call.build_request());
         call.state = State::Requested(Route {
             connection_index,
             stream,

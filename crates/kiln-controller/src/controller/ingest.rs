@@ -190,7 +190,11 @@ impl Controller {
             (_, Some(index)) if self.calls[index].takeover.is_some() => {}
             (Kind::RequestRelease(_), Some(index)) => self.handle_release_request(index),
             (Kind::Close(close), Some(index)) => {
-                let paths = &mut self.calls[index].paths;
+                let hosted = &mut self.calls[index];
+                hosted.close_clock_us = close
+                    .clock_us
+                    .filter(|_| hosted.paths.get_feed_route() == Some(route));
+                let paths = &mut hosted.paths;
                 let is_redirect =
                     close.may_be_redirect() && paths.is_redirect_possible(self.context.now);
                 paths.end_source(

@@ -241,7 +241,12 @@ impl Controller {
             }
             Effect::CloseLine(reason) => {
                 self.prepare_hang_up(index, reason);
-                self.drive_call(index, |call, context| call.handle_close(reason, context))?
+                let clock_us = self.calls[index].close_clock_us;
+                self.drive_call(index, |call, context| {
+                    context.client_clock_us =
+                        context.client_clock_us.min(clock_us.unwrap_or(u64::MAX));
+                    call.handle_close(reason, context)
+                })?
             }
             Effect::KeepLogOpen(keeps_open) => {
                 let hosted = &mut self.calls[index];

@@ -49,6 +49,8 @@ pub(super) struct HostedCall {
     pub resume_token: Bytes,
     /// The latest dialog state of a call that another gateway can adopt.
     pub carrier_state: Option<Bytes>,
+    /// The client's clock at its latest `Close`.
+    pub close_clock_us: Option<u64>,
     /// A gateway may still deliver frames.
     pub has_open_source: bool,
     /// When the gateway will have told the carrier of the agent's hang-up.
@@ -75,6 +77,7 @@ impl HostedCall {
             call_id,
             resume_token,
             carrier_state: None,
+            close_clock_us: None,
             has_open_source: false,
             hang_up_confirmed_at: Timestamp::ZERO,
         }

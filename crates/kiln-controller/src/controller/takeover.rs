@@ -248,7 +248,7 @@ impl Controller {
         let appended_at = self.context.now - age.saturating_sub(logged_duration);
         hosted
             .paths
-            .restore_frames(appended_at, &takeover.records, frames);
+            .restore_frames(self.context.now, appended_at, &takeover.records, frames);
         let feed = hosted.paths.merger().get_feed();
         if let Some(route) = takeover.route.filter(|_| takeover.resume.leg == Some(feed)) {
             hosted.client_clock_us = self.clients[route.client_index as usize].clock_us;

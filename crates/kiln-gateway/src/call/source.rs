@@ -7,7 +7,7 @@ use kiln_protocol::ingest::{SourceRole, SourceState};
 use kiln_protocol::record::CloseReason;
 
 use super::{Call, Context, Phase};
-use crate::leg::{CallSource, LegEvent, Ownership};
+use crate::leg::{CallSource, LegEvent, LegOutcome, Ownership};
 use crate::media::Media;
 
 /// After the carrier has moved, its last audio has arrived once none does for this long.
@@ -59,6 +59,14 @@ impl Call {
         if let Media::Twilio(stream) = &mut self.media {
             stream.start_close(now);
         }
+    }
+
+    /// Tells the carrier to stop a copy, and ends the source once its audio has stopped.
+    pub fn release_copy(&mut self, now: Timestamp) {
+        self.redirect_stream(now);
+        self.end_leg(LegOutcome::Completed);
+        self.ending
+            .get_or_insert((Ending::Retired, now + IDLE_TIMEOUT));
     }
 
     /// Ends the media path. The source ends once its frames are logged.

@@ -55,6 +55,7 @@ pub(super) struct Input {
     /// The log index after the last frame that this source fed or matched.
     pub cursor: u32,
     /// `cursor`, advanced by the fillers since: the estimated log index of the next frame.
+    /// Before the alignment it is a lower bound.
     pub position: u32,
     pub is_redundant: bool,
     /// False after a takeover, because only the client knows which duplicates were acknowledged.
@@ -67,7 +68,7 @@ pub(super) struct Input {
     /// Orders the primary sources as the carrier does: the source's number, or a later owner number.
     /// `None` while it waits to become the owner.
     pub rank: Option<u32>,
-    /// The owner number of a feed that got its call back. It applies from the source's next loss,
+    /// The owner number of a source that got its call back. It applies from the source's next loss,
     /// because until then the carrier may still move to the owner in between.
     pub next_rank: Option<u32>,
     /// The offset of the last `SourceAligned`. `None` if a gap has followed it.

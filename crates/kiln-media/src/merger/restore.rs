@@ -34,6 +34,7 @@ impl Merger {
     /// Indexes the last `frames` of the log, of which the last was logged at about `appended_at`.
     pub fn restore_frames(
         &mut self,
+        now: Timestamp,
         appended_at: Timestamp,
         records: &[Record],
         frames: &[CallerFrame],
@@ -44,7 +45,7 @@ impl Merger {
                 _ => None,
             })
             .collect();
-        (self.appended_at, self.content_at) = (appended_at, appended_at);
+        (self.appended_at, self.content_at) = (appended_at, now);
         let first_index = self.mark.frame_count - frames.len() as u32;
         (self.content_end, self.first_restored_index) = (first_index, first_index);
         for (index, frame) in (first_index..).zip(frames).filter(|_| self.has_anchors) {
@@ -104,7 +105,10 @@ impl Merger {
                 }
                 let index = self.find_input(started.leg)?;
                 let input = &mut self.inputs[index];
-                input.rank = input.next_rank.take().or(input.rank);
+                input.rank = input
+                    .next_rank
+                    .take_if(|_| !started.is_continuous())
+                    .or(input.rank);
                 input.next_sequence = started.first_sequence();
                 self.inputs[index].logged_offset =
                     Some(i64::from(self.mark.frame_count) - i64::from(started.first_sequence()));

@@ -21,7 +21,7 @@ pub struct Attachment {
     pub instance_id: u64,
     /// Identifies the source in that process.
     pub source_key: u64,
-    /// The time since the source started.
+    /// The duration of the source's frames so far.
     pub age_ms: Option<u32>,
     /// Rises with each request for the source.
     pub resume_counter: u32,

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use kiln_protocol::record::record::Kind;
+
 use super::CallCheck;
 use super::frames::LogIndexes;
 use crate::findings::ViolationKey::WordsLost;
@@ -56,7 +58,11 @@ impl CallCheck<'_> {
                 .filter(is_match)
                 .map(|length| length + 1)
                 .collect();
-            if frame < open_turn_frame && log_indexes.get(frame).is_some() {
+            let is_late = self.iter_record_kinds().any(|kind| {
+                matches!(kind, Kind::LateTranscript(late) if indexes.contains(&late.position)
+                    && late.words.iter().any(|word| parse_key(&word.text) == Some(key.into())))
+            });
+            if frame < open_turn_frame && log_indexes.get(frame).is_some() && !is_late {
                 lengths.clear();
             }
             lengths.extend(matches);

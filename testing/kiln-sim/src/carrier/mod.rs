@@ -48,6 +48,7 @@ struct Call {
     is_copy_accepted: bool,
     next_copy_at: Timestamp,
     frame_count: u32,
+    reported_gateways: Vec<u32>,
     /// The highest CSeq received.
     sequence: u32,
 }
@@ -94,10 +95,47 @@ impl Carrier<'_, '_> {
                 _ => {}
             }
         }
+        for number in Vec::from_iter(self.state.calls.keys().copied()) {
+            self.report_receivers(number);
+        }
+    }
+
+    /// Returns the legs that the call's next frame reaches, each with the frame at which it started.
+    fn list_receivers(&self, number: u64) -> [Option<(Leg, u32)>; 2] {
+        let call = &self.state.calls[&number];
+        let primary = match call.phase {
+            Phase::Connected { first_frame_index } => Some((call.leg, first_frame_index)),
+            Phase::Connecting { .. } => None,
+        };
+        [primary, call.copy.filter(|_| call.is_copy_accepted)].map(|receiver| {
+            receiver.filter(|(leg, _)| !self.is_lost(*leg) && !self.is_cut_off(*leg))
+        })
+    }
+
+    /// Tells the history checker which gateways get the call's next frames.
+    fn report_receivers(&mut self, number: u64) {
+        let gateways: Vec<u32> = (self.list_receivers(number).iter().flatten())
+            .map(|(leg, _)| leg.gateway)
+            .collect();
+        let call = self.get_call(number);
+        if !gateways.is_empty()
+            && std::mem::replace(&mut call.reported_gateways, gateways.clone()) != gateways
+        {
+            let (key, copy) = (call.key, gateways.get(1).copied().map(get_gateway_address));
+            self.push_event(
+                key,
+                TransportEventKind::GatewayAssigned(get_gateway_address(gateways[0])),
+            );
+            self.push_event(key, TransportEventKind::RedundantGatewayAssigned(copy));
+        }
     }
 
     fn handle_reply(&mut self, arrived_at: Timestamp, leg: Leg, reply: Reply) {
         if self.is_cut_off(leg) && matches!(reply, Reply::Media(_)) {
+            self.push_event(
+                self.state.calls[&leg.call].key,
+                TransportEventKind::AgentPacketsLost(1),
+            );
             return;
         }
         let is_twilio = self.is_twilio();
@@ -147,16 +185,9 @@ impl Carrier<'_, '_> {
             }
             Reply::Refused(_) | Reply::Close if call.copy.is_some_and(|(copy, _)| copy == leg) => {
                 call.copy = None;
-                self.push_event(key, TransportEventKind::RedundantGatewayAssigned(None));
             }
             Reply::Started(_) if call.copy.is_some_and(|(copy, _)| copy == leg) => {
                 (call.copy, call.is_copy_accepted) = (Some((leg, call.frame_count)), true);
-                self.push_event(
-                    key,
-                    TransportEventKind::RedundantGatewayAssigned(Some(get_gateway_address(
-                        leg.gateway,
-                    ))),
-                );
             }
             _ if leg != call.leg => {}
             Reply::Started(credentials) => {
@@ -189,10 +220,6 @@ impl Carrier<'_, '_> {
             self.get_call(leg.call).next_copy_at = self.now + 2 * COPY_RETRY_INTERVAL;
         }
         self.push_event(key, event);
-        self.push_event(
-            key,
-            TransportEventKind::GatewayAssigned(get_gateway_address(leg.gateway)),
-        );
     }
 
     /// Gives up the call's leg and asks the next gateway, as a load balancer would.
@@ -207,20 +234,7 @@ impl Carrier<'_, '_> {
             Phase::Connecting { attempt_count, .. } => {
                 self.request_leg(number, leg.gateway + 1, attempt_count + 1)
             }
-            Phase::Connected { .. } => {
-                if let Call {
-                    key,
-                    copy: Some((copy, _)),
-                    ..
-                } = self.state.calls[&number]
-                {
-                    self.push_event(
-                        key,
-                        TransportEventKind::GatewayAssigned(get_gateway_address(copy.gateway)),
-                    );
-                }
-                self.request_leg(number, leg.gateway + 1, 1)
-            }
+            Phase::Connected { .. } => self.request_leg(number, leg.gateway + 1, 1),
         }
     }
 
@@ -278,8 +292,6 @@ impl Carrier<'_, '_> {
             self.now + COPY_RETRY_INTERVAL,
         );
         self.send_request(leg, Request::Copy(credentials));
-        let event = TransportEventKind::RedundantGatewayAssigned(None);
-        self.push_event(self.state.calls[&number].key, event);
         let call = self.get_call(number);
         (call.next_copy_at, call.is_copy_accepted) = (next_copy_at, false);
         if let Some((old_leg, _)) = call.copy.replace((leg, call.frame_count)) {
@@ -377,6 +389,7 @@ impl Transport for Carrier<'_, '_> {
             is_copy_accepted: false,
             next_copy_at: Timestamp::ZERO,
             frame_count: 0,
+            reported_gateways: Vec::new(),
             sequence: 0,
         };
         self.state.calls.insert(0, call);
@@ -390,14 +403,7 @@ impl Transport for Carrier<'_, '_> {
         let call = self.get_call(number);
         let frame_index = call.frame_count;
         call.frame_count += 1;
-        let primary = match call.phase {
-            Phase::Connected { first_frame_index } => Some((call.leg, first_frame_index)),
-            Phase::Connecting { .. } => None,
-        };
-        let receivers = [primary, call.copy.filter(|_| call.is_copy_accepted)];
-        let receivers = receivers.map(|receiver| {
-            receiver.filter(|(leg, _)| !self.is_lost(*leg) && !self.is_cut_off(*leg))
-        });
+        let receivers = self.list_receivers(number);
         for ((leg, first_frame_index), audio) in
             receivers.into_iter().filter_map(|leg| leg.zip(audio))
         {
