@@ -142,7 +142,7 @@ fn gateways_that_stall_together_keep_their_calls() {
     for (are_paused, duration_ms, expected_count) in [
         ([true, true], 1500, 0),
         ([true, false], 400, 0),
-        ([false, false], 600, 0),
+        ([false, false], 2000, 0),
         ([true, false], 800, 1),
     ] {
         cluster.clients[gateway].is_paused = are_paused[0];

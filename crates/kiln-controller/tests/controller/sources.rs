@@ -11,6 +11,8 @@ use crate::gateways::{Gateway, Harness};
 fn start_with_spare_gateways() -> Harness {
     let mut harness = Harness::start();
     (1..3).for_each(|index| harness.gateways[index].accepts_invitations = true);
+    // Only a gateway that has been healthy for 2 s gets the calls of a silent one.
+    harness.run_for(2000);
     harness
 }
 

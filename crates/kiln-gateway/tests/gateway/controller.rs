@@ -66,7 +66,7 @@ pub struct ControllerState {
     unsynced_record_count: usize,
     links: Links,
     /// The gateway that gets the invitations. Default: any healthy one.
-    adopter_name: Option<String>,
+    pub adopter_name: Option<String>,
     pub next_frame_index: u32,
 }
 

@@ -559,6 +559,8 @@ fn frames_of_a_stalled_call_are_logged_after_the_gateway_has_hung_up() {
     let mut cluster = Cluster::start();
     let gateway = cluster.start_gateway();
     let (mut carrier, answer) = start_call(&cluster, &gateway);
+    // This carrier would not answer the re-INVITE of a new owner after the BYE.
+    cluster.lock_controller().adopter_name = Some("none".to_owned());
     cluster.lock_controller().is_log_stalled = true;
     wait_until(|| gateway.node.get_status().counters["failovers"] == 1);
     carrier.send_audio(parse_media_address(&answer), 1, 2);
