@@ -15,8 +15,8 @@ SCORES_FILE = "live_kit_turn_detector_adapter__turn_detector_v1.1/predictions.pa
 TRANSCRIPTS_FILE = "assemblyai_streaming_adapter__universal_streaming_multilingual/events.parquet"
 # A shorter pause does not end an utterance, and the detector gets this much silence.
 UTTERANCE_SILENCE_S = 0.2
-# The recorded recognizer reports a word about this long after its end.
-MAX_RECOGNITION_DELAY_S = 0.7
+# The recorded recognizer reports no word sooner than this after its start.
+MIN_RECOGNITION_DELAY_S = 0.1
 
 
 def get_conversation_id(turn_id: str) -> str:
@@ -39,7 +39,7 @@ def read_pauses(data_directory: Path) -> pd.DataFrame:
         scores.groupby(["id", "span_index"], as_index=False).p_eot.last()
     )
     events = pd.read_parquet(directory / TRANSCRIPTS_FILE).groupby("id")
-    end_times = (pauses.start + MAX_RECOGNITION_DELAY_S).clip(upper=pauses.end + 0.1)
+    end_times = pauses.end + MIN_RECOGNITION_DELAY_S
     pauses["transcript"] = [
         find_transcript(events.get_group(turn_id), end_time)
         for turn_id, end_time in zip(pauses.id, end_times, strict=True)

@@ -68,3 +68,43 @@ speculation. The `fast` preset misses 620 ms by 3-9 ms; a shorter wait would tak
   generator thread. Stutter still follows the host's scheduling: 0.00% where the generator was under
   4 ms late at p99, and up to 16% in valid runs where it was 19 ms late, because playout keeps at most
   one frame ahead.
+
+# Second version: the cheapest wait
+
+The fixed wait made the median 637 ms. The claim above, that early replies gain nothing, holds only for p90.
+
+The policy now minimizes `interruption cost × severity × P(pause > wait) + odds × delay cost`.
+
+| Constant | Source |
+|---|---|
+| Calibration exponent 0.8 | Logistic regression on the fitting half of LiveKit's eot-bench |
+| Log-logistic pauses, median 480 ms, shape 2.5 | The same half: 30% of pauses outlast 630 ms, 12% 1 s and 3% 2 s |
+| Word factors, costs, weight of the prior pause | A random search against the benchmark's pauses, constrained by the fitting half |
+
+eot-bench alone supports much weaker word factors (0.36 to 1) than those chosen (0.05 to 0.35). Its
+detector already hears the words, while the benchmark draws scores independently of them. Only 400 of
+its turns name a conversation; the others are split by recording.
+
+| Change, in virtual time unless stated | Effect | Kept |
+|---|---|---|
+| Longest wait 3 s, and 4.1 s inside a number | `slow-callers` cut-offs at least 2.1% whatever the costs | No: 4.5 to 5.8 s, by the caller's pauses |
+| Pauses between digits as a prior for free speech | `slow-callers` cut-offs 1.03 to 0.96% in the search | No: slow dictation would delay later replies |
+| Lateness costs 2.8 times as much on a disturbed line | `noisy-lines` p90 856 to 779 ms, cut-offs 0.40 to 0.75% | No |
+| The same by 1.4, with a cost for noise during the wait | p90 821 ms, cut-offs 0.52% | Only the cost for noise |
+| A second step at 1,030 ms on lines with gaps, of 3,000 or 9,000 ms | `weak-lines` p90 2,154 to 1,479 or 1,162 ms; cut-offs 0.31 to 0.43 or 0.51% | 5,800 ms |
+| A complete typed number ends after 1 s despite short gaps | `weak-lines` dropped calls 0.42 to 0.06% | Yes |
+
+`noisy-lines` misses its p90 of 750 ms. A noise cannot be told from "um" until its final transcript, 470 ms
+after it starts, and no setting that was tried reached 750 ms, even at 0.75% of cut-offs.
+
+## Wrong turns
+
+- **Early starts caused stutter** in 3.5% of turns on a cluster, and not in virtual time. `tts` was told
+  when the reply was due under an assumed score and batched its chunks for that; a higher score then
+  started the reply sooner. A first clause now has no slack, and stutter is 0.00%.
+- **The held-out half was evaluated three times.** The first evaluation cut each transcript 700 ms into
+  its pause and gave a p90 of 1,470 ms, as did a second after retuning on the fitting half (10.1% of
+  waits over 700 ms). That cut left a quarter of final transcripts incomplete, because the recorded
+  recognizer is slow, and Kiln always waits for the final. Without it, and with the policy unchanged, p90
+  is 630 ms (7.5% over) and 5.0% of turns are interrupted. Short pauses still get incomplete transcripts;
+  with no words at all for them, 5.3% are interrupted (6.2% in the fitting half).

@@ -11,7 +11,7 @@ use crate::Context;
 use crate::history::{TurnText, order_key_presses};
 use crate::line::MIN_GAP_FRAMES;
 use crate::policy::{PROTECTED_WAIT_MS, Pause};
-use crate::recognizer::MAX_SOUNDLESS_FRAMES;
+use crate::recognizer::{MAX_SOUNDLESS_FRAMES, Progress};
 use crate::timing::{FRAME_MS, Wakeup, to_duration, to_frame_count};
 
 /// Frames of a wait that may still be in transit when it ends.
@@ -157,7 +157,7 @@ impl Call {
                     score,
                     is_score_pending: score.is_none(),
                 });
-            } else if !utterance.has_ended {
+            } else if utterance.progress == Progress::Open {
                 wakeup.wake_at_frame(self.line.frame_count + 1);
             }
         }
@@ -255,7 +255,8 @@ impl Call {
             .iter_prominent()
             .filter(|utterance| {
                 let is_recognized = utterance.recognized_end_frame >= utterance.sound_end_frame;
-                !(utterance.is_final || (is_recognized && utterance.silent_frame_count > 0))
+                !(utterance.progress == Progress::Final
+                    || (is_recognized && utterance.silent_frame_count > 0))
             })
             .peekable();
         let is_at_pause = unrecognized.peek().is_none();

@@ -17,7 +17,7 @@ use kiln_protocol::record::{Record, Word, record::Kind};
 use kiln_protocol::worker::{Transcript, TurnDetectorRequest};
 use kiln_protocol::{Audio, Timestamp};
 
-pub(crate) use self::utterance::Utterance;
+pub(crate) use self::utterance::{Progress, Utterance};
 use crate::policy::Preset;
 use crate::request::Requester;
 use crate::timing::{Wakeup, to_frame_count};
@@ -266,7 +266,7 @@ impl Recognizer {
             .extend(std::iter::repeat_n(SILENCE, padding as usize));
         utterance.end_frame += padding;
         utterance.logged_end_frame = logged_end_frame;
-        utterance.has_ended = true;
+        utterance.progress = Progress::Ended;
         utterance.send_new_audio(false, requester, context);
         if context.settings.turn.preset != Preset::SilenceTimer {
             // Lost frames must not push the last word out of the window.
@@ -306,7 +306,7 @@ impl Recognizer {
         utterance.logged_end_frame = end_frame;
         utterance.is_keypad = true;
         utterance.is_prominent = true;
-        utterance.is_final = true;
+        utterance.progress = Progress::Final;
         self.ended.push_back(utterance);
     }
 
@@ -361,7 +361,8 @@ impl Recognizer {
 
     /// Removes the oldest utterance if it is final. Transcripts are thus logged in spoken order.
     pub fn pop_final(&mut self) -> Option<Utterance> {
-        self.ended.pop_front_if(|utterance| utterance.is_final)
+        self.ended
+            .pop_front_if(|utterance| utterance.progress == Progress::Final)
     }
 
     pub fn replay_overdue(

@@ -22,6 +22,15 @@ const COVERAGE_TOLERANCE_FRAMES: u32 = 3;
 /// After this many replays, a final that does not cover the sound is logged as incomplete.
 const MAX_COVERAGE_REPLAYS: u32 = 2;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Progress {
+    /// Frames are being added.
+    Open,
+    /// The final transcript is requested.
+    Ended,
+    Final,
+}
+
 /// The fields that each frame touches come before `logged_end_frame`.
 #[derive(Debug)]
 #[repr(C)]
@@ -44,8 +53,7 @@ pub(crate) struct Utterance {
     /// The index after the last frame that the live streams have.
     pub sent_end_frame: u32,
     pub lost_frames: Vec<u32>,
-    /// No more frames will be added.
-    pub has_ended: bool,
+    pub progress: Progress,
     /// What the caller had heard when the sound began.
     pub played: PlayoutPosition,
     /// The agent had unfinished speech when the sound began.
@@ -56,7 +64,6 @@ pub(crate) struct Utterance {
     pub words: Vec<Word>,
     /// The index after the last frame that `words` accounts for.
     pub recognized_end_frame: u32,
-    pub is_final: bool,
     /// The sound may hold speech that `words` lacks.
     pub may_be_speech: bool,
     /// New streams start here, because finals cover the earlier frames.
@@ -89,13 +96,12 @@ impl Utterance {
             stream_start_frame: first_frame,
             settled_word_count: 0,
             lost_frames: Vec::new(),
-            has_ended: false,
+            progress: Progress::Open,
             played,
             overlaps_agent,
             is_keypad: false,
             words: Vec::new(),
             recognized_end_frame: first_frame,
-            is_final: false,
             streams: [None; 2],
             replay_at: Timestamp::MAX,
             replay_count: 0,
@@ -114,7 +120,8 @@ impl Utterance {
     /// Returns whether the words are a backchannel, or the final transcript may yet show one.
     pub fn may_be_backchannel(&self, lexicon: &Lexicon) -> bool {
         let is_short = self.sound_end_frame - self.first_frame <= MAX_BACKCHANNEL_FRAMES;
-        (is_short && self.overlaps_agent && !self.is_final) || self.is_backchannel(lexicon)
+        (is_short && self.overlaps_agent && self.progress != Progress::Final)
+            || self.is_backchannel(lexicon)
     }
 
     pub fn has_stream(&self, id: RequestId) -> bool {
@@ -135,7 +142,7 @@ impl Utterance {
             self.send_audio(id, self.sent_end_frame, is_mid_speech, context);
         }
         self.sent_end_frame = self.end_frame;
-        if self.has_ended {
+        if self.progress != Progress::Open {
             let timeout = to_duration(context.settings.final_timeout_ms);
             self.replay_at = self.replay_at.min(context.now + timeout);
         }
@@ -161,7 +168,7 @@ impl Utterance {
                     .copied()
                     .filter(|index| frames.contains(index))
                     .collect(),
-                finalize: self.has_ended && frames.end == self.end_frame,
+                finalize: self.progress != Progress::Open && frames.end == self.end_frame,
                 is_mid_speech,
             });
             first_frame = frames.end;
@@ -174,7 +181,7 @@ impl Utterance {
         transcript: Transcript,
         context: &mut Context,
     ) {
-        if transcript.is_final && !self.has_ended {
+        if transcript.is_final && self.progress == Progress::Open {
             // The stream has ended before the sound, so its transcript is incomplete.
             return self.handle_stream_failure(id, context.now);
         }
@@ -215,7 +222,7 @@ impl Utterance {
             (self.stream_start_frame, self.settled_word_count) = (end, self.words.len());
             self.replay_at = context.now;
         } else {
-            self.is_final = true;
+            self.progress = Progress::Final;
             self.may_be_speech = !is_complete || (!has_words && transcript.has_speech.is_none());
             self.audio = Vec::new();
         }
@@ -259,7 +266,7 @@ impl Utterance {
             self.replay_count += 1;
             context.metrics.asr_replays += 1;
             let timeout_ms = context.settings.final_timeout_ms << self.replay_count.min(3);
-            self.replay_at = if self.has_ended {
+            self.replay_at = if self.progress != Progress::Open {
                 context.now + to_duration(timeout_ms)
             } else {
                 Timestamp::MAX

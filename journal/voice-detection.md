@@ -1,0 +1,46 @@
+# Voice detection
+
+## Problem
+
+A fixed threshold at -42 dBFS took steady noise for endless speech, missed quiet callers, and let echo
+interrupt the agent. A neural detector costs 15-90 µs a frame and an echo canceller 40-150 µs, against
+about 3 µs for everything else that a controller does with a frame.
+
+## Design
+
+- **Two decisions.** Whether to transcribe a sound needs only a low threshold; whether to yield to it
+  needs a high one. So a doubtful sound costs an `asr` request, and neither a pause nor lost words.
+- **Transcripts train the detector.** They say which levels are the caller's and which are background.
+  The levels are logged with each utterance, because a new owner's first frame may be speech.
+- **Echo by elimination, not correlation.** Correlating samples over a second of delays is too slow, and
+  an envelope correlation needs training, during which the greeting breaks. A quiet frame instead rules
+  out an echo at each delay where the agent was loud. This starts from the worst case, and double talk
+  cannot mislead it. Neither correlator was built.
+
+## Changes
+
+`measure_hearing`, 60-100 calls a condition. Cells are the percentage of whole utterances of Asterisk's
+prompts, the harder of the two sets. Sampling error is about 2 points.
+
+| Change | -42 dBFS | Echo | White | Rain | Water |
+|---|---|---|---|---|---|
+| First version | 84 | 65 | 83 | 77 | 22 |
+| Together: a lower least floor, no floor rise in speech, no levels learned from echo, and 120 ms more sound after a fade into noise | 99 | 93 | 88 | 88 | 30 |
+| A slower floor, and sound from 6 dB instead of 4.8 | 100 | 93 | 88 | 91 | 49 |
+| The filter bank decimated after its first stage, with a shorter minimum window | 99 | 87 | 92 | 90 | 29 |
+| Echo frames keep their level and may extend a sound | 99 | 87 | 99 | 94 | 26 |
+| Speech gets its own utterance, apart from the background before it | 99 | 89 | 99 | 94 | 59 |
+| Echo loss learned at half the rate | 99 | 98 | 97 | 94 | 59 |
+
+Requiring a pitch before yielding to a quiet sound raised unbroken greetings in pouring water from 53%
+to 75%, and in rain from 96% to 100%. It runs only on the frames that start a sound.
+
+## Failures
+
+- **The assumed sound after a fade** also followed scripted words whenever one noise frame was slightly
+  loud: 15.9% of `kitchen`'s turns took over 700 ms. Leaving it out after an abrupt end gave 10.4%.
+- **Lowering the learned echo loss** after a loud echo frame let the caller's speech train it. White
+  noise, with no echo at all, fell from 99% to 96%.
+- **16-bit integer filters** took 470 ns a frame against 160 ns for floats. Decimation then gave 115-135 ns.
+- **Pouring water** has bursts as loud as speech, and no threshold that was tried separated them. It
+  needs the verdict of a neural detector in the `asr` worker.
