@@ -20,11 +20,14 @@ const CONTINUOUS_SILENCE_DELAY: Duration = Duration::from_secs(5);
 /// If the logged silence exceeds the sender's own by this many samples (200 ms), its chunks were delayed.
 const MAX_EXCESS_SILENCE: usize = 1600;
 
+/// A caller seldom speaks for longer than this (15 s) without a pause.
+const MAX_TALKSPURT_SAMPLE_COUNT: usize = 15 * SAMPLES_PER_SECOND;
+
 /// What the stream has shown about how it sends silence.
 #[derive(Clone, Copy, PartialEq)]
 enum SilenceMode {
     Unknown,
-    /// It has sent a second of quiet audio, so a jump in its timestamps is a loss.
+    /// It has sent a second of quiet audio or a long run of any, so a jump in its timestamps is a loss.
     Continuous,
     /// It has echoed a mark while it sent no audio.
     Suppressed,
@@ -40,6 +43,9 @@ pub(super) struct ChunkReceiver {
     /// The samples logged as suppressed since the last chunk.
     filled_sample_count: usize,
     quiet_sample_count: usize,
+    /// The value of `sample_count` from which a stream that has not been silent since is continuous. A
+    /// noisy line has no quiet audio to show that.
+    continuous_position: usize,
     next_silence_at: Timestamp,
 }
 
@@ -53,6 +59,7 @@ impl ChunkReceiver {
             last_chunk_at: now,
             filled_sample_count: 0,
             quiet_sample_count: 0,
+            continuous_position: 3 * SAMPLES_PER_SECOND,
             next_silence_at: Timestamp::MAX,
         }
     }
@@ -88,7 +95,10 @@ impl ChunkReceiver {
         }
         if timeline.is_in_speech() {
             self.quiet_sample_count = 0;
-        } else if self.quiet_sample_count >= SAMPLES_PER_SECOND {
+        }
+        if self.quiet_sample_count >= SAMPLES_PER_SECOND
+            || self.sample_count >= self.continuous_position
+        {
             self.mode = SilenceMode::Continuous;
         }
         self.last_chunk_at = now;
@@ -167,6 +177,8 @@ impl ChunkReceiver {
                 (now - self.last_chunk_at).div_duration_f64(FRAME_DURATION) as usize * FRAME_BYTES;
             missing_count =
                 missing_count.min(elapsed_count.saturating_sub(self.filled_sample_count));
+            self.continuous_position =
+                self.sample_count + skipped_count + MAX_TALKSPURT_SAMPLE_COUNT;
             timeline.push_suppressed(missing_count);
             timeline.resolve_silence(false);
         } else {

@@ -87,13 +87,16 @@ fn stream_without_media_in_silence_stays_open_and_its_silence_is_logged() {
 
 #[test]
 fn outage_of_a_continuous_stream_is_never_confirmed_silence() {
-    for frame_count in [1, 10, 150, 400] {
+    for (frame_count, samples) in [1, 10, 150, 400]
+        .map(|count| [(count, QUIET), (count, SPEECH)])
+        .concat()
+    {
         let mut stream = TestStream::new();
-        stream.run_frames(50, Some(QUIET));
+        stream.run_frames(150, Some(samples));
         stream.run_frames(frame_count, None);
         stream.run_frames(1, Some(QUIET));
         let (total_count, loss_count) = stream.take_counts();
-        assert!(total_count == 51 + frame_count && loss_count > 0);
+        assert!(total_count == 151 + frame_count && loss_count > 0);
     }
 }
 
