@@ -217,6 +217,7 @@ impl Admin {
                 tool: action.tool.clone(),
                 arguments: action.arguments.clone(),
                 idempotency_key: action.idempotency_key.clone(),
+                ..Default::default()
             })),
             ..Default::default()
         });

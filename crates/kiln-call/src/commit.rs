@@ -139,6 +139,7 @@ impl CommittedAction {
             tool: action.tool.clone(),
             arguments: action.arguments.clone(),
             idempotency_key: action.build_idempotency_key(call_id, id),
+            is_background: action.is_background,
             ..Default::default()
         })
     }

@@ -42,7 +42,7 @@ pub fn run(
         let now = read_clock();
         loop_meter.record_wait(node.take_wait_duration());
         controller.set_unix_ms(read_unix_ms());
-        if let Some(utilization) = loop_meter.poll_utilization(now) {
+        if let Some(utilization) = loop_meter.poll_utilization(now, kiln_net::read_thread_times) {
             loop_utilization = utilization;
             controller.record_cpu_sample(CpuSample {
                 loop_utilization,

@@ -43,6 +43,19 @@ impl Admission {
         }
     }
 
+    /// Returns the load by which controllers move calls. A move interrupts its call, so a busy
+    /// gateway shows no headroom, and only a saturated one shows an excess.
+    pub fn report_load(&self, call_count: usize) -> Load {
+        let mut load = self.compute_load(call_count);
+        if self.estimator.is_loop_busy() {
+            load.limit = load.limit.min(load.call_count);
+        }
+        if !self.estimator.is_loop_saturated() {
+            load.limit = load.limit.max(load.call_count);
+        }
+        load
+    }
+
     /// Counts a new call, and returns whether it is within `max_calls_per_second`.
     pub fn check_call_rate(&mut self, now: Timestamp) -> bool {
         if now - self.rate_window_start >= Duration::from_secs(1) {
@@ -68,6 +81,29 @@ mod tests {
                 .min(20) as usize;
         }
         assert!((690..=760).contains(&call_count), "{call_count}");
+    }
+
+    #[test]
+    fn calls_move_only_from_a_saturated_gateway_and_to_one_that_is_not_busy() {
+        let mut admission = Admission::new(&Settings::default());
+        for (sample_count, utilization, call_count, expected_limit) in [
+            (1, 0.2, 500, 10_000),
+            (1, 1.0, 500, 500),
+            (7, 1.0, 500, 500),
+            (4, 1.0, 500, 350),
+            (12, 1.0, 50, 50),
+            (1, 0.2, 500, 500),
+        ] {
+            (0..sample_count).for_each(|_| admission.record_loop_sample(call_count, utilization));
+            assert!(
+                admission
+                    .report_load(call_count)
+                    .limit
+                    .abs_diff(expected_limit)
+                    <= 1,
+                "expected_limit {expected_limit}"
+            );
+        }
     }
 
     #[test]

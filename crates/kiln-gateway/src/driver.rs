@@ -94,7 +94,9 @@ impl Driver {
             self.gateway.ingest().flush(&mut self.node, polled_at);
             let ended_at = read_clock();
             loop_meter.record_wait(self.node.take_wait_duration());
-            if let Some(utilization) = loop_meter.poll_utilization(ended_at) {
+            if let Some(utilization) =
+                loop_meter.poll_utilization(ended_at, kiln_net::read_thread_times)
+            {
                 self.gateway.record_loop_utilization(utilization);
             }
             if self.commands.is_empty() && self.input.ready_sockets.is_empty() {

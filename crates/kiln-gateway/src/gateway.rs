@@ -464,7 +464,7 @@ impl Gateway {
             .map(|(_, call)| get_silence_weight(&call.media))
             .sum();
         let report = GatewayReport {
-            load: self.admission.compute_load(self.calls.len()).into(),
+            load: self.admission.report_load(self.calls.len()).into(),
             hears_carrier: self
                 .carrier_silence
                 .check_interval(CHECK_INTERVAL, silence_weight),

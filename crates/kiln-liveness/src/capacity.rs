@@ -33,6 +33,7 @@ const MIN_RECOVERY_SHARE: f64 = 0.05;
 pub struct LimitEstimator {
     estimates: [f64; ESTIMATE_COUNT],
     share: f64,
+    utilizations: [f64; ESTIMATE_COUNT],
 }
 
 impl Default for LimitEstimator {
@@ -40,6 +41,7 @@ impl Default for LimitEstimator {
         Self {
             estimates: [1.0; ESTIMATE_COUNT],
             share: 1.0,
+            utilizations: [0.0; ESTIMATE_COUNT],
         }
     }
 }
@@ -48,6 +50,8 @@ impl LimitEstimator {
     /// Records that the resource could serve `capacity` calls, judging by `utilization`.
     /// Call it every [`ESTIMATE_INTERVAL`].
     pub fn record_estimate(&mut self, capacity: f64, utilization: f64, configured_limit: f64) {
+        self.utilizations.rotate_right(1);
+        self.utilizations[0] = utilization;
         self.estimates.rotate_right(1);
         self.estimates[0] = if utilization < MIN_UTILIZATION {
             1.0
@@ -68,11 +72,33 @@ impl LimitEstimator {
         self.record_estimate(capacity, utilization, configured_limit);
     }
 
+    /// Returns whether the event loop is above its target now, or often has been. This shows sooner
+    /// than in the limit, and with any number of calls, that moving calls here would not help them.
+    pub fn is_loop_busy(&self) -> bool {
+        let is_busy = |utilization: &&f64| **utilization > LOOP_TARGET_UTILIZATION;
+        is_busy(&&self.utilizations[0])
+            || self.utilizations.iter().filter(is_busy).count() >= ESTIMATE_COUNT / 4
+    }
+
+    /// Returns whether the event loop has been too busy to play audio evenly throughout the last 3 s.
+    pub fn is_loop_saturated(&self) -> bool {
+        self.utilizations
+            .iter()
+            .all(|utilization| *utilization > TARGET_UTILIZATION)
+    }
+
     /// Returns the number of calls that the resource may have.
     pub fn compute_limit(&self, configured_limit: f64) -> u32 {
         (self.share * configured_limit).ceil() as u32
     }
 }
+
+/// Loops that share a core fill it when each is about 70% busy, and mostly waiting for it. With this
+/// weight on that wait, they reach the target with the same headroom as a loop on its own core.
+const RUN_QUEUE_WEIGHT: f64 = 1.4;
+
+/// A thread's total time on a core, and its total wait for one.
+pub type ThreadTimes = (Duration, Duration);
 
 /// Measures the share of wall time in which an event loop neither slept on request nor waited for
 /// input. A late wake-up counts as busy, so the measure includes competition for the core.
@@ -80,6 +106,7 @@ impl LimitEstimator {
 pub struct LoopMeter {
     sampled_at: Timestamp,
     idle_duration: Duration,
+    thread_times: Option<ThreadTimes>,
 }
 
 impl LoopMeter {
@@ -88,6 +115,7 @@ impl LoopMeter {
         Self {
             sampled_at: now,
             idle_duration: Duration::ZERO,
+            thread_times: None,
         }
     }
 
@@ -97,13 +125,33 @@ impl LoopMeter {
     }
 
     /// Returns the utilization since the last sample, if that is [`ESTIMATE_INTERVAL`] old.
-    pub fn poll_utilization(&mut self, now: Timestamp) -> Option<f64> {
+    /// Only `read_thread_times` shows the wait for a core after input has arrived.
+    pub fn poll_utilization(
+        &mut self,
+        now: Timestamp,
+        read_thread_times: impl FnOnce() -> Option<ThreadTimes>,
+    ) -> Option<f64> {
         let elapsed = now - self.sampled_at;
         (elapsed >= ESTIMATE_INTERVAL).then(|| {
-            let idle_duration = std::mem::replace(self, Self::new(now)).idle_duration;
-            elapsed
-                .saturating_sub(idle_duration)
-                .div_duration_f64(elapsed)
+            let previous = std::mem::replace(
+                self,
+                Self {
+                    thread_times: read_thread_times(),
+                    ..Self::new(now)
+                },
+            );
+            let runnable_duration =
+                previous
+                    .thread_times
+                    .zip(self.thread_times)
+                    .map(|(start, end)| {
+                        end.0.saturating_sub(start.0)
+                            + end.1.saturating_sub(start.1).mul_f64(RUN_QUEUE_WEIGHT)
+                    });
+            let busy_duration = elapsed
+                .saturating_sub(previous.idle_duration)
+                .max(runnable_duration.unwrap_or_default());
+            busy_duration.div_duration_f64(elapsed).min(1.0)
         })
     }
 }

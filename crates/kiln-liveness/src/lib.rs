@@ -12,7 +12,7 @@ mod results;
 
 pub use capacity::{
     ESTIMATE_INTERVAL, LOOP_TARGET_UTILIZATION, LimitEstimator, LoopMeter, MIN_CPU_LIMIT,
-    TARGET_UTILIZATION,
+    TARGET_UTILIZATION, ThreadTimes,
 };
 pub use monitor::{AvoidanceReason, Heartbeat, LinkMonitor, LinkState, MAX_LINK_DELAY};
 pub use placement::{Candidate, LOAD_MARGIN, Load, Purpose, place_call};

@@ -68,6 +68,8 @@ struct Link {
     unhealthy_at: Timestamp,
     /// The last time that the link had been healthy for `STABLE_DURATION`.
     stable_at: Timestamp,
+    /// Until this time, the peer has recently been silent or late by itself, outside a grace period.
+    erratic_until: Timestamp,
     results: ResultHistory,
 }
 
@@ -216,7 +218,12 @@ impl LinkMonitor {
         if 2 * suspect_count > self.count_live_peers() {
             self.start_grace_period();
         }
-        let timeout = if self.is_in_grace_period() {
+        // Starved peers are silent in turn, and a move between them only adds to their load.
+        let is_in_grace_period = self.is_in_grace_period();
+        let are_all_erratic = self.links.iter().flatten().all(|link| {
+            link.measure_silence(clock) >= self.silence_timeout / 2 || clock < link.erratic_until
+        });
+        let timeout = if is_in_grace_period || are_all_erratic {
             GRACE_TIMEOUT.max(self.silence_timeout)
         } else {
             self.silence_timeout
@@ -224,6 +231,13 @@ impl LinkMonitor {
         for link in self.links.iter_mut().flatten() {
             let silence = link.measure_silence(clock);
             link.is_up &= silence < timeout;
+            if link.is_up
+                && !is_in_grace_period
+                && (silence >= self.silence_timeout / 2
+                    || link.is_late_for(self.silence_timeout, clock))
+            {
+                link.erratic_until = clock + STABLE_DURATION;
+            }
             if silence >= self.silence_timeout
                 || link.is_late_for(self.silence_timeout, clock)
                 || link.get_avoidance_reason(clock).is_some()

@@ -254,7 +254,10 @@ impl Driver {
             self.pacing.finish_pass(position > previous_position, now);
             self.time_syncs(now);
             self.dial_peers(now);
-            if let Some(utilization) = self.loop_meter.poll_utilization(now) {
+            if let Some(utilization) = self
+                .loop_meter
+                .poll_utilization(now, kiln_net::read_thread_times)
+            {
                 self.replica.record_loop_utilization(utilization, now);
             }
             if now >= self.status_deadline {

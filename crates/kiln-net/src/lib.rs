@@ -53,6 +53,16 @@ pub fn read_clock() -> Timestamp {
     Timestamp::from_micros(read_micros(ClockId::Monotonic))
 }
 
+/// Reads this thread's total time on a core and its total wait for one, if the kernel counts them.
+pub fn read_thread_times() -> Option<(std::time::Duration, std::time::Duration)> {
+    let text = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    let mut durations = text
+        .split(' ')
+        .map_while(|field| field.parse().ok())
+        .map(std::time::Duration::from_nanos);
+    durations.next().zip(durations.next())
+}
+
 /// Reads this process's user plus system CPU time, in microseconds. It costs a system call.
 pub fn read_cpu_us() -> u64 {
     read_micros(ClockId::ProcessCPUTime)

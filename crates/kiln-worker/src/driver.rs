@@ -79,7 +79,9 @@ pub fn run(settings: Settings, mut node: Node, model: impl Model) -> io::Result<
         }
         dialer.handle_timeout(now, &mut node, &mut worker);
         worker.handle_timeout(now);
-        loop_utilization = loop_meter.poll_utilization(now).or(loop_utilization);
+        loop_utilization = loop_meter
+            .poll_utilization(now, || None)
+            .or(loop_utilization);
         while let Some((connection, mut message)) = worker.poll_transmit() {
             if now >= next_cpu_sample_at {
                 (cpu_us, next_cpu_sample_at) = (read_cpu_us(), now + CPU_SAMPLE_INTERVAL);

@@ -1,6 +1,6 @@
 //! Chooses each call's controller, and moves calls off controllers that are slow or busier than others.
 
-use kiln_liveness::{Candidate, LinkState, Load, Purpose, place_call};
+use kiln_liveness::{AvoidanceReason, Candidate, LinkState, Load, Purpose, place_call};
 use kiln_protocol::Timestamp;
 use kiln_protocol::ingest::{RequestRelease, client_control};
 
@@ -52,17 +52,23 @@ impl<Id: Copy + Eq> Client<Id> {
                 continue;
             };
             self.calls[index].pending_move = Move::None;
-            let source = &mut self.connections[route.connection_index];
+            let source_load = self.connections[route.connection_index].load;
             let purpose = match self.monitor.get_state(route.connection_index) {
                 LinkState::Slow => Purpose::Evacuation,
                 _ if self.calls[index].owner_number.is_none() => continue,
-                LinkState::Healthy if source.load.compute_ratio() > total_load.compute_ratio() => {
-                    Purpose::Rebalance(source.load)
+                LinkState::Healthy if source_load.compute_ratio() > total_load.compute_ratio() => {
+                    Purpose::Rebalance(source_load)
                 }
                 _ => continue,
             };
-            let Some(target_index) = place_call(purpose, candidates.iter().copied(), &mut self.rng)
-            else {
+            // No audio plays on a slow link, so even an overloaded controller is better than that.
+            let is_link_slow = self.monitor.get_avoidance_reason(route.connection_index)
+                == Some(AvoidanceReason::Slow);
+            let targets = candidates
+                .iter()
+                .copied()
+                .filter(|target| is_link_slow || !self.connections[target.index].is_overloaded);
+            let Some(target_index) = place_call(purpose, targets, &mut self.rng) else {
                 continue;
             };
             if let Purpose::Evacuation = purpose {
@@ -73,7 +79,7 @@ impl<Id: Copy + Eq> Client<Id> {
             } else {
                 // Only the controller knows whether a move would interrupt a turn.
                 let request = client_control::Kind::RequestRelease(RequestRelease {});
-                source.push_control(route.stream, request);
+                self.connections[route.connection_index].push_control(route.stream, request);
                 self.calls[index].pending_move = Move::Requested { target_index };
             }
         }
@@ -103,9 +109,7 @@ impl<Id: Copy + Eq> Client<Id> {
             Candidate {
                 index,
                 state: self.monitor.get_state(index).max(best_state),
-                accepts_moves: self.monitor.is_stable(index)
-                    && connection.can_host_calls()
-                    && !connection.is_overloaded,
+                accepts_moves: self.monitor.is_stable(index) && connection.can_host_calls(),
                 is_local: false,
                 load: connection.load,
             }

@@ -31,7 +31,7 @@ pub struct MachineSample {
 
 #[derive(Default)]
 pub(super) struct CpuLimit {
-    event_loop: LimitEstimator,
+    pub event_loop: LimitEstimator,
     machine: LimitEstimator,
     /// The latest estimate of this controller's share of the machine, at any utilization. It is too
     /// rough for a limit, but keeps a machine from filling faster than its calls' load appears.

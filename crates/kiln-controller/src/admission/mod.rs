@@ -160,6 +160,10 @@ impl Admission {
         );
     }
 
+    pub fn is_loop_busy(&self) -> bool {
+        self.cpu.event_loop.is_loop_busy()
+    }
+
     pub fn is_estimate_due(&self, now: Timestamp) -> bool {
         now >= self.next_estimate_at
     }

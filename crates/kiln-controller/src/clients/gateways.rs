@@ -21,7 +21,10 @@ impl Clients {
         self[index].gateway_name.as_ref()?;
         let report = get_gateway_report(&self[index]);
         let load = Load::from(report.load);
-        if report.is_draining {
+        // Any other gateway is better than one that does not hear its callers.
+        if report.is_draining
+            || self.monitor.get_avoidance_reason(index) == Some(AvoidanceReason::Failing)
+        {
             Some(Purpose::Failover)
         } else if self.monitor.get_state(index) == LinkState::Slow {
             Some(Purpose::Evacuation)

@@ -357,8 +357,10 @@ impl Controller {
             load: Some(self.report_load().into()),
             is_ringing: (!self.admission.ringing_calls.is_empty()).then_some(true),
             is_draining: self.drain.is_some().then_some(true),
-            is_overloaded: (self.writer.is_slow(now) || self.is_busy_with_takeovers())
-                .then_some(true),
+            is_overloaded: (self.writer.is_slow(now)
+                || self.is_busy_with_takeovers()
+                || self.admission.is_loop_busy())
+            .then_some(true),
             lacks_quorum: (quorum_group_mask == 0).then_some(true),
             quorum_group_mask: Some(quorum_group_mask),
             ..Default::default()

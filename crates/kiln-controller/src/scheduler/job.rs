@@ -130,6 +130,12 @@ impl Job {
         Some(self.needed_at? + DEADLINE_TOLERANCE).filter(|deadline| *deadline > now)
     }
 
+    /// No caller waits for such a request, and its tool may queue it behind the others. So it counts
+    /// neither against its worker nor in admission.
+    pub fn is_background(&self) -> bool {
+        matches!(&self.request.kind, Some(request::Kind::Tool(tool)) if tool.is_background())
+    }
+
     pub fn find_dispatch(&self, worker_index: usize) -> Option<Dispatch> {
         self.dispatches
             .iter()
@@ -296,11 +302,12 @@ impl Scheduler {
         self.dispatch_count += 1;
         let wire_id = self.dispatch_count << JOB_INDEX_BITS | job_index as u64;
         let is_duplicate = !job.dispatches.is_empty();
+        let awaited_since = (job.stage != Stage::Asr && !job.is_background()).then_some(now);
         job.dispatches.push(Dispatch {
             worker_index,
             wire_id,
             is_hedge,
-            awaited_since: (job.stage != Stage::Asr).then_some(now),
+            awaited_since,
         });
         let mut request = Request {
             request_id: wire_id,
@@ -338,7 +345,7 @@ impl Scheduler {
                 _ => job.resend_at,
             };
             self.set_job_deadline(job_index, deadline);
-        } else if job.stage == Stage::Tool {
+        } else if job.stage == Stage::Tool && !job.is_background() {
             let late_at = now + pool.latency.get_late_threshold();
             self.set_job_deadline(job_index, late_at);
         }

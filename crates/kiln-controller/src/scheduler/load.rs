@@ -49,11 +49,9 @@ impl Scheduler {
             }
             sample
         });
-        for (_, job) in self
-            .jobs
-            .iter()
-            .filter(|(_, job)| !job.dispatches.is_empty() && job.pool_index < Stage::ALL.len())
-        {
+        for (_, job) in self.jobs.iter().filter(|(_, job)| {
+            !job.dispatches.is_empty() && !job.is_background() && job.pool_index < Stage::ALL.len()
+        }) {
             let sample = &mut samples[job.stage as usize];
             sample.request_count += 1.0;
             sample.established_request_count += f64::from(is_established(job.call_index));

@@ -50,12 +50,14 @@ impl Scheduler {
                 return self.handle_failure(job_index, worker_index, failure.reason(), now);
             }
             response::Kind::Transcript(transcript) if !transcript.is_final => {}
+            _ if job.is_background() => {}
             response::Kind::Tool(tool) if tool.status() == ToolStatus::Retry => {
                 pool.record_result(worker_index, true, now)
             }
             _ => {
                 pool.record_wait(&mut job.dispatches[dispatch_index], true, now);
-                let sent_at = (stage == Stage::Tool).then_some(job.started_at);
+                let sent_at =
+                    (stage == Stage::Tool && !job.is_background()).then_some(job.started_at);
                 if let Some(since) = awaited_since.or(sent_at) {
                     pool.latency
                         .record_sample(now - since, self.settings.hedge_quantile);
@@ -126,6 +128,12 @@ impl Scheduler {
         now: Timestamp,
     ) {
         let pool = &mut self.pools[pool_index];
+        // Tools run beside their worker's loop, so a request can end the process but not silence it.
+        let worker = &pool.workers[worker_index];
+        let cause = match (worker.load.stage(), worker.health) {
+            (Stage::Tool, Health::Down) => FailureCause::Capacity,
+            _ => FailureCause::WorkerLoss,
+        };
         pool.update_worker(worker_index, |worker| worker.health = Health::Down);
         if pool.workers[worker_index].in_flight_count == 0 {
             return;
@@ -143,13 +151,7 @@ impl Scheduler {
             }
         }
         for job_index in job_indexes {
-            self.remove_dispatch(
-                job_index,
-                worker_index,
-                FailureCause::WorkerLoss,
-                FailureReason::Error,
-                now,
-            );
+            self.remove_dispatch(job_index, worker_index, cause, FailureReason::Error, now);
         }
     }
 

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use kiln_liveness::{LimitEstimator, LoopMeter};
 use kiln_protocol::Timestamp;
 
@@ -22,10 +24,27 @@ fn limit_ignores_a_stall_falls_at_once_and_rises_slowly() {
 #[test]
 fn all_time_but_the_recorded_waits_counts_as_busy() {
     let mut meter = LoopMeter::new(Timestamp::ZERO);
-    meter.record_wait(std::time::Duration::from_millis(300));
+    meter.record_wait(Duration::from_millis(300));
     assert_eq!(
-        meter.poll_utilization(Timestamp::from_millis(400)),
+        meter.poll_utilization(Timestamp::from_millis(400), || None),
         Some(0.25)
     );
-    assert_eq!(meter.poll_utilization(Timestamp::from_millis(500)), None);
+    assert_eq!(
+        meter.poll_utilization(Timestamp::from_millis(500), || None),
+        None
+    );
+}
+
+#[test]
+fn wait_for_a_core_counts_although_the_loop_took_it_for_a_wait_for_input() {
+    let mut meter = LoopMeter::new(Timestamp::ZERO);
+    let utilizations = [1, 2].map(|second| {
+        meter.record_wait(Duration::from_millis(900));
+        let times = (
+            Duration::from_millis(100 * second),
+            Duration::from_millis(500 * second),
+        );
+        meter.poll_utilization(Timestamp::from_millis(1000 * second), || Some(times))
+    });
+    assert_eq!(utilizations, [Some(0.1), Some(0.8)]);
 }

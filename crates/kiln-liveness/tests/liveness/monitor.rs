@@ -94,6 +94,17 @@ fn returning_peer_restarts_the_grace_period() {
 }
 
 #[test]
+fn peers_that_are_silent_in_turn_are_kept_only_while_all_are() {
+    Harness::check_steps(&[
+        (120, [Silent, Working, Working], [Suspect, Healthy, Healthy]),
+        (120, [Working, Silent, Working], [Healthy, Suspect, Healthy]),
+        (800, [Working, Working, Silent], [Healthy, Healthy, Suspect]),
+        (800, [Silent, Working, Working], [Suspect, Healthy, Healthy]),
+        (500, [Silent, Working, Working], [Down, Healthy, Healthy]),
+    ]);
+}
+
+#[test]
 fn own_pause_counts_in_no_timeout() {
     let mut harness = Harness::new();
     harness.run_peers(20, [Working, Late, Working]);

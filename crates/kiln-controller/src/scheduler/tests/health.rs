@@ -209,3 +209,30 @@ fn poisonous_request_fails_only_its_own_call_after_a_bounded_number_of_attempts(
         assert_eq!(fixture.take_responses(), [(2, false)]);
     }
 }
+
+#[test]
+fn queued_background_requests_count_against_neither_the_worker_nor_admission() {
+    let fixture = &mut Fixture::new(Stage::Tool, 2, SchedulerSettings::default());
+    for call_index in 0..30 {
+        let tool = kiln_protocol::worker::ToolRequest {
+            is_background: Some(call_index > 0),
+            ..Default::default()
+        };
+        let request = Request {
+            kind: Some(request::Kind::Tool(tool)),
+            ..Default::default()
+        };
+        fixture
+            .scheduler
+            .start_request(call_index, request, Urgency::Unknown, fixture.now);
+    }
+    fixture.advance_time(20_000);
+    assert_eq!(
+        (fixture.take_responses().len(), list_problems(fixture).len()),
+        (0, 0)
+    );
+    assert_eq!(
+        fixture.scheduler.sample_pools(3, |_| true)[Stage::Tool as usize].request_count,
+        1.0
+    );
+}
