@@ -50,6 +50,9 @@ caller has only paused in, so the agent reads back what it has.
 
 ## Notes cost requests
 
-Most further turns are details, and each is now a request to the claims system. Keeping them in the state
-until the next lookup would lose them at a hang-up. They run in the background instead, on at most half
-of a worker's permits, so that a caller's lookup never queues behind them.
+Most further turns are details. Sending each as a note tripled the requests of `peak` at 4,000 calls, from
+10,461 to 32,660, and raised the mean number in flight from 86 to the limit of 400, so admission refused
+calls. Now the first detail and each requested note are sent at once, and the rest in batches and at the
+call's end. A dropped line loses an unsent batch, so the agent says only that such a detail is in the
+recording. Notes run in the background on at most half of a worker's permits, so that no lookup queues
+behind them.

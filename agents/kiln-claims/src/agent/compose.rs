@@ -40,6 +40,9 @@ impl Step<'_> {
                 .retain(|notice| *notice != Notice::PayoutOutcome);
         }
         self.count_question();
+        if matches!(self.closing, Closing::End(_)) {
+            self.send_details();
+        }
         let mut sentences = vec![std::mem::take(&mut self.remark)];
         for &notice in &self.notices {
             if let Some(sentence) = notice.build_sentence(self.state) {

@@ -10,6 +10,8 @@ use crate::language::{Rule, Utterance};
 
 /// The call log keeps every word; a description or a note gets this many characters.
 const MAX_TEXT_CHARACTERS: usize = 2000;
+/// About twelve turns.
+const DETAIL_BATCH_BYTES: usize = 700;
 /// A shorter turn is not offered back as the description of a loss.
 const MIN_DESCRIPTION_WORDS: usize = 3;
 
@@ -53,6 +55,7 @@ impl Step<'_> {
             self.add_notice(Notice::Description);
             self.state.confirmation = Some(Confirmation::SeparateLoss);
         } else {
+            self.send_details();
             self.state.suspend_claim(Phase::AwaitingDescription);
             if self.state.description.is_empty() {
                 self.remark = "All right, I can open another claim for a separate loss.".into();
@@ -83,7 +86,8 @@ impl Step<'_> {
             && !is_describing
             && !state.is_awaiting_result()
         {
-            state.resume_claim(index);
+            self.send_details();
+            self.state.resume_claim(index);
         } else if utterance.matches(Rule::ItemPayout)
             && current_count.is_some_and(|count| count < count_references(&state.description))
         {
@@ -188,14 +192,35 @@ impl Step<'_> {
         self.add_notice(Notice::Description);
     }
 
+    /// Sends the first detail, and any that the caller asks to have noted. Others are batched, which
+    /// spares the claims system a request for every turn, so the reply does not say that they are noted.
     fn note_detail(&mut self, utterance: &Utterance) {
-        self.add_note(NoteKind::Detail, utterance);
+        let is_urgent = self.state.unsent_details.is_none() || utterance.matches(Rule::NoteRequest);
+        let details = self.state.unsent_details.get_or_insert_default();
+        *details = build_text(details, utterance, *CARD_DIGITS.start());
+        let is_sent = is_urgent || details.len() >= DETAIL_BATCH_BYTES;
+        if is_sent {
+            self.send_details();
+        }
         self.remark = match self.state.payout {
             Payout::Offered => "I need a clear yes or no.",
             _ if self.state.is_awaiting_result() => "",
-            _ => "Thank you, I am adding those details to your claim.",
+            _ if is_sent => "Thank you, I am adding those details to your claim.",
+            _ => "Thank you, that is in the recording of this call.",
         }
         .into();
+    }
+
+    pub(super) fn send_details(&mut self) {
+        let details = self
+            .state
+            .unsent_details
+            .as_mut()
+            .map(std::mem::take)
+            .unwrap_or_default();
+        if !details.is_empty() {
+            self.add_note(NoteKind::Detail, &Utterance::parse(&details));
+        }
     }
 
     /// Sends a note, which needs a verified policy. Returns whether it did.

@@ -67,6 +67,7 @@ impl Step<'_> {
             }
             return self.add_notice(Notice::PolicyVerified);
         }
+        self.send_details();
         let query = PolicyQuery {
             policy_number: number.into(),
             caller_number: self.input.caller_number.clone(),

@@ -49,6 +49,9 @@ pub struct State {
     /// The results stated since the caller's last turn, which the caller may not have heard.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) stated_notices: Vec<Notice>,
+    /// The details since the last note, or `None` before the first.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) unsent_details: Option<String>,
     /// The line lost part of a turn, and the caller has heard no question since.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) has_missed_words: bool,

@@ -40,7 +40,7 @@ define_rules! {
     Correction = correction, SmallTalk = small_talk, ContactContext = contact_context,
     PolicyContext = policy_context, AccountContext = account_context,
     ReferenceContext = reference_context, CorrectionMarker = correction_marker,
-    DictationPadding = dictation_padding, ClauseStart = clause_start, Question = question, Wish = wish,
+    DictationPadding = dictation_padding, ClauseStart = clause_start, Question = question, NoteRequest = note_request, Wish = wish,
     NoClaimRequest = no_claim_request, ItemPayout = item_payout,
 }
 
