@@ -38,6 +38,19 @@ The nodes ran the released binary. The Rust check was built on `53c06df`, the la
 
 No other key fired in these runs, so the shorter words and longer delays caused no false alarm there.
 
+## My own errors
+
+Runs of the new platform showed these false findings, each confirmed in the call's history:
+
+- A request to repeat that the caller interrupted did not count as one.
+- The hold of "yes [4.6 s] please pay it" was timed from "it", although the payment was announced in the pause.
+- The amount in the announcement was taken for a new offer, so a second "yes" restarted the hold.
+- A key that the line lost took the match of the next equal key.
+- 2,030 actions that queued behind a slow claims system counted as missing, although their logs were open and said
+  that retries continued.
+- The Twilio carrier sent a stream with an unknown address to the webhook's gateway, which put both copies of a call
+  on one gateway.
+
 ## Stale audio under starvation
 
 A trace with true times had shown that all 96 "stale" frames of starved gateways were written before their

@@ -3,6 +3,7 @@
 import itertools
 from collections.abc import Iterator
 
+from check_service import MIN_FATAL_OUTAGE_US, OUTAGE_EFFECT_US
 from history import CARRIERS, LOST, ON_HOLD, SUPPRESSED, Call, Fault, History, MediaStream
 
 # A gateway that fails loses the frames that it has not yet had acknowledged.
@@ -86,7 +87,9 @@ def is_redirect_exempt(call: Call, history: History, stream: MediaStream) -> boo
         stream.gateway, closed_us - GATEWAY_IN_FLIGHT_US, closed_us + GATEWAY_IN_FLIGHT_US
     ):
         return True
-    return has_apology_ended(call, closed_us) or has_slow_links(history, stream.gateway, closed_us)
+    # Twilio speaks the apology, after the stream has closed.
+    outage_us = history.measure_outage_us(closed_us - OUTAGE_EFFECT_US, closed_us)
+    return outage_us >= MIN_FATAL_OUTAGE_US or has_slow_links(history, stream.gateway, closed_us)
 
 
 def has_slow_links(history: History, gateway: str, time_us: int) -> bool:

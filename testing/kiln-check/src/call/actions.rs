@@ -51,7 +51,7 @@ impl CallCheck<'_> {
                     }
                     Kind::ActionFinished(result) if result.id == *id => {
                         facts.state = match result.status() {
-                            ActionStatus::Delayed => facts.state,
+                            ActionStatus::Delayed => ActionState::Delayed,
                             ActionStatus::Succeeded | ActionStatus::Rejected => ActionState::Done,
                             ActionStatus::Withdrawn
                                 if requests.iter().any(|(request_id, _)| request_id == id) =>
@@ -68,7 +68,9 @@ impl CallCheck<'_> {
                     Kind::CallClosed(_)
                         if matches!(
                             facts.state,
-                            ActionState::Unfinished | ActionState::Interrupted
+                            ActionState::Unfinished
+                                | ActionState::Delayed
+                                | ActionState::Interrupted
                         ) =>
                     {
                         facts.state = ActionState::Abandoned;
@@ -94,10 +96,20 @@ impl CallCheck<'_> {
 
     fn build_notification_facts(&self, id: ActionId, notification: &Action) -> Option<ActionFacts> {
         let ActionId { turn, step, index } = id;
-        build_facts(
+        let mut facts = build_facts(
             notification,
             format!("{}-{turn}-{step}-{index}-notice", self.log.call_id),
-        )
+        )?;
+        let state = self.iter_record_kinds().find_map(|kind| match kind {
+            Kind::NotificationFinished(result) if result.id == id => Some(match result.status() {
+                ActionStatus::Parked => ActionState::Parked,
+                _ => ActionState::Done,
+            }),
+            Kind::CallClosed(_) => Some(ActionState::Abandoned),
+            _ => None,
+        });
+        facts.state = state.unwrap_or(facts.state);
+        Some(facts)
     }
 
     pub(super) fn describe_unpaid_approval(&self) -> Option<String> {
