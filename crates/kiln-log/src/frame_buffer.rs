@@ -84,13 +84,20 @@ impl FrameBuffer {
 
     /// Appends all but the first `skipped_count` frames of `group`, which the journal has at `address`.
     #[inline]
-    pub fn push_group(&mut self, group: EncodedFrames<'_>, skipped_count: u32, address: u64) {
+    pub fn push_group(
+        &mut self,
+        group: EncodedFrames<'_>,
+        skipped_count: u32,
+        address: Option<u64>,
+    ) {
         if skipped_count >= group.frame_count() {
             return;
         }
         if skipped_count == 0 {
             self.push_encoded(group.as_bytes(), group.frame_count());
-            self.open_extents.push(address, group.as_bytes().len());
+            if let Some(address) = address {
+                self.open_extents.push(address, group.as_bytes().len());
+            }
         } else {
             let start = self.range.end;
             let (frames, sent_frames) = decode_range(
@@ -441,7 +448,7 @@ mod tests {
                     let sent_frames = build_sent_frames(start..start + frames.len() as u32);
                     encode_frames(&frames, &sent_frames, &mut encoded);
                     let group = EncodedFrames::parse(&mut &encoded[..]).unwrap();
-                    buffer.push_group(group, skipped_count, journal.len() as u64);
+                    buffer.push_group(group, skipped_count, Some(journal.len() as u64));
                     journal.extend(&encoded);
                     expected.extend(frames.into_iter().skip(skipped_count as usize));
                 }

@@ -329,7 +329,7 @@ impl LogReader {
             if let Some(state) = reply.state {
                 let origin = Origin::parse(&state.origin)?;
                 log.get_or_insert_with(|| StoredLog::new(origin))
-                    .merge_state(&state);
+                    .merge_state(&state, None);
             }
         }
         // The replicas with the end of the call may have archived and dropped it meanwhile.

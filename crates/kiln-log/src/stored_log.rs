@@ -9,6 +9,7 @@ use bytes::Bytes;
 use kiln_archive::AudioPart;
 use kiln_protocol::CallId;
 use kiln_protocol::frame::parse_packed;
+use kiln_protocol::frame_codec::EncodedFrames;
 
 pub(crate) use self::eviction::EvictedItem;
 use self::eviction::RecordSpill;
@@ -134,7 +135,7 @@ impl StoredLog {
             _ if run.term != self.last_term => return Err(Rejection::Gap),
             Payload::Frames(group) => {
                 let address = end_address - group.as_bytes().len() as u64;
-                self.frames.push_group(group, held_count, address)
+                self.frames.push_group(group, held_count, Some(address))
             }
             Payload::Record { body, is_close } if held_count == 0 => {
                 let body = Bytes::copy_from_slice(body);
@@ -151,8 +152,8 @@ impl StoredLog {
         Ok(())
     }
 
-    /// Takes from `state` whatever is newer.
-    pub fn merge_state(&mut self, state: &CallState) {
+    /// Takes from `state` whatever is newer. The entry journal's copy of it ends at `end_address`.
+    pub fn merge_state(&mut self, state: &CallState, end_address: Option<u64>) {
         self.claim = self.claim.max(state.claim);
         self.replayed_committed_count = self
             .replayed_committed_count
@@ -166,7 +167,7 @@ impl StoredLog {
             .as_ref()
             .filter(|_| state.version > self.version())
         {
-            self.replace_suffix(suffix, state.version.last_term);
+            self.replace_suffix(suffix, state, end_address);
         }
         // Every log of the sender's term or a later one holds what the sender knew as committed.
         if self.last_term >= state.version.last_term {
@@ -235,8 +236,7 @@ impl StoredLog {
                 first_record: start.record_count,
                 records: self.records[start.record_count as usize..].to_vec(),
                 first_frame,
-                frames: self.frames.copy_range(first_frame..self.frames.end()),
-                sent_frames: self.frames.copy_sent_frames(first_frame..self.frames.end()),
+                frames: None,
                 is_closed: self.is_closed,
             }
         });
@@ -245,6 +245,9 @@ impl StoredLog {
             committed_count: self.committed_count,
             replay_start: self.replay_start,
             parts: self.parts.clone(),
+            frame_groups: suffix.as_ref().map_or_else(Bytes::new, |suffix| {
+                self.copy_groups(suffix.first_frame..self.frames.end())
+            }),
             suffix,
             ..self.build_promise(call_id)
         }
@@ -283,12 +286,16 @@ impl StoredLog {
                 records: self.records[start.record_count as usize..end.record_count as usize]
                     .to_vec(),
                 first_frame,
-                frames: self.frames.copy_range(first_frame..end.frame_count),
-                sent_frames: self.frames.copy_sent_frames(first_frame..end.frame_count),
+                frames: None,
                 is_closed: false,
             }),
+            frame_groups: self.copy_groups(first_frame..end.frame_count),
             ..self.build_state(call_id, None)
         }
+    }
+
+    fn copy_groups(&self, frames: Range<u32>) -> Bytes {
+        self.frames.share_range(frames).concat().into()
     }
 
     /// Returns the first frame that stays in memory for a takeover.
@@ -353,13 +360,14 @@ impl StoredLog {
     }
 
     /// Does nothing unless the entries before `suffix` are committed here or archived.
-    fn replace_suffix(&mut self, suffix: &LogSuffix, last_term: u32) {
+    fn replace_suffix(&mut self, suffix: &LogSuffix, state: &CallState, end_address: Option<u64>) {
+        let last_term = state.version.last_term;
         if self.is_close_committed() {
             self.last_term = last_term;
             return;
         }
         let committed = self.committed_length();
-        let Ok(mut frames) = parse_packed(&suffix.frames) else {
+        let Ok(packed_frames) = parse_packed(suffix.frames()) else {
             return;
         };
         if suffix.first_record > committed.record_count {
@@ -367,23 +375,26 @@ impl StoredLog {
         }
         if (self.frames.start()..=committed.frame_count).contains(&suffix.first_frame) {
             // Evicted frames are committed, so `suffix` has the same ones.
-            let kept_end = suffix.first_frame.max(self.frames.evicted_end());
-            if frames
-                .split_off(..(kept_end - suffix.first_frame) as usize)
-                .is_none()
-            {
-                return;
-            }
-            self.frames.truncate(kept_end);
+            self.frames
+                .truncate(suffix.first_frame.max(self.frames.evicted_end()));
         } else if suffix.first_frame <= self.archived_frame_count() {
             self.frames = FrameBuffer::starting_at(suffix.first_frame);
         } else {
             return;
         }
+        let held_count = self.frames.end() - suffix.first_frame;
         self.frames.extend(
-            frames,
-            parse_packed(&suffix.sent_frames).unwrap_or_default(),
+            packed_frames.get(held_count as usize..).unwrap_or_default(),
+            &[],
         );
+        let (mut groups, mut first_frame) = (&state.frame_groups[..], suffix.first_frame);
+        while let Some(group) = EncodedFrames::parse(&mut groups) {
+            let address =
+                end_address.map(|end| end - (group.as_bytes().len() + groups.len()) as u64);
+            self.frames
+                .push_group(group, self.frames.end() - first_frame, address);
+            first_frame += group.frame_count();
+        }
         self.records.truncate(suffix.first_record as usize);
         // Copied, so that a record does not keep the whole message allocated.
         self.records

@@ -1,7 +1,7 @@
 //! Keeps the archive's backlog on disk instead of in memory.
 //!
 //! Frames that wait for the archive are *evicted*: only their extents in the entry journal stay in
-//! memory. Bytes that the journal does not hold in that form, such as copies from a peer and a closed
+//! memory. Bytes that the journal does not hold in that form, such as a truncated block and a closed
 //! call's records, are first *spilled* to it. Whatever needs evicted data loads it and tries again.
 
 use std::io;

@@ -134,10 +134,10 @@ impl Replay {
         blob: &[u8],
     ) -> Result<(), ProtocolError> {
         let segment = (kind == JournalKind::Checkpoints).then_some(location.segment);
+        let max_resident_count = ReplicaSettings::default().get_max_resident_frame_count();
         match decode_message(Bytes::copy_from_slice(blob))? {
             Message::Append(_, runs) => {
                 let end_address = self.addresses.push_blob(location) + blob.len() as u64;
-                let max_resident_count = ReplicaSettings::default().get_max_resident_frame_count();
                 let mut runs = &runs[..];
                 while !runs.is_empty() {
                     let run = Run::parse(&mut runs)?;
@@ -171,7 +171,12 @@ impl Replay {
                     .logs
                     .entry(state.call_id)
                     .or_insert_with(|| (StoredLog::new(origin), segment));
-                log.merge_state(&state);
+                let end_address = (kind == JournalKind::Entries)
+                    .then(|| self.addresses.push_blob(location) + blob.len() as u64);
+                log.merge_state(&state, end_address);
+                if end_address.is_some() {
+                    log.evict_frames(max_resident_count, &mut ReplayedJournal);
+                }
                 log.replayed_committed_count =
                     log.replayed_committed_count.max(state.committed_count);
             }

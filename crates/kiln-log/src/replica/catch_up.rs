@@ -21,6 +21,8 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The limits on jobs that are waiting for a peer.
 const MAX_URGENT_JOBS: usize = 512;
 const MAX_THROTTLED_JOBS: usize = 64;
+/// In an archive outage a reply holds a whole call, so throttled jobs are also limited by size.
+const MAX_THROTTLED_REPLY_BYTES: usize = 8 << 20;
 /// Throttled jobs wait while more than this is unsynced, and slow down from a quarter of it, so
 /// that live appends stay fast.
 const MAX_THROTTLED_BACKLOG_BYTES: u64 = 16 << 20;
@@ -74,6 +76,8 @@ pub(super) struct CatchUp {
     fetching_count: usize,
     throttled_until: Timestamp,
     is_throttled: bool,
+    /// A decaying maximum of the sizes of replies.
+    reply_bytes: Option<usize>,
 }
 
 impl CatchUp {
@@ -149,6 +153,9 @@ impl Replica {
     pub(super) fn start_catch_up_jobs(&mut self, now: Timestamp) {
         let usage = self.disk.journals.usage();
         self.catch_up.is_throttled = now < self.catch_up.throttled_until;
+        let max_throttled_count = (self.catch_up.reply_bytes)
+            .map_or(0, |bytes| MAX_THROTTLED_REPLY_BYTES / bytes)
+            .clamp(4, MAX_THROTTLED_JOBS);
         for priority in [Priority::Urgent, Priority::Live, Priority::Idle] {
             let max_job_count = match priority {
                 _ if usage.backlog_bytes >= usage.max_backlog_bytes / 2 => 0,
@@ -159,9 +166,9 @@ impl Replica {
                     0
                 }
                 _ if usage.backlog_bytes > MAX_THROTTLED_BACKLOG_BYTES / 4 => {
-                    MAX_THROTTLED_JOBS / 4
+                    max_throttled_count.div_ceil(4)
                 }
-                _ => MAX_THROTTLED_JOBS,
+                _ => max_throttled_count,
             };
             while self.catch_up.fetching_count < max_job_count
                 && let Some(call_id) = self.catch_up.queues[priority as usize].pop_front()
@@ -229,7 +236,7 @@ impl Replica {
                 self.unrecovered_calls.insert(call_id);
                 job.staged_log
                     .get_or_insert_with(|| Box::new(StoredLog::new(origin)))
-                    .merge_state(&state);
+                    .merge_state(&state, None);
             }
             // A late reply to an expired job may omit entries that only that job had staged.
             if self
@@ -270,7 +277,8 @@ impl Replica {
             )
         };
         let previous = summarize(&call.log);
-        call.log.merge_state(&state);
+        let (entry, end_address) = self.disk.encode_state(&state);
+        call.log.merge_state(&state, Some(end_address));
         if call.log.archived_frame_count() > previous.0 {
             call.archived_at = now;
         }
@@ -287,7 +295,7 @@ impl Replica {
             }
         }
         if summarize(&call.log) != previous {
-            self.disk.append_entry(Body::State(state));
+            self.disk.append_state(&entry);
         }
     }
 
@@ -370,8 +378,11 @@ impl Replica {
             call.is_trusted = true;
         } else if let Some(log) = job.staged_log {
             let state = log.build_state(call_id, Some(0));
-            self.insert_trusted_call(call_id, *log, now);
-            self.disk.append_entry(Body::State(state));
+            let (entry, end_address) = self.disk.encode_state(&state);
+            self.disk.append_state(&entry);
+            let mut journaled_log = StoredLog::new(*log.origin);
+            journaled_log.merge_state(&state, Some(end_address));
+            self.insert_trusted_call(call_id, journaled_log, now);
         }
         if was_unrecovered {
             self.record_lost_entries(call_id);
@@ -418,6 +429,8 @@ impl Replica {
     }
 
     fn charge_throttle(&mut self, byte_count: usize, now: Timestamp) {
+        self.catch_up.reply_bytes =
+            Some(byte_count.max(self.catch_up.reply_bytes.unwrap_or(0) / 16 * 15));
         self.statistics.fetched_bytes += byte_count as u64;
         let cost = Duration::from_secs_f64(
             byte_count as f64 / self.settings.catch_up_bytes_per_s.max(1) as f64,

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use kiln_protocol::Timestamp;
 use kiln_store::{Event, JournalPair, Location, Position};
 use zerocopy::IntoBytes;
 
 use crate::extent::{AddressMap, Extents};
-use crate::wire::{BatchHeader, Body, SPILL_TAG, encode_control};
+use crate::wire::{BatchHeader, Body, CallState, SPILL_TAG, encode_control};
 
 /// The longest time that archived data stays in the active segment of a journal with little traffic.
 const SEAL_INTERVAL: Duration = Duration::from_secs(60);
@@ -66,6 +67,19 @@ impl Disk {
             let location = self.append_blob(&[BatchHeader::new(0, false).as_bytes(), runs]);
             self.addresses.push_blob(location);
         }
+    }
+
+    /// Encodes `state`, and returns the address of its end if it is appended next.
+    pub fn encode_state(&self, state: &CallState) -> (Bytes, u64) {
+        let entry = encode_control(Body::State(state.clone()));
+        let end_address = self.addresses.next_address() + entry.len() as u64;
+        (entry, end_address)
+    }
+
+    /// Appends the result of [`Self::encode_state`].
+    pub fn append_state(&mut self, entry: &[u8]) {
+        let location = self.append_blob(&[entry]);
+        self.addresses.push_blob(location);
     }
 
     /// Appends a copy of `bytes` that a replay ignores, unless the journal is full.
