@@ -20,6 +20,10 @@ because a paused gateway reads an outage's two sides at once.
 The first two were rejected on paper. SIPp replays identical packets for a repeated digit, so an exact copy
 also restarts the stream if it has the marker bit, follows a pause and is followed by more copies.
 
+`weak-lines` then showed holds that were 100 to 160 ms short. A key press started the silence timer even for a
+source that sends its silence, and each lost event packet counted as a frame, so that time was logged twice. A press
+now advances by its own duration field, and the excess of separate silences is added up.
+
 On Twilio, my first version logged silence from a timer, as for RTP. An existing test showed the fault: a
 stalled TCP connection then counted as the caller's silence. Silence now needs the echo of a mark, which
 cannot overtake audio.

@@ -115,7 +115,7 @@ impl RtpReceiver {
 
     pub fn handle_info_key(&mut self, now: Timestamp, key: u8, timeline: &mut Timeline) {
         (self.depacketizer.keypad).start_press(now, key, KeyMethod::Info, timeline);
-        self.depacketizer.announce_silence(now);
+        self.depacketizer.record_press(now);
     }
 
     /// Confirms the current silence if the source's `packet_count` shows that nothing is missing.
@@ -225,6 +225,12 @@ struct Depacketizer {
     filled_sample_count: u32,
     is_silence_announced: bool,
     is_in_speech: bool,
+    /// A key press, for which a source may pause its audio, has followed the last audio.
+    has_press: bool,
+    /// Lost packets whose length the next audio will show.
+    unlogged_loss_count: u32,
+    /// How far the silence that replaced delayed packets has put the log ahead of the source.
+    excess_sample_count: u32,
     /// The samples received since the last speech or suppressed silence.
     quiet_sample_count: u32,
     is_source_continuous: bool,
@@ -264,14 +270,16 @@ impl Depacketizer {
         if matches!(packet.payload_type(), PCMU | PCMA) && !packet.payload().is_empty() {
             return self.handle_audio(now, packet, lost_count, timeline);
         }
-        // Comfort noise, a telephone event or a keep-alive. Its timestamp does not give the
-        // length of a loss, so each lost packet counts as one frame.
+        // Comfort noise, a telephone event or a keep-alive.
         let event = self.parse_event(packet);
         let (is_event, event_duration) = (event.is_some(), event.map_or(0, |event| event.duration));
         if is_event {
-            // Otherwise the silence before the press would count as a pause after it.
-            let silent_count = (self.count_skipped_samples(packet.timestamp()))
-                .saturating_sub(lost_count * FRAME_BYTES as u32);
+            // Otherwise the silence before the press would count as a pause after it. Within the press,
+            // the audio for its last frames may still follow.
+            let elapsed_count = event_duration.saturating_sub(3 * FRAME_SAMPLE_COUNT);
+            let silent_count = (self
+                .count_skipped_samples(packet.timestamp().wrapping_add(elapsed_count)))
+            .saturating_sub(lost_count * FRAME_BYTES as u32);
             self.fill_silence(now, silent_count, timeline);
         }
         if lost_count > 0 || is_event || packet.payload_type() == COMFORT_NOISE {
@@ -282,7 +290,22 @@ impl Depacketizer {
                 lost_count > 0 || self.is_delayed(packet.timestamp().wrapping_add(event_duration)),
             );
         }
-        self.push_loss(now, lost_count * FRAME_SAMPLE_COUNT, timeline);
+        // Each lost packet counts as one frame, unless an event shows that less time is missing.
+        // The audio for the event's last frame may follow it.
+        let mut lost_sample_count = lost_count * FRAME_SAMPLE_COUNT;
+        if is_event && let Some(expected) = self.next_timestamp {
+            let advance = packet
+                .timestamp()
+                .wrapping_add(event_duration)
+                .wrapping_sub(expected) as i32;
+            lost_sample_count = lost_sample_count.min(
+                (advance.max(0) as u32)
+                    .saturating_sub(self.filled_sample_count + FRAME_SAMPLE_COUNT),
+            );
+        }
+        self.unlogged_loss_count =
+            (self.unlogged_loss_count).max(lost_count - lost_sample_count / FRAME_SAMPLE_COUNT);
+        self.push_loss(now, lost_sample_count, timeline);
         match event {
             Some(event) => self.handle_event(now, event, timeline),
             None => self.announce_silence(now),
@@ -333,7 +356,9 @@ impl Depacketizer {
         self.presses
             .first_audio_timestamp
             .get_or_insert(packet.timestamp());
+        let lost_count = lost_count + std::mem::take(&mut self.unlogged_loss_count);
         self.resolve_interval(now, packet, lost_count, timeline);
+        self.record_excess(packet.timestamp());
         let payload = packet.payload();
         for chunk in payload.chunks(FRAME_BYTES) {
             let samples = &mut [0; FRAME_BYTES][..chunk.len()];
@@ -348,7 +373,7 @@ impl Depacketizer {
         self.next_timestamp = Some(packet.timestamp().wrapping_add(payload.len() as u32));
         self.next_audio_at = Some(now + SAMPLE_DURATION * payload.len() as u32);
         self.filled_sample_count = 0;
-        self.is_silence_announced = false;
+        (self.is_silence_announced, self.has_press) = (false, false);
         self.is_in_speech = timeline.is_in_speech();
         self.quiet_sample_count = if self.is_in_speech {
             0
@@ -372,7 +397,7 @@ impl Depacketizer {
         // A relay that renumbers its packets shows an upstream loss only in the timestamps.
         let is_unexplained_jump = advance >= FRAME_BYTES as i32
             && (self.is_in_speech || self.is_source_continuous)
-            && !(self.is_silence_announced || packet.marker_bit());
+            && !(self.is_silence_announced || self.has_press || packet.marker_bit());
         if advance >= FRAME_BYTES as i32 * 2 && lost_count == 0 {
             self.tones = ToneDetector::default();
         }
@@ -413,12 +438,15 @@ impl Depacketizer {
         if sample_count == 0 {
             return;
         }
-        (self.quiet_sample_count, self.is_source_continuous) = (0, false);
+        if !self.has_press || sample_count > self.filled_sample_count + MAX_EXCESS_SILENCE {
+            (self.quiet_sample_count, self.is_source_continuous) = (0, false);
+        }
         // Silence counts toward a payout's hold, so it cannot exceed the time that passed.
         let elapsed = now - self.next_audio_at.unwrap_or(now) + JITTER_ALLOWANCE;
         let elapsed_frame_count =
             elapsed.div_duration_f64(SAMPLE_DURATION) as u32 / FRAME_BYTES as u32;
         let missing_count = sample_count
+            .saturating_sub(self.excess_sample_count)
             .min(elapsed_frame_count * FRAME_BYTES as u32)
             .saturating_sub(self.filled_sample_count);
         self.filled_sample_count += missing_count;
@@ -434,7 +462,7 @@ impl Depacketizer {
     }
 
     fn handle_event(&mut self, now: Timestamp, event: TelephoneEvent, timeline: &mut Timeline) {
-        self.announce_silence(now);
+        self.record_press(now);
         match (self.presses.handle_event(event), event.get_key()) {
             (true, Some(key)) => self
                 .keypad
@@ -442,6 +470,29 @@ impl Depacketizer {
             (false, Some(key)) => self.keypad.extend_press(now, key),
             (_, None) => {}
         }
+    }
+
+    /// A continuous source gets no timer, which would log the time of a stall after the press twice.
+    fn record_press(&mut self, now: Timestamp) {
+        self.has_press = true;
+        if !self.is_source_continuous {
+            self.announce_silence(now);
+        }
+    }
+
+    /// Adds up the excess of separate silences, until it is reported as a gap.
+    fn record_excess(&mut self, timestamp: u32) {
+        self.excess_sample_count = if self.is_delayed(timestamp) {
+            0
+        } else {
+            self.count_excess_samples(timestamp)
+        };
+    }
+
+    fn count_excess_samples(&self, timestamp: u32) -> u32 {
+        let filled_count = self.next_timestamp.map_or(0, |_| self.filled_sample_count);
+        (self.excess_sample_count.saturating_add(filled_count))
+            .saturating_sub(self.count_skipped_samples(timestamp))
     }
 
     fn count_skipped_samples(&self, timestamp: u32) -> u32 {
@@ -452,27 +503,23 @@ impl Depacketizer {
 
     /// Returns whether far more silence has been logged than the sender had reached at `timestamp`.
     fn is_delayed(&self, timestamp: u32) -> bool {
-        self.next_timestamp.is_some()
-            && self.filled_sample_count
-                >= self.count_skipped_samples(timestamp) + MAX_EXCESS_SILENCE
+        self.count_excess_samples(timestamp) >= MAX_EXCESS_SILENCE
     }
 
     #[inline]
     fn get_silence_deadline(&self) -> Timestamp {
-        match self.next_audio_at {
-            None => Timestamp::MAX,
-            Some(due_at) if self.filled_sample_count == 0 && !self.is_silence_announced => {
-                due_at
-                    + if self.is_source_continuous {
-                        CONTINUOUS_SOURCE_DELAY
-                    } else if self.is_in_speech {
-                        INTERRUPTED_SPEECH_DELAY
-                    } else {
-                        UNANNOUNCED_SILENCE_DELAY
-                    }
-            }
-            Some(due_at) => due_at + JITTER_ALLOWANCE + SAMPLE_DURATION * self.filled_sample_count,
-        }
+        let first_delay = if self.is_silence_announced {
+            Duration::ZERO
+        } else if self.is_source_continuous {
+            CONTINUOUS_SOURCE_DELAY
+        } else if self.is_in_speech {
+            INTERRUPTED_SPEECH_DELAY
+        } else {
+            UNANNOUNCED_SILENCE_DELAY
+        };
+        self.next_audio_at.map_or(Timestamp::MAX, |due_at| {
+            due_at + first_delay.max(JITTER_ALLOWANCE + SAMPLE_DURATION * self.filled_sample_count)
+        })
     }
 }
 

@@ -696,3 +696,66 @@ fn unpaced_or_jumping_stream_adds_a_bounded_number_of_frames() {
         assert!(line.take_frames().len() < 900);
     }
 }
+
+#[test]
+fn loss_and_delay_around_a_press_do_not_lengthen_the_log() {
+    for (has_audio_in_press, first_index, lost_count, delay_ms) in (55..75).flat_map(|index| {
+        [
+            (true, index, 0, 180),
+            (true, index, 3, 0),
+            (true, index, 7, 180),
+            (false, index, 0, 180),
+            (false, index, 3, 180),
+        ]
+    }) {
+        let (mut line, mut sequence) = (Line::new(), 0);
+        for index in 0..90u16 {
+            let is_lost = (first_index..first_index + lost_count).contains(&index);
+            let is_in_press = (60..67).contains(&index);
+            line.advance_ms(if index == first_index { delay_ms } else { 20 });
+            let event = build_event(b'1', index.wrapping_sub(60));
+            let packets = [
+                is_in_press.then_some((EVENT, 60, &event[..])),
+                (has_audio_in_press || !is_in_press).then_some((PCMU, index, &[0xFE; 160][..])),
+            ];
+            for (payload_type, frame_index, payload) in packets.into_iter().flatten() {
+                sequence += 1;
+                if !is_lost {
+                    line.send_packet(
+                        payload_type,
+                        sequence,
+                        u32::from(frame_index) * 160,
+                        payload,
+                    );
+                }
+            }
+        }
+        let frames = line.take_frames();
+        let case = format!("{has_audio_in_press} {first_index} {lost_count} {delay_ms}");
+        assert_eq!(frames.len(), 90, "{case}");
+        let lost_frames = frames
+            .iter()
+            .filter(|frame| frame.flags & CallerFrame::LOST != 0);
+        assert!(lost_frames.count() >= lost_count.into(), "{case}");
+    }
+}
+
+#[test]
+fn delays_that_add_up_to_200_ms_of_silence_are_a_gap() {
+    let mut line = Line::new();
+    let summaries = [0, 1, 2].map(|index| {
+        line.send_audio(2 * index, index.into(), 'a');
+        line.send_packet(
+            COMFORT_NOISE,
+            2 * index + 1,
+            u32::from(index + 1) * 160,
+            &[60],
+        );
+        line.advance_ms(160);
+        line.take_summary()
+    });
+    assert_eq!(
+        summaries.map(|summary| summary.contains('!')),
+        [false, false, true]
+    );
+}
