@@ -228,7 +228,7 @@ components:
             required: [at_ms, kind, description]
             properties:
               at_ms: { type: integer }
-              kind: { enum: [takeover, new_leg, gap, transfer_failed, closed] }
+              kind: { enum: [takeover, new_leg, gap, late_speech, transfer_failed, closed] }
               description: { type: string }
         actions: { type: array, items: { $ref: "#/components/schemas/Action" } }
         records:

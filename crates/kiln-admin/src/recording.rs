@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use kiln_audio::{Frame, SILENT_FRAME};
 use kiln_protocol::CallId;
+use kiln_protocol::frame::list_late_frames;
 use kiln_protocol::record::record::Kind;
 
 use crate::detail::{Playback, decode_records};
@@ -12,6 +13,7 @@ use crate::{Admin, Error};
 impl Admin {
     /// Returns a WAV file with the caller's audio on the left channel, and the agent's audio that
     /// was played on the right. Release 0.1.0 did not log the latter, so its calls have silence there.
+    /// Late frames follow the end, so that every other frame keeps the time that the transcript gives it.
     pub fn export_recording(&self, call_id: CallId) -> Result<Vec<u8>, Error> {
         let log = self.read_log(call_id)?;
         let frames = self.require_frames(&log)?;
@@ -21,9 +23,15 @@ impl Admin {
             .iter()
             .map(|frame| ((frame.epoch, frame.index), &frame.audio))
             .collect();
-        let caller_channel: Vec<Frame> = frames.iter().map(|frame| frame.audio).collect();
-        let mut agent_channel = vec![SILENT_FRAME; frames.len()];
-        for record in decode_records(&log.records)? {
+        let records = decode_records(&log.records)?;
+        let mut caller_channel: Vec<Frame> = frames.iter().map(|frame| frame.audio).collect();
+        caller_channel.extend(
+            list_late_frames(&records)
+                .iter()
+                .map(|(_, frame)| frame.audio),
+        );
+        let mut agent_channel = vec![SILENT_FRAME; caller_channel.len()];
+        for record in records {
             let Some(Kind::SegmentStarted(segment)) = record.kind else {
                 continue;
             };

@@ -95,6 +95,8 @@ pub(crate) struct Call {
     /// Absent once the signalling task has been told of the end.
     events: Option<mpsc::Sender<LegEvent>>,
     role: Role,
+    /// This former owner has the call again, but the carrier may not have returned to it yet.
+    is_returning: bool,
     /// A controller has admitted the call or logged this source.
     has_started: bool,
     is_ringing_transfer_target: bool,
@@ -132,6 +134,7 @@ impl Call {
             phase: Phase::Active,
             events: Some(events),
             role: Role::from_source(source),
+            is_returning: false,
             has_started: false,
             is_ringing_transfer_target: false,
             sent_frame_count: 0,
@@ -258,7 +261,8 @@ impl Call {
         session.set_hold(now, is_on_hold, &mut self.timeline);
         // Otherwise the handle may have been released, and name another call.
         if can_play {
-            (context.driver.client).set_playout_stopped(self.handle, session.is_on_hold());
+            let is_stopped = session.is_on_hold() || self.is_returning;
+            (context.driver.client).set_playout_stopped(self.handle, is_stopped);
         }
     }
 

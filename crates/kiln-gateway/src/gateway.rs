@@ -19,6 +19,7 @@ use crate::Settings;
 use crate::admission::Admission;
 use crate::call::{Call, Context};
 use crate::carrier_silence::{CarrierSilence, get_silence_weight};
+use crate::invitations::InvitationQueue;
 use crate::isolation::Isolation;
 use crate::leg::{CallSource, Command, LegEvent, LegId, LegOutcome};
 use crate::media::{Media, MediaEnd, RtpPort, StreamSocket};
@@ -48,7 +49,7 @@ pub struct Gateway {
     deadlines: Vec<Timestamp>,
     indexes_by_leg: FxHashMap<LegId, usize>,
     indexes_by_handle: Vec<usize>,
-    invitations: Vec<Invitation>,
+    invitations: InvitationQueue<Invitation>,
     removed_indexes: Vec<usize>,
     admission: Admission,
     carrier_silence: CarrierSilence,
@@ -83,7 +84,7 @@ impl Gateway {
             deadlines: Vec::new(),
             indexes_by_leg: FxHashMap::default(),
             indexes_by_handle: Vec::new(),
-            invitations: Vec::new(),
+            invitations: InvitationQueue::new(),
             removed_indexes: Vec::new(),
             admission: Admission::new(settings),
             carrier_silence: CarrierSilence::default(),
@@ -106,6 +107,9 @@ impl Gateway {
     pub fn start_iteration(&mut self, polled_at: Timestamp, read_clock: &impl Fn() -> Timestamp) {
         let interval = polled_at - std::mem::replace(&mut self.polled_at, polled_at);
         self.context.record_poll_interval(polled_at, interval);
+        // Without calls, the event loop sleeps until its next event.
+        let busy_interval = interval * u32::from(!self.calls.is_empty());
+        self.invitations.start_iteration(busy_interval);
         self.handle_client_events(read_clock);
     }
 
@@ -344,6 +348,9 @@ impl Gateway {
         let client = &self.context.driver.client;
         let outcome = match source {
             CallSource::Redundant(_) if self.drain_deadline.is_some() => {
+                return Err(LegOutcome::GatewayFull);
+            }
+            CallSource::Invited(_) if self.invitations.is_starved() => {
                 return Err(LegOutcome::GatewayFull);
             }
             // Every live controller reports no room, so asking one only adds delay.

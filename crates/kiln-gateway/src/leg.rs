@@ -79,6 +79,8 @@ pub enum Command {
     /// Starts or changes the RTP session. The reply is the local port, or `None` if none is ready yet.
     ConfigureRtp(Box<RtpParameters>, oneshot::Sender<Option<u16>>),
     SaveState(Bytes),
+    /// A re-INVITE has its final response, of any status.
+    CompleteReinvite,
     /// A key from a SIP `INFO` request.
     PressKey(u8),
     /// The carrier is ringing the transfer target; the call is on hold until the outcome.

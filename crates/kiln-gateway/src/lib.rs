@@ -12,6 +12,7 @@ mod driver;
 #[cfg(test)]
 mod fuzz;
 mod gateway;
+mod invitations;
 mod isolation;
 mod leg;
 mod listener;

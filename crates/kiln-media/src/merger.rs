@@ -215,7 +215,10 @@ impl Merger {
     /// Keeps the frames of `candidate` pending until it is the owner or no longer the candidate.
     pub fn set_candidate(&mut self, candidate: Option<u32>) {
         for input in &mut self.inputs {
-            let is_waiting = Some(input.source) == candidate && input.source != self.feed;
+            // A rank from a later owner number could not be restored.
+            let is_waiting = Some(input.source) == candidate
+                && input.source != self.feed
+                && input.rank <= Some(input.source);
             input.rank = (!is_waiting).then_some(input.rank.unwrap_or(input.source));
         }
     }

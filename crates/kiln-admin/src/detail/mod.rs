@@ -41,7 +41,7 @@ pub struct CallDetail {
     pub events: Vec<CallEvent>,
     /// Every action that a plan requested.
     pub actions: Vec<ActionDetail>,
-    /// The log's control records, without the carrier state, which holds the resume token.
+    /// The log's control records, without late audio or the carrier state, which holds the resume token.
     pub records: Vec<Record>,
 }
 
@@ -80,7 +80,9 @@ impl Admin {
             events: timeline::list_events(&records),
             actions,
             damaged_objects,
-            records,
+            records: (records.into_iter())
+                .filter(|record| !matches!(record.kind, Some(Kind::LateFrames(_))))
+                .collect(),
         })
     }
 

@@ -74,7 +74,7 @@ pub struct StageSpan {
 pub struct CallEvent {
     /// When it happened.
     pub at_ms: u64,
-    /// `takeover`, `new_leg`, `gap`, `transfer_failed` or `closed`.
+    /// `takeover`, `new_leg`, `gap`, `late_speech`, `transfer_failed` or `closed`.
     pub kind: &'static str,
     /// A description for display.
     pub description: String,
@@ -232,6 +232,21 @@ pub(super) fn list_events(records: &[Record]) -> Vec<CallEvent> {
                     started.controller, started.term
                 ),
             ),
+            Kind::LegStarted(started) if started.is_continuous() => (
+                "new_leg",
+                format!("leg {} continued without a gap", started.leg),
+            ),
+            Kind::LateTranscript(late) if !late.words.is_empty() => {
+                frame_index = late.position;
+                let words: Vec<_> = late.words.iter().map(|word| &*word.text).collect();
+                (
+                    "late_speech",
+                    format!(
+                        "\"{}\" arrived late; it is at the end of the recording",
+                        words.join(" ")
+                    ),
+                )
+            }
             Kind::LegStarted(started) => (
                 "new_leg",
                 format!(

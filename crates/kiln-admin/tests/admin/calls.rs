@@ -206,6 +206,25 @@ fn recording_has_the_logged_audio_and_only_the_played_agent_frames() {
 }
 
 #[test]
+fn late_audio_follows_the_recording_and_is_not_in_the_records() {
+    let mut call = make_call(1, 0, ActionStatus::Succeeded);
+    call.late_frame = Some(kiln_protocol::frame::CallerFrame {
+        audio: [7; _],
+        ..zerocopy::FromZeros::new_zeroed()
+    });
+    let call_id = call.id;
+    let (_fixture, admin) = create_admin(&[call]);
+    let channels = kiln_audio::wav::decode_wav(&admin.export_recording(call_id).unwrap()).unwrap();
+    assert_eq!(channels[0][160 * FRAME_COUNT as usize..], [7; 160]);
+    let records = admin.read_call(call_id).unwrap().records;
+    assert!(
+        !records
+            .iter()
+            .any(|record| matches!(record.kind, Some(Kind::LateFrames(_))))
+    );
+}
+
+#[test]
 fn call_is_readable_after_its_pack_is_deleted() {
     let calls = [make_call(1, 0, ActionStatus::Succeeded)];
     let (fixture, admin) = create_admin(&calls);

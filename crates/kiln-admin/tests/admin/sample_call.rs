@@ -28,6 +28,7 @@ pub struct SampleCall {
     pub claim: String,
     pub payout_status: ActionStatus,
     pub has_gap_in_offer: bool,
+    pub late_frame: Option<CallerFrame>,
 }
 
 impl SampleCall {
@@ -45,6 +46,7 @@ impl SampleCall {
             claim: format!("claim-{random:016x}"),
             payout_status,
             has_gap_in_offer: false,
+            late_frame: None,
         }
     }
 
@@ -150,6 +152,14 @@ impl SampleCall {
             (280, Kind::ActionFinished(result)),
             (FRAME_COUNT, Kind::CallClosed(CallClosed::default())),
         ];
+        if let Some(frame) = &self.late_frame {
+            let late = LateFrames {
+                source: 0,
+                position: 20,
+                frames: zerocopy::IntoBytes::as_bytes(frame).to_vec().into(),
+            };
+            records.insert(records.len() - 1, (FRAME_COUNT, Kind::LateFrames(late)));
+        }
         if self.payout_status == ActionStatus::Parked {
             records.retain(|(_, kind)| !matches!(kind, Kind::ActionReleased(_)));
         }

@@ -12,6 +12,9 @@ impl Call {
     pub fn handle_command(&mut self, now: Timestamp, context: &mut Context, command: Command) {
         match command {
             Command::SaveState(state) => self.save_state(now, context, state),
+            Command::CompleteReinvite if std::mem::take(&mut self.is_returning) => {
+                self.update_hold(now, context)
+            }
             Command::PressKey(key) => {
                 if let Media::Rtp(session, _) = &mut self.media {
                     session.handle_info_key(now, key, &mut self.timeline)

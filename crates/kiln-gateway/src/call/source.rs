@@ -100,6 +100,7 @@ impl Call {
             }
             if let Media::Rtp(session, _) = &mut self.media {
                 session.set_sending(role.serves_caller());
+                self.is_returning = ownership.is_some();
             }
             self.update_hold(now, context);
             self.notify_leg(LegEvent::OwnershipChanged(ownership));

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use kiln_claims::{Question, classify_reply};
 use kiln_protocol::UNKNOWN_WORD;
+use kiln_protocol::dialogue::ActionStatus;
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{StepCommitted, Word};
 
@@ -143,7 +144,14 @@ impl<'a> CallCheck<'a> {
             let mut steps = self.iter_steps().filter(|_| !run.first.is_fixed_prompt);
             let step =
                 steps.find(|step| (step.turn, step.step) == (run.first.turn, run.first.step))?;
-            classify_reply(&step.reply).question
+            // A gap voids a consent. The reply then reports the refusal instead of asking again.
+            let reports_refusal =
+                (step.input.results.iter()).any(|result| result.status() == ActionStatus::Refused);
+            if reports_refusal {
+                Some(Question::Repeat)
+            } else {
+                classify_reply(&step.reply).question
+            }
         };
         runs.clone().find_map(find_question) != Some(Question::AnythingElse)
             || runs.any(|run| {

@@ -160,6 +160,7 @@ impl Session {
 
     pub(super) async fn handle_reinvite_response(&mut self, response: Option<&Response>) {
         self.is_offer_pending = false;
+        self.leg.send_command(Command::CompleteReinvite).await;
         let code = response.map(|response| response.status_code.code());
         match response {
             Some(response) if is_success(response) => {

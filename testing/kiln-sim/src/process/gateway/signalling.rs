@@ -118,6 +118,9 @@ impl Signalling {
         request: Request,
     ) -> Option<()> {
         let now = context.now;
+        if let Request::Response(_) = request {
+            gateway.handle_command(now, leg.id, Command::CompleteReinvite);
+        }
         match request {
             Request::Call(_) | Request::Redirect(_)
                 if gateway.is_cut_off() || context.is_draining =>
