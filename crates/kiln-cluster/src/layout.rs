@@ -16,7 +16,7 @@ const MAX_LOCAL_CALLS: u32 = 200_000;
 // Each leaves room for the calls of a lost zone. `docs/performance.md` has the measurements.
 const CALLS_PER_CONTROLLER: u32 = 2_300;
 const TWILIO_CALLS_PER_GATEWAY: u32 = 400;
-const SIP_CALLS_PER_GATEWAY: u32 = 850;
+const SIP_CALLS_PER_GATEWAY: u32 = 650;
 const CALLS_PER_LOG_GROUP: u32 = 20_000;
 
 /// What to start on this machine.

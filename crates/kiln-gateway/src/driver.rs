@@ -56,7 +56,7 @@ impl Driver {
 
     pub fn run(mut self) -> anyhow::Result<()> {
         let mut next_status_at = Timestamp::ZERO;
-        let mut commands = Vec::new();
+        let (mut commands, mut refusal) = (Vec::new(), None);
         let mut loop_meter = LoopMeter::new(read_clock());
         while !self.gateway.is_drained(read_clock()) {
             if self.gateway.call_count() == 0 && self.commands.is_empty() {
@@ -83,6 +83,11 @@ impl Driver {
             self.gateway.finish_iteration(&read_clock);
             while let Some(invitation) = self.gateway.poll_invitation() {
                 self.signalling.adopt_call(invitation);
+            }
+            let previous_refusal = std::mem::replace(&mut refusal, self.gateway.find_refusal());
+            let refused_count = self.signalling.link.set_refusing(refusal.is_some());
+            if let Some(outcome) = previous_refusal {
+                (0..refused_count).for_each(|_| self.gateway.record_refusal(outcome));
             }
             if now >= next_status_at {
                 next_status_at = now + STATUS_INTERVAL;

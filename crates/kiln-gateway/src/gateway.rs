@@ -345,33 +345,38 @@ impl Gateway {
             > self.context.driver.client.get_max_gateway_load()
     }
 
-    fn admit_call(&mut self, now: Timestamp, source: &CallSource) -> Result<(), LegOutcome> {
+    /// Returns how a new call would be refused, the limit on their rate aside.
+    pub fn find_refusal(&self) -> Option<LegOutcome> {
         let client = &self.context.driver.client;
-        let outcome = match source {
-            CallSource::Redundant(_) if self.drain_deadline.is_some() => {
-                return Err(LegOutcome::GatewayFull);
-            }
-            CallSource::Invited(_) if self.invitations.is_starved() => {
-                return Err(LegOutcome::GatewayFull);
-            }
-            // Every live controller reports no room, so asking one only adds delay.
-            CallSource::New { .. }
-                if !client.has_capacity() && client.count_live_controllers() > 0 =>
-            {
-                self.context.driver.client.record_refusal();
-                LegOutcome::Refused
-            }
-            CallSource::New { .. }
-                if !self.has_room()
-                    || self.is_busier_than_peers()
-                    || !self.admission.check_call_rate(now) =>
-            {
-                LegOutcome::GatewayFull
-            }
-            _ => return Ok(()),
-        };
+        // If every live controller reports no room, asking one only adds delay.
+        if !client.has_capacity() && client.count_live_controllers() > 0 {
+            return Some(LegOutcome::Refused);
+        }
+        (!self.has_room() || self.is_busier_than_peers()).then_some(LegOutcome::GatewayFull)
+    }
+
+    /// Counts a new call that was refused with `outcome`.
+    pub fn record_refusal(&mut self, outcome: LegOutcome) {
         self.context.metrics.refused_count += 1;
-        Err(outcome)
+        if outcome == LegOutcome::Refused {
+            self.context.driver.client.record_refusal();
+        }
+    }
+
+    fn admit_call(&mut self, now: Timestamp, source: &CallSource) -> Result<(), LegOutcome> {
+        match source {
+            CallSource::Redundant(_) if self.drain_deadline.is_some() => {
+                Err(LegOutcome::GatewayFull)
+            }
+            CallSource::Invited(_) if self.invitations.is_starved() => Err(LegOutcome::GatewayFull),
+            CallSource::New { .. } => (self.find_refusal())
+                .or_else(|| {
+                    (!self.admission.check_call_rate(now)).then_some(LegOutcome::GatewayFull)
+                })
+                .inspect(|outcome| self.record_refusal(*outcome))
+                .map_or(Ok(()), Err),
+            _ => Ok(()),
+        }
     }
 
     fn start_call(

@@ -155,6 +155,8 @@ pub(crate) struct MediaLink {
     node: NodeHandle,
     next_leg_id: Arc<AtomicU64>,
     has_capacity: Arc<AtomicBool>,
+    /// Zero if new calls go to the event loop. Otherwise one more than the calls refused without it.
+    refusal_counter: Arc<AtomicU64>,
     is_cut_off: watch::Sender<bool>,
     gateways: watch::Sender<Vec<Member>>,
 }
@@ -168,6 +170,7 @@ impl MediaLink {
                 node,
                 next_leg_id: Arc::default(),
                 has_capacity: Arc::default(),
+                refusal_counter: Arc::default(),
                 is_cut_off: watch::Sender::new(false),
                 gateways: watch::Sender::default(),
             },
@@ -219,6 +222,22 @@ impl MediaLink {
 
     pub fn list_gateways(&self) -> Vec<Member> {
         self.gateways.borrow().clone()
+    }
+
+    /// Returns the number of calls that [`Self::try_refuse_call`] has refused since the last update.
+    pub fn set_refusing(&self, is_refusing: bool) -> u64 {
+        self.refusal_counter
+            .swap(is_refusing.into(), Ordering::Relaxed)
+            .saturating_sub(1)
+    }
+
+    /// Returns whether a new call must be refused, and counts it if so.
+    pub fn try_refuse_call(&self) -> bool {
+        (self.refusal_counter)
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |counter| {
+                (counter > 0).then_some(counter + 1)
+            })
+            .is_ok()
     }
 
     pub fn set_capacity(&self, has_capacity: bool) {

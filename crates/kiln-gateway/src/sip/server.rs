@@ -81,7 +81,8 @@ impl SipServer {
             },
         );
         let (transport, mut transactions) =
-            SipTransport::start(address, listeners, &settings, max_connections).await?;
+            SipTransport::start(address, listeners, &settings, max_connections, link.clone())
+                .await?;
         let server = Arc::new(Self {
             transport,
             link,

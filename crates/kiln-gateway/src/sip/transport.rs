@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
+use rsipstack::sip::prelude::*;
 use rsipstack::sip::{Header, Method, Request, SipMessage, StatusCode, Transport};
 use rsipstack::transaction::endpoint::EndpointInnerRef;
 use rsipstack::transaction::key::{TransactionKey, TransactionRole};
@@ -29,6 +30,8 @@ use super::build_header;
 use super::dialog::parse_dialog_key;
 use super::framing::{MAX_MESSAGE_BYTES, parse_datagram, read_message};
 use super::limits::PeerLimits;
+use super::recording::is_recording_invite;
+use crate::leg::MediaLink;
 use crate::listener::{Activity, start_tcp_listener};
 use crate::refusals::RefusalLog;
 use crate::signalling::HANDSHAKE_TIMEOUT;
@@ -74,6 +77,7 @@ type ConnectionSlot = Arc<tokio::sync::Mutex<Option<SipConnection>>>;
 pub(super) struct SipTransport {
     pub public_ip: IpAddr,
     pub limits: PeerLimits,
+    link: MediaLink,
     settings: Arc<SipSettings>,
     refusals: RefusalLog,
     endpoint: EndpointInnerRef,
@@ -90,6 +94,7 @@ impl SipTransport {
         listeners: &Listeners,
         settings: &Arc<SipSettings>,
         max_connections: usize,
+        link: MediaLink,
     ) -> anyhow::Result<(Arc<Self>, TransactionReceiver)> {
         let socket = UdpSocket::bind(address)
             .await
@@ -113,6 +118,7 @@ impl SipTransport {
         let transport = Arc::new(Self {
             public_ip: settings.public_ip.unwrap_or(address.ip()),
             limits: PeerLimits::default(),
+            link,
             settings: settings.clone(),
             refusals: RefusalLog::default(),
             endpoint: endpoint.inner.clone(),
@@ -374,17 +380,22 @@ impl SipTransport {
                 && !self.endpoint.finished_transactions.contains_key(&key);
             let starts_call = request.method == Method::Invite
                 && parse_dialog_key(request).is_some_and(|(_, local_tag, _)| local_tag.is_empty());
+            // A draining gateway's refusal has `Retry-After`, which the dispatcher adds.
+            if is_new
+                && starts_call
+                && !is_recording_invite(request)
+                && !self.link.is_draining()
+                && self.link.try_refuse_call()
+            {
+                return self
+                    .refuse_request(request, connection, "no capacity")
+                    .await;
+            }
             if is_new
                 && let Err(reason) = self.limits.admit_request(Instant::now(), peer, starts_call)
             {
                 self.refusals.record_refusal(peer, reason);
-                let mut response =
-                    self.endpoint
-                        .make_response(request, StatusCode::ServiceUnavailable, None);
-                response
-                    .headers
-                    .push(build_header("Warning", format!("399 kiln \"{reason}\"")));
-                return Ok(connection.send(response.into(), None).await?);
+                return self.refuse_request(request, connection, reason).await;
             }
         }
         self.endpoint
@@ -393,6 +404,26 @@ impl SipTransport {
         // The dispatcher runs before the next message, which bounds its queue.
         tokio::task::yield_now().await;
         Ok(())
+    }
+
+    /// Answers 503 without a transaction. The carrier repeats its request if the response is lost.
+    async fn refuse_request(
+        &self,
+        request: &Request,
+        connection: &SipConnection,
+        reason: &str,
+    ) -> anyhow::Result<()> {
+        let mut response =
+            self.endpoint
+                .make_response(request, StatusCode::ServiceUnavailable, None);
+        response
+            .headers
+            .push(build_header("Warning", format!("399 kiln \"{reason}\"")));
+        let to_header = response.to_header_mut()?;
+        if to_header.tag()?.is_none() {
+            to_header.mut_tag("kiln".into())?;
+        }
+        Ok(connection.send(response.into(), None).await?)
     }
 
     /// Moves messages between `stream` and the transaction layer until either direction fails.
