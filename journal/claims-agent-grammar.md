@@ -29,6 +29,12 @@ All labels are model-labelled. Each row is the first run of a set, before any fi
 | 510, written without reading the grammar | 494 | 0 | 0 | 157 of 166 (94.6%) |
 | 232, then written against the grammar's weak points | 179 | 10 | 14 | 69 of 82 |
 | 204 more of that kind, with rarer wording | 172 | 4 | 4 | 44 of 60 |
+| 344, written after those fixes from a list of categories, without reading the agent or the other sets (`everyday.toml`) | 337 | 0 | 0 | 149 of 152 (98.0%) |
+
+In the last set, all 76 plain approvals paid. The agent asked again about three plain losses ("an inch deep
+in water", "thieves stripped the lead", "pushed water in"), did not hand over one dispute and two changes
+of bank, and missed "completely unrelated" as an answer. One model wrote the grammar and every set, so real
+callers will score lower.
 
 The second set showed that precision, not recall, was the weak side. Its wrong claims were questions
 ("is a burst pipe covered"), other people's losses, idioms and remarks about the phone in the caller's
