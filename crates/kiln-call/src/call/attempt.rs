@@ -2,7 +2,9 @@
 
 use kiln_protocol::Timestamp;
 use kiln_protocol::dialogue::{ActionStatus, Plan, StepInput};
-use kiln_protocol::record::{AttemptTiming, ConsentStep, EpochCause, StepCommitted, record::Kind};
+use kiln_protocol::record::{
+    AttemptTiming, ConsentStep, EpochCause, RevisionCause, StepCommitted, TurnWait, record::Kind,
+};
 use kiln_protocol::worker::ReplyWords;
 
 use super::Call;
@@ -35,9 +37,21 @@ pub(super) struct Attempt {
     /// Words of `reply` that are requested from `tts`.
     pub requested_word_count: u32,
     pub timing: AttemptTiming,
+    /// Set just before a revision cancels the attempt.
+    pub revision_cause: Option<RevisionCause>,
 }
 
 impl Attempt {
+    fn find_revision_cause(&self, input: &StepInput) -> RevisionCause {
+        match &self.input {
+            old if old.transcript != input.transcript => RevisionCause::Transcript,
+            old if old.has_gap != input.has_gap => RevisionCause::Gap,
+            old if old.results != input.results => RevisionCause::Results,
+            old if old.heard != input.heard => RevisionCause::Heard,
+            _ => RevisionCause::State,
+        }
+    }
+
     /// Returns `None` if the agent writes this step, even if its plan adds a request to the reply.
     fn get_template_step(&self) -> Option<ConsentStep> {
         self.consent_step.filter(|_| {
@@ -80,6 +94,8 @@ impl Call {
             self.raise_epoch(cause, self.recognizer.get_last_onset(), context);
             self.requester.turn = id.turn;
         }
+        self.score_frame =
+            (!turn.is_score_assumed).then(|| self.score_frame.unwrap_or(self.line.frame_count));
         let mode = context.settings.speculation;
         let is_usable = turn.is_at_pause || mode == SpeculationMode::EveryPartial;
         if let Some(attempt) = &self.attempt {
@@ -94,6 +110,7 @@ impl Call {
             } else if attempt.input != turn.input
                 || attempt.get_template_step() != self.route_turn(context).get_consent_step()
             {
+                self.set_revision_cause(attempt.find_revision_cause(&turn.input));
                 self.raise_epoch(EpochCause::Revision, context.now, context);
             }
         }
@@ -112,6 +129,7 @@ impl Call {
                 .as_ref()
                 .is_some_and(|attempt| attempt.request.is_some())
         {
+            self.set_revision_cause(RevisionCause::Wait);
             self.discard_attempt(EpochCause::Revision, context);
         }
         if self.attempt.is_none()
@@ -143,6 +161,12 @@ impl Call {
         }
     }
 
+    fn set_revision_cause(&mut self, cause: RevisionCause) {
+        if let Some(attempt) = &mut self.attempt {
+            attempt.revision_cause = Some(cause);
+        }
+    }
+
     /// Runs the step that tells action results, while the caller has no open turn.
     fn advance_result_attempt(&mut self, context: &mut Context) {
         if self
@@ -152,6 +176,7 @@ impl Call {
             && !self.is_attempt_streaming()
         {
             // The final transcript has none of the partial's words.
+            self.set_revision_cause(RevisionCause::Transcript);
             self.raise_epoch(EpochCause::Revision, context.now, context);
         }
         let last_step = self.history.last_step;
@@ -222,6 +247,7 @@ impl Call {
             plan: None,
             consent_step: None,
             requested_word_count: 0,
+            revision_cause: None,
             timing: AttemptTiming {
                 started_frame: self.line.frame_count,
                 ..Default::default()
@@ -367,6 +393,13 @@ impl Call {
             commit.end_frame = self.line.frame_count;
             commit.words = self.history.take_words();
             commit.continues_previous_turn = turn.continues_previous_turn.then_some(true);
+            commit.wait = Some(TurnWait {
+                start_frame: turn.wait.start_frame,
+                duration_ms: turn.wait.duration_ms,
+                reason: turn.wait_reason.into(),
+                confidence: turn.confidence,
+                score_frame: self.score_frame.take(),
+            });
             self.committed_wait = Some(turn.wait);
             context.metrics.turns += 1;
             context.metrics.continued_turns += u64::from(turn.continues_previous_turn);

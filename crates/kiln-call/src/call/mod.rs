@@ -66,6 +66,8 @@ pub struct Call {
     durable_step: Option<DurableStep>,
     /// The wait of the last committed turn, which outlasts its commit by `commit_lead_ms`.
     committed_wait: Option<Wait>,
+    /// The frame count at which the open turn got its end-of-turn score.
+    score_frame: Option<u32>,
     silence: Silence,
     late_speech: LateSpeech,
     /// A prompt to queue once the client is streaming.
@@ -119,6 +121,7 @@ impl Call {
             reasoning_backoff: Backoff::default(),
             durable_step: None,
             committed_wait: None,
+            score_frame: None,
             silence: Silence::default(),
             late_speech: LateSpeech::default(),
             pending_prompt: None,
@@ -358,6 +361,8 @@ impl Call {
             epoch,
             cause: cause.into(),
             timing: missed_attempt.as_ref().map(|attempt| attempt.timing),
+            revision_cause: (missed_attempt.as_ref())
+                .and_then(|attempt| attempt.revision_cause.map(Into::into)),
             cancelled_transcript: missed_attempt.map(|attempt| attempt.input.transcript),
             played: Some(self.playout.played),
         };

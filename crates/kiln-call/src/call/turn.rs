@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use kiln_protocol::Timestamp;
 use kiln_protocol::dialogue::StepInput;
-use kiln_protocol::record::{PlayoutPosition, Word};
+use kiln_protocol::record::{PlayoutPosition, WaitReason, Word};
 
 use super::Call;
 use crate::Context;
@@ -100,6 +100,7 @@ pub(super) struct OpenTurn {
     /// The turn has probably ended, and only a short sound without words has followed.
     pub may_be_noise: bool,
     pub wait: Wait,
+    pub wait_reason: WaitReason,
     pub confidence: f32,
 }
 
@@ -273,6 +274,7 @@ impl Call {
                         && sound.sound_end_frame - sound.last_break.end <= MAX_NOISE_FRAMES
                 }),
             wait: wait.skip_gaps(trailing_gaps),
+            wait_reason: decision.reason,
             confidence: decision.confidence,
         })
     }

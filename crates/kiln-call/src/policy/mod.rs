@@ -9,6 +9,7 @@ mod pauses;
 
 use kiln_protocol::UNKNOWN_WORD;
 use kiln_protocol::dialogue::{AnswerKind, Expectation};
+use kiln_protocol::record::WaitReason;
 use serde::{Deserialize, Serialize};
 
 pub use self::lexicon::Lexicon;
@@ -104,6 +105,8 @@ pub struct Decision {
     pub wait_ms: u32,
     /// The estimated probability that the turn has ended.
     pub confidence: f32,
+    /// The evidence that decided the wait.
+    pub reason: WaitReason,
 }
 
 /// The terms of the cost of a wait, in milliseconds of delay.
@@ -215,6 +218,7 @@ impl TurnSettings {
             return Decision {
                 wait_ms: model.min_wait_ms,
                 confidence: 0.5,
+                reason: WaitReason::Timer,
             };
         }
         let pause_scale = pause
@@ -244,9 +248,18 @@ impl TurnSettings {
             _ if pause.has_gap => model.choose_wait(odds, pause_scale, MAX_GAP_WAIT_MS),
             _ => model.choose_wait(odds, pause_scale, max_wait_ms),
         };
+        let reason = match pause.score {
+            _ if pause.has_gap => WaitReason::Gap,
+            _ if odds == 0.0 && number.digit_count > 0 => WaitReason::UnfinishedNumber,
+            _ if odds == 0.0 => WaitReason::UnfinishedClause,
+            None => WaitReason::MissingScore,
+            Some(0.5..) if confidence < 0.5 => WaitReason::Context,
+            Some(_) => WaitReason::Score,
+        };
         Decision {
             wait_ms,
             confidence,
+            reason,
         }
     }
 }
@@ -264,6 +277,7 @@ fn decide_keypad_wait(pause: &Pause, is_complete: bool) -> Decision {
     Decision {
         wait_ms,
         confidence,
+        reason: WaitReason::Keypad,
     }
 }
 
