@@ -18,7 +18,7 @@ Two terms and one replica restart:
 | Slots sorted by symmetry; a rollback undoes the last write instead of restoring a snapshot | Stopped at 7.6 million states, still growing |
 | Each term appends one entry | 1,843,299 states in 16 s on 4 cores |
 
-With two restarts the last model has 224,772,604 states, which took 13 minutes on 8 cores. Neither
+[Clean stops](clean-restart.md) came later. With two restarts the last model has 224,772,604 states, which took 13 minutes on 8 cores. Neither
 bound has a violation. Three terms, and the three restarts of a total power loss, were not searched;
 only the simulator and the log's seeded tests cover them.
 
