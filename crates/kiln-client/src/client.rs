@@ -54,8 +54,7 @@ pub struct Client<Id> {
     rng: SmallRng,
     last_scan_at: Timestamp,
     scan_count: usize,
-    /// The refused calls that no report has counted yet.
-    unreported_refusal_count: u32,
+
     next_report_at: Timestamp,
     gateway_report: Option<GatewayReport>,
     /// The log groups in which some live controller has a quorum.
@@ -84,7 +83,7 @@ impl<Id: Copy + Eq> Client<Id> {
             last_scan_at: Timestamp::ZERO,
             monitor: LinkMonitor::new(failover::CONTROLLER_TIMEOUT),
             scan_count: 0,
-            unreported_refusal_count: 0,
+
             next_report_at: Timestamp::ZERO,
             gateway_report: None,
             quorum_group_mask: 0,

@@ -31,6 +31,8 @@ pub(crate) struct Connection<Id> {
     pub is_draining: bool,
     pub is_overloaded: bool,
     pub is_ringing: bool,
+    pub controller_id: u32,
+    pub refused_callers: Vec<u32>,
     pub max_gateway_load: f32,
     pub quorum_group_mask: u64,
     /// The controller's last report, plus the calls sent to it since.
@@ -58,6 +60,8 @@ impl<Id> Connection<Id> {
             is_draining: false,
             is_overloaded: false,
             is_ringing: false,
+            controller_id: 0,
+            refused_callers: Vec::new(),
             max_gateway_load: f32::INFINITY,
             quorum_group_mask: 0,
             load: Load::UNKNOWN,
@@ -154,6 +158,7 @@ impl<Id> Connection<Id> {
             frames: self.frames.split().freeze(),
             downlink_age_us: Some((self.last_sent_at - self.last_received_at).as_micros() as u64),
             report: self.report.take(),
+            refused_callers: std::mem::take(&mut self.refused_callers),
             ..Default::default()
         }
     }

@@ -85,9 +85,11 @@ impl Driver {
                 self.signalling.adopt_call(invitation);
             }
             let previous_refusal = std::mem::replace(&mut refusal, self.gateway.find_refusal());
-            let refused_count = self.signalling.link.set_refusing(refusal.is_some());
+            let refused_callers = self.signalling.link.set_refusing(refusal.is_some());
             if let Some(outcome) = previous_refusal {
-                (0..refused_count).for_each(|_| self.gateway.record_refusal(outcome));
+                for caller_number in refused_callers {
+                    self.gateway.record_refusal(outcome, &caller_number);
+                }
             }
             if now >= next_status_at {
                 next_status_at = now + STATUS_INTERVAL;

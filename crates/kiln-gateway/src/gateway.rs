@@ -356,10 +356,10 @@ impl Gateway {
     }
 
     /// Counts a new call that was refused with `outcome`.
-    pub fn record_refusal(&mut self, outcome: LegOutcome) {
+    pub fn record_refusal(&mut self, outcome: LegOutcome, caller_number: &str) {
         self.context.metrics.refused_count += 1;
         if outcome == LegOutcome::Refused {
-            self.context.driver.client.record_refusal();
+            self.context.driver.client.record_refusal(caller_number);
         }
     }
 
@@ -369,11 +369,11 @@ impl Gateway {
                 Err(LegOutcome::GatewayFull)
             }
             CallSource::Invited(_) if self.invitations.is_starved() => Err(LegOutcome::GatewayFull),
-            CallSource::New { .. } => (self.find_refusal())
+            CallSource::New { caller_number, .. } => (self.find_refusal())
                 .or_else(|| {
                     (!self.admission.check_call_rate(now)).then_some(LegOutcome::GatewayFull)
                 })
-                .inspect(|outcome| self.record_refusal(*outcome))
+                .inspect(|outcome| self.record_refusal(*outcome, caller_number))
                 .map_or(Ok(()), Err),
             _ => Ok(()),
         }

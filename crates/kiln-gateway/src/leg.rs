@@ -155,8 +155,8 @@ pub(crate) struct MediaLink {
     node: NodeHandle,
     next_leg_id: Arc<AtomicU64>,
     has_capacity: Arc<AtomicBool>,
-    /// Zero if new calls go to the event loop. Otherwise one more than the calls refused without it.
-    refusal_counter: Arc<AtomicU64>,
+    /// `None` if new calls go to the event loop. Otherwise the numbers of the callers refused without it.
+    refused_callers: Arc<parking_lot::Mutex<Option<Vec<String>>>>,
     is_cut_off: watch::Sender<bool>,
     gateways: watch::Sender<Vec<Member>>,
 }
@@ -170,7 +170,7 @@ impl MediaLink {
                 node,
                 next_leg_id: Arc::default(),
                 has_capacity: Arc::default(),
-                refusal_counter: Arc::default(),
+                refused_callers: Arc::default(),
                 is_cut_off: watch::Sender::new(false),
                 gateways: watch::Sender::default(),
             },
@@ -224,20 +224,22 @@ impl MediaLink {
         self.gateways.borrow().clone()
     }
 
-    /// Returns the number of calls that [`Self::try_refuse_call`] has refused since the last update.
-    pub fn set_refusing(&self, is_refusing: bool) -> u64 {
-        self.refusal_counter
-            .swap(is_refusing.into(), Ordering::Relaxed)
-            .saturating_sub(1)
+    /// Returns the callers that [`Self::try_refuse_call`] has refused since the last update.
+    pub fn set_refusing(&self, is_refusing: bool) -> Vec<String> {
+        std::mem::replace(
+            &mut *self.refused_callers.lock(),
+            is_refusing.then(Vec::new),
+        )
+        .unwrap_or_default()
     }
 
     /// Returns whether a new call must be refused, and counts it if so.
-    pub fn try_refuse_call(&self) -> bool {
-        (self.refusal_counter)
-            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |counter| {
-                (counter > 0).then_some(counter + 1)
-            })
-            .is_ok()
+    pub fn try_refuse_call(&self, caller_number: String) -> bool {
+        self.refused_callers
+            .lock()
+            .as_mut()
+            .map(|callers| callers.push(caller_number))
+            .is_some()
     }
 
     pub fn set_capacity(&self, has_capacity: bool) {

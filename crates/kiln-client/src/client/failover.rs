@@ -200,7 +200,11 @@ impl<Id: Copy + Eq> Client<Id> {
             State::Backoff { .. } => {}
             State::Ended => return,
         }
-        self.unreported_refusal_count += u32::from(outcome == CallOutcome::Refused);
+        if let (CallOutcome::Refused, crate::call::Identity::New { open, .. }) =
+            (outcome, &self.calls[handle.index()].identity)
+        {
+            self.record_refusal(&open.caller_number.clone());
+        }
         self.push_event(ClientEvent::Ended {
             call: handle,
             outcome,

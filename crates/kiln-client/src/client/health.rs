@@ -1,5 +1,6 @@
 //! What the controllers report about themselves, and what this client reports to them.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use kiln_liveness::{Heartbeat, LinkMonitor, LinkState, Load, MAX_LINK_DELAY};
@@ -50,8 +51,18 @@ impl<Id: Copy + Eq> Client<Id> {
     }
 
     /// Counts a call that the user refused because [`Self::has_capacity`] was false.
-    pub fn record_refusal(&mut self) {
-        self.unreported_refusal_count += 1;
+    pub fn record_refusal(&mut self, caller_number: &str) {
+        let live_connections = self
+            .connections
+            .iter_mut()
+            .filter(|(index, _)| self.monitor.get_state(*index) != LinkState::Down);
+        if let Some((_, connection)) =
+            live_connections.min_by_key(|(_, connection)| connection.controller_id)
+        {
+            connection
+                .refused_callers
+                .push(BuildHasherDefault::<DefaultHasher>::new().hash_one(caller_number) as u32);
+        }
     }
 
     /// Returns the load above which a gateway should pass new calls on to the others.
@@ -90,6 +101,7 @@ impl<Id: Copy + Eq> Client<Id> {
         connection.free_call_count = downlink.free_call_count.unwrap_or(u32::MAX);
         connection.load = downlink.load.map_or(Load::UNKNOWN, Load::from);
         connection.max_gateway_load = downlink.max_gateway_load.unwrap_or(f32::INFINITY);
+        connection.controller_id = downlink.controller_id();
         connection.is_ringing = downlink.is_ringing();
         connection.is_draining = downlink.is_draining();
         connection.is_overloaded = downlink.is_overloaded();
@@ -130,10 +142,6 @@ impl<Id: Copy + Eq> Client<Id> {
                 other_controllers: other_loads.map(|(_, load)| *load).sum::<Load>().into(),
                 controller_count,
                 gateway: self.gateway_report,
-                refused_call_count: match self.monitor.get_state(index) {
-                    LinkState::Down => 0,
-                    _ => std::mem::take(&mut self.unreported_refusal_count),
-                },
             });
         }
     }

@@ -30,6 +30,7 @@ pub(crate) struct ClientConnection {
     pub is_live: bool,
     pub report: Option<ClientReport>,
     pub max_gateway_load: Option<f32>,
+    pub controller_id: u32,
     /// The call index of each stream.
     streams: Vec<Option<u32>>,
     controls: Vec<ControllerControl>,
@@ -52,6 +53,7 @@ impl ClientConnection {
             is_live: true,
             report: None,
             max_gateway_load: None,
+            controller_id: 0,
             streams: Vec::new(),
             controls: Vec::new(),
             adoptions: Vec::new(),
@@ -133,6 +135,7 @@ impl ClientConnection {
             echoed_clock_us: (self.clock_us != 0).then_some(self.clock_us),
             uplink_age_us: Some((now - self.last_heard_at).as_micros() as u64),
             max_gateway_load: self.max_gateway_load,
+            controller_id: Some(self.controller_id),
             controls: std::mem::take(&mut self.controls),
             acks: self.acks.split().freeze(),
             frames: self.frames.split().freeze(),

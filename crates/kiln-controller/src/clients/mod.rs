@@ -2,6 +2,7 @@
 
 mod connection;
 mod gateways;
+mod refusals;
 
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
@@ -31,7 +32,8 @@ pub(crate) struct Clients {
     /// Has the indexes of `connections`.
     pub monitor: LinkMonitor,
     /// The callers that the cluster refused, each counted on one controller.
-    pub refused_call_count: u64,
+    pub refusals: refusals::RefusalCounter,
+    controller_id: u32,
     has_new_report: bool,
 
     rng: SmallRng,
@@ -43,7 +45,8 @@ impl Clients {
             connections: Slab::new(),
             indexes: FxHashMap::default(),
             monitor: LinkMonitor::new(CLIENT_TIMEOUT),
-            refused_call_count: 0,
+            refusals: Default::default(),
+            controller_id: seed as u32,
             has_new_report: false,
             rng: SmallRng::seed_from_u64(seed),
         }
@@ -52,6 +55,7 @@ impl Clients {
     pub fn insert_client(&mut self, client: ClientConnection, now: Timestamp) {
         let connection = client.connection;
         let index = self.connections.insert(client);
+        self.connections[index].controller_id = self.controller_id;
         self.indexes.insert(connection, index);
         self.monitor.add_peer(index);
         self.monitor
@@ -97,9 +101,12 @@ impl Clients {
     pub fn record_uplink(&mut self, index: usize, uplink: &Uplink, now: Timestamp) {
         let client = &mut self.connections[index];
         client.last_heard_at = now;
+        for caller_hash in &uplink.refused_callers {
+            self.refusals.record_refusal(*caller_hash, now);
+        }
         if let Some(report) = uplink.report {
             (client.report, self.has_new_report) = (Some(report), true);
-            self.refused_call_count += u64::from(report.refused_call_count);
+
             if let Some(hears_carrier) = report.gateway.and_then(|gateway| gateway.hears_carrier) {
                 self.monitor.record_result(index, !hears_carrier);
             }

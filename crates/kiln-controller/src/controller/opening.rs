@@ -113,7 +113,7 @@ impl Controller {
         self.clients.refuse_stream(route, reason);
         let client = &self.clients[route.client_index as usize];
         // A client that sends reports says which of its calls every controller has refused.
-        self.clients.refused_call_count += u64::from(client.report.is_none());
+        self.clients.refusals.count += u64::from(client.report.is_none());
     }
 
     fn open_call(

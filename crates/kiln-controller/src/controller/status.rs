@@ -85,7 +85,7 @@ impl Controller {
         };
         let log = self.writer.statistics();
         let other_counters = [
-            ("calls_refused", self.clients.refused_call_count),
+            ("calls_refused", self.clients.refusals.count),
             ("log_retransmissions", log.retransmissions),
             ("log_replica_overflows", log.replica_overflows),
             ("takeover_retries", log.takeover_retries),

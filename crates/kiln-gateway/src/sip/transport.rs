@@ -385,7 +385,9 @@ impl SipTransport {
                 && starts_call
                 && !is_recording_invite(request)
                 && !self.link.is_draining()
-                && self.link.try_refuse_call()
+                && self.link.try_refuse_call(
+                    super::address::parse_caller_number(request).unwrap_or_default(),
+                )
             {
                 return self
                     .refuse_request(request, connection, "no capacity")
