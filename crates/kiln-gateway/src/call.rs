@@ -283,25 +283,11 @@ impl Call {
         context.driver.client.close_call(now, self.handle, reason);
     }
 
-    fn may_send_silence(&self, now: Timestamp, context: &Context) -> bool {
-        (self.is_open() || self.is_apologizing())
-            && self.role.serves_caller()
-            && now >= context.sheds_output_until
-    }
-
-    #[inline]
-    pub fn send_early_silence(&mut self, now: Timestamp, context: &Context) {
-        if self.may_send_silence(now, context)
-            && let Media::Rtp(session, port) = &mut self.media
-        {
-            session.set_sending(true);
-            session.send_early_silence(now, &mut |datagram| port.send_datagram(datagram));
-        }
-    }
-
     pub fn handle_timeout(&mut self, now: Timestamp, context: &mut Context) {
         self.timeline.handle_timeout(now);
-        let is_sending = self.may_send_silence(now, context);
+        let is_sending = (self.is_open() || self.is_apologizing())
+            && self.role.serves_caller()
+            && now >= context.sheds_output_until;
         if let Media::Rtp(session, _) = &mut self.media {
             session.set_sending(is_sending);
         }

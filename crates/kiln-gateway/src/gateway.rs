@@ -208,7 +208,6 @@ impl Gateway {
         {
             self.carrier_silence.has_input = true;
             call.handle_media_result(now, &mut self.context, Ok(()));
-            call.send_early_silence(now, &self.context);
             self.deadlines[index] = call.poll_timeout();
         } else {
             self.context.metrics.rejected_packet_count += 1;

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use kiln_protocol::frame::SILENCE;
-use kiln_protocol::{Audio, FRAME_BYTES, FRAME_DURATION, Timestamp};
+use kiln_protocol::{Audio, FRAME_BYTES, Timestamp};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rtcp_types::{Compound, Packet};
@@ -277,20 +277,6 @@ impl RtpSession {
             });
     }
 
-    /// Sends a frame of silence that is nearly due. Call it after a packet has arrived: the socket is
-    /// then in the CPU's cache, which it no longer is when the timer fires.
-    #[inline]
-    pub fn send_early_silence(&mut self, now: Timestamp, send: &mut impl FnMut(Datagram)) {
-        if self.get_silence_due_time() <= now + FRAME_DURATION / 2 {
-            self.send_silence(now, send);
-        }
-    }
-
-    fn send_silence(&mut self, now: Timestamp, send: &mut impl FnMut(Datagram)) {
-        self.send_frame(now.max(self.next_silence_at), &SILENCE, send);
-        self.next_silence_at = self.sender.next_frame_at;
-    }
-
     pub fn handle_timeout(
         &mut self,
         now: Timestamp,
@@ -310,7 +296,8 @@ impl RtpSession {
             self.receiver.handle_timeout(now, timeline);
         }
         while self.get_silence_due_time() <= now {
-            self.send_silence(now, send);
+            self.send_frame(now, &SILENCE, send);
+            self.next_silence_at = self.sender.next_frame_at;
         }
         if now < self.next_report_at {
             return Ok(());
@@ -330,15 +317,8 @@ impl RtpSession {
 
     #[inline]
     pub fn poll_timeout(&self) -> Timestamp {
-        // While packets arrive, the next one triggers the silence.
-        let due_at = self.get_silence_due_time();
-        let is_receiving = due_at <= self.last_received_at + 2 * FRAME_DURATION;
         self.get_receive_deadline()
-            .min(if is_receiving {
-                due_at + FRAME_DURATION
-            } else {
-                due_at
-            })
+            .min(self.get_silence_due_time())
             .min(self.next_report_at)
             .min(self.get_answer_deadline().unwrap_or(Timestamp::MAX))
     }

@@ -1,3 +1,4 @@
+use kiln_protocol::FRAME_DURATION;
 use kiln_protocol::frame::CallerFrame;
 use rtp_types::RtpPacketBuilder;
 
@@ -173,23 +174,5 @@ fn encrypted_packets_that_precede_a_late_answer_are_logged_or_are_a_gap() {
             (0xFF, CallerFrame::LOST)
         };
         assert_eq!(Vec::from_iter(frames), [expected; 11]);
-    }
-}
-
-#[test]
-fn jittered_packets_each_trigger_one_frame_of_silence() {
-    for phase_ms in 0..20 {
-        let mut call = TestCall::new(build_parameters());
-        let mut sent_count = 0;
-        for sequence in 0..100u16 {
-            call.now = Timestamp::from_millis(
-                1000 + phase_ms + u64::from(20 * sequence + sequence % 3 * 4),
-            );
-            call.receive_packet(NEGOTIATED, &build_packet(sequence, 1));
-            call.session
-                .send_early_silence(call.now, &mut |_| sent_count += 1);
-        }
-        assert_eq!(sent_count, 100);
-        assert!(call.session.poll_timeout() > call.now + FRAME_DURATION / 2);
     }
 }
