@@ -5,12 +5,25 @@ info:
   description: >-
     Served by `kiln console`. In a call, a field that ends in `_ms` is an offset into its logged
     audio. A request body is limited to 16 KiB (413), and 32 requests run at once (503).
+    `x-role` is the lowest role that may use an operation. Except for an administrator, card and bank
+    numbers are `[masked]` in text and silent in audio, and `records` is empty.
 servers: [{ url: /api }]
 security: [{ token: [] }]
 paths:
+  /session:
+    get:
+      operationId: getSession
+      x-role: viewer
+      summary: The operator who sends the request
+      responses:
+        "200":
+          description: The operator
+          content: { application/json: { schema: { $ref: "#/components/schemas/Session" } } }
+        default: { $ref: "#/components/responses/Error" }
   /overview:
     get:
       operationId: getOverview
+      x-role: viewer
       summary: Load, latency and nodes, sampled every 2 s
       responses:
         "200":
@@ -20,6 +33,7 @@ paths:
   /calls:
     get:
       operationId: searchCalls
+      x-role: viewer
       summary: Search live and archived calls, newest first
       description: Any label that the agent sets can be matched as `label.KEY=VALUE`.
       parameters:
@@ -38,6 +52,7 @@ paths:
   /calls/{id}:
     get:
       operationId: getCall
+      x-role: viewer
       summary: One call's transcript, attempts, events, actions and log records
       parameters: [{ $ref: "#/components/parameters/CallId" }]
       responses:
@@ -48,14 +63,42 @@ paths:
   /calls/{id}/recording:
     get:
       operationId: getRecording
+      x-role: listener
       summary: The caller's audio on the left channel, and the agent's played words on the right
       parameters: [{ $ref: "#/components/parameters/CallId" }]
       responses:
-        "200": { description: An 8 kHz WAV file, content: { audio/wav: {} } }
+        "200": { description: An 8 kHz WAV file. The request is in the access log., content: { audio/wav: {} } }
+        default: { $ref: "#/components/responses/Error" }
+  /calls/{id}/export/{format}:
+    get:
+      operationId: exportCall
+      x-role: listener
+      summary: The call or its recording as a named file
+      parameters:
+        - $ref: "#/components/parameters/CallId"
+        - { name: format, in: path, required: true, schema: { enum: [json, wav] } }
+      responses:
+        "200":
+          description: The file. The request is in the access log.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Call" } }, audio/wav: {} }
+        default: { $ref: "#/components/responses/Error" }
+  /accesses:
+    get:
+      operationId: listAccesses
+      x-role: administrator
+      summary: Who listened to, exported or erased calls, oldest first
+      parameters:
+        - { name: call_id, in: query, schema: { $ref: "#/components/schemas/CallId" } }
+        - { name: since, in: query, description: "Without `call_id`, the default is 7 days ago", schema: { type: string, format: date-time } }
+      responses:
+        "200":
+          description: The entries
+          content: { application/json: { schema: { $ref: "#/components/schemas/AccessList" } } }
         default: { $ref: "#/components/responses/Error" }
   /actions:
     get:
       operationId: listParkedActions
+      x-role: viewer
       summary: Parked actions, oldest call first
       parameters:
         - { name: all, in: query, description: Include resolved actions, schema: { type: boolean, default: false } }
@@ -70,6 +113,7 @@ paths:
   /actions/batch:
     post:
       operationId: executeBatch
+      x-role: approver
       summary: Execute the oldest actions with `is_batch_eligible`
       requestBody:
         required: true
@@ -78,9 +122,9 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [operator, limit]
+              required: [limit]
               properties:
-                operator: { type: string, minLength: 1, maxLength: 2000 }
+                operator: { $ref: "#/components/schemas/ClaimedOperator" }
                 note: { type: string, maxLength: 2000 }
                 limit: { type: integer, minimum: 1, maximum: 100000 }
       responses:
@@ -99,6 +143,7 @@ paths:
   /actions/{id}/resolution:
     post:
       operationId: resolveAction
+      x-role: approver
       summary: Execute, dismiss or confirm a parked action
       description: Idempotent. A decision that contradicts an earlier one gets 409.
       parameters: [{ name: id, in: path, required: true, schema: { type: string } }]
@@ -109,10 +154,10 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [decision, operator]
+              required: [decision]
               properties:
                 decision: { enum: [execute, dismiss, confirm] }
-                operator: { type: string, minLength: 1, maxLength: 2000 }
+                operator: { $ref: "#/components/schemas/ClaimedOperator" }
                 note: { type: string, maxLength: 2000 }
                 is_verified_unapplied: { type: boolean, description: Required to dismiss a sent action and to execute once the idempotency key may have expired }
                 has_reviewed_audio: { type: boolean, description: Required to execute an action with `needs_audio_review` }
@@ -124,6 +169,7 @@ paths:
   /erasures:
     post:
       operationId: eraseCalls
+      x-role: administrator
       summary: Erase the recordings and transcripts of one call or one caller
       requestBody:
         required: true
@@ -142,19 +188,68 @@ paths:
           description: The erasure is complete if every list but `erased_calls` is empty
           content: { application/json: { schema: { $ref: "#/components/schemas/ErasureReport" } } }
         default: { $ref: "#/components/responses/Error" }
+webhooks:
+  callEnded:
+    post:
+      summary: Sent to `console.webhook_url` at least once for each call
+      security: []
+      parameters:
+        - { name: webhook-id, in: header, required: true, schema: { $ref: "#/components/schemas/CallId" } }
+        - { name: webhook-timestamp, in: header, required: true, description: Unix seconds of this attempt, schema: { type: integer } }
+        - { name: webhook-signature, in: header, required: true, description: "`v1,` and the base64 HMAC-SHA256 of `ID.TIMESTAMP.BODY`", schema: { type: string } }
+      requestBody:
+        content: { application/json: { schema: { $ref: "#/components/schemas/WebhookEvent" } } }
+      responses:
+        2XX: { description: Accepted. Any other status is retried. }
 components:
   securitySchemes:
-    token: { type: http, scheme: bearer, description: "`console.token` in the cluster file" }
+    token: { type: http, scheme: bearer, description: "An operator's token, `console.token`, or `console.proxy_token` with the user header" }
   parameters:
     CallId: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/CallId" } }
     Limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 100000, default: 50 } }
   responses:
     Error:
-      description: 400 invalid request, 401 wrong token, 404 not found, 409 conflict, 503 retry later
+      description: 400 invalid request, 401 wrong token, 403 insufficient role, 404 not found, 409 conflict, 503 retry later
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
   schemas:
     Error: { type: object, required: [error], properties: { error: { type: string } } }
     CallId: { type: string, pattern: "^[0-9a-f]{32}$" }
+    ClaimedOperator: { type: string, minLength: 1, maxLength: 1984, description: Required with `console.token` and otherwise ignored }
+    Session:
+      type: object
+      required: [name, role]
+      properties: { name: { type: string }, role: { enum: [viewer, listener, approver, administrator] } }
+    AccessList:
+      type: object
+      required: [accesses, damaged_objects]
+      properties:
+        damaged_objects: { $ref: "#/components/schemas/DamagedObjects" }
+        accesses:
+          type: array
+          items:
+            type: object
+            required: [at, operator, kind, call_id]
+            properties:
+              at: { type: string, format: date-time }
+              operator: { type: string }
+              kind: { enum: [listen, export, erase] }
+              call_id: { $ref: "#/components/schemas/CallId" }
+    WebhookEvent:
+      type: object
+      required: [type, timestamp, data]
+      properties:
+        type: { enum: [call.transferred, call.ended] }
+        timestamp: { type: string, format: date-time, description: The end of the call }
+        data: { $ref: "#/components/schemas/Call", description: "Masked, with empty `attempts`, `replies` and `records`. The audio is not read, so `has_recording` is absent" }
+    Stages:
+      type: array
+      items:
+        type: object
+        required: [stage, start_ms, end_ms]
+        properties:
+          stage: { enum: [asr, turn_detector, wait, reasoning, tts, noise, delivery] }
+          start_ms: { type: integer }
+          end_ms: { type: integer }
     UnavailableLogGroups:
       description: Groups without a reachable quorum, whose live calls may be missing
       type: array
@@ -186,7 +281,7 @@ components:
         close_reason: { enum: [caller_hung_up, agent_hung_up, transferred, platform_failure, lost, null] }
     Call:
       allOf: [{ $ref: "#/components/schemas/CallListing" }]
-      required: [has_recording, damaged_objects, transcript, attempts, events, actions, records]
+      required: [damaged_objects, transcript, attempts, replies, events, actions, records]
       properties:
         has_recording: { type: boolean }
         damaged_objects: { $ref: "#/components/schemas/DamagedObjects" }
@@ -212,15 +307,24 @@ components:
               turn: { type: [integer, "null"] }
               transcript: { type: string }
               outcome: { type: string, description: "`committed`, or the cause of the cancellation" }
+              revision_cause: { enum: [transcript, wait, gap, results, heard, state, null] }
               reply: { type: [string, "null"] }
               start_ms: { type: integer }
               end_ms: { type: integer }
-              stages:
-                type: array
-                items:
-                  type: object
-                  required: [stage, start_ms, end_ms]
-                  properties: { stage: { enum: [reasoning, tts] }, start_ms: { type: integer }, end_ms: { type: integer } }
+              stages: { $ref: "#/components/schemas/Stages" }
+        replies:
+          type: array
+          items:
+            type: object
+            required: [turn, start_ms, latency_ms, cause, stages, wait_reason, confidence]
+            properties:
+              turn: { type: integer }
+              start_ms: { type: integer, description: The end of the caller's last word }
+              latency_ms: { type: integer, description: The time until the reply played }
+              cause: { type: string, description: The longest of `stages` }
+              stages: { $ref: "#/components/schemas/Stages" }
+              wait_reason: { enum: [score, missing_score, unfinished_number, unfinished_clause, context, gap, keypad, timer, null] }
+              confidence: { type: [number, "null"], description: The turn policy's probability that the turn had ended }
         events:
           type: array
           items:
@@ -228,7 +332,7 @@ components:
             required: [at_ms, kind, description]
             properties:
               at_ms: { type: integer }
-              kind: { enum: [takeover, new_leg, gap, late_speech, transfer_failed, closed] }
+              kind: { enum: [takeover, new_leg, gap, late_speech, platform_failed, transfer_failed, closed] }
               description: { type: string }
         actions: { type: array, items: { $ref: "#/components/schemas/Action" } }
         records:
@@ -330,9 +434,17 @@ components:
         damaged_objects: { $ref: "#/components/schemas/DamagedObjects" }
     Overview:
       type: object
-      required: [call_capacity, history, nodes, pools]
+      required: [call_capacity, ready_call_capacity, call_limit, sample_age_ms, problems, job_errors, undelivered_call_count, history, nodes, pools]
       properties:
-        call_capacity: { type: integer }
+        call_capacity: { type: integer, description: The rating in the cluster file }
+        ready_call_capacity: { type: integer, description: The part of the rating whose controllers are ready }
+        call_limit: { type: integer, description: The most calls that the controllers would admit now }
+        sample_age_ms: { type: [integer, "null"] }
+        undelivered_call_count: { type: integer, description: Calls whose delivery to the webhook has failed }
+        job_errors: { type: object, additionalProperties: { type: string } }
+        problems:
+          type: array
+          items: { type: object, properties: { kind: { type: string }, subject: { type: string }, detail: { type: string } } }
         history:
           description: Oldest first. Rates and latencies cover the 10 s before each sample.
           type: array
@@ -347,6 +459,8 @@ components:
               turns_per_s: { type: number }
               aborts_per_s: { type: number }
               refusals_per_s: { type: number }
+              gateway_refusals_per_s: { type: number, description: A carrier may retry such a call on another gateway }
+              refusal_count: { type: integer, description: The callers refused since the previous sample }
               takeovers_per_s: { type: number }
         nodes:
           type: array

@@ -1,21 +1,28 @@
-"""The console, the admin API and the commands on a running cluster.
-
-Set `KILN_SCREENSHOT_DIRECTORY` to keep a screenshot of each page.
-"""
+"""The console, the admin API and the commands on a running cluster."""
 
 import base64
 import json
-import os
 import re
 import subprocess
+from datetime import datetime
 from pathlib import Path
-from urllib.request import Request, urlopen
+from urllib.request import urlopen
 
 import jsonschema
 import openapi_spec_validator
 import pytest
 import yaml
-from conftest import PAID_CALLER, PARKED_CALLER, REPOSITORY, SYNTHETIC_CALLER, Console
+from conftest import (
+    PAID_CALLER,
+    PARKED_CALLER,
+    REPOSITORY,
+    SYNTHETIC_CALLER,
+    Console,
+    open_call,
+    save_screenshot,
+    search_calls,
+    sign_in,
+)
 from playwright.sync_api import Page, expect
 
 METRICS_PORT_OFFSET = 1
@@ -25,28 +32,100 @@ ACCEPT_CONFIRMATIONS = "() => { window.confirm = (text) => (window.confirmation 
 pytestmark = pytest.mark.xdist_group("console")
 
 
-def save_screenshot(page: Page, name: str) -> None:
-    if directory := os.environ.get("KILN_SCREENSHOT_DIRECTORY"):
-        page.screenshot(path=Path(directory) / f"{name}.png")
-
-
-def open_call(page: Page, caller: str) -> None:
-    page.get_by_role("link", name="Calls", exact=True).click()
-    page.get_by_label("Caller").fill(caller)
-    save_screenshot(page, "calls")
-    page.get_by_role("button", name="Search").click()
-    expect(page.locator("td a")).to_have_count(1)
-    page.locator("td a").click()
-    expect(page.locator("h1")).to_contain_text(caller)
-
-
-def test_wrong_token_shows_no_data(page: Page) -> None:
+def test_sign_out_and_a_wrong_token_leave_a_clean_form_with_focus(page: Page) -> None:
+    page.evaluate("sessionStorage.setItem('kiln-operator', 'operator-1')")
     page.get_by_role("button", name="Sign out").click()
-    page.get_by_label("Token").fill("wrong")
-    page.get_by_role("button", name="Sign in").click()
+    assert page.evaluate("sessionStorage.length") == 0
+    expect(page.get_by_label("Token")).to_be_focused()
+    sign_in(page, "wrong")
     expect(page.get_by_role("alert")).to_have_text("The token is not valid.")
-    expect(page.get_by_label("Token")).to_be_visible()
+    expect(page.get_by_label("Token")).to_be_focused()
+    expect(page.get_by_label("Token")).to_be_empty()
     expect(page.locator(".nodes")).to_have_count(0)
+
+
+def test_overview_fits_a_phone(page: Page) -> None:
+    page.set_viewport_size({"width": 375, "height": 3000})
+    expect(page.locator(".nodes")).to_have_count(3)
+    save_screenshot(page, "phone")
+    for element in page.locator(".nodes .badge, #sign-out").all():
+        expect(element).to_be_in_viewport(ratio=0.99)
+    assert page.evaluate("document.documentElement.scrollWidth") == 375
+
+
+def test_numbers_are_found_as_people_type_them(page: Page) -> None:
+    for fields in [{"Caller": "(555) 010-0142"}, {"Policy": "482 1930 775"}]:
+        search_calls(page, **fields)
+        expect(page.locator("table")).to_contain_text(PAID_CALLER)
+        expect(page.locator("table")).not_to_contain_text("+1555000")
+
+
+def test_time_range_is_the_same_in_every_zone(page: Page, console: Console) -> None:
+    started_at = datetime.fromisoformat(console.find_calls(PAID_CALLER)[0]["started_at"])
+    format_minute = "time => new Date(time).toLocaleString('sv').slice(0, 16).replace(' ', 'T')"
+    minute = page.evaluate(format_minute, started_at.isoformat())
+    search_calls(page, Caller=PAID_CALLER, From=minute, Until=minute)
+    expect(page.locator("td a")).to_contain_text(re.compile("CES?T"))
+    expect(page.get_by_label("Until (Europe/Paris)")).to_have_value(minute)
+
+    assert page.context.browser
+    other_page = page.context.browser.new_page(locale="en-US", timezone_id="America/New_York")
+    other_page.goto(page.url)
+    sign_in(other_page, console.token)
+    expect(other_page.locator("td a")).to_contain_text(re.compile("E[SD]T"))
+
+    search_calls(page, From=minute, Until="2020-01-01T00:00")
+    expect(page.locator("main .notice")).to_have_text("From must not be later than Until.")
+
+
+def test_search_while_offline_keeps_the_form(page: Page) -> None:
+    search_calls(page)
+    page.context.set_offline(True)
+    search_calls(page, Caller=PAID_CALLER)
+    expect(page.locator("main .notice")).to_contain_text("Check your connection")
+    expect(page.get_by_label("Caller")).to_have_value(PAID_CALLER)
+
+
+def test_navigation_starts_at_the_top_and_back_restores_the_row(page: Page) -> None:
+    page.set_viewport_size({"width": 1440, "height": 600})
+    search_calls(page)
+    save_screenshot(page, "calls")
+    links, first_row = page.locator("td a"), page.locator("tr").nth(1)
+    newest_call = first_row.text_content() or ""
+    links.nth(45).click()
+    expect(page.locator("h1", has_text="Call from")).to_be_in_viewport()
+    page.evaluate("scrollTo(0, 300)")
+    page.go_back()
+    expect(links.nth(45)).to_be_in_viewport()
+    page.get_by_role("link", name="Older calls").click()
+    expect(first_row).not_to_have_text(newest_call)
+    expect(page.locator("h1")).to_be_in_viewport()
+    page.get_by_role("link", name="Newer calls").click()
+    expect(first_row).to_have_text(newest_call)
+
+
+def test_player_stays_visible_and_marks_the_current_line(page: Page) -> None:
+    open_call(page, PAID_CALLER)
+    page.locator(".bar.caller", has_text="a pipe burst").press("Enter")
+    current_line = page.locator(".transcript [aria-current]")
+    expect(current_line).to_contain_text("a pipe burst")
+    page.get_by_role("button", name="Listen", exact=True).click()
+    expect(current_line).to_contain_text("Your claim is now open")
+    current_line.scroll_into_view_if_needed()
+    save_screenshot(page, "transcript")
+    page.locator(".transcript p").last.scroll_into_view_if_needed()
+    expect(page.locator("audio")).to_be_in_viewport()
+
+
+def test_evidence_is_exported_as_named_files(page: Page, console: Console) -> None:
+    call = console.read_call(PAID_CALLER)
+    open_call(page, PAID_CALLER)
+    expect(page.locator(".columns .stack .card").first).to_contain_text(re.compile(r"amount: \d"))
+    for label, extension, prefix in [("evidence", "json", b'{"id"'), ("recording", "wav", b"RIFF")]:
+        with page.expect_download() as download:
+            page.get_by_role("button", name=f"Export {label}").click()
+        assert download.value.suggested_filename == f"call-{call['id']}.{extension}"
+        assert download.value.path().read_bytes().startswith(prefix)
 
 
 def test_overview_lists_nodes_by_zone(page: Page, console: Console) -> None:
@@ -61,11 +140,13 @@ def test_timeline_shows_cancellations_takeover_and_audio(page: Page) -> None:
     open_call(page, PAID_CALLER)
     for class_name in ["caller", "agent", "cancelled", "committed", "hold", "takeover"]:
         expect(page.locator(f".bar.{class_name}").first).to_be_visible()
+    page.get_by_role("button", name="Listen", exact=True).click()
     expect(page.locator("audio")).to_have_js_property("readyState", 4)
     page.locator(".bar.hold").click()
     assert page.locator("audio").evaluate("audio => audio.currentTime") > 30
-    page.locator(".bar.cancelled").first.focus()
-    expect(page.locator(".detail")).to_contain_text("cancelled by")
+    page.locator(".bar[title*='the transcript changed to']").first.focus()
+    expect(page.locator(".detail")).to_contain_text("cancelled by revision")
+    expect(page.locator(".bar[title*='the words were unchanged']")).to_have_count(0)
     save_screenshot(page, "call")
     page.get_by_label("Zoom").fill("75")
     page.emulate_media(color_scheme="dark")
@@ -121,7 +202,8 @@ def test_parked_payout_is_found_resolved_and_paid_once(page: Page, console: Cons
     page.get_by_role("button", name="Execute").click()
     expect(page.locator(".badge")).to_have_text("succeeded")
     repeated = console.read_json("actions", "resolve", action["id"], "--execute", "--operator=2")
-    assert [entry["operator"] for entry in repeated["audit"]] == ["operator-1", "operator-1", "2"]
+    expected_names = ["operator-1 (console.token)"] * 2 + ["2"]
+    assert [entry["operator"] for entry in repeated["audit"]] == expected_names
     confirmation = page.evaluate("window.confirmation")
     assert PARKED_CALLER in confirmation and "amount: " in confirmation
     assert console.cluster.count_payments() == 2
@@ -149,10 +231,11 @@ def test_responses_match_the_openapi_document(console: Console) -> None:
         ("calls", None, "CallList"),
         (f"calls/{call_id}", None, "Call"),
         ("actions?all=true", None, "ActionList"),
-        ("erasures", b'{"caller": "+15550100199"}', "ErasureReport"),
+        ("erasures", {"caller": "+15550100199"}, "ErasureReport"),
+        ("session", None, "Session"),
+        ("accesses", None, "AccessList"),
     ]:
-        headers = {"authorization": f"Bearer {console.token}"}
-        response = json.load(urlopen(Request(f"{console.url}/api/{path}", body, headers)))
+        response = json.load(console.send_request(path, console.token, body))
         reference = {"$ref": f"#/components/schemas/{schema}", "unevaluatedProperties": False}
         jsonschema.validate(response, document | reference)
 
@@ -172,7 +255,7 @@ def test_metrics_are_valid_and_cover_the_alert_rules(console: Console) -> None:
 
 
 def test_erasure_removes_the_caller_from_the_archive(console: Console) -> None:
-    """Runs last, because it erases a call that the other tests read."""
+    """It erases a call that the earlier tests read."""
     (call,) = console.find_calls(PAID_CALLER)
     console.run_command("calls", "erase", "--caller", PAID_CALLER, "--yes")
     erased = console.read_json("calls", "show", call["id"])
@@ -184,3 +267,16 @@ def test_erasure_removes_the_caller_from_the_archive(console: Console) -> None:
     paths = [*data_directory.glob("archive/**/*"), *data_directory.glob("search-index/*")]
     content = b"".join(path.read_bytes() for path in paths if path.is_file())
     assert PAID_CALLER.encode() not in content and PARKED_CALLER.encode() in content
+
+
+def test_agent_lines_remain_after_the_audio_is_deleted(page: Page, console: Console) -> None:
+    transcript = console.read_call(PARKED_CALLER)["transcript"]
+    expected = [line["text"] for line in transcript if line["speaker"] == "agent"]
+    for path in console.cluster.directory.glob(".kiln/data/archive/packs/**/*"):
+        if path.is_file():
+            path.unlink()
+    open_call(page, PARKED_CALLER)
+    expect(page.locator(".player")).to_contain_text("no longer stored")
+    expect(page.locator("main .notice").first).to_contain_text("no audio from")
+    # No record says how much of the last line was played before the call was lost.
+    expect(page.locator(".transcript .agent")).to_contain_text(expected[:-1])

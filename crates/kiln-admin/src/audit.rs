@@ -105,15 +105,8 @@ impl Admin {
 
     fn read_audit_documents(&self, action: &mut ActionDetail) -> Result<(), Error> {
         for collection in DOCUMENT_COLLECTIONS {
-            if let Some(document) = self
-                .reader
-                .archive()
-                .read_document(collection, &action.id)?
-            {
-                let entry = serde_json::from_slice(&document);
-                action.add_audit_entry(entry.map_err(|error| {
-                    Error::Decode(format!("{collection}/{}: {error}", action.id))
-                })?);
+            if let Some(entry) = self.read_json(collection, &action.id)? {
+                action.add_audit_entry(entry);
             }
         }
         Ok(())

@@ -3,13 +3,23 @@
 use kiln_archive::{ERASURE_STREAM, MAX_WRITE_DURATION, Manifest, Marker};
 use kiln_net::read_unix_ms;
 use kiln_protocol::CallId;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::detail::{ActionState, decode_records};
 use crate::index::{CallerNumber, Term};
 use crate::search::list_all_ids;
 use crate::tombstone::keep_payment_records;
-use crate::{Admin, Error};
+use crate::{AccessKind, Admin, Error};
+
+/// What to erase.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErasureTarget {
+    /// Every call from this number.
+    Caller(String),
+    /// One call.
+    CallId(CallId),
+}
 
 /// The result of an erasure.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -37,8 +47,31 @@ impl ErasureReport {
 }
 
 impl Admin {
+    /// Erases `target`. Each call enters the access log under `operator` first.
+    pub fn erase_with_audit(
+        &self,
+        target: &ErasureTarget,
+        operator: &str,
+    ) -> Result<ErasureReport, Error> {
+        let record_access = |call_id| self.record_access(operator, AccessKind::Erase, call_id);
+        match *target {
+            ErasureTarget::Caller(ref caller) => self.erase_calls_from(caller, record_access),
+            ErasureTarget::CallId(call_id) => {
+                record_access(call_id).and_then(|()| self.erase_call(call_id))
+            }
+        }
+    }
+
     /// Erases every archived call from `caller`. Tombstones and payment records remain.
     pub fn erase_caller(&self, caller: &str) -> Result<ErasureReport, Error> {
+        self.erase_calls_from(caller, |_| Ok(()))
+    }
+
+    fn erase_calls_from(
+        &self,
+        caller: &str,
+        record_access: impl Fn(CallId) -> Result<(), Error>,
+    ) -> Result<ErasureReport, Error> {
         if CallerNumber(caller) == CallerNumber("") {
             return Err(Error::InvalidRequest("`caller` is empty".to_owned()));
         }
@@ -51,6 +84,7 @@ impl Admin {
             ..ErasureReport::default()
         };
         for call in list.calls {
+            record_access(call.id)?;
             let result = match self.reader.archive().read_manifest(call.id) {
                 Ok(Some(manifest)) => self.erase_manifest(manifest, &mut report),
                 Ok(None) => self

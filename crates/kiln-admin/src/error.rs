@@ -1,11 +1,17 @@
 //! The error type of administrative operations.
 
-/// A failed operation. The first three variants are the caller's to fix; retry the others.
+/// A failed operation. The first five variants are the caller's to fix; retry the others.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// A parameter is missing or out of range.
     #[error("{0}")]
     InvalidRequest(String),
+    /// The request has no valid token.
+    #[error("expected an operator's token or `console.token` as a bearer token")]
+    Unauthorized,
+    /// The operator lacks the right.
+    #[error("{0}")]
+    Forbidden(String),
     /// The named call or action does not exist.
     #[error("{0} does not exist")]
     NotFound(String),

@@ -3,13 +3,16 @@
 //!
 //! The commands and the API share [`Admin`], which reads the log replicas and the archive.
 
+mod access_log;
 mod audit;
 pub mod console;
 pub mod detail;
 mod erasure;
 mod error;
 mod index;
+mod masking;
 mod monitoring;
+mod operators;
 mod parked;
 mod prometheus;
 mod recording;
@@ -21,25 +24,33 @@ mod tombstone;
 mod tool_runner;
 mod traces;
 mod verify;
+mod webhook;
 
 use std::path::Path;
 use std::sync::LazyLock;
 
 use kiln_log::{CallLog, LogReader};
 use kiln_protocol::CallId;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
+pub use access_log::{Access, AccessKind, AccessList};
 pub use audit::{AuditEntry, AuditEvent, RelatedEvent};
-pub use erasure::ErasureReport;
+pub use erasure::{ErasureReport, ErasureTarget};
 pub use error::Error;
 pub use monitoring::spawn_monitoring_endpoint;
+pub use operators::{Operator, Role};
 pub use parked::{ActionList, ActionQuery};
 pub use resolution::{Batch, BatchReport, Decision, Resolution};
 pub use search::{CallList, CallListing, CallQuery, CallState};
 pub use settings::Settings;
 pub use tool_runner::{ClusterTools, ToolRunner};
 pub use verify::ArchiveReport;
+pub use webhook::Webhook;
 
-/// Runs the console's server, tool requests and span exports.
+const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// Runs the console's server and every outgoing request.
 static RUNTIME: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(2)
@@ -71,6 +82,26 @@ impl Admin {
             index,
             live_calls: Default::default(),
         })
+    }
+
+    fn read_json<T: DeserializeOwned>(
+        &self,
+        collection: &str,
+        name: &str,
+    ) -> Result<Option<T>, Error> {
+        let document = self.reader.archive().read_document(collection, name)?;
+        (document
+            .map(|json| serde_json::from_slice(&json))
+            .transpose())
+        .map_err(|error| Error::Decode(format!("{collection}/{name}: {error}")))
+    }
+
+    fn put_json(&self, collection: &str, name: &str, value: &impl Serialize) -> Result<(), Error> {
+        let json = serde_json::to_vec(value).map_err(std::io::Error::from)?;
+        Ok(self
+            .reader
+            .archive()
+            .replace_document(collection, name, json.into())?)
     }
 
     fn read_log(&self, call_id: CallId) -> Result<CallLog, Error> {

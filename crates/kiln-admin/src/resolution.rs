@@ -37,6 +37,7 @@ pub struct Resolution {
     /// What to do.
     pub decision: Decision,
     /// Who decided.
+    #[serde(default)]
     pub operator: String,
     /// Why.
     #[serde(default)]
@@ -55,6 +56,7 @@ pub struct Resolution {
 #[serde(deny_unknown_fields)]
 pub struct Batch {
     /// Who decided.
+    #[serde(default)]
     pub operator: String,
     /// Why.
     #[serde(default)]
@@ -282,10 +284,12 @@ impl Admin {
             return Ok(None);
         }
         let mut list = self.find_all_calls(Term::Caller(CallerNumber(&action.caller)))?;
+        // A listing's labels are masked.
+        let mut labels = action.labels.clone();
+        crate::masking::mask_labels(&mut labels);
         list.calls.retain(|call| {
             call.id > action.call_id
-                && action
-                    .labels
+                && labels
                     .iter()
                     .all(|(name, value)| call.labels.get(name) == Some(value))
         });

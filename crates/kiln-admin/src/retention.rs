@@ -9,9 +9,8 @@ use kiln_protocol::CallId;
 use crate::index::Term;
 use crate::search::{build_id_bound, list_all_ids};
 use crate::tombstone::keep_payment_records;
-use crate::{Admin, Error};
+use crate::{Admin, DAY_MS, Error};
 
-const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 const CALLS_PER_BATCH: u32 = 1000;
 const PACKS_PER_BATCH: usize = 16;
 

@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::detail::{format_enum_name, to_milliseconds};
-use crate::index::{CallerNumber, MAX_UNIX_MS, Term, list_terms};
+use crate::index::{CallerNumber, LabelValue, MAX_UNIX_MS, NationalNumber, Term, list_terms};
+use crate::masking::mask_labels;
 use crate::{Admin, Error, to_timestamp, to_unix_ms};
 
 const MAX_LIMIT: u32 = 100_000;
@@ -27,9 +28,9 @@ pub(crate) type LiveCallCache = Mutex<Option<(Arc<LiveCalls>, Instant)>>;
 /// A search. A call matches if it meets every condition that is set.
 #[derive(Clone, Debug)]
 pub struct CallQuery {
-    /// The caller's whole number, with or without visual separators.
+    /// The caller's number, in national or international format.
     pub caller: Option<String>,
-    /// Exact label values, such as `policy` and `claim`.
+    /// Label values, such as `policy` and `claim`. Case and visual separators are ignored.
     pub labels: Vec<(String, String)>,
     /// The earliest start time.
     pub since: Option<Timestamp>,
@@ -147,14 +148,30 @@ impl Admin {
     /// Returns the newest calls that match `query`.
     pub fn search_calls(&self, query: &CallQuery) -> Result<CallList, Error> {
         validate_limit(query.limit)?;
+        if let Some((since, until)) = query
+            .since
+            .zip(query.until)
+            .filter(|(since, until)| since >= until)
+        {
+            return Err(Error::InvalidRequest(format!(
+                "`since` ({since}) must be earlier than `until` ({until})"
+            )));
+        }
+        let national = query.caller.as_deref().and_then(NationalNumber::parse);
         let labels = query
             .labels
             .iter()
-            .map(|(key, value)| Term::Label(key, value));
+            .map(|(key, value)| Term::Label(key, LabelValue(value)));
         let terms: Vec<_> = query
             .caller
             .as_deref()
-            .map(|number| Term::Caller(CallerNumber(number)))
+            .map(|number| {
+                national
+                    .as_ref()
+                    .map_or(Term::Caller(CallerNumber(number)), |national| {
+                        Term::National(national.value)
+                    })
+            })
             .into_iter()
             .chain(labels)
             .collect();
@@ -165,6 +182,12 @@ impl Admin {
             start..query.before.map_or(end, |before| before.min(end)),
             query.limit,
         )?;
+        if let Some(country_code) = national.and_then(|number| number.country_code) {
+            list.calls.retain(|call| {
+                (NationalNumber::parse(&call.caller).and_then(|number| number.country_code))
+                    .is_none_or(|code| code == country_code)
+            });
+        }
         self.clear_resolved_flags(&mut list.calls);
         Ok(list)
     }
@@ -200,11 +223,13 @@ impl Admin {
                     .all(|term| list_terms(&call.summary, false).any(|other| other == *term))
         });
         calls.extend(matches.take(fetch_count as usize).map(|call| {
+            let mut summary = call.summary.clone();
+            mask_labels(&mut summary.labels);
             CallListing::new(
                 call.call_id,
                 CallState::Live,
                 call.length.frame_count,
-                call.summary.clone(),
+                summary,
             )
         }));
         calls.sort_by_key(|call| std::cmp::Reverse(call.id));

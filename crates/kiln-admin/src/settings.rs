@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, HeaderName, header};
 use kiln_archive::Secret;
 use serde::Deserialize;
 use subtle::ConstantTimeEq;
@@ -14,8 +14,16 @@ const MIN_TOKEN_LENGTH: usize = 16;
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// The admin API's bearer token. The console does not start without one.
+    /// An administrator's bearer token for the admin API. The console does not start without one.
     pub token: Option<Secret>,
+    /// The bearer token of an authenticating proxy, which names the operator in `proxy_user_header`.
+    pub proxy_token: Option<Secret>,
+    /// The request header in which the proxy names the operator.
+    pub proxy_user_header: String,
+    /// An HTTP URL that receives each call once it has ended.
+    pub webhook_url: Option<String>,
+    /// The base64 key that signs the requests to `webhook_url`.
+    pub webhook_secret: Option<Secret>,
     /// The bearer token of each node's `/metrics`. Without it, only loopback clients are served.
     pub metrics_token: Option<Secret>,
     /// The console's PEM certificate chain. Defaults to the cluster's node certificate, except on
@@ -37,6 +45,10 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             token: None,
+            proxy_token: None,
+            proxy_user_header: "x-forwarded-user".to_owned(),
+            webhook_url: None,
+            webhook_secret: None,
             metrics_token: None,
             certificate_file: None,
             key_file: None,
@@ -52,6 +64,7 @@ impl Settings {
     pub fn validate(&self) -> Result<(), String> {
         for (key, token) in [
             ("token", &self.token),
+            ("proxy_token", &self.proxy_token),
             ("metrics_token", &self.metrics_token),
         ] {
             if let Some(Secret(token)) = token
@@ -68,27 +81,43 @@ impl Settings {
                 "`console.certificate_file` and `console.key_file` must be set together".to_owned(),
             );
         }
-        let is_http = |url| {
-            reqwest::Url::parse(url).is_ok_and(|url| matches!(url.scheme(), "http" | "https"))
-        };
-        match &self.traces_url {
-            Some(url) if !is_http(url) => {
-                Err(format!("`console.traces_url`: {url:?} is not an HTTP URL"))
-            }
-            _ => Ok(()),
+        if self.proxy_token.is_some()
+            && [&self.token, &self.metrics_token].contains(&&self.proxy_token)
+        {
+            return Err("`console.proxy_token` must differ from the other tokens".to_owned());
         }
+        HeaderName::try_from(&self.proxy_user_header)
+            .map_err(|error| format!("`console.proxy_user_header`: {error}"))?;
+        for (key, url) in [
+            ("traces_url", &self.traces_url),
+            ("webhook_url", &self.webhook_url),
+        ] {
+            if let Some(url) = url
+                && !reqwest::Url::parse(url)
+                    .is_ok_and(|url| matches!(url.scheme(), "http" | "https"))
+            {
+                return Err(format!("`console.{key}`: {url:?} is not an HTTP URL"));
+            }
+        }
+        if self.webhook_url.is_some() {
+            crate::webhook::parse_secret(self.webhook_secret.as_ref())?;
+        }
+        Ok(())
     }
+}
+
+pub(crate) fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers
+        .get(header::AUTHORIZATION)?
+        .to_str()
+        .ok()?
+        .split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(token)
 }
 
 /// Compares the request's bearer token with `token` in constant time.
 pub(crate) fn has_bearer_token(headers: &HeaderMap, token: Option<&Secret>) -> bool {
-    let credentials = headers
-        .get(header::AUTHORIZATION)
-        .and_then(|value| value.to_str().ok()?.split_once(' '));
-    credentials
-        .zip(token)
-        .is_some_and(|((scheme, presented), Secret(token))| {
-            scheme.eq_ignore_ascii_case("bearer")
-                && presented.as_bytes().ct_eq(token.as_bytes()).into()
-        })
+    (get_bearer_token(headers).zip(token)).is_some_and(|(presented, Secret(token))| {
+        presented.as_bytes().ct_eq(token.as_bytes()).into()
+    })
 }

@@ -1,6 +1,6 @@
 // The page of parked actions, and the card that shows one action with its evidence.
 
-import { fetchJson, sendRequest } from "./api.js";
+import { fetchJson, hasRole, session } from "./api.js";
 import {
   createBadge,
   createCard,
@@ -9,11 +9,12 @@ import {
   createField,
   createHeardText,
   createMutedText,
-  createQuorumNotice,
+  createOmissionNotices,
   formatName,
   formatOffset,
   formatTime,
 } from "./dom.js";
+import { createPlayer } from "./player.js";
 
 const OPERATOR_KEY = "kiln-operator";
 const BATCH_SIZE = 100;
@@ -31,7 +32,7 @@ const VERDICTS = {
   missing_audio: "Some of the caller's audio is missing.",
 };
 
-export async function renderActions({ parameters, reloadPage }) {
+export async function renderActions({ parameters, signal, reloadPage }) {
   const query = new URLSearchParams({ all: parameters.has("all") });
   for (const name of ["search", "after"]) {
     if (parameters.get(name)) query.set(name, parameters.get(name));
@@ -65,11 +66,12 @@ export async function renderActions({ parameters, reloadPage }) {
       createElement("button", { class: "primary" }, "Search"),
       createElement("button", { type: "button", onclick: reloadPage }, "Refresh"),
     ),
-    createQuorumNotice(list.unavailable_log_groups),
-    list.damaged_objects.map((text) => createElement("p", { class: "notice" }, text)),
-    list.actions.some((action) => action.is_batch_eligible) && createBatchCard(),
+    createOmissionNotices(list),
+    hasRole("approver") &&
+      list.actions.some((action) => action.is_batch_eligible) &&
+      createBatchCard(),
     list.actions.length === 0 && createCard(null, createMutedText("No parked actions.")),
-    list.actions.map((action) => createActionCard(action, { hasCallLink: true })),
+    list.actions.map((action) => createActionCard(action, { hasCallLink: true, signal })),
     createElement(
       "p",
       { class: "row" },
@@ -89,12 +91,14 @@ export function createActionCard(action, options = {}) {
     ...Object.entries(action.labels),
   ];
   const isParked = action.state === "parked";
+  const hasPlayer = options.hasCallLink && action.needs_audio_review && hasRole("listener");
   const rows = [
     ...(options.hasCallLink ? callRows : []),
     ["Request", formatFields(action.arguments)],
     ["Sent", isParked && (action.is_sent ? "Yes, and it may have been applied." : "No.")],
     ["Cannot be executed", action.obstacle],
     ...listEvidenceRows(action),
+    ["Recording", hasPlayer && createEvidencePlayer(action, options.signal)],
     ...action.related_events.map((related) => [
       "Same business key",
       [
@@ -116,7 +120,7 @@ export function createActionCard(action, options = {}) {
   const card = createCard(
     [action.tool, createBadge(action.state)],
     createDescriptionList(rows),
-    isParked && createResolutionForm(action, replaceCard),
+    isParked && hasRole("approver") && createResolutionForm(action, replaceCard),
   );
   return card;
 }
@@ -159,25 +163,13 @@ function listEvidenceRows(action) {
     ...evidence.speech_in_hold.map((text) => ["Said later", text]),
     ["Hold", releasedMs !== null && `released at ${formatOffset(releasedMs)}`],
     ["Since the offer", action.park_reason && evidence.transcript.map(createLine)],
-    ["Recording", action.needs_audio_review && createListenButton(action)],
   ];
 }
 
-/** An audio element cannot send the token, so the recording is fetched as a blob. */
-function createListenButton(action) {
-  const onclick = async ({ target }) => {
-    try {
-      const blob = await (await sendRequest(`calls/${action.call_id}/recording`)).blob();
-      const audio = createElement("audio", { controls: true, autoplay: true });
-      audio.src = URL.createObjectURL(blob);
-      audio.currentTime = (action.evidence.transcript[0]?.start_ms ?? 0) / 1000;
-      addEventListener("hashchange", () => URL.revokeObjectURL(audio.src), { once: true });
-      target.replaceWith(audio);
-    } catch (error) {
-      target.replaceWith(error.message);
-    }
-  };
-  return createElement("button", { onclick }, "Listen from the offer");
+function createEvidencePlayer(action, signal) {
+  const player = createPlayer(action.call_id, signal, "Listen from the offer");
+  player.seekTo(action.evidence?.transcript[0]?.start_ms ?? 0);
+  return player.elements;
 }
 
 /** `submitDecision` gets the operator's fields, the form's elements and the button's value. */
@@ -188,18 +180,19 @@ function createOperatorForm(controls, submitDecision) {
     { class: "row" },
     // A disabled default button prevents the Enter key from executing a payment.
     createElement("button", { disabled: true, hidden: true }),
-    createField("Operator", {
-      name: "operator",
-      required: true,
-      value: sessionStorage.getItem(OPERATOR_KEY),
-    }),
+    session.name === "console.token" &&
+      createField("Operator", {
+        name: "operator",
+        required: true,
+        value: sessionStorage.getItem(OPERATOR_KEY),
+      }),
     createField("Note", { name: "note" }),
     controls,
   );
   const onsubmit = async (event) => {
     event.preventDefault();
     const { elements } = event.target;
-    const body = { operator: elements.operator.value, note: elements.note.value };
+    const body = { operator: elements.operator?.value ?? "", note: elements.note.value };
     sessionStorage.setItem(OPERATOR_KEY, body.operator);
     fields.disabled = true;
     const text = await submitDecision(body, elements, event.submitter.value).catch(

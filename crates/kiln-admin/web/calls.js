@@ -7,7 +7,9 @@ import {
   createElement,
   createField,
   createMutedText,
-  createQuorumNotice,
+  createNotice,
+  createOmissionNotices,
+  createTable,
   formatOffset,
   formatTime,
 } from "./dom.js";
@@ -19,6 +21,8 @@ const FILTERS = [
   ["From", "since", "datetime-local"],
   ["Until", "until", "datetime-local"],
 ];
+/** A link holds instants, with an exclusive end. The form shows local minutes, both inclusive. */
+const TIME_OFFSETS_MS = { since: 0, until: 60_000 };
 const COLUMNS = {
   Started: (call) =>
     createElement("a", { href: `#/calls/${call.id}` }, formatTime(call.started_at)),
@@ -31,62 +35,71 @@ const COLUMNS = {
 };
 
 export async function renderCalls({ parameters, reloadPage }) {
-  const query = new URLSearchParams(parameters);
-  for (const name of ["since", "until"].filter((name) => query.has(name))) {
-    query.set(name, new Date(query.get(name)).toISOString());
-  }
-  const list = await fetchJson(`calls?${query}`);
-  const nextPage = new URLSearchParams(parameters);
-  nextPage.set("before", list.next_before);
   return [
     createElement("h1", {}, "Calls"),
     createSearchForm(parameters, reloadPage),
-    createQuorumNotice(list.unavailable_log_groups),
-    createCard(
-      null,
-      list.calls.length > 0 ? createTable(list.calls) : createMutedText("No calls match."),
-    ),
-    list.next_before && createElement("a", { href: `#/calls?${nextPage}` }, "Older calls"),
+    await fetchResults(parameters).catch((error) => createNotice(error.message)),
   ];
 }
 
+/** `parameters` has one `before` for each page so far, so that the newer pages can be found again. */
+async function fetchResults(parameters) {
+  if (Date.parse(parameters.get("since")) >= Date.parse(parameters.get("until"))) {
+    throw new Error("From must not be later than Until.");
+  }
+  const cursors = parameters.getAll("before");
+  const buildQuery = (cursors) =>
+    new URLSearchParams([
+      ...[...parameters].filter(([name]) => name !== "before"),
+      ...cursors.map((cursor) => ["before", cursor]),
+    ]);
+  const createPageLink = (label, cursors) =>
+    createElement("a", { href: `#/calls?${buildQuery(cursors)}` }, label);
+  const list = await fetchJson(`calls?${buildQuery(cursors.slice(-1))}`);
+  return [
+    createOmissionNotices(list),
+    createCard(null, createTable(COLUMNS, list.calls, "No calls match.")),
+    createElement(
+      "p",
+      { class: "row" },
+      cursors.length > 0 && createPageLink("Newer calls", cursors.slice(0, -1)),
+      list.next_before && createPageLink("Older calls", [...cursors, list.next_before]),
+    ),
+  ];
+}
+
+function toFieldValue(name, value) {
+  if (!(name in TIME_OFFSETS_MS)) return value;
+  const time = new Date(Date.parse(value) - TIME_OFFSETS_MS[name]);
+  return new Date(time - 60_000 * time.getTimezoneOffset()).toJSON()?.slice(0, 16);
+}
+
+function toParameterValue(name, value) {
+  return name in TIME_OFFSETS_MS
+    ? new Date(Date.parse(value) + TIME_OFFSETS_MS[name]).toJSON()
+    : value.trim();
+}
+
 function createSearchForm(parameters, reloadPage) {
+  const { timeZone } = Intl.DateTimeFormat().resolvedOptions();
   const onsubmit = (event) => {
     event.preventDefault();
-    const entries = [...new FormData(event.target)].map(([name, value]) => [name, value.trim()]);
-    history.pushState(
-      null,
-      "",
-      `#/calls?${new URLSearchParams(entries.filter(([, value]) => value))}`,
-    );
+    const entries = [...new FormData(event.target)]
+      .filter(([, value]) => value.trim())
+      .map(([name, value]) => [name, toParameterValue(name, value)]);
+    history.pushState(null, "", `#/calls?${new URLSearchParams(entries)}`);
     reloadPage();
   };
   return createElement(
     "form",
     { class: "row", role: "search", onsubmit },
     FILTERS.map(([label, name, type]) =>
-      createField(label, { name, type, value: parameters.get(name) }),
+      createField(name in TIME_OFFSETS_MS ? `${label} (${timeZone})` : label, {
+        name,
+        type,
+        value: toFieldValue(name, parameters.get(name)),
+      }),
     ),
     createElement("button", { class: "primary" }, "Search"),
-  );
-}
-
-function createTable(calls) {
-  const createRow = (tag, cells) =>
-    createElement(
-      "tr",
-      {},
-      cells.map((cell) => createElement(tag, {}, cell)),
-    );
-  return createElement(
-    "table",
-    {},
-    createRow("th", Object.keys(COLUMNS)),
-    calls.map((call) =>
-      createRow(
-        "td",
-        Object.values(COLUMNS).map((createCell) => createCell(call)),
-      ),
-    ),
   );
 }

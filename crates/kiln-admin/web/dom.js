@@ -27,6 +27,41 @@ export function createElement(tag, attributes = {}, ...children) {
   return element;
 }
 
+/** Gives `parent` one child for each item. The child of an unchanged item keeps its focus and input. */
+export function updateChildren(parent, items, createChild) {
+  for (const [index, item] of items.entries()) {
+    const oldChild = parent.children[index];
+    const source = JSON.stringify(item);
+    if (oldChild?.source === source) continue;
+    const child = Object.assign(createChild(item), { source });
+    if (oldChild) oldChild.replaceWith(child);
+    else parent.append(child);
+  }
+  while (parent.children.length > items.length) parent.lastChild.remove();
+}
+
+/** `columns` maps each heading to a function that creates its cell from a row. */
+export function createTable(columns, rows, emptyText) {
+  const createRow = (tag, cells) =>
+    createElement(
+      "tr",
+      {},
+      cells.map((cell) => createElement(tag, {}, cell)),
+    );
+  const listCells = (row) => Object.values(columns).map((createCell) => createCell(row));
+  if (rows.length === 0) return createMutedText(emptyText);
+  return createElement(
+    "table",
+    {},
+    createRow("th", Object.keys(columns)),
+    rows.map((row) => createRow("td", listCells(row))),
+  );
+}
+
+export function createNotice(text) {
+  return createElement("p", { class: "notice" }, text);
+}
+
 export function createBadge(state) {
   return createElement("span", { class: `badge ${STATE_TONES[state] ?? ""}` }, formatName(state));
 }
@@ -67,15 +102,16 @@ export function createHeardText(playedText, unplayedText) {
   ];
 }
 
-export function createQuorumNotice(groups) {
+/** Says what a list of calls or actions may lack. */
+export function createOmissionNotices({ unavailable_log_groups: groups, damaged_objects }) {
   const text = `Log groups without a reachable quorum: ${groups.join(", ")}. Live calls may be missing.`;
-  return groups.length > 0 && createElement("p", { class: "notice" }, text);
+  return [groups.length > 0 && createNotice(text), damaged_objects.map(createNotice)];
 }
 
 export const formatName = (name) => name.replaceAll("_", " ");
 
 export const formatTime = (time) =>
-  new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "medium" });
+  new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "long" });
 
 export function formatNumber(value) {
   return value?.toLocaleString([], { maximumFractionDigits: value < 10 ? 1 : 0 }) ?? "–";

@@ -6,26 +6,31 @@ import {
   createCard,
   createElement,
   createMutedText,
+  createNotice,
   formatName,
   formatNumber,
+  updateChildren,
 } from "./dom.js";
+import { LATENCY_TARGET_MS } from "./replies.js";
 
-const LATENCY_TARGET_MS = 700;
 const ZONES = [0, 1, 2];
+/** The server answers from memory, so a longer delay means that it has stopped. */
+const REQUEST_TIMEOUT_MS = 4000;
+const MAX_SAMPLE_AGE_MS = 10_000;
 
 export async function renderOverview({ startPolling }) {
-  const content = createElement("div", { class: "stack" });
+  const [warnings, tiles, zones] = ["stack warnings", "tiles", "zones"].map((name) =>
+    createElement("div", { class: name }),
+  );
   const parkedLink = createElement("a", { href: "#/actions" });
   startPolling(2000, async () => {
-    const overview = await fetchJson("overview");
-    content.replaceChildren(
-      createElement("div", { class: "tiles" }, createTiles(overview)),
-      createElement(
-        "div",
-        { class: "zones" },
-        ZONES.map((zone) => createZone(overview, zone)),
-      ),
-    );
+    const overview = await fetchJson("overview", undefined, REQUEST_TIMEOUT_MS);
+    updateChildren(warnings, listWarnings(overview), createNotice);
+    tiles.replaceChildren(...createTiles(overview));
+    zones.replaceChildren(...ZONES.map((zone) => createZone(overview, zone)));
+    if (overview.sample_age_ms > MAX_SAMPLE_AGE_MS) {
+      throw new Error(`The last sample is ${Math.round(overview.sample_age_ms / 1000)} s old.`);
+    }
   });
   startPolling(30_000, async () => {
     const list = await fetchJson("actions?limit=99");
@@ -33,26 +38,47 @@ export async function renderOverview({ startPolling }) {
     parkedLink.className = list.actions.length > 0 ? "badge warning" : "badge";
     parkedLink.textContent = `${list.actions.length}${isPartial ? "+" : ""} parked`;
   });
-  return [createElement("h1", {}, "Overview", parkedLink), content];
+  return [createElement("h1", {}, "Overview", parkedLink), warnings, tiles, zones];
 }
 
-function createTiles({ history, call_capacity: capacity }) {
+function listWarnings(overview) {
+  const { call_capacity: capacity, ready_call_capacity: readyCapacity } = overview;
+  const latest = overview.history.at(-1) ?? {};
+  const refusalRate = latest.refusals_per_s || latest.gateway_refusals_per_s;
+  return [
+    latest.latency_p90_ms > LATENCY_TARGET_MS &&
+      `Reply latency is over the ${LATENCY_TARGET_MS} ms goal.`,
+    latest.active_calls > capacity && `Active calls exceed the rated capacity of ${capacity}.`,
+    refusalRate > 0 && "New calls are being refused.",
+    overview.call_limit < capacity && `Capacity is below the rated ${capacity} calls.`,
+    readyCapacity < capacity &&
+      `The ready controllers are rated for ${readyCapacity} of ${capacity} calls. Further calls use their reserve.`,
+    overview.undelivered_call_count > 0 &&
+      `Calls that the webhook has not accepted: ${overview.undelivered_call_count}. The console's log has the cause.`,
+    ...overview.problems.map(
+      ({ kind, subject, detail }) => `${subject}: ${formatName(kind)}: ${detail}`,
+    ),
+    ...Object.entries(overview.job_errors).map(
+      ([job, error]) => `The console's ${job} job failed: ${error}`,
+    ),
+  ].filter(Boolean);
+}
+
+function createTiles({ history, call_capacity: ratedCapacity, call_limit: callLimit }) {
   const latest = history.at(-1) ?? {};
+  const capacity = Math.min(ratedCapacity, callLimit);
+  const refusalCount = history.reduce((sum, sample) => sum + sample.refusal_count, 0);
   const createTile = (title, field, unit, caption, limit) =>
     createCard(
       title,
       createElement(
         "p",
-        { class: "figure" },
+        { class: `figure ${latest[field] > limit ? "warning" : ""}` },
         formatNumber(latest[field]),
         " ",
         createMutedText(unit),
       ),
-      createChart(
-        title,
-        history.map((sample) => sample[field]),
-        limit,
-      ),
+      history.length > 0 && createChart(title, history, field, limit),
       createMutedText(caption),
     );
   return [
@@ -60,7 +86,7 @@ function createTiles({ history, call_capacity: capacity }) {
       "Active calls",
       "active_calls",
       `of ${formatNumber(capacity)}`,
-      `${formatNumber(latest.turns_per_s)} turns/s`,
+      `${formatNumber(latest.turns_per_s)} turns/s, ${formatNumber(latest.takeovers_per_s)} takeovers/s`,
       capacity,
     ),
     createTile(
@@ -75,30 +101,50 @@ function createTiles({ history, call_capacity: capacity }) {
       "Refusals",
       "refusals_per_s",
       "per second",
-      `${formatNumber(latest.takeovers_per_s)} takeovers/s`,
+      `${formatNumber(refusalCount)} in the chart; ${formatNumber(latest.gateway_refusals_per_s)}/s at gateways, with retries`,
     ),
   ];
 }
 
-/** Plots `values` with gaps at nulls, and a dashed line at `limit`. */
-function createChart(title, values, limit) {
-  const maximum = 1.15 * Math.max(limit ?? 1, ...values);
-  const toY = (value) => 98 - (96 * value) / maximum;
+/** Plots `field` over time, with gaps at nulls and a dashed line at `limit`. */
+function createChart(title, history, field, limit) {
+  const values = history.map((sample) => sample[field]);
+  const peak = Math.max(1, 1.1 * (limit ?? 0), ...values);
+  const step = 10 ** Math.floor(Math.log10(peak)) / 2;
+  const maximum = step * Math.ceil(peak / step);
+  const toX = (sample) => (Date.parse(sample.at) - Date.parse(history[0].at)) / 1000;
+  const toY = (value) => 99 - (98 * value) / maximum;
   const commands = values.map((value, index) =>
-    value === null ? "" : `${values[index - 1] == null ? "M" : "L"}${index} ${toY(value)}h0`,
+    value === null
+      ? ""
+      : `${values[index - 1] == null ? "M" : "L"}${toX(history[index])} ${toY(value)}h0`,
   );
-  const width = Math.max(1, values.length - 1);
+  const width = Math.max(1, toX(history.at(-1)));
+  const createScale = (className, labels) =>
+    createElement(
+      "div",
+      { class: `scale ${className}` },
+      labels.map((label) => createMutedText(label)),
+    );
   return createElement(
-    "svg",
-    {
-      class: "chart",
-      viewBox: `0 0 ${width} 100`,
-      preserveAspectRatio: "none",
-      role: "img",
-      "aria-label": `${title} in the last five minutes`,
-    },
-    limit && createElement("line", { x2: width, y1: toY(limit), y2: toY(limit) }),
-    createElement("path", { d: commands.join("") }),
+    "div",
+    { class: "chart" },
+    createScale("values", [formatNumber(maximum), "0"]),
+    createElement(
+      "svg",
+      {
+        viewBox: `0 0 ${width} 100`,
+        preserveAspectRatio: "none",
+        role: "img",
+        "aria-label": `${title} in the last five minutes`,
+      },
+      limit > 0 && createElement("line", { x2: width, y1: toY(limit), y2: toY(limit) }),
+      createElement("path", { d: commands.join("") }),
+    ),
+    createScale(
+      "times",
+      [history[0], history.at(-1)].map(({ at }) => new Date(at).toLocaleTimeString()),
+    ),
   );
 }
 

@@ -44,6 +44,13 @@ impl Archive {
         )
     }
 
+    /// Returns the names of the documents in `collection`.
+    pub fn list_documents(&self, collection: &str) -> Result<Vec<String>, Error> {
+        Ok(self
+            .list_names(&Path::from_iter([DOCUMENTS, collection]))?
+            .collect())
+    }
+
     /// Deletes a document if it exists.
     pub fn delete_document(&self, collection: &str, name: &str) -> Result<(), Error> {
         self.delete_object(&build_document_path(collection, name))

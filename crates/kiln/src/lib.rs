@@ -48,6 +48,8 @@ enum Command {
     Calls(commands::calls::Arguments),
     /// List and resolve parked actions
     Actions(commands::actions::Arguments),
+    /// Manage the console's operators, and audit their access to calls
+    Operators(commands::operators::Arguments),
     /// Verify the archive
     Archive(commands::archive::Arguments),
     /// Play a workload, check every promise and report the figures
@@ -113,6 +115,7 @@ fn run_command(command: Command, application: Application) -> Result<ExitCode> {
         #[cfg(feature = "benchmark")]
         Command::Wav(arguments) => return commands::wav::run(arguments),
         Command::Archive(arguments) => return commands::archive::run(arguments),
+        Command::Operators(arguments) => return commands::operators::run(arguments),
         Command::Calls(arguments) => return commands::calls::run(arguments),
         Command::Actions(arguments) => return commands::actions::run(arguments),
         #[cfg(feature = "benchmark")]

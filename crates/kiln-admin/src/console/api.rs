@@ -10,15 +10,16 @@ use axum::http::{StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use kiln_protocol::CallId;
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::Console;
-use crate::settings::has_bearer_token;
-use crate::{ActionQuery, CallQuery, Error};
+use super::auth::Session;
+use crate::detail::{ActionDetail, decode_records};
+use crate::masking::{Mask, mask_call};
+use crate::{AccessKind, ActionQuery, Batch, CallQuery, Error, Resolution, Role};
 
 const MAX_BODY_BYTES: usize = 16 << 10;
 
@@ -26,33 +27,66 @@ type Shared = State<Arc<Console>>;
 type Parameters = Query<Vec<(String, String)>>;
 
 pub(super) fn build_router(console: Arc<Console>) -> Router {
-    Router::new()
-        .route("/overview", get(get_overview))
-        .route("/calls", get(search_calls))
-        .route("/calls/{id}", get(get_call))
-        .route("/calls/{id}/recording", get(get_recording))
-        .route("/actions", get(list_actions))
-        .route("/actions/batch", post(execute_batch))
-        .route("/actions/{id}/resolution", post(resolve_action))
-        .route("/erasures", post(erase_calls))
+    let routes = [
+        ("/session", Role::Viewer, get(get_session)),
+        ("/overview", Role::Viewer, get(get_overview)),
+        ("/calls", Role::Viewer, get(search_calls)),
+        ("/calls/{id}", Role::Viewer, get(get_call)),
+        ("/calls/{id}/recording", Role::Listener, get(get_recording)),
+        (
+            "/calls/{id}/export/{format}",
+            Role::Listener,
+            get(export_call),
+        ),
+        ("/actions", Role::Viewer, get(list_actions)),
+        ("/actions/batch", Role::Approver, post(execute_batch)),
+        (
+            "/actions/{id}/resolution",
+            Role::Approver,
+            post(resolve_action),
+        ),
+        ("/erasures", Role::Administrator, post(erase_calls)),
+        ("/accesses", Role::Administrator, get(list_accesses)),
+    ];
+    (routes.into_iter())
+        .fold(Router::new(), |router, (path, role, handler)| {
+            router.route(
+                path,
+                handler.layer(from_fn_with_state((console.clone(), role), require_role)),
+            )
+        })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .layer(from_fn_with_state(console.clone(), require_token))
         .with_state(console)
 }
 
-async fn require_token(State(console): Shared, request: Request, next: Next) -> Response {
-    if has_bearer_token(request.headers(), console.admin.settings.token.as_ref()) {
-        return next.run(request).await;
+async fn require_role(
+    State((console, role)): State<(Arc<Console>, Role)>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, Error> {
+    let session = console.authenticate_request(request.method(), request.headers())?;
+    if session.role < role {
+        return Err(Error::Forbidden(format!(
+            "{} has the role {}, and this needs {}",
+            session.name,
+            json!(session.role),
+            json!(role)
+        )));
     }
-    let error = build_error_response(
-        StatusCode::UNAUTHORIZED,
-        "expected `console.token` as a bearer token",
-    );
-    ([(header::WWW_AUTHENTICATE, "Bearer")], error).into_response()
+    request.extensions_mut().insert(session);
+    Ok(next.run(request).await)
 }
 
-async fn get_overview(State(console): Shared) -> Response {
-    Json(&*console.overview.lock()).into_response()
+async fn get_session(Extension(session): Extension<Session>) -> Json<Session> {
+    Json(session)
+}
+
+async fn get_overview(State(console): Shared) -> Json<Value> {
+    let overview = console.overview.lock();
+    let mut response = json!(*overview);
+    response["sample_age_ms"] = json!(overview.get_sample_age().map(|age| age.as_millis() as u64));
+    response["job_errors"] = json!(*console.job_errors.lock());
+    Json(response)
 }
 
 async fn search_calls(console: Shared, Query(parameters): Parameters) -> Response {
@@ -74,29 +108,95 @@ async fn search_calls(console: Shared, Query(parameters): Parameters) -> Respons
     .await
 }
 
-async fn get_call(console: Shared, Path(id): Path<String>) -> Response {
+async fn get_call(
+    console: Shared,
+    session: Extension<Session>,
+    Path(id): Path<String>,
+) -> Response {
     run_blocking(console, move |console| {
+        read_call(console, &session, parse_parameter("id", &id)?)
+    })
+    .await
+}
+
+async fn get_recording(
+    console: Shared,
+    session: Extension<Session>,
+    Path(id): Path<String>,
+) -> Response {
+    run_blocking(console, move |console| {
+        let call_id = parse_parameter("id", &id)?;
+        let response = read_recording(console, &session, call_id)?;
         console
             .admin
-            .read_call(parse_parameter("id", &id)?)
-            .map(Json)
+            .record_access(&session.name, AccessKind::Listen, call_id)?;
+        Ok(response)
     })
     .await
 }
 
-async fn get_recording(console: Shared, Path(id): Path<String>) -> Response {
+async fn export_call(
+    console: Shared,
+    session: Extension<Session>,
+    Path((id, format)): Path<(String, String)>,
+) -> Response {
     run_blocking(console, move |console| {
-        Ok((
-            [(header::CONTENT_TYPE, "audio/wav")],
-            console
-                .admin
-                .export_recording(parse_parameter("id", &id)?)?,
-        ))
+        let call_id = parse_parameter("id", &id)?;
+        let response = match format.as_str() {
+            "json" => read_call(console, &session, call_id)?,
+            "wav" => read_recording(console, &session, call_id)?,
+            _ => {
+                return Err(Error::InvalidRequest(format!(
+                    "`format` is {format:?}, expected json or wav"
+                )));
+            }
+        };
+        console
+            .admin
+            .record_access(&session.name, AccessKind::Export, call_id)?;
+        let disposition = format!("attachment; filename=\"call-{call_id}.{format}\"");
+        Ok(([(header::CONTENT_DISPOSITION, disposition)], response))
     })
     .await
 }
 
-async fn list_actions(console: Shared, Query(parameters): Parameters) -> Response {
+fn read_call(console: &Console, session: &Session, call_id: CallId) -> Result<Response, Error> {
+    let call = console.admin.read_call(call_id)?;
+    Ok(match session.role {
+        Role::Administrator => Json(call).into_response(),
+        _ => Json(mask_call(call)).into_response(),
+    })
+}
+
+fn read_recording(
+    console: &Console,
+    session: &Session,
+    call_id: CallId,
+) -> Result<Response, Error> {
+    let recording = console
+        .admin
+        .build_recording(call_id, session.role != Role::Administrator)?;
+    Ok(([(header::CONTENT_TYPE, "audio/wav")], recording).into_response())
+}
+
+/// Returns `action` as the operator may see it.
+fn encode_action(
+    console: &Console,
+    session: &Session,
+    action: &ActionDetail,
+) -> Result<Value, Error> {
+    if session.role == Role::Administrator {
+        return Ok(json!(action));
+    }
+    let records = decode_records(&console.admin.read_log(action.call_id)?.records)?;
+    Ok(Mask::new(&records).mask_value(action))
+}
+
+async fn list_actions(
+    console: Shared,
+    session: Extension<Session>,
+    Query(parameters): Parameters,
+) -> Response {
     run_blocking(console, move |console| {
         let mut query = ActionQuery::default();
         for (name, value) in parameters {
@@ -108,42 +208,68 @@ async fn list_actions(console: Shared, Query(parameters): Parameters) -> Respons
                 _ => return Err(reject_parameter(&name)),
             }
         }
-        console.admin.list_parked_actions(&query).map(Json)
+        let mut list = console.admin.list_parked_actions(&query)?;
+        let actions = (console.admin.reader.archive())
+            .map_concurrently(&std::mem::take(&mut list.actions), |action| {
+                encode_action(console, &session, action)
+            });
+        let mut response = json!(list);
+        response["actions"] = actions.into_iter().collect::<Result<_, _>>()?;
+        Ok(Json(response))
     })
     .await
 }
 
-async fn execute_batch(console: Shared, body: Bytes) -> Response {
+async fn execute_batch(console: Shared, session: Extension<Session>, body: Bytes) -> Response {
     run_blocking(console, move |console| {
+        let mut batch: Batch = parse_body(&body)?;
+        batch.operator = session.build_audit_name(&batch.operator);
         console
             .admin
-            .execute_batch(parse_body(&body)?, &*console.tools)
+            .execute_batch(batch, &*console.tools)
             .map(Json)
     })
     .await
 }
 
-async fn resolve_action(console: Shared, Path(id): Path<String>, body: Bytes) -> Response {
+async fn resolve_action(
+    console: Shared,
+    session: Extension<Session>,
+    Path(id): Path<String>,
+    body: Bytes,
+) -> Response {
+    run_blocking(console, move |console| {
+        let mut resolution: Resolution = parse_body(&body)?;
+        resolution.operator = session.build_audit_name(&resolution.operator);
+        let action = console
+            .admin
+            .resolve_action(&id, &resolution, &*console.tools)?;
+        encode_action(console, &session, &action).map(Json)
+    })
+    .await
+}
+
+async fn erase_calls(console: Shared, session: Extension<Session>, body: Bytes) -> Response {
     run_blocking(console, move |console| {
         console
             .admin
-            .resolve_action(&id, &parse_body(&body)?, &*console.tools)
+            .erase_with_audit(&parse_body(&body)?, &session.name)
             .map(Json)
     })
     .await
 }
 
-#[derive(Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum ErasureTarget {
-    Caller(String),
-    CallId(CallId),
-}
-
-async fn erase_calls(console: Shared, body: Bytes) -> Response {
-    run_blocking(console, move |console| match parse_body(&body)? {
-        ErasureTarget::Caller(caller) => console.admin.erase_caller(&caller).map(Json),
-        ErasureTarget::CallId(call_id) => console.admin.erase_call(call_id).map(Json),
+async fn list_accesses(console: Shared, Query(parameters): Parameters) -> Response {
+    run_blocking(console, move |console| {
+        let (mut call_id, mut since) = (None, None);
+        for (name, value) in parameters {
+            match name.as_str() {
+                "call_id" => call_id = Some(parse_parameter(&name, &value)?),
+                "since" => since = Some(parse_parameter(&name, &value)?),
+                _ => return Err(reject_parameter(&name)),
+            }
+        }
+        console.admin.list_accesses(call_id, since).map(Json)
     })
     .await
 }
@@ -190,6 +316,11 @@ impl IntoResponse for Error {
     fn into_response(self) -> Response {
         let status = match self {
             Self::InvalidRequest(_) => StatusCode::BAD_REQUEST,
+            Self::Unauthorized => {
+                let response = build_error_response(StatusCode::UNAUTHORIZED, self);
+                return ([(header::WWW_AUTHENTICATE, "Bearer")], response).into_response();
+            }
+            Self::Forbidden(_) => StatusCode::FORBIDDEN,
             Self::NotFound(_) => StatusCode::NOT_FOUND,
             Self::Conflict(_) => StatusCode::CONFLICT,
             _ => StatusCode::SERVICE_UNAVAILABLE,

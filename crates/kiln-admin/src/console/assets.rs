@@ -28,6 +28,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     ),
     include_asset!("icon.svg", "image/svg+xml"),
     include_asset!("style.css", "text/css"),
+    include_asset!("accesses.js", "text/javascript"),
     include_asset!("actions.js", "text/javascript"),
     include_asset!("api.js", "text/javascript"),
     include_asset!("call.js", "text/javascript"),
@@ -35,6 +36,8 @@ const ASSETS: &[(&str, &str, &str)] = &[
     include_asset!("dom.js", "text/javascript"),
     include_asset!("main.js", "text/javascript"),
     include_asset!("overview.js", "text/javascript"),
+    include_asset!("player.js", "text/javascript"),
+    include_asset!("replies.js", "text/javascript"),
     include_asset!("timeline.js", "text/javascript"),
 ];
 

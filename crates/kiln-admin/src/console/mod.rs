@@ -2,24 +2,33 @@
 
 mod api;
 mod assets;
+mod auth;
 mod overview;
 
+use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::{HeaderValue, header};
+use axum::http::{HeaderName, HeaderValue, header};
 use axum::response::Response;
-use axum_server::tls_rustls::RustlsConfig;
+use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use kiln_cluster::Cluster;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use self::overview::{Overview, SAMPLE_INTERVAL};
-use crate::{Admin, Error, RUNTIME};
+use crate::monitoring::listener::create_server;
+use crate::operators::OperatorTable;
+use crate::{Admin, Error, RUNTIME, Webhook};
 
+/// After further failures of a job, this doubles up to the job's interval.
+const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
+const OPERATOR_INTERVAL: Duration = Duration::from_secs(1);
+const WEBHOOK_INTERVAL: Duration = Duration::from_secs(1);
+const WATERMARK_INTERVAL: Duration = Duration::from_secs(300);
 const INDEX_INTERVAL: Duration = Duration::from_secs(5);
 const RETENTION_INTERVAL: Duration = Duration::from_secs(600);
 /// Further requests that read calls get 503.
@@ -32,6 +41,10 @@ pub struct Console {
     admin: Admin,
     tools: Box<dyn crate::ToolRunner>,
     overview: Mutex<Overview>,
+    /// `None` until it has been read.
+    operators: Mutex<Option<OperatorTable>>,
+    /// The error of each job whose last run failed.
+    job_errors: Mutex<BTreeMap<&'static str, String>>,
     request_permits: Arc<Semaphore>,
 }
 
@@ -43,12 +56,14 @@ impl Console {
             admin,
             tools: Box::new(tools),
             overview: Mutex::default(),
+            operators: Mutex::default(),
+            job_errors: Mutex::default(),
             request_permits,
         })
     }
 
-    /// Starts the threads that sample `cluster`, refresh the index, enforce retention and export
-    /// spans. They run until the process exits.
+    /// Starts the threads that sample `cluster`, refresh the index, enforce retention, deliver calls
+    /// and export spans. They run until the process exits.
     pub fn spawn_jobs(self: &Arc<Self>, cluster: Cluster) -> Result<(), Error> {
         self.spawn_job("overview", SAMPLE_INTERVAL, move |console| {
             let status = cluster.fetch_status().map_err(std::io::Error::other)?;
@@ -69,6 +84,20 @@ impl Console {
         self.spawn_job("retention", RETENTION_INTERVAL, |console| {
             console.admin.enforce_retention().map(drop)
         })?;
+        if let Some(webhook) = Webhook::new(&self.admin.settings)? {
+            self.spawn_job("webhook", WEBHOOK_INTERVAL, move |console| {
+                let retry_count = console
+                    .admin
+                    .deliver_calls(&webhook, kiln_net::read_unix_ms())?;
+                console.overview.lock().undelivered_call_count = retry_count;
+                Ok(())
+            })?;
+            self.spawn_job("watermark", WATERMARK_INTERVAL, |console| {
+                console
+                    .admin
+                    .advance_webhook_watermark(kiln_net::read_unix_ms())
+            })?;
+        }
         if self.admin.settings.traces_url.is_some() {
             let client = reqwest::Client::builder().no_proxy().build()?;
             self.spawn_job("traces", INDEX_INTERVAL, move |console| {
@@ -80,7 +109,7 @@ impl Console {
 
     /// Serves requests on `listener`, with TLS if a certificate is set. Returns only on an error.
     pub fn serve(self: Arc<Self>, listener: TcpListener) -> std::io::Result<()> {
-        listener.set_nonblocking(true)?;
+        self.spawn_job("operators", OPERATOR_INTERVAL, Self::refresh_operators)?;
         let tls_files = self
             .admin
             .settings
@@ -93,6 +122,7 @@ impl Console {
             .layer(axum::middleware::map_response(add_security_headers))
             .into_make_service();
         RUNTIME.block_on(async {
+            let server = create_server(listener)?;
             match tls_files {
                 Some((certificate, key)) => {
                     let config = RustlsConfig::from_pem_file(&certificate, &key)
@@ -104,11 +134,15 @@ impl Console {
                                 key.display()
                             ))
                         })?;
-                    axum_server::from_tcp_rustls(listener, config)?
+                    let mut config = (*config.get_inner()).clone();
+                    config.alpn_protocols = vec![b"http/1.1".to_vec()];
+                    let acceptor = RustlsAcceptor::new(RustlsConfig::from_config(Arc::new(config)));
+                    server
+                        .map(|limit| acceptor.acceptor(limit))
                         .serve(service)
                         .await
                 }
-                None => axum_server::from_tcp(listener)?.serve(service).await,
+                None => server.serve(service).await,
             }
         })
     }
@@ -118,14 +152,18 @@ impl Console {
         name: &'static str,
         interval: Duration,
         job: impl Fn(&Self) -> Result<(), Error> + Send + 'static,
-    ) -> Result<(), Error> {
+    ) -> std::io::Result<()> {
         let console = self.clone();
         thread::Builder::new().name(name.to_owned()).spawn(move || {
+            let mut delay = interval;
             loop {
                 if let Err(error) = job(&console) {
                     tracing::warn!(job = name, %error, "console job failed and will be retried");
-                }
-                thread::sleep(interval);
+let previous_error = console.job_errors.lock().insert(name, error.to_string());
+delay = interval.min(previous_error.map_or(FIRST_RETRY_DELAY, |_| 2 * delay));
+} else { console.job_errors.lock().remove(name);
+delay = interval; }
+                thread::sleep(delay);
             }
         })?;
         Ok(())
@@ -136,6 +174,10 @@ async fn add_security_headers(mut response: Response) -> Response {
     let headers = [
         (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (
+            HeaderName::from_static("cross-origin-resource-policy"),
+            "same-origin",
+        ),
         (header::CACHE_CONTROL, "no-store"),
         (header::REFERRER_POLICY, "no-referrer"),
     ];

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use kiln_cluster::{ClusterStatus, NodeKind, NodeSpec};
-use kiln_protocol::node::{Histogram, NodeStatus, Role};
+use kiln_protocol::node::{Histogram, NodeStatus, Problem, Role};
 use serde::Serialize;
 
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
@@ -15,7 +15,15 @@ const WINDOW_LENGTH: usize = 5;
 
 #[derive(Default, Serialize)]
 pub(super) struct Overview {
+    /// The rating in the cluster file.
     call_capacity: u32,
+    /// The part of that rating whose controllers are ready.
+    ready_call_capacity: u32,
+    /// The most calls that the controllers would admit now, their reserve for failures included.
+    call_limit: u32,
+    problems: Vec<Problem>,
+    /// Calls whose delivery to the webhook has failed.
+    pub undelivered_call_count: u32,
     /// Oldest first.
     history: VecDeque<Sample>,
     nodes: Vec<NodeSummary>,
@@ -33,7 +41,11 @@ struct Sample {
     turns_per_s: f64,
     aborts_per_s: f64,
     refusals_per_s: f64,
+    /// A carrier may retry such a call on another gateway.
+    gateway_refusals_per_s: f64,
     takeovers_per_s: f64,
+    /// The callers refused since the previous sample.
+    refusal_count: u64,
 }
 
 #[derive(Serialize)]
@@ -57,6 +69,13 @@ struct PoolSummary {
 }
 
 impl Overview {
+    /// Returns the age of the latest sample.
+    pub fn get_sample_age(&self) -> Option<Duration> {
+        self.window
+            .back()
+            .map(|(sampled_at, _)| sampled_at.elapsed())
+    }
+
     pub fn add_sample(
         &mut self,
         call_capacity: u32,
@@ -71,13 +90,35 @@ impl Overview {
             .map(|node| summarize_node(node, &status))
             .collect();
         self.pools = summarize_pools(nodes, &status);
+        self.problems = status.list_problems();
+        let controller_count = nodes
+            .iter()
+            .filter(|node| node.kind == NodeKind::Controller)
+            .count();
+        let mut limits: Vec<u32> = iter_members(&status, Role::Controller)
+            .filter(|status| status.is_ready && !status.is_draining)
+            .map(|status| {
+                status
+                    .gauges
+                    .get("cluster_call_limit")
+                    .map_or(call_capacity, |&limit| limit as u32)
+            })
+            .collect();
+        limits.sort_unstable();
+        self.call_limit = limits.get(limits.len() / 2).copied().unwrap_or(0);
+        self.ready_call_capacity =
+            (call_capacity as usize * limits.len() / controller_count.max(1)) as u32;
+        let previous = self.window.back().map_or(&status, |(_, previous)| previous);
+        let refusal_count = sum_increase(previous, &status, Role::Controller, |status| {
+            status.counters.get("calls_refused")
+        });
         self.window.push_back((now, status));
         let (start, earlier) = &self.window[0];
-        self.history.push_back(build_sample(
-            earlier,
-            &self.window[self.window.len() - 1].1,
-            now - *start,
-        ));
+        let sample = build_sample(earlier, &self.window[self.window.len() - 1].1, now - *start);
+        self.history.push_back(Sample {
+            refusal_count,
+            ..sample
+        });
         self.window
             .drain(..self.window.len().saturating_sub(WINDOW_LENGTH));
         self.history
@@ -123,36 +164,44 @@ fn summarize_pools(nodes: &[NodeSpec], status: &ClusterStatus) -> Vec<PoolSummar
     pools.into_values().collect()
 }
 
-fn build_sample(earlier: &ClusterStatus, current: &ClusterStatus, elapsed: Duration) -> Sample {
-    let controllers = || {
-        current
-            .members
-            .values()
-            .filter(|status| status.member.role() == Role::Controller)
-    };
-    // Totals start again with each process, so only two statuses of one process are comparable.
-    let pairs: Vec<(&NodeStatus, &NodeStatus)> = controllers()
+fn iter_members(cluster: &ClusterStatus, role: Role) -> impl Iterator<Item = &NodeStatus> {
+    cluster
+        .members
+        .values()
+        .filter(move |status| status.member.role() == role)
+}
+
+/// Totals start again with each process, so only two statuses of one process are comparable.
+fn sum_increase(
+    earlier: &ClusterStatus,
+    current: &ClusterStatus,
+    role: Role,
+    find_total: impl Fn(&NodeStatus) -> Option<&u64>,
+) -> u64 {
+    let read_total = |status: &NodeStatus| find_total(status).copied().unwrap_or(0);
+    iter_members(current, role)
         .filter_map(|after| Some((earlier.members.get(&after.member.name)?, after)))
         .filter(|(before, after)| before.process_id == after.process_id)
-        .collect();
-    let sum_increase = |read_total: &dyn Fn(&NodeStatus) -> Option<&u64>| -> f64 {
-        let read_total = |status| read_total(status).copied().unwrap_or(0);
-        pairs
-            .iter()
-            .map(|(before, after)| read_total(after).saturating_sub(read_total(before)))
-            .sum::<u64>() as f64
+        .map(|(before, after)| read_total(after).saturating_sub(read_total(before)))
+        .sum()
+}
+
+fn build_sample(earlier: &ClusterStatus, current: &ClusterStatus, elapsed: Duration) -> Sample {
+    let compute_role_rate = |role, name: &str| {
+        sum_increase(earlier, current, role, |status| status.counters.get(name)) as f64
+            / elapsed.as_secs_f64().max(f64::EPSILON)
     };
-    let compute_rate = |name: &str| {
-        sum_increase(&|status| status.counters.get(name)) / elapsed.as_secs_f64().max(f64::EPSILON)
-    };
+    let compute_rate = |name| compute_role_rate(Role::Controller, name);
     let latency_counts: Vec<f64> = (0..=Histogram::BOUNDS_MS.len())
         .map(|bucket| {
-            sum_increase(&|status| status.histograms.get("reply_latency")?.counts.get(bucket))
+            sum_increase(earlier, current, Role::Controller, |status| {
+                status.histograms.get("reply_latency")?.counts.get(bucket)
+            }) as f64
         })
         .collect();
     Sample {
         at: jiff::Timestamp::now(),
-        active_calls: controllers()
+        active_calls: iter_members(current, Role::Controller)
             .filter_map(|status| status.gauges.get("calls_active"))
             .fold(0.0, |sum, count| sum + count),
         latency_p50_ms: estimate_quantile(&latency_counts, 0.5),
@@ -160,7 +209,9 @@ fn build_sample(earlier: &ClusterStatus, current: &ClusterStatus, elapsed: Durat
         turns_per_s: compute_rate("turns"),
         aborts_per_s: compute_rate("speculation_misses") + compute_rate("barge_ins"),
         refusals_per_s: compute_rate("calls_refused"),
+        gateway_refusals_per_s: compute_role_rate(Role::Gateway, "carrier_calls_refused"),
         takeovers_per_s: compute_rate("takeovers"),
+        refusal_count: 0,
     }
 }
 

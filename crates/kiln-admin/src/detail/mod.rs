@@ -3,7 +3,9 @@
 mod actions;
 mod evidence;
 mod playback;
+mod replies;
 mod timeline;
+mod transcript;
 
 use kiln_archive::{CallSummary, LoggedRecord, Recording};
 use kiln_log::CallLog;
@@ -17,8 +19,10 @@ pub(crate) use actions::list_actions;
 pub use actions::{ActionDetail, ActionState, ParkReason};
 pub use evidence::{Evidence, EvidenceLine, EvidenceVerdict, Offer};
 pub(crate) use playback::Playback;
+pub use replies::Reply;
 pub(crate) use timeline::list_attempts;
-pub use timeline::{Attempt, CallEvent, Speaker, StageSpan, Utterance};
+pub use timeline::{Attempt, CallEvent, StageSpan};
+pub use transcript::{Speaker, Utterance};
 
 use crate::{Admin, CallListing, CallState, Error};
 
@@ -28,8 +32,7 @@ pub struct CallDetail {
     /// The call's identity and search keys.
     #[serde(flatten)]
     pub listing: CallListing,
-    /// Whether the audio is stored. Without it, what was played is unknown and `transcript` has
-    /// only the caller's side.
+    /// Whether the audio is stored. Without it, what was played is estimated from the records.
     pub has_recording: bool,
     /// A description of each damaged object of the call. The rest of the call is intact.
     pub damaged_objects: Vec<String>,
@@ -37,6 +40,8 @@ pub struct CallDetail {
     pub transcript: Vec<Utterance>,
     /// Every committed or cancelled attempt at a reply.
     pub attempts: Vec<Attempt>,
+    /// The latency of each reply.
+    pub replies: Vec<Reply>,
     /// Takeovers, gaps and the end of the call.
     pub events: Vec<CallEvent>,
     /// Every action that a plan requested.
@@ -50,13 +55,27 @@ impl Admin {
     pub fn read_call(&self, call_id: CallId) -> Result<CallDetail, Error> {
         let log = self.read_log(call_id)?;
         let recording = self.read_recording(&log)?;
-        let mut damaged_objects = describe_damage(&log, &recording);
-        let frames = take_frames(&log, recording);
+        let damaged_objects = describe_damage(&log, &recording);
+        self.build_call_detail(
+            &log,
+            take_frames(&log, recording).as_deref(),
+            damaged_objects,
+        )
+    }
+
+    pub(crate) fn build_call_detail(
+        &self,
+        log: &CallLog,
+        frames: Option<&[CallerFrame]>,
+        mut damaged_objects: Vec<String>,
+    ) -> Result<CallDetail, Error> {
+        let call_id = log.call_id;
         let records = decode_records(&log.records)?;
         let actions =
             Error::collect_damage(self.read_actions(call_id, &records), &mut damaged_objects)?;
         let actions = actions.unwrap_or_else(|| list_actions(call_id, &records));
-        let playback = Playback::new(frames.as_deref().unwrap_or_default());
+        let playback =
+            frames.map_or_else(|| Playback::estimate_from_records(&records), Playback::new);
         let state = match log.erased_unix_ms {
             Some(_) => CallState::Erased,
             None if log.is_archived => CallState::Archived,
@@ -75,7 +94,8 @@ impl Admin {
                 },
             ),
             has_recording: frames.is_some(),
-            transcript: timeline::build_transcript(&records, &playback),
+            transcript: transcript::build_transcript(&records, &playback),
+            replies: replies::list_replies(&records, &playback),
             attempts: list_attempts(&records),
             events: timeline::list_events(&records),
             actions,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use kiln_protocol::Epoch;
 use kiln_protocol::frame::CallerFrame;
-use kiln_protocol::record::SegmentStarted;
+use kiln_protocol::record::{Record, SegmentStarted, record::Kind};
 
 const MAX_JITTER_FRAMES: u32 = 2;
 
@@ -32,6 +32,38 @@ impl Playback {
             }
             played.extend((next_index..).take(new_count));
             next_index += new_count as u32;
+        }
+        Self(epochs)
+    }
+
+    /// For a call without frames: each segment plays from its record until its epoch or the line ends.
+    pub fn estimate_from_records(records: &[Record]) -> Self {
+        let mut epochs = BTreeMap::<Epoch, Vec<u32>>::new();
+        for record in records {
+            let position = match &record.kind {
+                Some(Kind::SegmentStarted(segment)) => {
+                    let played = epochs.entry(segment.epoch).or_default();
+                    played.resize(segment.first_frame_index as usize, record.frame_count);
+                    let first_frame = played
+                        .last()
+                        .map_or(0, |last| last + 1)
+                        .max(record.frame_count);
+                    played.extend(
+                        first_frame..first_frame + segment.word_frame_counts.iter().sum::<u32>(),
+                    );
+                    continue;
+                }
+                Some(Kind::EpochRaised(raised)) => raised.played,
+                Some(Kind::LineClosed(_) | Kind::CallClosed(_)) => None,
+                _ => continue,
+            };
+            if let Some((&epoch, played)) = epochs.iter_mut().next_back() {
+                played.truncate(match position {
+                    Some(position) if position.epoch == epoch => position.frame_count as usize,
+                    Some(position) if position.epoch < epoch => 0,
+                    _ => played.partition_point(|&frame| frame < record.frame_count),
+                });
+            }
         }
         Self(epochs)
     }

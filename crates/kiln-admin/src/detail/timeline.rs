@@ -1,41 +1,11 @@
-//! A call's speech, attempts and events.
+//! A call's attempts and events.
 
 use kiln_protocol::Epoch;
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{AttemptTiming, Record};
 use serde::Serialize;
 
-use super::{Playback, format_enum_name, join_words, split_words, to_milliseconds};
-
-/// Consecutive clauses of a reply that are at most this far apart form one utterance.
-const MAX_CLAUSE_GAP_MS: u64 = 200;
-
-/// A party to the call.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Speaker {
-    /// The person who called.
-    Caller,
-    /// Kiln's agent.
-    Agent,
-}
-
-/// Continuous speech of one party.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct Utterance {
-    /// Who spoke.
-    pub speaker: Speaker,
-    /// The start of the first frame.
-    pub start_ms: u64,
-    /// The end of the last frame.
-    pub end_ms: u64,
-    /// The caller's final transcript, or the agent's words that were played in full.
-    pub text: String,
-    /// The rest of the agent's reply, if playout stopped early.
-    pub unplayed_text: String,
-    /// `speech`, `backchannel`, `keypad`, `noise`, `reply` or `prompt`.
-    pub kind: &'static str,
-}
+use super::{format_enum_name, to_milliseconds};
 
 /// One attempt at a reply.
 #[derive(Clone, Debug, Serialize)]
@@ -48,6 +18,8 @@ pub struct Attempt {
     pub transcript: String,
     /// `committed`, or the cause of the cancellation.
     pub outcome: String,
+    /// What changed, if a revision cancelled it. Release 0.1.0 did not log it.
+    pub revision_cause: Option<String>,
     /// The committed reply.
     pub reply: Option<String>,
     /// When it started.
@@ -58,10 +30,10 @@ pub struct Attempt {
     pub stages: Vec<StageSpan>,
 }
 
-/// An attempt's work in one stage.
+/// Work in one stage.
 #[derive(Clone, Debug, Serialize)]
 pub struct StageSpan {
-    /// `reasoning` or `tts`.
+    /// `reasoning` or `tts`. A reply also has `asr`, `turn_detector`, `wait`, `noise` and `delivery`.
     pub stage: &'static str,
     /// When the request was sent.
     pub start_ms: u64,
@@ -74,83 +46,10 @@ pub struct StageSpan {
 pub struct CallEvent {
     /// When it happened.
     pub at_ms: u64,
-    /// `takeover`, `new_leg`, `gap`, `late_speech`, `transfer_failed` or `closed`.
+    /// `takeover`, `new_leg`, `gap`, `late_speech`, `platform_failed`, `transfer_failed` or `closed`.
     pub kind: &'static str,
     /// A description for display.
     pub description: String,
-}
-
-pub(super) fn build_transcript(records: &[Record], playback: &Playback) -> Vec<Utterance> {
-    let mut transcript = list_agent_utterances(records, playback);
-    for record in records {
-        if let Some(Kind::UtteranceFinalized(utterance)) = &record.kind {
-            transcript.push(Utterance {
-                speaker: Speaker::Caller,
-                start_ms: to_milliseconds(utterance.first_frame),
-                end_ms: to_milliseconds(utterance.end_frame),
-                text: join_words(&utterance.words),
-                unplayed_text: String::new(),
-                kind: match utterance {
-                    _ if utterance.words.is_empty() => "noise",
-                    _ if utterance.is_keypad => "keypad",
-                    _ if utterance.is_backchannel => "backchannel",
-                    _ => "speech",
-                },
-            });
-        }
-    }
-    transcript.sort_by_key(|utterance| utterance.start_ms);
-    transcript
-}
-
-fn list_agent_utterances(records: &[Record], playback: &Playback) -> Vec<Utterance> {
-    let mut utterances = Vec::<Utterance>::new();
-    let mut replies = std::collections::BTreeMap::new();
-    let mut previous_source = None;
-    for record in records {
-        if let Some(Kind::StepCommitted(step)) = &record.kind {
-            replies.insert(Some((step.turn, step.step)), &step.reply);
-        }
-        let Some(Kind::SegmentStarted(segment)) = &record.kind else {
-            continue;
-        };
-        let played = playback.get_played_frames(segment);
-        let Some((&first, &last)) = played.first().zip(played.last()) else {
-            continue;
-        };
-        let heard_count = playback.count_heard_words(segment);
-        let step = segment.turn.zip(segment.step);
-        let whole_text = replies.get(&step).copied().unwrap_or(&segment.text);
-        let mut utterance = Utterance {
-            speaker: Speaker::Agent,
-            start_ms: to_milliseconds(first),
-            end_ms: to_milliseconds(last + 1),
-            text: split_words(&segment.text, heard_count).0,
-            unplayed_text: split_words(
-                whole_text,
-                segment.first_word_index() as usize + heard_count,
-            )
-            .1,
-            kind: if segment.is_fixed_prompt {
-                "prompt"
-            } else {
-                "reply"
-            },
-        };
-        let source = step.map(|step| (segment.epoch, step));
-        let is_same_reply = source.is_some() && source == previous_source;
-        if let Some(previous) = utterances.pop_if(|previous| {
-            is_same_reply && utterance.start_ms <= previous.end_ms + MAX_CLAUSE_GAP_MS
-        }) {
-            utterance.start_ms = previous.start_ms;
-            utterance.text = format!("{} {}", previous.text, utterance.text)
-                .trim()
-                .to_owned();
-        }
-        utterances.push(utterance);
-        previous_source = source;
-    }
-    utterances
 }
 
 pub(crate) fn list_attempts(records: &[Record]) -> Vec<Attempt> {
@@ -185,6 +84,12 @@ pub(crate) fn list_attempts(records: &[Record]) -> Vec<Attempt> {
             turn,
             transcript,
             outcome,
+            revision_cause: match &record.kind {
+                Some(Kind::EpochRaised(raised)) if raised.revision_cause.is_some() => {
+                    Some(format_enum_name(raised.revision_cause().as_str_name()))
+                }
+                _ => None,
+            },
             reply,
             start_ms: to_milliseconds(
                 timing.map_or(record.frame_count, |timing| timing.started_frame),
@@ -264,6 +169,10 @@ pub(super) fn list_events(records: &[Record]) -> Vec<CallEvent> {
                     ),
                 )
             }
+            Kind::PlatformFailed(failure) => (
+                "platform_failed",
+                format!("Kiln could not continue: {}", failure.cause),
+            ),
             Kind::TransferFailed(_) => (
                 "transfer_failed",
                 "the carrier refused a transfer".to_owned(),

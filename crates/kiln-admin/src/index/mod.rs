@@ -1,7 +1,9 @@
 //! A SQLite index of the archived calls. It is a cache of the manifests.
 
 mod coverage;
+mod deliveries;
 mod refresh;
+mod terms;
 
 use std::collections::BTreeMap;
 use std::fs::DirBuilder;
@@ -15,6 +17,8 @@ use kiln_protocol::{CallId, Message};
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, Row, ToSql, TransactionBehavior, params};
 
+pub(crate) use self::terms::{CallerNumber, LabelValue, NationalNumber, Term, list_terms};
+use crate::masking::mask_labels;
 use crate::{CallListing, CallState, Error};
 
 /// The name holds the schema version, so another version builds its own index.
@@ -31,71 +35,13 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS pending_calls (id BLOB PRIMARY KEY, problem TEXT) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS streams (name TEXT PRIMARY KEY, length INTEGER, nonce INTEGER);
     CREATE TABLE IF NOT EXISTS covered_partitions (unix_ms INTEGER PRIMARY KEY);
+    CREATE TABLE IF NOT EXISTS deliveries (
+        id BLOB PRIMARY KEY, failure_count INTEGER, due_unix_ms INTEGER) WITHOUT ROWID;
+    CREATE INDEX IF NOT EXISTS due_deliveries ON deliveries (due_unix_ms);
     CREATE TABLE IF NOT EXISTS cursors (name TEXT PRIMARY KEY, value INTEGER);
 ";
 /// The largest time that a call id can hold.
 pub(crate) const MAX_UNIX_MS: u64 = (1 << 48) - 1;
-
-/// A caller's number. Telephone numbers that differ only in visual separators are equal.
-#[derive(Clone, Copy, Eq)]
-pub(crate) struct CallerNumber<'a>(pub(crate) &'a str);
-
-impl CallerNumber<'_> {
-    fn iter_characters(&self) -> impl Iterator<Item = char> {
-        let is_user_name = self.0.contains(char::is_alphabetic);
-        self.0.chars().filter(move |&character| {
-            is_user_name || !(character.is_whitespace() || "-.()".contains(character))
-        })
-    }
-}
-
-impl PartialEq for CallerNumber<'_> {
-    fn eq(&self, other: &Self) -> bool {
-        self.iter_characters().eq(other.iter_characters())
-    }
-}
-
-/// A property of a call that can be searched for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Term<'a> {
-    Caller(CallerNumber<'a>),
-    Label(&'a str, &'a str),
-    /// The call has a parked action.
-    Parked,
-    /// The call has a parked action that is not known to be resolved.
-    Unresolved,
-    /// The call is not erased.
-    Recorded,
-}
-
-impl ToSql for Term<'_> {
-    fn to_sql(&self, target: rusqlite::types::Assign) -> rusqlite::Result<()> {
-        match self {
-            Self::Caller(number) => {
-                format!("caller:{}", String::from_iter(number.iter_characters())).into_sql(target)
-            }
-            Self::Label(key, value) => format!("label:{key:?}{value}").into_sql(target),
-            Self::Parked => "parked".to_sql(target),
-            Self::Unresolved => "unresolved".to_sql(target),
-            Self::Recorded => "recorded".to_sql(target),
-        }
-    }
-}
-
-pub(crate) fn list_terms(summary: &CallSummary, is_erased: bool) -> impl Iterator<Item = Term<'_>> {
-    let recorded = (!is_erased).then_some([
-        Term::Recorded,
-        Term::Caller(CallerNumber(&summary.caller_number)),
-    ]);
-    let parked = summary
-        .has_parked_action
-        .then_some([Term::Parked, Term::Unresolved]);
-    let labels = summary
-        .labels
-        .iter()
-        .map(|(key, value)| Term::Label(key, value));
-    recorded.into_iter().chain(parked).flatten().chain(labels)
-}
 
 pub(crate) struct SearchIndex {
     connection: Mutex<Connection>,
@@ -247,11 +193,13 @@ struct Entry {
 
 impl From<Manifest> for Entry {
     fn from(manifest: Manifest) -> Self {
+        let mut summary = CallSummary::from_records(&manifest.records);
+        mask_labels(&mut summary.labels);
         Self {
             call_id: manifest.call_id,
             frame_count: manifest.frame_count,
             is_erased: manifest.erased_unix_ms.is_some(),
-            summary: CallSummary::from_records(&manifest.records),
+            summary,
         }
     }
 }

@@ -233,9 +233,42 @@ fn call_is_readable_after_its_pack_is_deleted() {
         .delete_pack(fixture.archive.list_packs(0..=u64::MAX).unwrap()[0])
         .unwrap();
     let detail = admin.read_call(calls[0].id).unwrap();
-    assert_eq!((detail.has_recording, detail.transcript.len()), (false, 1));
+    assert_eq!((detail.has_recording, detail.transcript.len()), (false, 2));
     assert!(matches!(
         admin.export_recording(calls[0].id),
         Err(kiln_admin::Error::NotFound(_))
     ));
+}
+
+#[test]
+fn card_number_in_a_label_never_enters_the_index() {
+    let mut call = make_call(1, 0, ActionStatus::Succeeded);
+    call.policy = "4111111111111111".into();
+    let (fixture, admin) = create_admin(std::slice::from_ref(&call));
+    let list = admin.search_calls(&CallQuery::default()).unwrap();
+    assert_eq!(list.calls[0].labels["policy"], "[masked]");
+    let [path] = list_files(&fixture.root.path().join("index"))
+        .try_into()
+        .unwrap();
+    let content = String::from_utf8_lossy(&fs::read(path).unwrap()).into_owned();
+    assert!(content.contains(&call.claim) && !content.contains(&call.policy));
+}
+
+#[test]
+fn national_number_finds_every_country_but_erases_nothing() {
+    let mut calls = [1, 2].map(|index| make_call(index, index, ActionStatus::Succeeded));
+    (calls[0].caller, calls[1].caller) = ("+447700900123".into(), "+17700900123".into());
+    let (_fixture, admin) = create_admin(&calls);
+    let search_caller = |number: &str| {
+        search_ids(
+            &admin,
+            CallQuery {
+                caller: Some(number.into()),
+                ..CallQuery::default()
+            },
+        )
+    };
+    assert_eq!(search_caller("07700 900123"), [calls[0].id, calls[1].id]);
+    assert_eq!(search_caller("+44 (0)7700 900123"), [calls[0].id]);
+    assert_eq!(admin.erase_caller("07700 900123").unwrap().erased_calls, []);
 }

@@ -8,6 +8,7 @@ mod evidence;
 mod http;
 mod resolution;
 mod sample_call;
+mod webhook;
 
 use std::fs;
 use std::path::{Path, PathBuf};

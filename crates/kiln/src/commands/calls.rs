@@ -2,13 +2,16 @@
 
 pub(super) mod output;
 
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use jiff::{Span, Timestamp, Zoned, civil, tz::TimeZone};
-use kiln_admin::{Admin, CallQuery};
+use kiln_admin::{AccessKind, Admin, CallQuery, ErasureTarget};
 use kiln_protocol::CallId;
 use kiln_protocol::frame::CallerFrame;
 use serde_json::json;
@@ -43,6 +46,8 @@ enum Command {
         id: CallId,
         /// FILE.wav for two-channel audio, FILE.json for the call, FILE.jsonl for its logged frames
         file: PathBuf,
+        #[command(flatten)]
+        operator: OperatorArgument,
     },
     /// Erase recordings and transcripts, keeping tombstones and payment records
     Erase {
@@ -55,14 +60,30 @@ enum Command {
         /// Confirm the erasure, which cannot be undone
         #[arg(long, required = true)]
         yes: bool,
+        #[command(flatten)]
+        operator: OperatorArgument,
     },
     /// Read every archived call into the search index again
     Reindex,
 }
 
 #[derive(clap::Args)]
+struct OperatorArgument {
+    /// Your name, for the access log
+    #[arg(long, env = "USER", default_value = "unknown")]
+    operator: String,
+}
+
+impl OperatorArgument {
+    /// Marks the name as not authenticated.
+    fn build_audit_name(&self) -> String {
+        format!("{} (command)", self.operator)
+    }
+}
+
+#[derive(clap::Args)]
 struct ListArguments {
-    /// The caller's whole number
+    /// The caller's number, in national or international format
     #[arg(long, value_name = "NUMBER")]
     caller: Option<String>,
     /// Short for --label policy=NUMBER
@@ -105,8 +126,21 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
             })?;
             Ok(report_omissions(&[], &call.damaged_objects))
         }
-        Command::Export { id, file } => export_call(&admin, id, &file),
-        Command::Erase { id, caller, .. } => erase_calls(&admin, id, &caller.unwrap_or_default()),
+        Command::Export { id, file, operator } => {
+            export_call(&admin, id, &file, &operator.build_audit_name())
+        }
+        Command::Erase {
+            id,
+            caller,
+            operator,
+            ..
+        } => {
+            let target = id.map_or(
+                ErasureTarget::Caller(caller.unwrap_or_default()),
+                ErasureTarget::CallId,
+            );
+            erase_calls(&admin, &target, &operator.build_audit_name())
+        }
         Command::Reindex => Ok(admin.rebuild_index().map(|()| ExitCode::SUCCESS)?),
     }
 }
@@ -146,7 +180,7 @@ fn list_calls(admin: &Admin, arguments: ListArguments) -> Result<ExitCode> {
     ))
 }
 
-fn export_call(admin: &Admin, call_id: CallId, path: &Path) -> Result<ExitCode> {
+fn export_call(admin: &Admin, call_id: CallId, path: &Path, operator: &str) -> Result<ExitCode> {
     let call = admin.read_call(call_id)?;
     let content = match path
         .extension()
@@ -167,7 +201,15 @@ fn export_call(admin: &Admin, call_id: CallId, path: &Path) -> Result<ExitCode> 
             path.display()
         ),
     };
-    std::fs::write(path, content).with_context(|| format!("cannot write {}", path.display()))?;
+    admin.record_access(operator, AccessKind::Export, call_id)?;
+    (File::options()
+        .write(true)
+        .create(true)
+        .truncate(true)
+        .mode(0o600)
+        .open(path))
+    .and_then(|mut file| file.write_all(&content))
+    .with_context(|| format!("cannot write {}", path.display()))?;
     Ok(report_omissions(&[], &call.damaged_objects))
 }
 
@@ -196,11 +238,8 @@ fn format_frame(frame: CallerFrame) -> String {
 }
 
 /// Exits with status 1 if calls may remain.
-fn erase_calls(admin: &Admin, call_id: Option<CallId>, caller: &str) -> Result<ExitCode> {
-    let report = call_id.map_or_else(
-        || admin.erase_caller(caller),
-        |call_id| admin.erase_call(call_id),
-    )?;
+fn erase_calls(admin: &Admin, target: &ErasureTarget, operator: &str) -> Result<ExitCode> {
+    let report = admin.erase_with_audit(target, operator)?;
     report_omissions(&report.unavailable_log_groups, &report.damaged_objects);
     for call_id in &report.unresolved_calls {
         eprintln!(

@@ -1,0 +1,162 @@
+//! Delivers each ended call at least once, signed as Standard Webhooks specifies.
+//!
+//! The queue is in the search index, which may be lost. So the archive holds a watermark: every call
+//! with a lower id has been delivered. A new index queues all calls from the watermark again.
+
+use std::time::Duration;
+
+use aws_lc_rs::hmac;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use futures::future::join_all;
+use kiln_archive::Secret;
+use kiln_net::read_unix_ms;
+use kiln_protocol::CallId;
+use serde_json::json;
+
+use crate::masking::mask_call;
+use crate::search::build_id_bound;
+use crate::{Admin, CallState, Error, RUNTIME, Settings};
+
+const COLLECTION: &str = "webhook";
+const WATERMARK: &str = "watermark";
+/// The watermark trails the clock by this much, which covers a controller whose clock is behind.
+const WATERMARK_DELAY_MS: u64 = 15 * 60 * 1000;
+const MAX_CONCURRENT_REQUESTS: u32 = 128;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_KEY_BYTES: usize = 24;
+
+/// The receiver in `webhook_url`.
+pub struct Webhook {
+    url: String,
+    key: hmac::Key,
+    client: reqwest::Client,
+}
+
+pub(crate) fn parse_secret(secret: Option<&Secret>) -> Result<hmac::Key, String> {
+    secret
+        .and_then(|Secret(text)| BASE64_STANDARD.decode(text.trim_start_matches("whsec_")).ok())
+        .filter(|key| key.len() >= MIN_KEY_BYTES)
+        .map(|key| hmac::Key::new(hmac::HMAC_SHA256, &key))
+        .ok_or_else(|| format!("`console.webhook_secret`: expected at least {MIN_KEY_BYTES} bytes in base64, as from `openssl rand -base64 32`"))
+}
+
+impl Webhook {
+    /// Returns `None` if `settings` has no `webhook_url`.
+    pub fn new(settings: &Settings) -> Result<Option<Self>, Error> {
+        let Some(url) = settings.webhook_url.clone() else {
+            return Ok(None);
+        };
+        // A redirect would turn the POST into a GET, whose success is no delivery.
+        let client = reqwest::Client::builder()
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .timeout(REQUEST_TIMEOUT);
+        Ok(Some(Self {
+            url,
+            key: parse_secret(settings.webhook_secret.as_ref()).map_err(Error::InvalidRequest)?,
+            client: client.build()?,
+        }))
+    }
+
+    fn sign_message(&self, id: &str, unix_s: u64, body: &str) -> String {
+        let tag = hmac::sign(&self.key, format!("{id}.{unix_s}.{body}").as_bytes());
+        format!("v1,{}", BASE64_STANDARD.encode(tag))
+    }
+
+    /// Returns the cause of a failure, without the URL, which may hold credentials.
+    async fn send_event(&self, call_id: CallId, body: String) -> Result<(), String> {
+        let (id, unix_s) = (call_id.to_string(), read_unix_ms() / 1000);
+        let request = (self.client.post(&self.url))
+            .header("content-type", "application/json")
+            .header("webhook-signature", self.sign_message(&id, unix_s, &body))
+            .header("webhook-timestamp", unix_s)
+            .header("webhook-id", id);
+        match request.body(body).send().await {
+            Ok(response) if response.status().is_success() => Ok(()),
+            Ok(response) => Err(format!("status {}", response.status())),
+            Err(error) => Err(format!("{:?}", error.without_url())),
+        }
+    }
+}
+
+impl Admin {
+    /// Sends the calls that are due at `unix_ms`, until none is left or a whole batch fails. Returns
+    /// the number of calls that wait for a retry.
+    pub fn deliver_calls(&self, webhook: &Webhook, unix_ms: u64) -> Result<u32, Error> {
+        self.index.refresh()?;
+        self.index
+            .enqueue_deliveries(self.read_watermark(unix_ms)?)?;
+        loop {
+            let call_ids = self
+                .index
+                .list_due_deliveries(unix_ms, MAX_CONCURRENT_REQUESTS)?;
+            let bodies = self
+                .reader
+                .archive()
+                .map_concurrently(&call_ids, |&id| self.build_event(id));
+            let deliver_call = |(call_id, body): (CallId, Result<Option<String>, Error>)| async move {
+                let result = match body {
+                    Ok(Some(body)) => webhook.send_event(call_id, body).await,
+                    Ok(None) => Ok(()),
+                    Err(error) => Err(error.to_string()),
+                };
+                (call_id, result)
+            };
+            let results =
+                RUNTIME.block_on(join_all(call_ids.into_iter().zip(bodies).map(deliver_call)));
+            if let Some((call_id, Err(cause))) = results.iter().find(|(_, result)| result.is_err())
+            {
+                tracing::warn!(%call_id, cause, "a delivery to `webhook_url` failed and will be retried");
+            }
+            let outcomes = Vec::from_iter(results.iter().map(|(id, result)| (*id, result.is_ok())));
+            self.index.record_deliveries(&outcomes, unix_ms)?;
+            if !outcomes.iter().any(|&(_, is_delivered)| is_delivered) {
+                return self.index.count_failed_deliveries();
+            }
+        }
+    }
+
+    /// Raises the watermark to the oldest call that is live or undelivered at `unix_ms`.
+    pub fn advance_webhook_watermark(&self, unix_ms: u64) -> Result<(), Error> {
+        let watermark = self.read_watermark(unix_ms)?;
+        // Live calls are listed first, so a call that is archived in between is seen in the index.
+        let live = self.reader.list_all_live_calls()?;
+        let oldest_id = (live.calls.iter().map(|call| call.call_id))
+            .chain(self.index.find_oldest_undelivered(watermark)?)
+            .fold(build_id_bound(unix_ms - WATERMARK_DELAY_MS), CallId::min);
+        if live.unavailable_groups.is_empty() && oldest_id > watermark {
+            self.put_json(COLLECTION, WATERMARK, &oldest_id)?;
+        }
+        Ok(())
+    }
+
+    /// Creates the watermark when the webhook is first enabled.
+    fn read_watermark(&self, unix_ms: u64) -> Result<CallId, Error> {
+        let initial_id = build_id_bound(unix_ms - WATERMARK_DELAY_MS);
+        match self.read_json(COLLECTION, WATERMARK)? {
+            Some(watermark) => Ok(watermark),
+            None => self
+                .put_json(COLLECTION, WATERMARK, &initial_id)
+                .map(|()| initial_id),
+        }
+    }
+
+    /// Returns `None` for an erased call. The audio is not read, as that would be all of the archive.
+    fn build_event(&self, call_id: CallId) -> Result<Option<String>, Error> {
+        let mut call = self.build_call_detail(&self.read_log(call_id)?, None, Vec::new())?;
+        let event_type = match call.listing.close_reason.as_deref() {
+            _ if call.listing.state == CallState::Erased => return Ok(None),
+            Some("transferred") => "call.transferred",
+            _ => "call.ended",
+        };
+        let timestamp = crate::to_timestamp(call_id.unix_ms() + call.listing.duration_ms);
+        (call.attempts, call.replies) = Default::default();
+        let mut data = mask_call(call);
+        if let Some(fields) = data.as_object_mut() {
+            fields.remove("has_recording");
+        }
+        Ok(Some(
+            json!({ "type": event_type, "timestamp": timestamp, "data": data }).to_string(),
+        ))
+    }
+}

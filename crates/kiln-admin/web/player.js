@@ -1,0 +1,54 @@
+// A call's recording. It loads on request, because each load enters the access log.
+
+import { hasRole, sendRequest } from "./api.js";
+import { createElement, createMutedText } from "./dom.js";
+
+/** Playback that has reached the end of a live call continues once it has this much more audio. */
+const MIN_NEW_AUDIO_MS = 5000;
+
+export function createPlayer(callId, signal, label = "Listen") {
+  const audio = createElement("audio", { controls: true, controlslist: "nodownload", hidden: true });
+  const message = createMutedText();
+  const button = createElement("button", { class: "primary", onclick: loadAudio }, label);
+  let durationMs = 0;
+  let loadedDurationMs = 0;
+  button.hidden = !hasRole("listener");
+  signal.addEventListener("abort", () => URL.revokeObjectURL(audio.src));
+
+  /** An audio element cannot send the token, so the recording is fetched as a blob. */
+  async function loadAudio() {
+    button.disabled = true;
+    loadedDurationMs = durationMs;
+    try {
+      const blob = await (await sendRequest(`calls/${callId}/recording`)).blob();
+      if (signal.aborted) return;
+      const { currentTime } = audio;
+      URL.revokeObjectURL(audio.src);
+      Object.assign(audio, { src: URL.createObjectURL(blob), currentTime, hidden: false });
+      button.hidden = true;
+      message.textContent = "";
+      await audio.play();
+    } catch (error) {
+      message.textContent = error.message;
+    }
+    button.disabled = false;
+  }
+
+  return {
+    audio,
+    elements: [button, audio, message],
+    seekTo(milliseconds) {
+      audio.currentTime = milliseconds / 1000;
+      // An element without a source reports no change.
+      audio.dispatchEvent(new Event("timeupdate"));
+    },
+    updateCall(call) {
+      durationMs = call.duration_ms;
+      const minNewMs = call.close_reason ? 1 : MIN_NEW_AUDIO_MS;
+      if (audio.ended && durationMs >= loadedDurationMs + minNewMs) loadAudio();
+      if (call.has_recording) return;
+      button.hidden = true;
+      message.textContent = "The recording is no longer stored. The agent's times are estimates.";
+    },
+  };
+}

@@ -1,0 +1,112 @@
+"""Pages that follow a cluster while it changes. Each test has its own cluster."""
+
+import json
+import os
+import re
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from conftest import Console, build_script, open_call, save_screenshot, sign_in
+from local_cluster import start_cluster, start_process, wait_until
+from playwright.sync_api import Page, expect
+
+CALLER = "+447700900123"
+
+
+@pytest.fixture
+def console(tmp_path: Path) -> Iterator[Console]:
+    with start_cluster(tmp_path) as cluster:
+        yield Console(cluster)
+
+
+@pytest.mark.parametrize("transport", ["ingest", "sip", "twilio"])
+def test_overview_agrees_with_the_report_of_an_overload(
+    page: Page, console: Console, transport: str
+) -> None:
+    command = [
+        os.environ["KILN_BIN"],
+        *"bench --cluster=.kiln/cluster.toml --workload=overload --calls=10".split(),
+        *f"--duration-scale=0.25 --report=report.json --transport={transport}".split(),
+    ]
+    with start_process(command, console.cluster.directory / "bench.log") as benchmark:
+        expect(page.locator(".warnings")).to_contain_text("being refused", timeout=60_000)
+        benchmark.wait(120)
+    save_screenshot(page, f"overload-{transport}")
+    report = json.loads((console.cluster.directory / "report.json").read_text())
+    expected_count = report["calls"]["refused"]
+    tile = page.locator(".tiles .card", has_text="Refusals")
+    expect(tile.locator(".figure")).to_have_text("0 per second")
+    (count,) = re.findall(r"([\d,]+) in the chart", tile.inner_text())
+    print(f"refusals: {count} on the page, {expected_count} in the report")
+    assert int(count.replace(",", "")) == pytest.approx(expected_count, rel=0.05)
+
+
+def test_overview_shows_frozen_nodes_and_missed_goals(page: Page, console: Console) -> None:
+    warnings, active_calls = page.locator(".warnings"), page.locator(".figure").first
+    expect(active_calls).to_have_text("0 of 10")
+    with console.freeze_node(console.cluster.list_nodes("console")[0]):
+        expect(page.get_by_role("alert")).to_contain_text("stale", timeout=15_000)
+        expect(page.locator("main")).to_have_css("filter", re.compile("grayscale"))
+    expect(page.get_by_role("alert")).to_be_hidden()
+
+    with ExitStack() as stack:
+        for name in console.cluster.list_nodes("controller"):
+            stack.enter_context(console.freeze_node(name))
+            expect(warnings).to_contain_text(re.compile(r"rated for \d of 10 calls"))
+        expect(active_calls).to_have_text("0 of 0")
+    expect(active_calls).to_have_text("0 of 10")
+
+    overview = json.load(console.send_request("overview", console.token))
+    overview["history"][-1].update(latency_p90_ms=1234, active_calls=12)
+    overview["problems"] = [{"kind": "node_avoided", "subject": "log-0", "detail": "slow disk"}]
+    page.route("**/api/overview", lambda route: route.fulfill(json=overview))
+    for text in ["over the 700 ms goal", "exceed the rated capacity", "log-0: node avoided: slow"]:
+        expect(warnings).to_contain_text(text)
+    expect(page.locator(".scale.values").nth(1).locator("span")).to_have_text(["1,500", "0"])
+    save_screenshot(page, "warnings")
+
+
+def test_live_call_is_followed_through_a_takeover_to_a_named_approval(
+    page: Page, console: Console
+) -> None:
+    token = console.add_operator("approver-1", "approver")
+    page.get_by_role("button", name="Sign out").click()
+    sign_in(page, token)
+    transcript = page.locator(".transcript")
+    sentences = ["48219.", "30775.", "My kitchen flooded.", "I would like the payout.", "Yes."]
+    with console.start_call("live", build_script(CALLER, *sentences)) as caller:
+        wait_until(lambda: console.find_calls(CALLER))
+        for number in ["07700 900123", "+44 (0)7700 900123"]:
+            open_call(page, number)
+        expect(transcript).to_contain_text("I found", timeout=60_000)
+        assert transcript.locator("del").count() == 0, "the line that is playing is not struck out"
+        page.get_by_role("button", name="Listen", exact=True).click()
+        owner = console.find_call_owner()
+
+        def get_last_line() -> str:
+            return str(console.read_call(CALLER)["transcript"][-1]["text"])
+
+        wait_until(lambda: "Please stay" in get_last_line())
+        with console.freeze_node(owner):
+            wait_until(lambda: console.has_action(CALLER, "holding"))
+            caller.kill()
+    expect(transcript).to_contain_text("took over the call")
+    offer = transcript.locator(".agent", has_text="Please stay on the line. Our settlement offer")
+    expect(offer).to_contain_text("Do you approve?")
+    expect(transcript.locator("del", has_text="approve")).to_have_count(0)
+    assert page.locator("audio").evaluate("audio => audio.currentTime") > 10
+
+    slow_reply = page.locator(".replies tr").nth(1).locator("td")
+    expect(slow_reply).to_contain_text([re.compile(r"^\d{4} ms$"), "Wait", "seemed unfinished"])
+    for stage in ["asr", "turn_detector", "wait"]:
+        expect(page.locator(f".bar.{stage}").first).to_be_visible()
+    save_screenshot(page, "live")
+
+    wait_until(lambda: console.has_action(CALLER, "parked"))
+    (action,) = json.load(console.send_request("actions", token))["actions"]
+    decision = {"decision": "execute", "operator": "another-name", "has_reviewed_audio": True}
+    action = json.load(console.send_request(f"actions/{action['id']}/resolution", token, decision))
+    assert [entry["operator"] for entry in action["audit"]] == ["approver-1"] * 2
+    assert "[masked]" not in json.dumps(action)
