@@ -35,4 +35,4 @@ call's audio, a calculated 490 MB/s at full load.
 ## Wrong guess
 We expected the controllers' `calls_refused` to count callers. In a 10-call overload it matched the
 benchmark's 83 refusals over `ingest` and Twilio, and was 249 over SIP: after a 503 the carrier tries each
-of the three gateways.
+of the three gateways. One controller now counts the hashes of the refused callers.
