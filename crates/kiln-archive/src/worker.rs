@@ -15,7 +15,8 @@ const PACK_THREAD_COUNT: usize = 4;
 const S3_MANIFEST_THREAD_COUNT: usize = 32;
 /// More threads would only spin on the directory's lock.
 const DIRECTORY_MANIFEST_THREAD_COUNT: usize = 2;
-const READ_THREAD_COUNT: usize = 32;
+const S3_READ_THREAD_COUNT: usize = 32;
+const DIRECTORY_READ_THREAD_COUNT: usize = 8;
 
 /// Manifests share a change list, which is written at this interval or at the batch size.
 const CHANGE_LIST_INTERVAL: Duration = Duration::from_millis(500);
@@ -44,9 +45,9 @@ impl ArchiveWorker {
             responses: response_sender,
             wake: Arc::new(wake),
         };
-        let manifest_thread_count = match archive.is_s3() {
-            true => S3_MANIFEST_THREAD_COUNT,
-            false => DIRECTORY_MANIFEST_THREAD_COUNT,
+        let (manifest_thread_count, read_thread_count) = match archive.is_s3() {
+            true => (S3_MANIFEST_THREAD_COUNT, S3_READ_THREAD_COUNT),
+            false => (DIRECTORY_MANIFEST_THREAD_COUNT, DIRECTORY_READ_THREAD_COUNT),
         };
         let executor = Arc::new(Executor {
             archive: archive.clone(),
@@ -60,7 +61,7 @@ impl ArchiveWorker {
         Ok(Self {
             packs: executor.spawn_pool("archive-pack", PACK_THREAD_COUNT)?,
             manifests: executor.spawn_pool("archive-call", manifest_thread_count)?,
-            reads: executor.spawn_pool("archive-read", READ_THREAD_COUNT)?,
+            reads: executor.spawn_pool("archive-read", read_thread_count)?,
             responses,
         })
     }

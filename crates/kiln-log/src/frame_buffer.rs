@@ -1,5 +1,7 @@
 //! The frames of one call that a replica holds, in memory or evicted to its journal.
 
+mod block_index;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -9,6 +11,7 @@ use kiln_protocol::frame_codec::{EncodedFrames, encode_frames};
 use kiln_store::compute_crc32c;
 use zerocopy::IntoBytes;
 
+use self::block_index::IndexState;
 use crate::extent::{Backing, Extents};
 
 /// Twelve runs of four frames. A larger group gets a block of its own size.
@@ -29,6 +32,7 @@ pub(crate) struct FrameBuffer {
     full_blocks: VecDeque<Block>,
     /// No frame from here on has ever been evicted.
     evicted_end: u32,
+    index_state: IndexState,
 }
 
 #[derive(Clone)]
@@ -49,6 +53,10 @@ enum Content {
     Evicted {
         checksum: u32,
     },
+    /// The only block. Its extents hold the list of the evicted blocks that it replaces.
+    EvictedIndex {
+        checksum: u32,
+    },
 }
 
 impl Block {
@@ -59,7 +67,7 @@ impl Block {
                 byte_count,
                 padded_bytes,
             } => Some((&padded_bytes[..*byte_count as usize], padded_bytes)),
-            Content::Evicted { .. } => None,
+            Content::Evicted { .. } | Content::EvictedIndex { .. } => None,
         }
     }
 }
@@ -229,7 +237,9 @@ impl FrameBuffer {
         (self.full_blocks.iter())
             .take_while(move |block| end > 0 && block.range.start < end)
             .filter_map(move |block| match block.content {
-                Content::Evicted { checksum } if range.start < block.range.end => {
+                Content::Evicted { checksum } | Content::EvictedIndex { checksum }
+                    if range.start < block.range.end =>
+                {
                     Some((block.range.start, checksum, block.extents.as_ref()?))
                 }
                 _ => None,
@@ -247,11 +257,14 @@ impl FrameBuffer {
         range.start..first_evicted.map_or(range.end, |(start, ..)| start.max(range.start))
     }
 
-    /// Makes the evicted block that starts at `first_frame` resident.
+    /// Makes the evicted block that starts at `first_frame` resident, or expands an evicted index.
     pub fn restore_block(&mut self, first_frame: u32, bytes: Bytes) {
         let index = self
             .full_blocks
             .partition_point(|block| block.range.start < first_frame);
+        if let Content::EvictedIndex { .. } = self.full_blocks[index].content {
+            return self.restore_index(&bytes);
+        }
         self.full_blocks[index].content = Content::Resident {
             byte_count: bytes.len() as u32,
             padded_bytes: bytes,

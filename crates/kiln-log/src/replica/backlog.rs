@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use super::call_map::CallMap;
 use super::calls::Call;
 use super::disk::Disk;
-use crate::extent::{Backing, Extents};
+use crate::extent::{AddressMap, Backing, Extents};
 use crate::stored_log::EvictedItem;
 use crate::wire::{Fetch, Read};
 
@@ -136,6 +136,16 @@ impl Backing for CallSegments<'_> {
 }
 
 impl Call {
+    /// Returns the oldest segment of the entry journal that the call needs.
+    pub fn find_first_entry_segment(&self, addresses: &AddressMap) -> u32 {
+        // An evicted block is read whole, even if its first frames are archived.
+        (self
+            .log
+            .iter_evicted(0..self.log.archived_frame_count(), false))
+        .filter_map(|(_, extents)| Some(addresses.locate_bounds(extents)?[0].segment))
+        .fold(self.checkpoints.first_entry_segment, u32::min)
+    }
+
     /// Evicts what has waited for the archive for too long.
     pub fn evict_backlog(&mut self, max_resident_count: u32, disk: &mut Disk, now: Timestamp) {
         let first_segment = self.checkpoints.first_entry_segment;
@@ -147,6 +157,9 @@ impl Call {
             && now >= self.activity.requested_at + CLOSED_CALL_RESIDENCE
             && self.summarized_record_count >= self.log.records.len()
         {
+            // The call gets no further checkpoint, and its extents are about to leave memory.
+            self.checkpoints
+                .freeze(self.find_first_entry_segment(&backing.disk.addresses));
             self.log.evict_closed_call(&mut backing);
         } else {
             self.log.evict_frames(max_resident_count, &mut backing);

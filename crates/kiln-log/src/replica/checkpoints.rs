@@ -45,6 +45,11 @@ impl Checkpoints {
         }
     }
 
+    /// Keeps the entry journal from `first_entry_segment` on, and frees the marks.
+    pub fn freeze(&mut self, first_entry_segment: u32) {
+        (self.first_entry_segment, self.append_marks) = (first_entry_segment, VecDeque::new());
+    }
+
     pub fn push_append_mark(&mut self, entry_count: u32, segment: u32) {
         if self
             .append_marks
@@ -133,17 +138,12 @@ impl Replica {
         self.calls.include_dormant_segments(&mut needed);
         for (&call_id, call) in &self.calls.awake {
             let (log, checkpoints) = (&call.log, &call.checkpoints);
-            needed.entries = needed.entries.min(checkpoints.first_entry_segment);
+            needed.entries = needed
+                .entries
+                .min(call.find_first_entry_segment(&self.disk.addresses));
             needed.checkpoints = needed
                 .checkpoints
                 .min(checkpoints.first_segment.unwrap_or(u32::MAX));
-            // An evicted block is read whole, even if its first frames are archived.
-            for (_, extents) in log.iter_evicted(0..log.archived_frame_count(), false) {
-                let bounds = self.disk.addresses.locate_bounds(extents);
-                needed.entries = needed
-                    .entries
-                    .min(bounds.map_or(u32::MAX, |[first, _]| first.segment));
-            }
             // A call that gets no new frames gets no new part either.
             if checkpoints.first_entry_segment < active_segment
                 && now >= checkpoints.written_at + idle_timeout

@@ -11,6 +11,7 @@ use zerocopy::IntoBytes;
 use super::Replica;
 use super::archiver::ArchiveJob;
 use super::backlog::{Selection, WaitingRequest};
+use crate::stored_log::StoredLog;
 use crate::wire::{Body, CallList, Fetch, FetchReply, ListedCall, Read, ReadReply};
 use crate::{CallLog, LogLength};
 
@@ -18,10 +19,12 @@ impl Replica {
     /// Returns the entries of a call that this replica knows to be committed, or `None` if it does
     /// not have them all. It blocks while it reads evicted data.
     pub fn read_call(&self, call_id: CallId) -> Option<CallLog> {
-        let stored_log = &self.calls.get(&call_id)?.log;
-        let mut log = Cow::Borrowed(stored_log);
-        for (item, extents) in stored_log.iter_evicted(0..u32::MAX, true) {
-            let read = self.disk.addresses.build_read(extents, item.checksum);
+        let mut log = Cow::Borrowed(&self.calls.get(&call_id)?.log);
+        let find_evicted = |log: &StoredLog| {
+            let (item, extents) = log.iter_evicted(0..u32::MAX, true).next()?;
+            Some((item, self.disk.addresses.build_read(extents, item.checksum)))
+        };
+        while let Some((item, read)) = find_evicted(&log) {
             log.to_mut()
                 .restore(item, self.disk.journals.entries.read_blocking(&read))
                 .ok()?;

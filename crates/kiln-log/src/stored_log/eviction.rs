@@ -58,6 +58,7 @@ impl StoredLog {
     pub fn evict_closed_call(&mut self, backing: &mut impl Backing) {
         self.drop_archived_frames();
         self.evict_frames(0, backing);
+        self.frames.evict_index(backing);
         if self.has_evicted_records() {
             return;
         }
