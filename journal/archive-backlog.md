@@ -40,6 +40,11 @@ The second row was a wrong guess that copies from peers are rare enough to appen
 recovered replica's journal, and its next replay held them all in memory. Nearly all refusals in the last two
 rows came from the admission limit of the claims system, and none from the log.
 
+The full run, 2,000 calls for 10 minutes on eight cores with the generator, dropped no call but missed its
+other goals. A replica reached 489 MB in the outage and 587 MB in the drain, p90 was 703 ms outside the outage,
+and 8,868 calls were refused, 1,564 of them by the log. Memory grew by 0.5 MB a second, twice the estimate for
+the extents. A closed call's list of extents is therefore now evicted too. That change has not been measured.
+
 ## Limits
 A restart replays the whole backlog before it serves: 2 s for 800 MB. All records are in memory until the first
 eviction after it. Reading a backlog from a cold disk has not been timed.
