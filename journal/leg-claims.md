@@ -1,5 +1,7 @@
 # Claiming a new leg
 
+[Media paths](media-paths.md) have replaced all of this.
+
 ## Problem
 
 A claim of a new leg always won. A delayed redirect, an adoption after a short silence, or the redirect

@@ -1,5 +1,7 @@
 # SIP calls in a zone loss
 
+[Media paths](media-paths.md) have since replaced adoptions and the pause of playout.
+
 ## Problem
 
 In the 40,000-call zone loss (`many-machines.md`) the median adoption took 1.0 s, about 1% took 6 s,

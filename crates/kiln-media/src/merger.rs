@@ -264,10 +264,12 @@ impl Merger {
             let first_anchor = self.anchors.front().map_or(0, |anchor| anchor.index);
             if let Some(offset) = input.logged_offset
                 && let Ok(position) = u32::try_from(i64::from(input.next_sequence) + offset)
-                && position < first_anchor
-                && position + MAX_DRIFT_FRAME_COUNT < self.content_end
             {
-                (input.position, input.logged_offset) = (position, None);
+                if position < first_anchor && position + MAX_DRIFT_FRAME_COUNT < self.content_end {
+                    (input.position, input.logged_offset) = (position, None);
+                } else {
+                    input.position = input.position.max(position.min(self.mark.frame_count));
+                }
             }
         }
     }
@@ -711,7 +713,10 @@ impl Merger {
     fn record_gap(&mut self) {
         self.gap_indexes.push(self.mark.frame_count);
         for input in &mut self.inputs {
-            input.logged_offset = None;
+            // After a takeover, the duplicates that a source has delivered are not known.
+            if input.logged_offset.take().is_some() && !input.is_sequence_known {
+                input.position = self.mark.frame_count;
+            }
         }
     }
 

@@ -49,7 +49,7 @@ pub struct HeardReply {
     pub is_call_ending: bool,
 }
 
-const QUESTIONS: [(&str, Question); 9] = [
+const QUESTIONS: [(&str, Question); 10] = [
     ("policy number", Question::PolicyNumber),
     ("what happened", Question::Loss),
     ("do you approve", Question::Approval),
@@ -58,6 +58,7 @@ const QUESTIONS: [(&str, Question); 9] = [
     ("a separate loss", Question::AnythingElse),
     ("want to claim for", Question::Loss),
     ("speak to a colleague", Question::AnythingElse),
+    ("when you are ready", Question::AnythingElse),
     ("still there", Question::StillThere),
 ];
 const PAYOUT_STATEMENTS: [(&str, PayoutStatement); 3] = [

@@ -56,7 +56,9 @@ impl Call {
     /// Handles a record of the media paths, which the host has appended.
     pub fn handle_media_record(&mut self, kind: &Kind, context: &mut Context) {
         let frame_count = self.line.frame_count;
-        if matches!(kind, Kind::LegStarted(started) if !started.is_continuous()) {
+        // Twilio's copy of a stream has no key presses.
+        let is_typing = (self.history.utterances.last()).is_some_and(|last| last.is_keypad);
+        if matches!(kind, Kind::LegStarted(started) if is_typing || !started.is_continuous()) {
             // The current utterance goes on, because a short gap may fall inside a word.
             // The previous source can no longer report a loss in its suppressed frames.
             self.log_gap(self.line.get_unverified_start()..frame_count, context);

@@ -282,7 +282,6 @@ impl Controller {
                     self.metrics.calls_fenced += 1;
                     self.remove_call(handle.index());
                 }
-                WriterEvent::LegProposed { .. } => {}
                 WriterEvent::TakenOver {
                     handle,
                     term,

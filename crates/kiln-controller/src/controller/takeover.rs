@@ -105,7 +105,7 @@ impl Controller {
         // The replicas verify the token of a resume. An orphan's is in its log.
         let token = match &claim {
             Claim::Resume { token, .. } => token.clone(),
-            _ => Bytes::new(),
+            Claim::Orphan => Bytes::new(),
         };
         let is_resume = matches!(claim, Claim::Resume { .. });
         let handle = self.writer.take_over(call_id, claim, now);

@@ -79,7 +79,6 @@ impl Replica {
             log.claim = log.claim.max(fence.claim.unwrap_or_default());
         }
         let is_claim_valid = match fence.claim {
-            Some(claim) if fence.is_new_leg => claim.leg > log.claim.leg,
             Some(claim) => claim >= log.claim,
             None => !reply.has_active_writer,
         };

@@ -104,16 +104,10 @@ pub enum Claim {
     Resume {
         /// The call's resume token.
         token: Bytes,
-        /// The client's leg.
+        /// The client's owner number.
         leg: u32,
         /// Rises with each resume of the leg.
         resume_counter: u32,
-    },
-    /// A replacement client gets a leg above all earlier ones. Leg numbers may be skipped.
-    /// Each attempt waits for a confirmation: see [`WriterEvent::LegProposed`].
-    NewLeg {
-        /// The call's resume token.
-        token: Bytes,
     },
     /// The call has no writer. The client can still resume it afterwards.
     Orphan,
@@ -159,20 +153,12 @@ pub enum WriterEvent {
         /// The call.
         handle: CallHandle,
     },
-    /// A [`Claim::NewLeg`] has chosen its leg number, and waits for `confirm_new_leg`. However late
-    /// that is, the claim cannot supersede a leg that is requested after this event.
-    LegProposed {
-        /// The call.
-        handle: CallHandle,
-    },
     /// The writer owns the call, and all of the adopted log is durable.
     TakenOver {
         /// The call.
         handle: CallHandle,
         /// The new term.
         term: u32,
-        /// The claimed leg; for an orphan, the latest leg.
-        leg: u32,
         /// The length of the adopted log.
         length: LogLength,
         /// All control records.

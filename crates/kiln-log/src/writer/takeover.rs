@@ -2,7 +2,6 @@
 //!
 //! 1. **Probe** a quorum for the call's origin, term and client claim. It changes nothing, so a
 //!    wrong token, a stale resume or a false orphan report does not disturb the owner.
-//!    The claim of a new leg then waits until the controller confirms it.
 //! 2. **Fence** a quorum with a higher term, and choose the best log among the replies.
 //! 3. **Start** the term on a quorum, while reading the records from the replica with the best log.
 //!    A replica that lacks part of that log copies it from a peer.
@@ -30,8 +29,6 @@ const START_TIMEOUT: Duration = Duration::from_millis(1500);
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     Probe,
-    /// A new leg waits for `confirm_new_leg`.
-    Confirmation,
     Fence {
         term: u32,
         claim: Option<ClientClaim>,
@@ -47,7 +44,7 @@ enum Reply {
     NotRequested,
     Awaited,
     Unknown,
-    Probed { leg: u32 },
+    Probed,
     Granted(LogVersion),
 }
 
@@ -61,9 +58,6 @@ pub(super) struct Takeover {
     replies: [Reply; REPLICA_COUNT],
     origin: Option<Origin>,
     highest_term: u32,
-    highest_leg: u32,
-    /// The leg that the current term is requested for.
-    leg: u32,
     pub adopted_log: Option<ReadReply>,
 }
 
@@ -100,19 +94,6 @@ impl Takeover {
         }
     }
 
-    /// Chooses leg `n` only if a quorum already has leg `n - 1`. Any leg that is requested later is
-    /// then at least `n`, so the replicas refuse this claim if it is delayed past that one.
-    fn choose_new_leg(&self) -> u32 {
-        let legs = self.replies.map(|reply| match reply {
-            Reply::Probed { leg } => leg,
-            _ => 0,
-        });
-        let highest_leg = legs.into_iter().max().unwrap_or(0);
-        let holder_count = legs.iter().filter(|leg| **leg == highest_leg).count();
-        // Without a quorum of holders, the fence wins that leg or copies it for the next attempt.
-        highest_leg.saturating_add((holder_count > REPLICA_COUNT / 2).into())
-    }
-
     fn build_fence_phase(&mut self) -> Phase {
         let claim = match self.claim {
             Claim::Resume {
@@ -123,13 +104,8 @@ impl Takeover {
                 leg,
                 resume_counter,
             }),
-            Claim::NewLeg { .. } => Some(ClientClaim {
-                leg: self.leg,
-                resume_counter: 0,
-            }),
             Claim::Orphan => None,
         };
-        self.leg = claim.map_or(self.highest_leg, |claim| claim.leg);
         self.highest_term = self.highest_term.saturating_add(1);
         Phase::Fence {
             term: self.highest_term,
@@ -143,7 +119,7 @@ impl Writer {
     /// [`WriterEvent::TakeoverFailed`]. If this writer owns the call, its older handle is fenced.
     pub fn take_over(&mut self, call_id: CallId, claim: Claim, now: Timestamp) -> CallHandle {
         let token_hash = match &claim {
-            Claim::Resume { token, .. } | Claim::NewLeg { token } => Some(hash_token(token)),
+            Claim::Resume { token, .. } => Some(hash_token(token)),
             Claim::Orphan => None,
         };
         let takeover = Takeover {
@@ -156,8 +132,6 @@ impl Writer {
             replies: [Reply::NotRequested; REPLICA_COUNT],
             origin: None,
             highest_term: super::FIRST_TERM,
-            highest_leg: 0,
-            leg: 0,
             adopted_log: None,
         };
         let call = self.insert_call(call_id);
@@ -183,20 +157,6 @@ impl Writer {
         let links = &self.groups[usize::from(call.group_index)].links;
         for link in links.iter().flatten() {
             self.outbox.send_control(link, Body::Fence(fence.clone()));
-        }
-    }
-
-    /// Continues a takeover after its [`WriterEvent::LegProposed`].
-    pub fn confirm_new_leg(&mut self, handle: CallHandle) {
-        if let Some(Call {
-            key,
-            takeover: Some(takeover),
-            ..
-        }) = self.calls.get_mut(handle.index())
-            && takeover.phase == Phase::Confirmation
-        {
-            let (key, phase) = (*key, takeover.build_fence_phase());
-            self.enter_phase(key, phase, Timestamp::MAX);
         }
     }
 
@@ -227,7 +187,6 @@ impl Writer {
             }
             takeover.origin = Some(origin);
             takeover.highest_term = takeover.highest_term.max(reply.promised_term);
-            takeover.highest_leg = takeover.highest_leg.max(reply.claim.leg);
         }
         takeover.replies[slot] = match (reply.outcome(), takeover.phase) {
             (FenceOutcome::Closed, _) => {
@@ -235,9 +194,7 @@ impl Writer {
                 return Ok(());
             }
             (FenceOutcome::Unknown, Phase::Probe) => Reply::Unknown,
-            (_, Phase::Probe) => Reply::Probed {
-                leg: reply.claim.leg,
-            },
+            (_, Phase::Probe) => Reply::Probed,
             (FenceOutcome::Granted, _) => Reply::Granted(reply.version),
             // The replica has begun to recover the call; the next tick asks again.
             (FenceOutcome::Recovering | FenceOutcome::Unknown, _) => Reply::NotRequested,
@@ -282,7 +239,7 @@ impl Writer {
         let replies = takeover.replies;
         let probe_count = replies
             .iter()
-            .filter(|reply| matches!(reply, Reply::Probed { .. } | Reply::Unknown))
+            .filter(|reply| matches!(reply, Reply::Probed | Reply::Unknown))
             .count();
         match (takeover.phase, takeover.origin) {
             (Phase::Probe, _) if replies == [Reply::Unknown; REPLICA_COUNT] => {
@@ -294,14 +251,8 @@ impl Writer {
                     && now < takeover.phase_deadline;
                 if probe_count == REPLICA_COUNT || (probe_count > REPLICA_COUNT / 2 && !awaits_all)
                 {
-                    if let Claim::NewLeg { .. } = takeover.claim {
-                        takeover.leg = takeover.choose_new_leg();
-                        let key = self.enter_phase(key, Phase::Confirmation, Timestamp::MAX);
-                        self.emit_event(key, WriterEvent::LegProposed { handle: key.handle });
-                    } else {
-                        let phase = takeover.build_fence_phase();
-                        self.enter_phase(key, phase, Timestamp::MAX);
-                    }
+                    let phase = takeover.build_fence_phase();
+                    self.enter_phase(key, phase, Timestamp::MAX);
                 }
             }
             (Phase::Fence { term, .. }, Some(origin)) => {
@@ -377,7 +328,6 @@ impl Writer {
             WriterEvent::TakenOver {
                 handle,
                 term: tail.term,
-                leg: takeover.leg,
                 length,
                 last_frame: CallerFrame::read_from_suffix(&log.frames)
                     .ok()
@@ -431,7 +381,6 @@ impl Writer {
                 fence.term = term;
                 fence.claim = claim;
                 fence.origin = origin.encode();
-                fence.is_new_leg = matches!(takeover.claim, Claim::NewLeg { .. });
             }
             _ => return,
         }

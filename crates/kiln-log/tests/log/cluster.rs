@@ -82,8 +82,6 @@ pub struct Cluster {
     pub owners: BTreeMap<Owner, Ownership>,
     pub histories: BTreeMap<CallId, History>,
     /// Orphan reports, each with the writer node that received it.
-    pub leg_proposal_count: usize,
-    pub defers_leg_confirmations: bool,
     pub orphans: Vec<(usize, CallId)>,
     pub is_paused: [bool; NODE_COUNT],
     /// The probability that a disk completes a write in one step.
@@ -112,8 +110,6 @@ impl Cluster {
             archive: MemoryArchive::default(),
             owners: BTreeMap::new(),
             histories: BTreeMap::new(),
-            leg_proposal_count: 0,
-            defers_leg_confirmations: false,
             orphans: Vec::new(),
             is_paused: [false; NODE_COUNT],
             sync_probabilities: [1.0; 3],
@@ -542,12 +538,6 @@ impl Cluster {
             self.send_message(node, transmission);
         }
         while let Some(event) = writer.poll_event() {
-            if let WriterEvent::LegProposed { handle } = event {
-                self.leg_proposal_count += 1;
-                if !self.defers_leg_confirmations {
-                    writer.confirm_new_leg(handle);
-                }
-            }
             self.check_event(node, event);
         }
         self.writers.insert(node, writer);
@@ -556,7 +546,6 @@ impl Cluster {
     fn check_event(&mut self, node: usize, event: WriterEvent) {
         let handle = match event {
             WriterEvent::Orphan { call_id } => return self.orphans.push((node, call_id)),
-            WriterEvent::LegProposed { .. } => return,
             WriterEvent::Durable { handle, .. }
             | WriterEvent::Fenced { handle }
             | WriterEvent::TakenOver { handle, .. }
@@ -605,7 +594,6 @@ impl Cluster {
             (
                 WriterEvent::TakenOver {
                     term,
-                    leg,
                     length,
                     records,
                     last_frame,
@@ -614,12 +602,18 @@ impl Cluster {
                 OwnerState::TakingOver,
             ) => {
                 let claim = match ownership.claim {
-                    Some(Claim::Resume { resume_counter, .. }) => Some((leg, resume_counter)),
-                    Some(Claim::NewLeg { .. }) => Some((leg, 0)),
+                    Some(Claim::Resume {
+                        leg,
+                        resume_counter,
+                        ..
+                    }) => Some((leg, resume_counter)),
                     _ => None,
                 };
                 history.check_takeover(term, claim, length, &records, last_frame);
-                ownership.state = OwnerState::Owning { term, leg };
+                ownership.state = OwnerState::Owning {
+                    term,
+                    leg: claim.map_or(0, |(leg, _)| leg),
+                };
                 ownership.appended_count = length.entry_count();
                 ownership.durable_count = length.entry_count();
             }

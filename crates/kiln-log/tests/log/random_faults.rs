@@ -60,9 +60,7 @@ impl Scenario {
         {
             *resume_counter += 1;
             let claim = match cluster.rng.random_range(0..10) {
-                0 => Claim::NewLeg {
-                    token: cluster.histories[&call_id].resume_token.clone(),
-                },
+                0 => cluster.build_resume(call_id, *leg + 1, 0),
                 1 => cluster.build_resume(call_id, *leg, *resume_counter / 2),
                 _ => cluster.build_resume(call_id, *leg, *resume_counter),
             };
@@ -72,8 +70,11 @@ impl Scenario {
         if cluster.rng.random_bool(0.02)
             && let Some(&call_id) = cluster.histories.keys().choose(&mut cluster.rng)
         {
-            let token = cluster.histories[&call_id].resume_token.clone();
-            cluster.start_takeover(node, call_id, Claim::NewLeg { token });
+            let leg = self
+                .clients
+                .get(&call_id)
+                .map_or(u32::MAX, |(leg, _)| leg + 1);
+            cluster.start_takeover(node, call_id, cluster.build_resume(call_id, leg, 0));
         }
     }
 

@@ -37,8 +37,10 @@ fn invalid_claims_do_not_disturb_the_owner() {
             TakeoverError::StaleClaim,
         ),
         (
-            Claim::NewLeg {
+            Claim::Resume {
                 token: "wrong".into(),
+                leg: 9,
+                resume_counter: 0,
             },
             TakeoverError::InvalidToken,
         ),
@@ -54,9 +56,8 @@ fn invalid_claims_do_not_disturb_the_owner() {
 fn new_leg_excludes_older_legs() {
     let mut cluster = Cluster::start(3);
     let (_, call_id) = cluster.start_call(100);
-    let token = cluster.histories[&call_id].resume_token.clone();
     let owner = cluster
-        .take_over(WRITERS[1], call_id, Claim::NewLeg { token })
+        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 1, 0))
         .unwrap();
     assert_eq!(
         cluster.owners[&owner].state,
@@ -67,30 +68,17 @@ fn new_leg_excludes_older_legs() {
 }
 
 #[test]
-fn delayed_leg_claim_does_not_supersede_a_later_leg() {
+fn raised_claim_refuses_the_resume_of_a_former_owner() {
     let mut cluster = Cluster::start(3);
-    let (_, call_id) = cluster.start_call(100);
-    let claim = Claim::NewLeg {
-        token: cluster.histories[&call_id].resume_token.clone(),
-    };
-    cluster.defers_leg_confirmations = true;
-    let (node, handle) = cluster.start_takeover(WRITERS[2], call_id, claim.clone());
-    cluster.wait_until(100, |cluster| cluster.leg_proposal_count == 1);
-    cluster.defers_leg_confirmations = false;
-    let owner = cluster.take_over(WRITERS[1], call_id, claim).unwrap();
-
-    cluster.defers_leg_confirmations = true;
+    let (owner, call_id) = cluster.start_call(100);
     cluster
         .writers
-        .get_mut(&node)
+        .get_mut(&owner.0)
         .unwrap()
-        .confirm_new_leg(handle);
-    cluster.stream_entries(&[owner], 1000);
-    assert_eq!(cluster.leg_proposal_count, 3);
-    assert_eq!(
-        cluster.owners[&owner].state,
-        OwnerState::Owning { term: 2, leg: 1 }
-    );
+        .raise_claim(owner.1, call_id, 1);
+    cluster.stream_entries(&[owner], 100);
+    let result = cluster.take_over(WRITERS[2], call_id, cluster.build_resume(call_id, 0, 99));
+    assert_eq!(result, Err(TakeoverError::StaleClaim));
     cluster.finish_call(owner);
 }
 

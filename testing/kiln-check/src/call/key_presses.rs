@@ -12,6 +12,24 @@ use crate::observation::Transport;
 const MAX_CARRIER_OFFSET_FRAMES: u32 = 10;
 
 impl CallCheck<'_> {
+    /// Returns whether a redundant source logged the frame at `log_index`. Twilio sends no keys to one.
+    fn is_from_copy(&self, log_index: u32) -> bool {
+        let source = self
+            .log
+            .records
+            .iter()
+            .rev()
+            .find_map(|record| match &record.kind {
+                Some(Kind::LegStarted(started)) if record.frame_count <= log_index => {
+                    Some(started.leg)
+                }
+                _ => None,
+            });
+        self.iter_record_kinds().any(|kind| {
+            matches!(kind, Kind::SourceStarted(started) if Some(started.source) == source && started.is_redundant)
+        })
+    }
+
     pub(super) fn check_key_presses(&mut self, log_indexes: &LogIndexes) {
         let mut committed = Vec::new();
         for step in self.iter_steps() {
@@ -39,9 +57,9 @@ impl CallCheck<'_> {
         // The lengths of the prefixes of `committed` that the presses so far can match.
         let mut lengths = BTreeSet::from([0]);
         for &(frame, key) in &self.observation.key_presses {
-            // If the line lost `frame`, the key belongs between its logged neighbours.
+            // If the line lost `frame` or those before it, the key belongs between its logged neighbours.
             let first_index = log_indexes
-                .map_range(0..frame + 1)
+                .map_range(0..frame)
                 .map_or(0, |range| range.end - 1);
             let last_index = log_indexes
                 .map_range(frame..self.count_sent_frames())
@@ -62,7 +80,10 @@ impl CallCheck<'_> {
                 matches!(kind, Kind::LateTranscript(late) if indexes.contains(&late.position)
                     && late.words.iter().any(|word| parse_key(&word.text) == Some(key.into())))
             });
-            if frame < open_turn_frame && log_indexes.get(frame).is_some() && !is_late {
+            let is_delivered = log_indexes
+                .get(frame)
+                .is_some_and(|index| !self.is_from_copy(index));
+            if frame < open_turn_frame && is_delivered && !is_late {
                 lengths.clear();
             }
             lengths.extend(matches);

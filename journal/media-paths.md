@@ -1,0 +1,51 @@
+# Media paths
+
+## Problem
+
+A call had one leg, and a new leg fenced the old one. So every wrong suspicion of a gateway lost its frames,
+and [leg claims](leg-claims.md) grew a rule for each way to be wrong. The simulator ran a substitute for the
+gateway, which had none of the real one's faults. [Failover](../docs/failover.md) describes the replacement.
+
+## Simpler rules that fail
+
+| Rule | Counterexample | Kept as |
+|---|---|---|
+| No lease, or one that starts at an acknowledgement's receipt | A gateway and its controller are isolated together, and two gateways play | Model |
+| Log the new owner without waiting for the fence | The old one plays through a barge-in | Model |
+| Shared CSeq numbers or SDP versions; no re-INVITE from an owner that returns | A delayed re-INVITE keeps the audio for ever | Model |
+| A 200 ms lease | It stutters in 88% of 200 ms log stalls (calculated) | |
+| A placeholder for a lost packet counts in deduplication | It wins, and an acknowledged frame is lost | Placeholders have no digest |
+| Consent continues across a change of source | The caller's "no" waits in a frozen gateway, and the payout is made | Consent tests |
+
+## Where this differs from the design
+
+| Design | Built | Why, and the cost |
+|---|---|---|
+| Sources share the carrier's RTP numbering where it exists | They align by equal samples only | One rule for SIPREC, renumbering proxies and Twilio. Without a copy every move is a gap, and the position of late frames is an estimate |
+| The old owner sends a release | The controller waits 100 ms, or 550 ms after a takeover | The wait is needed anyway for an owner that cannot answer |
+| A gateway asks to own a call | Only the controller moves calls | Gateways need no connections to each other |
+| Owner and source numbers are separate | One counter | A source can claim the log before it knows its owner number |
+
+## What the checks found
+
+The model runs the real merger and ownership code. It does not cover clock drift, which the waits' margins
+absorb, or a pause between the check and the send, which a gateway test covers.
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Model | A fenced controller had the carrier redirect a healthy call | It logs `OwnerSuspected` first |
+| Model | Duplicates are not logged, so after a takeover a source's position was stale, and late frames were out of order | The position follows from the logged offset and the client's acknowledged count |
+| Model | A copy's frames from before its first match were dropped, although they filled a gap | They are late frames |
+| Simulator | A controller that had lost the call refused a newer source, which then gave up | The source goes on searching |
+| Simulator | An owner that got its call back hid the audio that its rival had received | Its new rank starts at its next loss or silence, with a gap |
+| Simulator | A source was released before its last acknowledgement | The release follows it |
+| Simulator | A word at a change of source was in neither transcript | Late frames are recognized with 500 ms of context |
+| `busy-gateways` | An owner that returned played before the carrier had moved back | It waits for its re-INVITE's response |
+
+## Starved gateways
+
+With 1,400 SIP calls beside 8 busy loops, the first version changed owners 2,663 times. Requiring a target
+to have been healthy for 2 s gave 3,291: the gateways' loads differ threefold, so the lightest one is
+healthy until hundreds of re-INVITEs arrive at once, and then the emptied one is. No report from before a
+move can prevent that. A gateway now accepts 16 invitations in each iteration of its event loop, and none
+while iterations are slow.
