@@ -5,7 +5,7 @@ use std::ops::Range;
 use kiln_protocol::UNKNOWN_WORD;
 use kiln_protocol::dialogue::ActionId;
 use kiln_protocol::record::{
-    ConsentMark, ConsentStepKind, EpochCause, MissingCause, Record, StepCommitted,
+    CloseReason, ConsentMark, ConsentStepKind, EpochCause, MissingCause, Record, StepCommitted,
     UtteranceFinalized, record::Kind,
 };
 
@@ -64,7 +64,7 @@ pub struct Evidence {
     /// The length of `turns` when the caller was asked to confirm silence with the key.
     pub(crate) key_request_turn_count: Option<usize>,
     pub(crate) missing: Vec<(MissingCause, Range<u32>)>,
-    /// A gateway may have failed with the last frames of the call.
+    /// A gateway or the line failed, so the caller may have spoken after the last logged frame.
     pub(crate) has_failed_source: bool,
     pub(crate) is_hold_complete: bool,
     pub(crate) is_released: bool,
@@ -173,7 +173,13 @@ impl Evidence {
                 self.is_hold_complete |= completed.id == self.id
             }
             (Some(Kind::ActionReleased(released)), _) => self.is_released |= released.id == self.id,
-            (Some(Kind::LineClosed(_)), _) => self.is_line_closed = true,
+            (Some(Kind::LineClosed(closed)), _) => {
+                self.is_line_closed = true;
+                self.has_failed_source |= matches!(
+                    closed.reason(),
+                    CloseReason::Lost | CloseReason::PlatformFailure
+                );
+            }
             _ => {}
         }
     }

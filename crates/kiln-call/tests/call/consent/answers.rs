@@ -170,13 +170,19 @@ fn other_words_or_a_key_in_the_hold_park_the_action_unless_it_is_decided_again()
 
 #[test]
 fn call_that_ends_in_the_hold_parks_the_action_and_notifies_the_caller() {
-    for reason in [CloseReason::CallerHungUp, CloseReason::Lost] {
+    // Only a hang-up shows that the log has everything that the caller said.
+    let truncated = Verdict::Unclear(Defect::MissingAudio);
+    for (reason, expected) in [
+        (CloseReason::CallerHungUp, Verdict::Ended),
+        (CloseReason::Lost, truncated),
+        (CloseReason::PlatformFailure, truncated),
+    ] {
         for delay_ms in (20..3_000).step_by(160) {
             let mut session = start_after_request();
             session.say_sentence("yes");
             session.send_silence(delay_ms);
             assert_eq!(session.close_call(reason), [Parked]);
-            assert_eq!(session.decide_from_log(), Verdict::Ended);
+            assert_eq!(session.decide_from_log(), expected);
             let [notification] = &session.host.stages.test_requests[..] else {
                 panic!("expected one tool request");
             };
