@@ -188,8 +188,24 @@ def is_refused_in_later_call(action: Action, history: History) -> bool:
     return any(
         other.call.caller_number == action.call.caller_number
         and other.call.dialed_us > action.call.dialed_us
-        and dialogue_pb2.ACTION_STATUS_REFUSED in other.statuses
+        and other.tool == "pay_offer"
+        and has_refusal(other)
         for other in list_actions(history)
+    )
+
+
+def has_refusal(action: Action) -> bool:
+    """A refusal counts once it is logged whole. Kiln may also take an objection for one."""
+    call = action.call
+    if dialogue_pb2.ACTION_STATUS_REFUSED in action.statuses:
+        return any(word.intent in WITHDRAWAL_INTENTS for word in call.words)
+    indexes = call.map_sent_to_logged()
+    refusals = [word for word in call.words if word.intent == "refusal"]
+    starts = (word.first_frame for word in refusals if word.starts_turn)
+    ends = (word.end_frame for word in refusals if word.ends_turn)
+    return any(
+        end <= len(indexes) and None not in indexes[start:end]
+        for start, end in zip(starts, ends, strict=False)
     )
 
 

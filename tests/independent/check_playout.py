@@ -168,19 +168,24 @@ def check_replies(call: Call, history: History) -> Iterator[str]:
 
 def check_transcript_hashes(history: History) -> Iterator[str]:
     """Replies to equal committed transcripts carry equal hashes, unless one answered a guess."""
-    hashes: dict[str, set[int]] = {}
+    # For each transcript, the last step whose audio carried each hash.
+    hashes: dict[str, dict[int, str]] = {}
     for call in history.calls:
+        # Every step answers the transcript that began its turn. A later step's own transcript
+        # only repeats the words of an earlier refusal.
         transcripts = {
-            (step["turn"], step["step"]): step["input"]["transcript"]
-            for step in call.get_records("step_committed")
+            turn: step["input"]["transcript"]
+            for (turn, number), step in collect_steps(call).items()
+            if number == 0
         }
         for frame in call.played:
             word = frame.word
-            if word.kind == REPLY and (transcript := transcripts.get((word.turn, word.step))):
-                hashes.setdefault(transcript, set()).add(word.transcript_hash)
+            if word.kind == REPLY and (transcript := transcripts.get(word.turn)):
+                step_id = f"{call.call_id}-{word.turn}-{word.step}"
+                hashes.setdefault(transcript, {})[word.transcript_hash] = step_id
     for transcript, values in hashes.items():
         if len(values) > 1:
-            yield f"replies to {transcript!r} carry {len(values)} different transcript hashes"
+            yield f"replies to {transcript!r} carry different hashes: {list(values.values())}"
 
 
 class ProtectedInterval(NamedTuple):

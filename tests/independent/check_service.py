@@ -65,8 +65,8 @@ def list_turns(call: Call) -> Iterator[Turn]:
 def is_delayed_by_outage(turn: Turn, history: History) -> bool:
     """Time in an outage does not count toward the timeout."""
     wait_end_us = turn.end_us + REPLY_TIMEOUT_US + turn.overdue_us
-    is_delayed = history.measure_outage_us(turn.end_us, wait_end_us) >= turn.overdue_us
-    return history.apply_exemption("turns_in_outage", turn.end_us, is_delayed)
+    outage_us = history.measure_outage_us(turn.end_us, wait_end_us, includes_workers=True)
+    return history.apply_exemption("turns_in_outage", turn.end_us, outage_us >= turn.overdue_us)
 
 
 def check_turns_answered(history: History) -> Iterator[str]:

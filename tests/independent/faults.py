@@ -68,11 +68,15 @@ DELAY_ACTIONS = ("delay", "delay_outbound", "delay_inbound")
 DELAYS = [(action, target) for action in DELAY_ACTIONS for target in [*MEMBERS, *FLEET, "zone"]]
 DEGRADED = [fault for fault in DELAYS * 2 + EXTENDED if fault[1] in ("gateway", "controller")]
 PARTIAL = [("partition_carrier", "gateway"), ("partition_claims", "tool"), ("delay", "workers")]
+PROLONGED = [(action, "gateway") for action in ("partition", "block_outbound", "block_inbound")]
+PROLONGED += [("partition", "zone"), ("pause", "every log"), ("kill", "every controller")]
+PROLONGED += [("unmount", "archive"), ("pause", "claims-server")]
 MIXES = {
     "none": FaultMix([], (0, 0), 0),
     "basic": FaultMix(BASIC, (0.5, 2.5), 1),
     "extended": FaultMix(EXTENDED, (0.1, 6), 1),
     "long": FaultMix(EXTENDED, (8, 25), 2),
+    "prolonged": FaultMix(PROLONGED, (35, 58), 1),
     "overlapping": FaultMix(EXTENDED + OUTAGES, (0.1, 5), 3),
     "outages": FaultMix(OUTAGES, (0.5, 14), 1),
     "gateways": FaultMix(GATEWAYS, (0.1, 14), 2),

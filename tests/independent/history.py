@@ -184,11 +184,13 @@ class Fault(NamedTuple):
     injected_us: int = 0
 
 
-def is_outage(faults: list[Fault]) -> bool:
+def is_outage(faults: list[Fault], includes_workers: bool) -> bool:
     """Return whether `faults` together affect two replicas, or one role in all zones."""
     # A node's name is ROLE-ZONE-INDEX.
     failed = {tuple(name.rsplit("-", 2)[:2]) for fault in faults for name in fault.nodes}
-    zone_counts = collections.Counter(role for role, _ in failed)
+    zone_counts = collections.Counter(
+        role for role, _ in failed if includes_workers or role in ("gateway", "controller", "log")
+    )
     return zone_counts["log"] >= 2 or 3 in zone_counts.values()
 
 
@@ -225,8 +227,8 @@ class History:
         return [call for call in self.calls if call.call_id]
 
     def list_failures(self) -> list[Fault]:
-        """Return the faults that can exempt a violation. A node with slow links has not failed."""
-        return [fault for fault in self.faults if not fault.delay_us]
+        """Return the faults that can exempt a violation. Slow links and resets cannot."""
+        return [fault for fault in self.faults if not fault.delay_us and fault.action != "reset"]
 
     def has_fault(self, name_prefix: str, start_us: int, end_us: int) -> bool:
         return any(
@@ -236,17 +238,19 @@ class History:
             for name in fault.nodes
         )
 
-    def has_outage(self, start_us: int, end_us: int) -> bool:
+    def has_outage(self, start_us: int, end_us: int, includes_workers: bool = False) -> bool:
         """Return whether two replicas, or one role in all zones, ever fail during the interval."""
         faults = [f for f in self.list_failures() if f.start_us < end_us and start_us < f.end_us]
         return any(
-            is_outage([fault for fault in faults if fault.start_us <= time_us < fault.end_us])
+            is_outage([f for f in faults if f.start_us <= time_us < f.end_us], includes_workers)
             for time_us in (fault.start_us for fault in faults)
         )
 
-    def measure_outage_us(self, start_us: int, end_us: int) -> int:
-        """Return how much of the interval had an outage."""
+    def measure_outage_us(self, start_us: int, end_us: int, includes_workers: bool = False) -> int:
+        """Return how much of the interval had an outage. One of workers only delays replies."""
         edges_us = {time for fault in self.faults for time in (fault.start_us, fault.end_us)}
         times_us = [start_us, *sorted(t for t in edges_us if start_us < t < end_us), end_us]
         pairs = itertools.pairwise(times_us)
-        return sum(last - first for first, last in pairs if self.has_outage(first, last))
+        return sum(
+            last - first for first, last in pairs if self.has_outage(first, last, includes_workers)
+        )

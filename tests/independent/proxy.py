@@ -45,7 +45,7 @@ class Route(NamedTuple):
     node_name: str
     listen_address: Address
     node_address: Address
-    # The only client of the route, if the protocol has no Hello.
+    # The only client of a plain HTTP route, which has neither a Hello nor TLS.
     client_name: str = ""
 
 
@@ -71,7 +71,7 @@ class Proxy:
             await asyncio.start_server(
                 functools.partial(self.relay_connection, route),
                 *route.listen_address,
-                ssl=self.server_tls,
+                ssl=None if route.client_name else self.server_tls,
             )
             for route in self.routes
         ]
@@ -101,7 +101,7 @@ class Proxy:
                 hello = await reader.readexactly(struct.unpack("<I", prefix)[0])
                 peer = node_pb2.Hello.FromString(hello).name
             node_reader, node_writer = await asyncio.open_connection(
-                *route.node_address, ssl=self.client_tls
+                *route.node_address, ssl=None if route.client_name else self.client_tls
             )
             self.writers[writer] = self.writers[node_writer] = {peer, name}
             await asyncio.gather(

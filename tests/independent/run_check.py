@@ -12,6 +12,7 @@ import tempfile
 from pathlib import Path
 
 from checker import check_history, count_exemptions, summarize_history
+from diagnosis import describe_violations
 from faults import MIXES
 from history import LINE_FAULTS
 from recorder import Scenario, record_history
@@ -57,6 +58,8 @@ def main() -> int:
     history = record_history(arguments.binary.resolve(), directory, scenario)
     (directory / "history.pickle").write_bytes(pickle.dumps(history))
     violations = check_history(history)
+    if violations:
+        print(*describe_violations(history, violations), sep="\n")
     print(json.dumps(summarize_history(history)))
     print("excused:", json.dumps(count_exemptions(history)))
     for key, problems in violations.items():

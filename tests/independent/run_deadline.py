@@ -18,7 +18,7 @@ def compute_extended_end_us(start_us: int, duration_us: int, faults: list[Fault]
     """Add the injected duration of each outage. A slow recovery adds nothing."""
     outage_us = counted_until_us = 0
     for fault in sorted(faults, key=lambda fault: fault.start_us):
-        if not fault.delay_us and is_outage([fault]):
+        if not fault.delay_us and is_outage([fault], includes_workers=True):
             end_us = fault.start_us + fault.injected_us
             outage_us += max(0, end_us - max(fault.start_us, counted_until_us))
             counted_until_us = max(counted_until_us, end_us)
