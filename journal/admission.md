@@ -87,3 +87,22 @@ Beside compilers it carried 597 of 4,000 calls at a p90 of 647 ms. It now counts
 The journal grows by 32 MiB segments. At 100 calls most 10 s windows show no growth, the limit recovered between
 segments, and the journal filled in a virtual-time test. A 120 s window failed the same way once few calls remained.
 The growth is now the largest over 10, 60 and 300 s.
+
+## Starved roles
+Each role in turn had 0.15 to 0.4 of one core, about half of what 1,000 calls use, and three times the rating of 2,000 SIP calls was offered. One run a cell,
+on machines whose speeds differ by up to twice. Cells are mean calls, p90 ms, stutter and dropped calls.
+
+| Role | Late wake-ups only | With the run-queue wait, weighted 1.4 |
+|---|---|---|
+| Workers (the measure is unchanged) | 1,507, 798, 1.9%, 0 | 1,766, 684, 0%, 0 |
+| Controllers | 743, 750, 35%, 0 | 398, 665, 1.4%, 0 |
+| Gateways (three, then six) | 666, 811, 89%, 0 | 1,377, 885, 87%, 7 |
+| Replicas | 779, infinite, 0%, 1,399 | 602, infinite, 3%, 1,564 |
+
+The wrong guess was that a loop's utilization is roughly linear. Six gateways on one core each showed 0.33 when they
+used 85% of it, and 1.0 four seconds later, by which time 600 more calls had been accepted. The replicas' limit was
+879 at first, but recovered at 50 calls a second whenever samples dipped under 0.5. A limit now barely rises while busy
+samples recur, and a gateway that has been busy lets few calls ring.
+
+When the agent began to write a note for each turn, the queued notes counted as load on the claims system, and
+`controller-faults` refused 44% of its calls. Requests that no caller waits for are now left out.

@@ -20,6 +20,7 @@ are unknown.
 |---|---|---|
 | `stall`, 4,000 calls: calls moved | 1,180 | 0 |
 | `node-faults`, 2,000 calls: failover p99 | 437-636 ms | 388 ms |
+| `controller-faults`, 2,000 calls: failover p99 | 437-636 ms | 461-618 ms |
 
 ## Departures from the first design
 - "The caller's zone while it has room" fights rebalancing: with 65% of calls entering one zone, it fills to its
@@ -45,6 +46,9 @@ percentile slowly, so every model has the same natural failure rate.
 | Report a peer while its last probe had failed | A remote `tool` worker was avoided once, never used again, and stayed in the status for 25 s. Two failed probes are needed now |
 | Late requests on a cut-off `tool` worker are all moved within a second | The first two wait for a third, and least-loaded choice delays it. 0.5% of requests in the test |
 
+At 1,500 SIP calls, one run each: `slow-workers` had a p90 of 667 ms and 0.02% stutter in its fault window, and
+`partial-partitions` dropped no call, with a leg outage p99 of 716 ms.
+
 A slowdown of under 60 ms that hedges hide is not detected.
 
 ## Retries and command order
@@ -55,3 +59,5 @@ keeps a budget. Three lost workers would be too few: a frozen zone costs an inno
 Cancellations had their own lane, so that they could overtake audio. Workers therefore needed two tables of commands
 that had arrived early. Both are gone, with the `two_choices` and `pull` modes and the switch that skipped aborts
 (all last in `da03fc8`).
+Without the lane, the storm at 4,000 calls had a p90 of 667 ms. Other changes landed in between, so the lane's own
+effect is not isolated.

@@ -2,14 +2,21 @@
 
 use std::time::Duration;
 
-use kiln_liveness::{LimitEstimator, Load};
+use kiln_liveness::{LimitEstimator, Load, TARGET_UTILIZATION};
 use kiln_protocol::Timestamp;
 
 use crate::Settings;
 
+/// A gateway that has recently been half busy lets only this share of its calls ring. It cannot
+/// refuse them later, and their load would appear all at once.
+const MAX_RINGING_SHARE: f64 = 0.05;
+/// That and a busy loop refuse nothing below this number of calls.
+const MIN_LOADED_CALL_COUNT: usize = 100;
+
 pub(crate) struct Admission {
     /// The latest sample of the event loop.
     pub utilization: f64,
+    active_call_count: usize,
     estimator: LimitEstimator,
     configured_limit: f64,
     max_calls_per_second: u32,
@@ -21,6 +28,7 @@ impl Admission {
     pub fn new(settings: &Settings) -> Self {
         Self {
             utilization: 0.0,
+            active_call_count: 0,
             estimator: LimitEstimator::default(),
             configured_limit: settings.max_calls as f64,
             max_calls_per_second: settings.max_calls_per_second,
@@ -31,7 +39,7 @@ impl Admission {
 
     /// Records the event loop's `utilization` while `call_count` calls had media.
     pub fn record_loop_sample(&mut self, call_count: usize, utilization: f64) {
-        self.utilization = utilization;
+        (self.utilization, self.active_call_count) = (utilization, call_count);
         self.estimator
             .record_loop_sample(call_count as f64, utilization, self.configured_limit);
     }
@@ -54,6 +62,15 @@ impl Admission {
             load.limit = load.limit.max(load.call_count);
         }
         load
+    }
+
+    /// Returns whether another call could overload the gateway before its limit has followed.
+    pub fn is_growing_too_fast(&self, call_count: usize) -> bool {
+        let is_saturating = self.utilization > TARGET_UTILIZATION;
+        let has_many_ringing =
+            call_count as f64 > self.active_call_count as f64 * (1.0 + MAX_RINGING_SHARE);
+        call_count >= MIN_LOADED_CALL_COUNT
+            && (is_saturating || (has_many_ringing && !self.estimator.has_been_quiet()))
     }
 
     /// Counts a new call, and returns whether it is within `max_calls_per_second`.
@@ -103,6 +120,20 @@ mod tests {
                     <= 1,
                 "expected_limit {expected_limit}"
             );
+        }
+    }
+
+    #[test]
+    fn surge_rings_only_at_a_gateway_that_has_been_quiet() {
+        let mut admission = Admission::new(&Settings::default());
+        for (utilization, call_count, expected) in [
+            (0.3, 400, false),
+            (1.0, 200, true),
+            (0.3, 205, false),
+            (0.3, 220, true),
+        ] {
+            admission.record_loop_sample(200, utilization);
+            assert_eq!(admission.is_growing_too_fast(call_count), expected);
         }
     }
 

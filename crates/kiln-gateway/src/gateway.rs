@@ -351,7 +351,10 @@ impl Gateway {
         if !client.has_capacity() && client.count_live_controllers() > 0 {
             return Some(LegOutcome::Refused);
         }
-        (!self.has_room() || self.is_busier_than_peers()).then_some(LegOutcome::GatewayFull)
+        (!self.has_room()
+            || self.is_busier_than_peers()
+            || self.admission.is_growing_too_fast(self.calls.len()))
+        .then_some(LegOutcome::GatewayFull)
     }
 
     /// Counts a new call that was refused with `outcome`.

@@ -21,9 +21,12 @@ const MIN_UTILIZATION: f64 = 0.5;
 const ESTIMATE_COUNT: usize = 12;
 const RECOVERY_TIME_CONSTANT: Duration = Duration::from_secs(20);
 
-/// A limit rises toward at most this multiple of itself, plus this share of the configured limit, so
-/// that a configured limit which is far too high does not speed the recovery.
-const MAX_RECOVERY_FACTOR: f64 = 2.0;
+/// A shared core shows little until it is nearly full, so a limit first rises toward only this
+/// multiple of itself. The goal grows to the configured limit as samples stay below `MIN_UTILIZATION`.
+const INITIAL_RECOVERY_FACTOR: f64 = 1.1;
+const RECOVERY_FACTOR_PER_S: f64 = 0.1;
+/// The share of the configured limit that is added to the goal after `RECOVERY_TIME_CONSTANT`, so
+/// that a limit of zero recovers too.
 const MIN_RECOVERY_SHARE: f64 = 0.05;
 
 /// Turns a resource's estimates of its capacity into its limit, which falls at once and rises slowly.
@@ -33,6 +36,8 @@ const MIN_RECOVERY_SHARE: f64 = 0.05;
 pub struct LimitEstimator {
     estimates: [f64; ESTIMATE_COUNT],
     share: f64,
+    /// The time since the last sample of at least `MIN_UTILIZATION`.
+    quiet_duration: Duration,
     utilizations: [f64; ESTIMATE_COUNT],
 }
 
@@ -41,6 +46,7 @@ impl Default for LimitEstimator {
         Self {
             estimates: [1.0; ESTIMATE_COUNT],
             share: 1.0,
+            quiet_duration: RECOVERY_TIME_CONSTANT,
             utilizations: [0.0; ESTIMATE_COUNT],
         }
     }
@@ -62,7 +68,15 @@ impl LimitEstimator {
         let (_, &mut median, _) =
             estimates.select_nth_unstable_by(ESTIMATE_COUNT / 2, f64::total_cmp);
         let weight = ESTIMATE_INTERVAL.div_duration_f64(RECOVERY_TIME_CONSTANT);
-        let goal = median.min(MAX_RECOVERY_FACTOR * self.share + MIN_RECOVERY_SHARE);
+        self.quiet_duration = if utilization < MIN_UTILIZATION {
+            self.quiet_duration + ESTIMATE_INTERVAL
+        } else {
+            Duration::ZERO
+        };
+        let factor =
+            INITIAL_RECOVERY_FACTOR + RECOVERY_FACTOR_PER_S * self.quiet_duration.as_secs_f64();
+        let goal =
+            median.min(factor * self.share + MIN_RECOVERY_SHARE * f64::from(self.has_been_quiet()));
         self.share = median.min(self.share + (goal - self.share) * weight);
     }
 
@@ -70,6 +84,11 @@ impl LimitEstimator {
     pub fn record_loop_sample(&mut self, call_count: f64, utilization: f64, configured_limit: f64) {
         let capacity = (LOOP_TARGET_UTILIZATION * call_count / utilization).max(MIN_CPU_LIMIT);
         self.record_estimate(capacity, utilization, configured_limit);
+    }
+
+    /// Returns whether the resource has been under half used throughout the last 20 s.
+    pub fn has_been_quiet(&self) -> bool {
+        self.quiet_duration >= RECOVERY_TIME_CONSTANT
     }
 
     /// Returns whether the event loop is above its target now, or often has been. This shows sooner

@@ -10,7 +10,7 @@ fn limit_ignores_a_stall_falls_at_once_and_rises_slowly() {
         (20, 100.0, 0.45, 3000..=3000),
         (6, 1000.0, 1.0, 3000..=3000),
         (1, 1000.0, 1.0, 700..=701),
-        (85, 700.0, 0.1, 1900..=2100),
+        (85, 700.0, 0.1, 1700..=1850),
         (12, 3.0, 1.0, 128..=129),
     ] {
         for _ in 0..sample_count {
@@ -47,4 +47,13 @@ fn wait_for_a_core_counts_although_the_loop_took_it_for_a_wait_for_input() {
         meter.poll_utilization(Timestamp::from_millis(1000 * second), || Some(times))
     });
     assert_eq!(utilizations, [Some(0.1), Some(0.8)]);
+}
+
+#[test]
+fn limit_barely_rises_while_busy_samples_recur() {
+    let mut estimator = LimitEstimator::default();
+    for utilization in [vec![0.7; 12], [0.6, 0.3, 0.3, 0.4].repeat(20)].concat() {
+        estimator.record_loop_sample(800.0, utilization, 20_000.0);
+    }
+    assert!((800..950).contains(&estimator.compute_limit(20_000.0)));
 }
