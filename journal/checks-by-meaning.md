@@ -47,7 +47,7 @@ Runs of the new platform showed these false findings, each confirmed in the call
 - The amount in the announcement was taken for a new offer, so a second "yes" restarted the hold.
 - A key that the line lost took the match of the next equal key.
 - 2,030 actions that queued behind a slow claims system counted as missing, although their logs were open and said
-  that retries continued.
+  that retries continued. That finding was right, and [its exemption was removed](background-actions.md).
 - The Twilio carrier sent a stream with an unknown address to the webhook's gateway, which put both copies of a call
   on one gateway.
 

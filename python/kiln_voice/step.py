@@ -89,6 +89,10 @@ class Step:
             )
         )
 
+    def add_closing_action(self, tool: str, arguments: dict[str, Any]) -> None:
+        """Runs `tool` after the call has ended, if this step is its last."""
+        self.plan.closing_actions.append(Action(tool=tool, arguments=json.dumps(arguments)))
+
     def request_consent(
         self,
         tool: str,

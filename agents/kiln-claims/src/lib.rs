@@ -5,6 +5,7 @@ pub mod api;
 mod client;
 pub mod conformance;
 mod language;
+mod limiter;
 pub mod server;
 mod stand_in;
 pub mod system;

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use kiln_agent::{ToolCall, ToolOutcome, Toolbox};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::api::{Operation, Request, Response};
 use crate::client::{ClaimsClient, ClientError};
+use crate::limiter::{Limiter, Priority};
 pub use crate::validation::parse_response;
 
 /// The time that a request stays open. A system may roll back when its client disconnects.
@@ -50,11 +50,9 @@ impl Default for ToolSettings {
 
 /// Builds the tools of [`KinrossAgent`](crate::KinrossAgent). Invoking one requires a Tokio runtime.
 pub fn build_toolbox(settings: ToolSettings) -> Result<Toolbox, ClientError> {
-    let permit_count = usize::from(settings.max_in_flight.get());
     let sender = Arc::new(RequestSender {
         client: ClaimsClient::new(&settings.url, settings.token)?,
-        permits: Semaphore::new(permit_count),
-        note_permits: Semaphore::new(permit_count.div_ceil(2)),
+        limiter: Limiter::new(settings.max_in_flight.get().into()),
         resume_times: Mutex::new([Instant::now(); Operation::ALL.len()]),
         next_warning_time: Mutex::new(Instant::now()),
     });
@@ -91,9 +89,7 @@ pub fn build_request(call: ToolCall) -> Option<Request> {
 
 struct RequestSender {
     client: ClaimsClient,
-    permits: Semaphore,
-    /// Notes also need one of these, which leaves permits for requests that a caller waits for.
-    note_permits: Semaphore,
+    limiter: Limiter,
     /// For each operation, the end of its last `Retry-After` delay.
     resume_times: Mutex<[Instant; Operation::ALL.len()]>,
     next_warning_time: Mutex<Instant>,
@@ -103,15 +99,11 @@ impl RequestSender {
     /// Holds a permit for as long as the claims system may be executing `request`.
     async fn run_attempt(&self, request: &Request) -> ToolOutcome {
         let (operation, started_at) = (request.operation, Instant::now());
-        let _note_permit = match operation {
-            Operation::AddNote => Some(self.note_permits.acquire().await),
-            _ => None,
-        };
         let resume_time = lock_mutex(&self.resume_times)[operation as usize];
         if resume_time > started_at {
             sleep_until(resume_time).await;
         }
-        let _permit = self.permits.acquire().await;
+        let _permit = self.limiter.acquire_permit(Priority::from(operation)).await;
         let response = match operation {
             // The attempt's timeout must not close the connection of a payout early.
             Operation::PayOffer if started_at.elapsed() + RESPONSE_TIMEOUT > ATTEMPT_TIMEOUT => {

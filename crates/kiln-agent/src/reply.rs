@@ -40,6 +40,13 @@ impl Reply {
         self
     }
 
+    /// Runs `action` after the call has ended, however it does, if no later step replaces this
+    /// reply. It suits data that the agent collects over several turns.
+    pub fn with_closing_action(mut self, action: Action) -> Self {
+        self.plan.closing_actions.push(action.0);
+        self
+    }
+
     /// Asks the caller for consent after this reply's text, and runs `action` only if it is given.
     ///
     /// The platform conducts the exchange from the templates of `consent`. A later step receives

@@ -92,7 +92,8 @@ impl Actions {
             (Kind::ActionReleased(release), Some(action)) => {
                 add_action(release.id, action, Origin::Release)
             }
-            (Kind::ActionFinished(result), Some(action)) => {
+            (Kind::ActionFinished(result), Some(mut action)) => {
+                action.is_background = Some(true);
                 add_action(result.id, action, Origin::Notification)
             }
             _ => {}

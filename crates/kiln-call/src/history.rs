@@ -6,7 +6,8 @@
 use std::ops::Range;
 
 use kiln_protocol::dialogue::{
-    ActionId, ActionResult, ActionStatus, AnswerKind, Ending, Expectation, StepInput, Trigger,
+    Action, ActionId, ActionResult, ActionStatus, AnswerKind, Ending, Expectation, StepInput,
+    Trigger,
 };
 use kiln_protocol::hash_transcript;
 use kiln_protocol::record::{
@@ -35,6 +36,10 @@ pub(crate) struct History {
     state: String,
     expectation: Expectation,
     pub ending: Ending,
+    /// The plans that have ended the call since its start or its last failed transfer.
+    pub ending_count: u32,
+    /// Those of the agent's last plan.
+    pub closing_actions: Vec<Action>,
     pub reprompt_delay_ms: Option<u32>,
     /// The unfinished actions, and those with unreported results, that the caller does not wait for.
     background_ids: Vec<ActionId>,
@@ -50,6 +55,8 @@ pub(crate) struct History {
     /// A change of source has left a gap since the last turn, or in that turn.
     has_leg_gap: bool,
     answers_leg_gap: bool,
+    /// Frames have arrived after their gap was logged, since the last turn.
+    has_late_frames: bool,
     /// Gaps since the last committed word.
     pub gaps: Vec<Range<u32>>,
     /// The index after the caller's last final word other than a backchannel.
@@ -76,6 +83,8 @@ pub(crate) struct TurnText {
     pub transcript: String,
     /// A gap may hide some of the words.
     pub has_gap: bool,
+    /// A gap may hide a whole phrase.
+    pub has_long_gap: bool,
     /// What the caller had heard when the turn began.
     pub played: PlayoutPosition,
     pub is_keypad: bool,
@@ -147,7 +156,10 @@ impl History {
                     frame_count,
                 });
             }
-            Some(Kind::TransferFailed(_)) => self.ending = Ending::Continue,
+            Some(Kind::TransferFailed(_)) => {
+                (self.ending, self.ending_count) = (Ending::Continue, 0)
+            }
+            Some(Kind::LateFrames(_)) => self.has_late_frames = true,
             _ => {}
         }
     }
@@ -202,7 +214,7 @@ impl History {
                 .retain(|result| !input.results.contains(result));
             // A gateway's gap can hide whole sentences, so it counts until the caller has heard the reply to it.
             self.answers_leg_gap = input.has_gap && (self.answers_leg_gap || self.has_leg_gap);
-            self.has_leg_gap = false;
+            (self.has_leg_gap, self.has_late_frames) = (false, false);
             self.transcript_hash = hash_transcript(&input.transcript);
             self.committed_end_frame = commit.end_frame;
             self.prompts.start_turn(commit);
@@ -245,6 +257,10 @@ impl History {
         self.state.clone_from(&plan.next_state);
         self.expectation = plan.expectation;
         self.ending = plan.ending();
+        self.ending_count += u32::from(self.ending != Ending::Continue);
+        if commit.consent.is_none() || plan.consent.is_some() {
+            self.closing_actions.clone_from(&plan.closing_actions);
+        }
         self.reprompt_delay_ms = plan.reprompt_delay_ms;
         self.background_ids.retain(|id| {
             (commit.input.results.iter())
@@ -361,10 +377,14 @@ impl History {
         } else {
             Trigger::Speech
         });
-        input.has_gap |= text.has_gap
+        let has_long_gap = text.has_long_gap
+            || (text.has_gap && (self.has_leg_gap || self.has_late_frames))
+            || (input.has_gap && !input.is_gap_short())
             || self.answers_leg_gap
                 && (self.replies.iter())
                     .any(|reply| reply.count_heard_words(text.played) < reply.word_count);
+        input.has_gap |= text.has_gap || has_long_gap;
+        input.is_gap_short = (input.has_gap && !has_long_gap).then_some(true);
         input
     }
 

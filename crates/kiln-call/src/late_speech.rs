@@ -61,7 +61,7 @@ impl LateSpeech {
                 !((late.source, 0)..(late.source, late.end_sequence)).contains(key)
             }),
             Some(Kind::LegStarted(_)) => self.leg_start = Some(record.frame_count),
-            Some(Kind::StepCommitted(step)) if step.input.has_gap => {
+            Some(Kind::StepCommitted(step)) if step.input.has_gap && !step.input.is_gap_short() => {
                 self.repeat_frame = record.frame_count
             }
             _ => {}

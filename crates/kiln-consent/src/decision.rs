@@ -173,6 +173,9 @@ fn find_audio_defect(evidence: &Evidence, answer: &Turn) -> Option<Defect> {
     let first_frame = (request.and_then(|request| request.terms_end_frame))
         .map_or(lead_frame, |frame| frame.min(lead_frame));
     let request_frame = request.map_or(first_frame, |request| request.start_frame);
+    let terms_frame = request.map_or(first_frame, |request| {
+        request.terms_start_frame.min(first_frame)
+    });
     let iter_missing = |cause: MissingCause, first_frame: u32| {
         (evidence.missing.iter())
             .filter(move |missing| missing.0 == cause && missing.1.end >= first_frame)
@@ -193,7 +196,7 @@ fn find_audio_defect(evidence: &Evidence, answer: &Turn) -> Option<Defect> {
         .next()
         .is_some()
         || (evidence.has_failed_source && evidence.is_line_closed)
-        || exceeds_loss_limit(iter_lost(request_frame), MAX_LOST_FRAMES_WITH_KEY)
+        || exceeds_loss_limit(iter_lost(terms_frame), MAX_LOST_FRAMES_WITH_KEY)
         || (answer.keys.is_empty() && exceeds_loss_limit(iter_lost(first_frame), MAX_LOST_FRAMES));
     is_audio_missing.then_some(Defect::MissingAudio)
 }

@@ -37,7 +37,13 @@ pub struct Turn {
 /// The playout of a request. Each frame is an index in the caller's frames.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Request {
+    /// The turn and the step whose reply ends with the request.
+    pub step_id: (u32, u32),
+    /// The words of that reply before the terms.
+    pub preface_word_count: u32,
     pub start_frame: u32,
+    /// No word of the terms played before this.
+    pub terms_start_frame: u32,
     pub terms_end_frame: Option<u32>,
     pub end_frame: Option<u32>,
     /// When other audio first started after the terms.
@@ -153,6 +159,15 @@ impl Evidence {
             {
                 request.other_audio_frame.get_or_insert(frame);
             }
+            (Some(Kind::SegmentStarted(segment)), Some(request))
+                if segment.turn.zip(segment.step) == Some(request.step_id)
+                    && segment.first_word_index() <= request.preface_word_count
+                    && request.terms_end_frame.is_none() =>
+            {
+                let word_count = request.preface_word_count - segment.first_word_index();
+                let frame_counts = segment.word_frame_counts.iter().take(word_count as usize);
+                request.terms_start_frame = frame + frame_counts.sum::<u32>();
+            }
             (Some(Kind::EpochRaised(raised)), Some(request))
                 if raised.cause() == EpochCause::StageFailure && request.end_frame.is_none() =>
             {
@@ -199,7 +214,12 @@ impl Evidence {
                 let first_index = (words.len())
                     .saturating_sub(consent.question_word_count as usize + ECHOED_TERMS_WORD_COUNT);
                 *request = Request {
+                    step_id: (step.turn, step.step),
+                    preface_word_count: (words.len() as u32).saturating_sub(
+                        consent.question_word_count + self.terms.split(' ').count() as u32,
+                    ),
                     start_frame: frame,
+                    terms_start_frame: frame,
                     last_words: split_words(&words[first_index..].join(" ")),
                     invites_key: consent.invites_key,
                     ..Default::default()

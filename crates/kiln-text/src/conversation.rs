@@ -60,6 +60,7 @@ struct Call {
     request: Option<OpenRequest>,
     request_count: u32,
     ending: Ending,
+    closing_actions: Vec<Action>,
 }
 
 /// A text conversation with an agent.
@@ -123,6 +124,7 @@ impl Conversation {
                 {
                     self.run_action(&notification).await;
                 }
+                self.finish_call().await?;
                 self.start_call();
             }
             _ if self.call.ending != Ending::Continue => {}
@@ -146,6 +148,15 @@ impl Conversation {
         {
             self.resolve_request(request, true).await;
             self.run_steps(Trigger::ActionResult, "").await?;
+        }
+        Ok(())
+    }
+
+    /// Ends the hold, if one is running, and runs the closing actions of the last step.
+    pub async fn finish_call(&mut self) -> Result<()> {
+        self.finish_hold().await?;
+        for action in std::mem::take(&mut self.call.closing_actions) {
+            self.run_action(&action).await;
         }
         Ok(())
     }
@@ -237,6 +248,7 @@ impl Conversation {
             .join(" ");
         (self.call.ending, self.call.input.state) = (plan.ending(), plan.next_state);
         self.labels.extend(plan.labels);
+        self.call.closing_actions = plan.closing_actions;
         let mut has_result = false;
         if let Some(consent) = plan.consent {
             ensure!(

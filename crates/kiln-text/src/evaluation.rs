@@ -148,7 +148,7 @@ impl Group {
             for turn in self.prefix.iter().chain(turns).chain(&self.suffix) {
                 conversation.play_turn(&turn.parse()?).await?;
             }
-            conversation.finish_hold().await
+            conversation.finish_call().await
         };
         let mut mismatches =
             Vec::from_iter(play_turns.await.err().map(|error| format!("{error:#}")));

@@ -1,25 +1,30 @@
 //! The `tool` stage: runs the agent's tools on a Tokio side thread.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
-use kiln_agent::{ToolCall, Toolbox};
+use kiln_agent::{ToolCall, ToolOutcome, Toolbox};
 use kiln_net::NodeHandle;
 use kiln_protocol::Timestamp;
 use kiln_protocol::node::Stage;
 use kiln_protocol::worker::{Request, ToolResponse, request, response};
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Semaphore;
 
 use crate::{JobEvent, JobId, Model};
 
 /// A slot costs one task, so this only bounds memory. Tools enforce their own concurrency limits.
 const SLOT_COUNT: u32 = 512;
+/// A tool may queue background requests, so they get only this many slots. The call repeats the rest.
+const BACKGROUND_SLOT_COUNT: usize = 384;
 
 /// The [`Model`] of the `tool` stage.
 pub struct ToolModel {
     toolbox: Toolbox,
     node: NodeHandle,
     runtime: Runtime,
+    background_slots: Arc<Semaphore>,
     /// Has room for every slot, so sending never blocks.
     sender: SyncSender<(JobId, ToolResponse)>,
     receiver: Receiver<(JobId, ToolResponse)>,
@@ -36,6 +41,7 @@ impl ToolModel {
             toolbox,
             node,
             runtime,
+            background_slots: Arc::new(Semaphore::new(BACKGROUND_SLOT_COUNT)),
             sender,
             receiver,
             finished_job: None,
@@ -63,11 +69,18 @@ impl Model for ToolModel {
     }
 
     fn start_job(&mut self, _now: Timestamp, job_id: JobId, request: Request) {
+        let background_slot =
+            matches!(&request.kind, Some(request::Kind::Tool(tool)) if tool.is_background())
+                .then(|| Arc::clone(&self.background_slots).try_acquire_owned());
         let call = build_tool_call(request);
         let (toolbox, sender, node) =
             (self.toolbox.clone(), self.sender.clone(), self.node.clone());
         self.runtime.spawn(async move {
-            if sender.send((job_id, toolbox.invoke(call).await)).is_ok() {
+            let response = match &background_slot {
+                Some(Err(_)) => ToolOutcome::Retry.into(),
+                _ => toolbox.invoke(call).await,
+            };
+            if sender.send((job_id, response)).is_ok() {
                 node.wake();
             }
         });

@@ -168,8 +168,6 @@ pub enum Exemption {
     InconclusiveStaleAudio,
     /// Starts that are a talk-over at only one bound of an uncertain time.
     InconclusiveTalkOvers,
-    /// Actions that an open log shows as delayed, and that have not reached the claims system yet.
-    ActionsQueued,
     /// Agent RTP packets that the network lost.
     AgentPacketsLost,
     /// Backchannels and courtesies that are in no committed transcript.

@@ -12,9 +12,7 @@ use crate::AnonymousRequests;
 use crate::findings::ViolationKey::{
     ActionsDuplicated, ActionsMissing, ActionsUncommitted, WrongReplies,
 };
-use crate::findings::{
-    Exemption, ExemptionCounts, Findings, MAX_EXAMPLES_PER_KEY, PayoutCounts, Report, Violations,
-};
+use crate::findings::{Findings, MAX_EXAMPLES_PER_KEY, PayoutCounts, Report, Violations};
 
 /// What the ledger check needs to know about one call.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -65,8 +63,6 @@ pub(crate) struct ActionFacts {
 pub(crate) enum ActionState {
     /// The log is still open, so the action is held or being retried.
     Unfinished,
-    /// Unfinished, with a record that its retries continue.
-    Delayed,
     /// Its hold was interrupted and the caller has not decided yet.
     Interrupted,
     /// The caller declined it, or a new approval replaced it.
@@ -114,7 +110,7 @@ impl Findings {
         let Self {
             mut violations,
             mut checked,
-            mut excused,
+            excused,
             mut calls,
             unchecked_calls,
             ..
@@ -186,7 +182,7 @@ impl Findings {
             }
         }
         for (call_id, call) in calls_by_id {
-            index.check_actions(call_id, call, &mut violations, &mut excused);
+            index.check_actions(call_id, call, &mut violations);
             index.check_statements(call_id, call, &mut violations);
         }
         let report = Report {
@@ -270,13 +266,7 @@ impl<'a> LedgerIndex<'a> {
         }
     }
 
-    fn check_actions(
-        &self,
-        call_id: CallId,
-        call: &CallFacts,
-        violations: &mut Violations,
-        excused: &mut ExemptionCounts,
-    ) {
+    fn check_actions(&self, call_id: CallId, call: &CallFacts, violations: &mut Violations) {
         for action in call
             .actions
             .iter()
@@ -291,10 +281,6 @@ impl<'a> LedgerIndex<'a> {
                     if action.is_released && !self.requested_keys.contains(action.key.as_str()) =>
                 {
                     "it is unfinished and the claims system never got a request for it"
-                }
-                ActionState::Delayed if !self.requested_keys.contains(action.key.as_str()) => {
-                    excused.add(Exemption::ActionsQueued, 1);
-                    continue;
                 }
                 _ => continue,
             };
@@ -364,12 +350,7 @@ impl<'a> LedgerIndex<'a> {
                 .rfind(|action| action.is_payout)
                 .map(|action| action.state);
             counts.parked += u64::from(last_state == Some(ActionState::Parked) && !is_paid);
-            counts.retrying += u64::from(
-                matches!(
-                    last_state,
-                    Some(ActionState::Unfinished | ActionState::Delayed)
-                ) && !is_paid,
-            );
+            counts.retrying += u64::from(last_state == Some(ActionState::Unfinished) && !is_paid);
         }
         counts
     }

@@ -20,6 +20,8 @@ const MAX_QUESTION_COUNT: u32 = 8;
 const IDLE_QUESTION: &str = "Is there anything else?";
 /// A result plays only after its acknowledgement, so each word here delays the answer.
 const ACKNOWLEDGEMENT: &str = "One moment.";
+pub(super) const TRANSFER_ANNOUNCEMENT: &str =
+    "I am transferring you to a colleague, who will have the record of this call.";
 /// The silence before a reprompt, after the caller has asked for time.
 const PAUSE_DURATION: Duration = Duration::from_secs(90);
 
@@ -70,6 +72,7 @@ impl Step<'_> {
             (_, AnswerKind::Digits) => reply.expect_digits(POLICY_DIGITS as u32),
             (_, kind) => reply.expect_answer(kind),
         };
+        reply = (self.build_detail_notes().into_iter()).fold(reply, Reply::with_closing_action);
         reply = self.actions.into_iter().fold(reply, Reply::with_action);
         match payout {
             Some((action, consent)) if self.cancels_payout => {
@@ -114,10 +117,7 @@ impl Step<'_> {
         let state = &*self.state;
         let has_partial_number = !state.partial_digits.is_empty();
         let (sentence, answer_kind) = match (self.closing, &state.phase, &state.confirmation) {
-            (Closing::End(Ending::Transfer), ..) => (
-                "I am transferring you to a colleague, who will have the record of this call.",
-                Open,
-            ),
+            (Closing::End(Ending::Transfer), ..) => (TRANSFER_ANNOUNCEMENT, Open),
             (Closing::End(_), ..) => (
                 "Thank you for calling Kinross Mutual, and please take good care of yourself. Goodbye.",
                 Open,
@@ -125,8 +125,15 @@ impl Step<'_> {
             (Closing::Pause, ..) => ("", Open),
             (_, Phase::AwaitingPolicy, _) if has_partial_number => {
                 let digits = spell_digits(&state.partial_digits);
+                let hint = if self.closing == Closing::RepeatRequest {
+                    " You can also use the keypad."
+                } else {
+                    ""
+                };
                 return (
-                    format!("So far I have {digits}. What is the rest of your policy number?"),
+                    format!(
+                        "So far I have {digits}.{hint} What is the rest of your policy number?"
+                    ),
                     Digits,
                 );
             }

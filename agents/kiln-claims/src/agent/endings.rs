@@ -2,6 +2,7 @@
 
 use kiln_agent::Ending;
 
+use super::compose::TRANSFER_ANNOUNCEMENT;
 use super::state::{Notice, Payout, Phase};
 use super::{Closing, Step};
 use crate::api::NoteKind;
@@ -35,7 +36,10 @@ impl Step<'_> {
 
     /// Ends the agent's part of the call if `utterance` requires it, and returns whether it does.
     pub(super) fn apply_ending(&mut self, utterance: &Utterance) -> bool {
-        self.state.recording_count += u32::from(utterance.matches(Rule::Recording));
+        // A recording with short pauses arrives as one turn.
+        let announcements = utterance.iter_matches(Rule::Recording);
+        self.state.recording_count +=
+            announcements.take(MAX_RECORDING_COUNT as usize).count() as u32;
         if let Some(kind) = self.find_handover_reason(utterance) {
             self.hand_over(kind, utterance);
         } else if utterance.matches(Rule::Transfer) {
@@ -54,7 +58,22 @@ impl Step<'_> {
         true
     }
 
-    fn find_handover_reason(&self, utterance: &Utterance) -> Option<NoteKind> {
+    /// Goes on with a transfer that the caller talked over, unless `utterance` objects or makes a request.
+    pub(super) fn resume_interrupted_transfer(&mut self, utterance: &Utterance) {
+        let is_interrupted = self.input.heard.last().is_some_and(|reply| {
+            reply.text.ends_with(TRANSFER_ANNOUNCEMENT)
+                && (reply.heard_word_count as usize) < reply.text.split(' ').count()
+        });
+        if is_interrupted
+            && matches!(self.closing, Closing::NextQuestion | Closing::RepeatRequest)
+            && !self.state.is_awaiting_result()
+            && !utterance.matches(Rule::OfferRefusal)
+        {
+            self.closing = Closing::End(Ending::Transfer);
+        }
+    }
+
+    pub(super) fn find_handover_reason(&self, utterance: &Utterance) -> Option<NoteKind> {
         let has_claim = matches!(self.state.phase, Phase::OpeningClaim | Phase::ClaimOpen(_));
         [
             (true, Rule::ThirdParty, NoteKind::ThirdParty),

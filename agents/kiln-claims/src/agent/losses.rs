@@ -1,5 +1,7 @@
 //! Turns descriptions into claims and notes.
 
+use kiln_agent::Action;
+
 use super::numbers::CARD_DIGITS;
 use super::state::{Confirmation, Notice, Payout, Phase};
 use super::{Closing, Step, build_action};
@@ -8,10 +10,11 @@ use crate::language::loss::{count_shared_subjects, have_different_causes, summar
 use crate::language::number::redact_numbers;
 use crate::language::{Rule, Utterance};
 
-/// The call log keeps every word; a description or a note gets this many characters.
+/// The longest description or note. A longer detail is split into several notes.
 const MAX_TEXT_CHARACTERS: usize = 2000;
 /// About twelve turns.
 const DETAIL_BATCH_BYTES: usize = 700;
+const MAX_REPETITION_COUNT: u32 = 6;
 /// A shorter turn is not offered back as the description of a loss.
 const MIN_DESCRIPTION_WORDS: usize = 3;
 
@@ -24,7 +27,7 @@ impl Step<'_> {
                 _ => self.extend_description(utterance),
             };
         };
-        let description = build_text("", utterance, *CARD_DIGITS.start());
+        let description = build_description("", utterance);
         let has_new_cause = (self
             .state
             .other_claims
@@ -49,7 +52,7 @@ impl Step<'_> {
         let is_repetition =
             loss.is_some_and(|loss| count_shared_subjects(loss, &claim.description) >= 2);
         if let Some(loss) = loss {
-            self.state.description = build_text("", loss, *CARD_DIGITS.start());
+            self.state.description = build_description("", loss);
         }
         if is_repetition || self.state.is_description_unheard || self.state.is_awaiting_result() {
             self.add_notice(Notice::Description);
@@ -117,7 +120,7 @@ impl Step<'_> {
             Phase::AwaitingPolicy => "I can help with that once I have your ten digits.".into(),
             // A caller whose loss the grammar does not know can still claim, by confirming it.
             _ if names_property || (is_statement && self.state.failure_count >= 2) => {
-                let description = build_text("", utterance, *CARD_DIGITS.start());
+                let description = build_description("", utterance);
                 return self.state.confirmation = Some(Confirmation::Loss(description));
             }
             _ => "To open a claim, I need to know what was lost or damaged.".into(),
@@ -137,8 +140,7 @@ impl Step<'_> {
     }
 
     fn extend_description(&mut self, utterance: &Utterance) {
-        self.state.description =
-            build_text(&self.state.description, utterance, *CARD_DIGITS.start());
+        self.state.description = build_description(&self.state.description, utterance);
         self.state.confirmation = None;
         self.remark = match self.state.phase {
             Phase::AwaitingPolicy => "I am sorry to hear that. I can open a claim for it.".into(),
@@ -192,35 +194,49 @@ impl Step<'_> {
         self.add_notice(Notice::Description);
     }
 
-    /// Sends the first detail, and any that the caller asks to have noted. Others are batched, which
-    /// spares the claims system a request for every turn, so the reply does not say that they are noted.
+    /// Collects a detail. One note for each turn would saturate the claims system, so details are
+    /// sent when the caller asks for a note, when a batch is full, or as the call's closing action.
     fn note_detail(&mut self, utterance: &Utterance) {
-        let is_urgent = self.state.unsent_details.is_none() || utterance.matches(Rule::NoteRequest);
-        let details = self.state.unsent_details.get_or_insert_default();
-        *details = build_text(details, utterance, *CARD_DIGITS.start());
-        let is_sent = is_urgent || details.len() >= DETAIL_BATCH_BYTES;
-        if is_sent {
+        let state = &mut *self.state;
+        let text = redact_numbers(utterance, *CARD_DIGITS.start());
+        if state.payout != Payout::Offered
+            && format!("{} ", state.unsent_details).contains(&format!(" {text} "))
+        {
+            state.repetition_count += 1;
+        } else {
+            state.repetition_count = 0;
+        }
+        state.unsent_details.extend([" ", &text]);
+        if self.input.has_gap {
+            state.unsent_details += " [words may be missing]";
+        }
+        if state.repetition_count >= MAX_REPETITION_COUNT {
+            self.send_details();
+            return self.end_stalled_call();
+        }
+        let is_full =
+            state.unsent_details.len() >= DETAIL_BATCH_BYTES && state.repetition_count == 0;
+        if is_full || utterance.matches(Rule::NoteRequest) {
             self.send_details();
         }
         self.remark = match self.state.payout {
             Payout::Offered => "I need a clear yes or no.",
             _ if self.state.is_awaiting_result() => "",
-            _ if is_sent => "Thank you, I am adding those details to your claim.",
-            _ => "Thank you, that is in the recording of this call.",
+            _ if self.input.has_gap => {
+                "The line is poor, but I am adding what I heard to your claim."
+            }
+            _ => "Thank you, I am adding those details to your claim.",
         }
         .into();
     }
 
     pub(super) fn send_details(&mut self) {
-        let details = self
-            .state
-            .unsent_details
-            .as_mut()
-            .map(std::mem::take)
-            .unwrap_or_default();
-        if !details.is_empty() {
-            self.add_note(NoteKind::Detail, &Utterance::parse(&details));
-        }
+        self.actions.extend(self.build_detail_notes());
+        self.state.unsent_details.clear();
+    }
+
+    pub(super) fn build_detail_notes(&self) -> Vec<Action> {
+        self.build_notes(NoteKind::Detail, &self.state.unsent_details)
     }
 
     /// Sends a note, which needs a verified policy. Returns whether it did.
@@ -231,23 +247,30 @@ impl Step<'_> {
             } else {
                 *CARD_DIGITS.start()
             };
-            let note = Note {
-                policy_number: self.state.policy_number.clone(),
-                caller_number: self.input.caller_number.clone(),
-                claim_id: self.state.get_claim().map(|claim| claim.claim_id.clone()),
-                kind,
-                text: build_text("", utterance, min_redacted_digits),
-            };
-            self.actions
-                .push(build_action(Operation::AddNote, &note).in_background());
+            let text = redact_numbers(utterance, min_redacted_digits);
+            self.actions.extend(self.build_notes(kind, &text));
         }
         self.state.has_policy()
     }
+
+    fn build_notes(&self, kind: NoteKind, text: &str) -> Vec<Action> {
+        let characters: Vec<char> = text.trim().chars().collect();
+        let notes = characters.chunks(MAX_TEXT_CHARACTERS).map(|chunk| Note {
+            policy_number: self.state.policy_number.clone(),
+            caller_number: self.input.caller_number.clone(),
+            claim_id: self.state.get_claim().map(|claim| claim.claim_id.clone()),
+            kind,
+            text: chunk.iter().collect(),
+        });
+        notes
+            .map(|note| build_action(Operation::AddNote, &note).in_background())
+            .collect()
+    }
 }
 
-/// Appends `utterance` to `prefix`, without its numbers of `min_redacted_digits` or more digits.
-fn build_text(prefix: &str, utterance: &Utterance, min_redacted_digits: usize) -> String {
-    let text = redact_numbers(utterance, min_redacted_digits);
+/// Appends `utterance` to `prefix`, without its card numbers.
+fn build_description(prefix: &str, utterance: &Utterance) -> String {
+    let text = redact_numbers(utterance, *CARD_DIGITS.start());
     let text = format!("{prefix} {}", text.trim_start_matches("and "));
     text.trim_start()
         .chars()

@@ -5,6 +5,7 @@
 
 mod compose;
 mod endings;
+mod fragments;
 mod losses;
 mod numbers;
 mod payout;

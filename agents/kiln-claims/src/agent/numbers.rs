@@ -59,7 +59,7 @@ impl Step<'_> {
         }
     }
 
-    fn look_up_policy(&mut self, number: &str) {
+    pub(super) fn look_up_policy(&mut self, number: &str) {
         self.state.last_number = number.into();
         if number == self.state.policy_number && self.state.phase != Phase::AwaitingPolicy {
             if self.state.get_claim().is_some() {

@@ -52,6 +52,7 @@ impl Step<'_> {
         let is_offer_open =
             has_payout_result || matches!(self.state.payout, Payout::Offered | Payout::Requested);
         if !(utterance.matches(Rule::PaymentRefusal)
+            || (self.state.has_stated_offer && utterance.matches(Rule::Withdrawal))
             || (is_offer_open && utterance.matches(Rule::OfferRefusal)))
         {
             return false;

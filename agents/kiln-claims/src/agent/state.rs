@@ -49,9 +49,12 @@ pub struct State {
     /// The results stated since the caller's last turn, which the caller may not have heard.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) stated_notices: Vec<Notice>,
-    /// The details since the last note, or `None` before the first.
+    /// The details that no note has yet.
     #[serde(skip_serializing_if = "is_default")]
-    pub(super) unsent_details: Option<String>,
+    pub(super) unsent_details: String,
+    /// Consecutive details that repeat earlier ones word for word, as a recording does.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) repetition_count: u32,
     /// The line lost part of a turn, and the caller has heard no question since.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) has_missed_words: bool,

@@ -30,14 +30,15 @@ impl Step<'_> {
                 .take(reply.heard_word_count as usize)
                 .any(|word| word.ends_with('?'))
         });
-        self.state.has_missed_words =
-            self.input.has_gap || (self.state.has_missed_words && !has_heard_question);
+        self.state.has_missed_words &= !has_heard_question;
         let failure_count = self.state.failure_count;
         let earlier_description = self
             .state
             .get_claim()
             .map(|_| self.state.description.clone());
-        self.apply_utterance(&Utterance::parse(text));
+        let utterance = Utterance::parse(text);
+        self.apply_utterance(&utterance);
+        self.resume_interrupted_transfer(&utterance);
         // "That is a different loss" refers only to the previous turn, or to an open question.
         if self.state.get_claim().is_some()
             && self.state.confirmation.is_none()
@@ -61,8 +62,7 @@ impl Step<'_> {
         if utterance.matches(Rule::Emergency) {
             return self.refer_to_emergency_services();
         } else if self.input.has_gap {
-            self.state.partial_digits.clear();
-            return self.ask_to_repeat("I am sorry, the line broke up while you were speaking.");
+            return self.apply_fragment(utterance);
         } else if is_typed && self.state.partial_digits.is_empty() && utterance.words == ["0"] {
             return self.closing = Closing::End(Ending::Transfer);
         } else if self.apply_ending(utterance) || self.apply_payout_refusal(utterance) {
@@ -116,7 +116,7 @@ impl Step<'_> {
     }
 
     /// Applies the losses and the questions about a claim in `utterance`. Returns whether it has any.
-    fn apply_business(&mut self, utterance: &Utterance) -> bool {
+    pub(super) fn apply_business(&mut self, utterance: &Utterance) -> bool {
         let has_loss = is_loss(utterance);
         let is_separate = self.state.get_claim().is_some()
             && utterance.matches(Rule::SeparateLoss)
@@ -217,7 +217,9 @@ impl Step<'_> {
     pub(super) fn request_topic(&mut self, topic: Topic) {
         match self.state.get_claim() {
             // The caller has just heard the offer, so another lookup would only delay the approval.
-            Some(_) if topic == Topic::Payout && self.state.payout == Payout::Offered => return,
+            Some(_) if topic == Topic::Payout && self.state.payout == Payout::Offered => {
+                return self.remark.clear();
+            }
             Some(claim) if self.state.topics.is_empty() => {
                 let query = ClaimQuery {
                     claim_id: claim.claim_id.clone(),
@@ -235,7 +237,7 @@ impl Step<'_> {
         push_unique(&mut self.state.topics, topic);
     }
 
-    fn ask_to_repeat(&mut self, remark: &str) {
+    pub(super) fn ask_to_repeat(&mut self, remark: &str) {
         self.remark = remark.into();
         self.closing = Closing::RepeatRequest;
     }

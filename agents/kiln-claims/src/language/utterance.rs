@@ -41,7 +41,8 @@ define_rules! {
     PolicyContext = policy_context, AccountContext = account_context,
     ReferenceContext = reference_context, CorrectionMarker = correction_marker,
     DictationPadding = dictation_padding, ClauseStart = clause_start, Question = question, NoteRequest = note_request, Wish = wish,
-    NoClaimRequest = no_claim_request, ItemPayout = item_payout,
+    NoClaimRequest = no_claim_request, ItemPayout = item_payout, Withdrawal = withdrawal,
+    SensitiveSubject = sensitive_subject,
 }
 
 fn get_pattern(rule: Rule) -> &'static Pattern {

@@ -228,3 +228,48 @@ fn long_turn_is_searched_whole_and_read_back_briefly() {
     );
     assert!(call.get_last_reply().split(' ').count() <= 25);
 }
+
+#[test]
+fn policy_number_with_a_short_gap_is_asked_again_only_from_the_lost_digit() {
+    for (damaged_text, rest, expected) in [
+        (POLICY_WORDS, None, "One moment."),
+        (
+            "four one five five five zero <unk> two three four",
+            Some("one two three four"),
+            "So far I have",
+        ),
+        // A digit before the unrecognized one is missing too.
+        (
+            "four one five five zero <unk> two three four",
+            Some(POLICY_WORDS),
+            "What is your policy",
+        ),
+    ] {
+        let mut call = Conversation::new();
+        (call.input.has_gap, call.input.is_gap_short) = (true, Some(true));
+        call.say_turn(damaged_text);
+        assert!(
+            call.get_last_reply().contains(expected),
+            "{}",
+            call.get_last_reply()
+        );
+        if let Some(rest) = rest {
+            call.say_turn(rest);
+        }
+        assert!(call.pending_actions[0].arguments.contains("4155501234"));
+    }
+}
+
+#[test]
+fn transfer_that_is_talked_over_goes_on_unless_the_caller_objects() {
+    for (text, expected) in [
+        ("thank you", Ending::Transfer),
+        ("no wait", Ending::Continue),
+    ] {
+        let mut call = Conversation::new().open_claim();
+        call.say_turn("can i speak to a person");
+        call.interrupt_reply(5);
+        call.say_turn(text);
+        assert_eq!(call.plan.ending(), expected);
+    }
+}

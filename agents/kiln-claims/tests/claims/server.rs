@@ -288,3 +288,29 @@ fn ledger_search_returns_the_matching_entries_across_a_restart() {
         assert!(entries.iter().eq(expected));
     }
 }
+
+#[test]
+fn payout_with_a_wrong_token_is_retried_and_pays_once_with_the_right_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = TestServer::start(directory.path(), Behavior::default()).unwrap();
+    let call = ToolCall {
+        tool: Operation::PayOffer.tool_name().into(),
+        arguments: server.open_claim(),
+        idempotency_key: "offer".into(),
+        ..Default::default()
+    };
+    for (token, expected) in [
+        (None, (ToolStatus::Retry, 0)),
+        (Some("wrong"), (ToolStatus::Retry, 0)),
+        (Some(TOKEN), (ToolStatus::Succeeded, 1)),
+    ] {
+        let settings = ToolSettings {
+            url: server.url.clone(),
+            token: token.map(Into::into),
+            ..Default::default()
+        };
+        let toolbox = build_toolbox(settings).unwrap();
+        let response = server.runtime.block_on(toolbox.invoke(call.clone()));
+        assert_eq!((response.status(), server.count_payments()), expected);
+    }
+}

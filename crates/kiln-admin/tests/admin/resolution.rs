@@ -162,10 +162,13 @@ fn sent_action_is_closed_only_by_what_the_external_system_shows() {
             payout.resolve_action(decision, ToolOutcome::Retry).unwrap(),
             expected
         );
-        assert_eq!(
-            payout.execute_action().is_ok(),
-            decision == Decision::Confirm
-        );
+        let events = payout.list_audit_events();
+        assert!(events.contains(&AuditEvent::ExecutionRequested));
+        match (decision, events.last(), payout.execute_action()) {
+            (Decision::Dismiss, Some(AuditEvent::Dismissed), Err(Error::Conflict(_)))
+            | (Decision::Confirm, Some(AuditEvent::Succeeded), Ok(ActionState::Succeeded)) => {}
+            outcome => panic!("unexpected outcome {outcome:?}"),
+        }
         assert_eq!(payout.list_requests().len(), 1);
         assert!(payout.admin.read_call(payout.call_id).unwrap().actions[1].is_sent);
     }

@@ -56,6 +56,8 @@ struct ShardResult {
     metrics: Metrics,
     slot_time: SlotTime,
     violation_count: u64,
+    /// The approved payouts, and the paid ones.
+    payout_counts: [u64; 2],
 }
 
 fn main() -> anyhow::Result<()> {
@@ -66,7 +68,7 @@ fn main() -> anyhow::Result<()> {
     };
     let profile = Profile::load(Some(&arguments.profile))?;
     println!(
-        "turns,p50_ms,p90_ms,p99_ms,over_700_ms_percent,cut_off_percent,early_start_percent,stutter_percent,reasoning_ms_per_turn,tts_ms_per_turn,dead_work_percent,dead_air_over_2_s_percent,dead_air_after_fault_p99_ms,dead_air_after_fault_over_2_s_percent,fault_cut_off_percent,mean_ms,answer_p50_ms,overlap_percent,repeat_percent,dropped_percent,violations,settings"
+        "turns,p50_ms,p90_ms,p99_ms,over_700_ms_percent,cut_off_percent,early_start_percent,stutter_percent,reasoning_ms_per_turn,tts_ms_per_turn,dead_work_percent,dead_air_over_2_s_percent,dead_air_after_fault_p99_ms,dead_air_after_fault_over_2_s_percent,fault_cut_off_percent,mean_ms,answer_p50_ms,overlap_percent,repeat_percent,dropped_percent,answer_p90_ms,paid_percent,violations,settings"
     );
     for text in &arguments.settings {
         let settings: Settings = toml::from_str(&text.replace(',', "\n"))
@@ -126,7 +128,7 @@ fn run_shard(
         .map(|fault| start + Duration::from_secs_f64(fault.at_s))
         .map(|time| time..time + Duration::from_millis(arguments.gateway_outage_ms))
         .collect();
-    let mut violation_count = 0;
+    let (mut violation_count, mut payout_counts) = (0, [0; 2]);
     while !generator.is_finished() {
         transport.advance_clock(generator.get_deadline());
         generator.advance(&mut transport);
@@ -135,9 +137,10 @@ fn run_shard(
                 let (log, ledger) = transport.histories.remove(&call.call_id).unzip();
                 let mut findings = Findings::default();
                 findings.check_call(&call.observation, log.as_ref(), &FaultHistory::default());
-                let violations = findings
-                    .check_ledger(&ledger.unwrap_or_default())
-                    .violations;
+                let report = findings.check_ledger(&ledger.unwrap_or_default());
+                payout_counts[0] += report.payouts.approved;
+                payout_counts[1] += report.payouts.paid;
+                let violations = report.violations;
                 violation_count += violations.count_all();
                 for violation in violations.examples {
                     eprintln!("{violation:?}");
@@ -149,6 +152,7 @@ fn run_shard(
         metrics: generator.get_metrics().clone(),
         slot_time: transport.slot_time,
         violation_count,
+        payout_counts,
     }
 }
 
@@ -184,7 +188,15 @@ fn print_row(results: &[ShardResult], settings: &str) {
         100.0 * metrics.fault_turns.cut_offs as f64 / metrics.fault_turns.count.max(1) as f64;
     let violations: u64 = results.iter().map(|result| result.violation_count).sum();
     let mean = turns.voice_to_voice.get_mean_ms().unwrap_or(f64::NAN);
-    let answer_p50 = turns.answer.get_quantile_ms(0.5).unwrap_or(f64::NAN);
+    let [answer_p50, answer_p90] =
+        [0.5, 0.9].map(|quantile| turns.answer.get_quantile_ms(quantile).unwrap_or(f64::NAN));
+    let [approved_count, paid_count] = [0, 1].map(|index| {
+        results
+            .iter()
+            .map(|result| result.payout_counts[index])
+            .sum::<u64>()
+    });
+    let paid = 100.0 * paid_count as f64 / approved_count as f64;
     let dropped = 100.0 * metrics.calls.dropped as f64 / metrics.calls.admitted as f64;
     let [cut_off, early_start, stutter, overlap, repeat] = [
         turns.cut_offs,
@@ -209,7 +221,7 @@ fn print_row(results: &[ShardResult], settings: &str) {
     let [reasoning, tts] =
         busy_us.map(|busy_us| busy_us / 1e3 / metrics.get_all_turns().count as f64);
     println!(
-        "{},{p50:.0},{p90:.0},{p99:.0},{late:.2},{cut_off:.2},{early_start:.2},{stutter:.2},{reasoning:.0},{tts:.0},{dead:.2},{dead_air:.2},{failover_p99:.0},{dead_air_after_fault:.2},{fault_cut_off:.2},{mean:.0},{answer_p50:.0},{overlap:.2},{repeat:.2},{dropped:.2},{violations},{}",
+        "{},{p50:.0},{p90:.0},{p99:.0},{late:.2},{cut_off:.2},{early_start:.2},{stutter:.2},{reasoning:.0},{tts:.0},{dead:.2},{dead_air:.2},{failover_p99:.0},{dead_air_after_fault:.2},{fault_cut_off:.2},{mean:.0},{answer_p50:.0},{overlap:.2},{repeat:.2},{dropped:.2},{answer_p90:.0},{paid:.2},{violations},{}",
         turns.count,
         settings.replace(',', " ").replace('"', "")
     );

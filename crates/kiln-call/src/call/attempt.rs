@@ -342,6 +342,28 @@ impl Call {
         }
     }
 
+    /// Builds the next step without `reasoning`. It has no reply, and leaves the state and the
+    /// action results to the agent's next step.
+    pub(super) fn build_empty_step(&self) -> StepCommitted {
+        let input = StepInput {
+            results: Vec::new(),
+            ..self.history.build_result_input(self.playout.played)
+        };
+        StepCommitted {
+            turn: self.history.last_step.turn,
+            step: self.history.last_step.step + 1,
+            epoch: self.requester.epoch,
+            first_frame: self.history.committed_end_frame,
+            end_frame: self.history.committed_end_frame,
+            plan: Plan {
+                next_state: input.state.clone(),
+                ..Default::default()
+            },
+            input,
+            ..Default::default()
+        }
+    }
+
     /// Logs the attempt's plan, or without one, opens its step. Its input equals that of the final `turn`.
     fn commit_attempt(&mut self, turn: Option<&OpenTurn>, context: &mut Context) {
         if !self.is_attempt_streaming() {

@@ -201,6 +201,7 @@ impl Call {
         let (id, evidence) = (consent.id, &consent.evidence);
         let is_agent_judged = consent.script.is_none();
         let status = match consent.stage {
+            Stage::Withdrawn if self.consents.has_later_request(index) => return None,
             Stage::Deciding | Stage::Withdrawn if has_input_ended => {
                 let mut turns = evidence.get_turns().iter();
                 if consent.was_approved || turns.any(|turn| turn.class == PhraseClass::Approval) {

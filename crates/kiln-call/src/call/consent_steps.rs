@@ -4,8 +4,8 @@
 //! interrupted and restored like any other.
 
 use kiln_consent::{PhraseClass, Script, Template, Verdict};
-use kiln_protocol::dialogue::{ActionResult, ActionStatus, Plan, StepInput};
-use kiln_protocol::record::{ConsentStep, ConsentStepKind, StepCommitted, record::Kind};
+use kiln_protocol::dialogue::{ActionResult, ActionStatus, StepInput};
+use kiln_protocol::record::{ConsentStep, ConsentStepKind, record::Kind};
 
 use super::Call;
 use super::turn::OpenTurn;
@@ -129,23 +129,7 @@ impl Call {
         let Some((consent, script)) = self.find_controlling_script() else {
             return;
         };
-        let input = StepInput {
-            results: Vec::new(),
-            ..self.history.build_result_input(self.playout.played)
-        };
-        let mut step = StepCommitted {
-            turn: self.history.last_step.turn,
-            step: self.history.last_step.step + 1,
-            epoch: self.requester.epoch,
-            first_frame: self.history.committed_end_frame,
-            end_frame: self.history.committed_end_frame,
-            plan: Plan {
-                next_state: input.state.clone(),
-                ..Default::default()
-            },
-            input,
-            ..Default::default()
-        };
+        let mut step = self.build_empty_step();
         let reply = self.build_repetition(consent, script, kind);
         step.consent = Some(reply.complete_step(&mut step.reply, &mut step.plan));
         self.append_record(Kind::StepCommitted(step), context);

@@ -19,6 +19,8 @@ const APOLOGY_TIMEOUT: Duration = Duration::from_secs(15);
 const END_CALL_TIMEOUT: Duration = Duration::from_secs(90);
 /// How long the caller may keep the call on hold.
 const CARRIER_HOLD_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+/// After this many farewells that were talked over, the next ending does not wait for its own.
+const MAX_INTERRUPTED_ENDINGS: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Phase {
@@ -196,7 +198,8 @@ impl Call {
             _ => {
                 !has_open_turn
                     && self.recognizer.is_caller_silent()
-                    && !self.has_unfinished_speech()
+                    && (!self.has_unfinished_speech()
+                        || self.history.ending_count > MAX_INTERRUPTED_ENDINGS)
                     && !self.is_result_awaited()
                     && (self.history.replies.is_empty()
                         || self
@@ -231,6 +234,14 @@ impl Call {
             return;
         }
         self.recognizer.abort_all(context);
+        if !self.history.closing_actions.is_empty() {
+            let mut step = self.build_empty_step();
+            step.plan.actions = std::mem::take(&mut self.history.closing_actions);
+            for action in &mut step.plan.actions {
+                action.is_background = Some(true);
+            }
+            self.append_record(Kind::StepCommitted(step), context);
+        }
         if self.actions.is_empty()
             && self.late_speech.is_idle()
             && self.wakeup.has_passed(self.log_open_until, context.now)

@@ -192,6 +192,10 @@ impl Call {
         let text = TurnText {
             transcript: texts.join(" "),
             has_gap: gaps.clone().any(|gap| may_hide_words(&gap)),
+            has_long_gap: gaps.clone().any(|gap| {
+                may_hide_words(&gap)
+                    && (may_hide_utterance(&gap) || gap.start < self.line.stall_end_frame)
+            }),
             played: first_part.played,
             is_keypad: last_part.is_keypad,
         };
@@ -237,6 +241,7 @@ impl Call {
             as usize;
         input.has_gap &=
             number_length == 0 || [typed_digits.count(), key_count] != [number_length; 2];
+        input.is_gap_short.take_if(|_| !input.has_gap);
         // The frames bound the recognizer's word times, which may be wrong.
         let sound_end_frame = last_part.frames.end;
         let wait = Wait {

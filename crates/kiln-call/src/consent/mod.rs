@@ -59,6 +59,13 @@ impl Consents {
             .find(|consent| consent.controls_dialogue)
     }
 
+    /// Returns whether a later request, whose outcome may supersede it, follows the consent at `index`.
+    pub fn has_later_request(&self, index: usize) -> bool {
+        let action = &self.pending[index].action;
+        (self.pending[index + 1..].iter())
+            .any(|later| later.stage == Stage::Deciding && has_same_effect(&later.action, action))
+    }
+
     /// Returns whether the call or an operator may yet judge what the caller says now.
     pub fn needs_evidence(&self) -> bool {
         (self.pending.iter())
@@ -80,6 +87,9 @@ impl Consents {
         plan: &Plan,
         frame_count: u32,
     ) -> Result<Option<TemplateReply>, String> {
+        if plan.closing_actions.iter().any(|action| action.needs_hold) {
+            return Err("a closing action must not need a hold".into());
+        }
         let Some(request) = &plan.consent else {
             return Ok(None);
         };
@@ -239,7 +249,11 @@ impl Consents {
             (ActionStatus::Rejected, Some(_)) => {
                 consent.stage = Stage::StoringResult(EntryKind::Rejection)
             }
-            (ActionStatus::Parked, _) => return self.pending.remove(index).notification,
+            (ActionStatus::Parked, _) => {
+                let consent = self.pending.remove(index);
+                self.remove_withdrawn(|earlier| has_same_effect(earlier, &consent.action));
+                return consent.notification;
+            }
             (ActionStatus::Refused, _) => {
                 let consent = self.pending.remove(index);
                 let mut turns = consent.evidence.get_turns().iter();

@@ -116,3 +116,31 @@ fn failed_transfer_is_announced_and_the_call_continues() {
         session.finish_call();
     }
 }
+
+#[test]
+fn recording_that_repeats_for_ever_is_disconnected() {
+    for start_session in [
+        Session::start_after_greeting,
+        Session::start_with_open_claim,
+        Session::start_after_offer,
+    ] {
+        for (text, max_repetition_count) in [
+            ("please stay on the line", 7),
+            ("we value your custom highly", 22),
+        ] {
+            for pause_ms in [2_000, 4_000, 9_000] {
+                let mut session = start_session();
+                let has_ended = (0..max_repetition_count).any(|_| {
+                    session.say_sentence(text);
+                    session.send_silence(pause_ms);
+                    !session.host.end_requests.is_empty()
+                });
+                assert!(
+                    has_ended,
+                    "{text:?} with pauses of {pause_ms} ms: {:?}",
+                    session.get_last_turn()
+                );
+            }
+        }
+    }
+}

@@ -373,3 +373,22 @@ fn typed_number_is_void_only_if_a_gap_changed_its_length() {
         session.finish_call();
     }
 }
+
+#[test]
+fn turn_with_a_gap_is_used_only_if_the_gap_is_short_and_a_lost_word_is_harmless() {
+    for (text, gap_ms, expected) in [
+        ("what is the status", 580, "has been accepted"),
+        ("what is the status", 600, "say that again?"),
+        ("the plumber came at noon", 300, "adding what I heard"),
+        ("my bank account is now", 300, "say that again?"),
+        ("that is all goodbye", 300, "say that again?"),
+    ] {
+        let mut session = Session::start_with_open_claim();
+        session.say_sentence(text);
+        session.send_frames(Silence, CallerFrame::LOST, gap_ms);
+        assert_contains(&session.listen_to_reply(), expected);
+        let input = &session.get_last_turn().input;
+        assert_eq!((input.has_gap, input.is_gap_short()), (true, gap_ms < 600));
+        session.finish_call();
+    }
+}

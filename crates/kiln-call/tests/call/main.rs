@@ -5,6 +5,7 @@ mod consent;
 mod endings;
 mod host;
 mod line;
+mod notes;
 mod payout;
 mod policy;
 mod random_faults;

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use kiln_check::WordKind;
 use kiln_models::script::ScriptFrame::Silence;
-use kiln_protocol::dialogue::ActionStatus::{Delayed, Parked, Succeeded};
+use kiln_protocol::dialogue::ActionStatus::{Delayed, Parked, Refused, Succeeded, Withdrawn};
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::CloseReason;
 
 use crate::host::Delivery;
-use crate::session::{Session, is_tool_response};
+use crate::session::{Session, assert_contains, is_tool_response};
+use crate::worker_faults::remove_speech_verdicts;
 
 #[test]
 fn hold_starts_after_a_backchannel_that_ends_the_approval() {
@@ -114,6 +115,96 @@ fn payout_is_made_once_when_the_tool_worker_dies_at_any_time() {
         let mut session = Session::start_at_approval();
         session.inject_fault(is_tool_response, 1, delivery);
         session.wait_until(|session| session.list_payout_statuses().contains(&Succeeded));
+        assert_eq!(session.finish_call(), 1);
+    }
+}
+
+#[test]
+fn unknown_outcome_is_retried_and_parked_after_the_hang_up() {
+    let mut session = Session::start_at_approval();
+    session.host.context.settings.action_retry_limit_ms = 40_000;
+    session.inject_fault(is_tool_response, u32::MAX, Delivery::Fail);
+    session.send_silence(25_000);
+    assert_eq!(session.list_payout_statuses(), [Delayed]);
+    session.finish_call();
+    assert_eq!(session.list_payout_statuses(), [Delayed, Parked]);
+}
+
+#[test]
+fn objection_stops_the_payout_only_within_the_hold() {
+    let release_ms = Session::start_at_approval().wait_until(Session::is_payout_released);
+    assert!((3_200..4_000).contains(&release_ms), "{release_ms}");
+    for delay_ms in (0..2_800)
+        .step_by(140)
+        .chain((2_800..release_ms + 200).step_by(20))
+    {
+        let mut session = Session::start_at_approval();
+        session.send_silence(delay_ms);
+        session.withdraw_approval();
+        session.listen_to_reply();
+        session.finish_call();
+        // The release is stored up to 100 ms after the hold's end.
+        match session.list_payout_statuses()[..] {
+            [Refused] if delay_ms < release_ms => {}
+            [Succeeded] if delay_ms + 100 >= release_ms => {}
+            ref statuses => panic!("{statuses:?} after {delay_ms} ms"),
+        }
+    }
+}
+
+#[test]
+fn withdrawal_after_the_outcome_is_answered_and_noted() {
+    let mut session = Session::start_at_approval();
+    session.wait_for_words("anything else?");
+    let reply = session.take_turn("wait not that account");
+    assert_contains(&reply, "already requested that payment");
+    assert_contains(&reply, "anything else?");
+    let note = &session.host.stages.ledger.last().unwrap().request.body;
+    assert_contains(note, "not that account");
+}
+
+#[test]
+fn gap_in_every_offer_ends_in_a_transfer() {
+    let mut session = Session::start_with_open_claim();
+    session.say_sentence("i would like the payout");
+    for _ in 0..kiln_consent::MAX_REQUEST_COUNT {
+        session.wait_for_words("offer is");
+        session.send_frames(Silence, CallerFrame::LOST, 600);
+        session.send_silence(4_000);
+        session.say_sentence("yes");
+    }
+    assert_contains(&session.listen_to_reply(), "transferring you");
+    assert_eq!(session.finish_call(), 0);
+}
+
+#[test]
+fn second_answer_just_before_the_hang_up_supersedes_the_interrupted_approval() {
+    for (answer, expected) in [("yes", Parked), ("no", Refused)] {
+        let mut session = Session::start_at_approval();
+        session.send_silence(1_000);
+        assert_contains(&session.take_turn("the floor is ruined"), "Do you approve?");
+        session.say_sentence(answer);
+        assert_eq!(session.finish_call(), 0);
+        assert_eq!(session.list_payout_statuses(), [Withdrawn, expected]);
+    }
+}
+
+#[test]
+fn answer_without_words_or_before_a_new_leg_gets_the_request_again() {
+    for has_new_leg in [false, true] {
+        let mut session = Session::start_after_offer();
+        if has_new_leg {
+            session.say_sentence("yes");
+            session.host.replace_gateway();
+        } else {
+            remove_speech_verdicts(&mut session);
+            session.send_noise();
+        }
+        assert!(session.wait_for_agent() < 3_000);
+        assert_contains(&session.listen_to_reply(), "Do you approve?");
+        assert!(!session.is_payout_released());
+        session.approve_payout();
+        session.wait_for_words("reference");
         assert_eq!(session.finish_call(), 1);
     }
 }

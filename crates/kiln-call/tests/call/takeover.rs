@@ -104,7 +104,7 @@ fn crash_after_a_hang_up_in_the_hold_pays_nothing() {
                 0,
                 "pause {pause_ms}, crash at {delay_ms}"
             );
-            if pause_ms > 0 && !has_objection {
+            if !has_objection {
                 assert_eq!(session.list_payout_statuses(), [Parked]);
             }
         }

@@ -86,7 +86,7 @@ fn late_score_keeps_the_attempt_but_no_reply_rests_on_an_assumed_score() {
     for (delay_ms, score, expected_ms) in [
         (200, 0.98, 420..500),
         (200, 0.002, 4_300..4_600),
-        (9_000, 0.98, 620..2_600),
+        (9_000, 0.98, 1_700..2_300),
     ] {
         let mut session = Session::start_with_open_claim();
         let is_score = |response: &_| matches!(response, response::Kind::Score(_));
@@ -181,10 +181,10 @@ fn audio_and_tool_request_wait_for_the_commit_record() {
 fn words_around_the_start_of_the_reply_form_one_transcript() {
     for pause_ms in (20..1_400).step_by(20) {
         let mut session = Session::start_with_open_claim();
-        session.say_sentence("can you repeat that");
+        session.say_sentence("the floor is ruined");
         session.send_silence(pause_ms);
         let resumed_at = session.get_time();
-        session.say_sentence("once more please");
+        session.say_sentence("so is the fridge");
         let last_frame_at = session.host.played_frames.last().unwrap().time;
         assert!(
             last_frame_at - resumed_at < Duration::from_millis(40),
@@ -194,7 +194,7 @@ fn words_around_the_start_of_the_reply_form_one_transcript() {
         session.send_silence(400);
         assert_eq!(
             session.get_last_turn().input.transcript,
-            "can you repeat that once more please"
+            "the floor is ruined so is the fridge"
         );
         session.finish_call();
     }

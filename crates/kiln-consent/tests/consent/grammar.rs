@@ -111,3 +111,20 @@ fn invalid_grammar_names_its_rule_and_cause() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[test]
+fn possible_sarcasm_neither_approves_nor_withdraws() {
+    assert_class(
+        "oh great|oh brilliant|ah wonderful thanks a bunch|oh well lovely|oh very generous|just perfect|\
+         that's just great|well that's just fantastic|great just great",
+        PhraseClass::Courtesy,
+    );
+    assert_class(
+        "great|oh great yes please|oh that's great|that's just fine|oh yes",
+        PhraseClass::Approval,
+    );
+    assert_class(
+        "yeah right thanks|mm-mm|uh-uh thanks|uh oh",
+        PhraseClass::Other,
+    );
+}

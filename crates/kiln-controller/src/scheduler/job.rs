@@ -136,6 +136,11 @@ impl Job {
         matches!(&self.request.kind, Some(request::Kind::Tool(tool)) if tool.is_background())
     }
 
+    /// Background requests have their own failure budget, so that they cannot park a payout.
+    pub fn get_budget_key(&self) -> (usize, Stage, bool) {
+        (self.call_index, self.stage, self.is_background())
+    }
+
     pub fn find_dispatch(&self, worker_index: usize) -> Option<Dispatch> {
         self.dispatches
             .iter()

@@ -87,8 +87,8 @@ pub(crate) struct Scheduler {
     connections: FxHashMap<ConnectionId, WorkerConnection>,
     jobs: Slab<Job>,
     jobs_by_call: FxHashMap<usize, CallJobs>,
-    /// By call index and stage. A call without failures has no entry.
-    failure_budgets: FxHashMap<(usize, Stage), FailureBudget>,
+    /// By [`Job::get_budget_key`]. A call without failures has no entry.
+    failure_budgets: FxHashMap<(usize, Stage, bool), FailureBudget>,
     /// `(time, job index)`. An entry is obsolete unless the time equals the job's `timer_at`.
     timers: BinaryHeap<Reverse<(Timestamp, usize)>>,
     /// Starts at random, so that no wire id repeats one of an earlier process.
@@ -140,7 +140,7 @@ impl Scheduler {
             job.stage,
             job.request.agent.as_ref().map(|agent| agent.name.as_str()),
         );
-        if let Some(budget) = self.failure_budgets.get_mut(&(call_index, job.stage)) {
+        if let Some(budget) = self.failure_budgets.get_mut(&job.get_budget_key()) {
             job.budget = *budget;
             budget.last_worker = None;
         }
@@ -255,8 +255,10 @@ impl Scheduler {
             self.cancel_job(job_index, now);
         }
         for stage in Stage::ALL {
-            self.failure_budgets.remove(&(call_index, stage));
+            self.failure_budgets.remove(&(call_index, stage, false));
         }
+        self.failure_budgets
+            .remove(&(call_index, Stage::Tool, true));
         self.responses
             .retain(|response| response.call_index != call_index);
     }

@@ -72,7 +72,7 @@ impl Scheduler {
             || matches!(&kind, response::Kind::Transcript(transcript) if transcript.is_final)
         {
             self.failure_budgets
-                .remove(&(self.jobs[job_index].call_index, stage));
+                .remove(&self.jobs[job_index].get_budget_key());
         }
         self.push_response(job_index, kind);
         if is_finished {
@@ -205,7 +205,7 @@ impl Scheduler {
         metrics.failure_count += 1;
         let budget = self
             .failure_budgets
-            .entry((job.call_index, job.stage))
+            .entry(job.get_budget_key())
             .or_default();
         let was_exhausted = budget.is_exhausted();
         budget.last_worker = job.budget.last_worker;

@@ -114,9 +114,11 @@ impl Worker {
         }
         let local_controller_count = self.load.controller_count.div_ceil(ZONE_COUNT).max(1);
         let own_count = f64::from(self.in_flight_count + added_count);
+        // Past its share of the external system's limit, a `tool` worker only queues requests.
+        let external_slot_count = self.load.external_slot_count.unwrap_or(u32::MAX);
         (own_count * f64::from(local_controller_count))
             .max(own_count + self.get_fresh_foreign_count())
-            / f64::from(self.load.slot_count)
+            / f64::from(self.load.slot_count.min(external_slot_count))
     }
 
     /// Returns whether a request would start at once, even if an aborted one still holds a slot.

@@ -111,7 +111,7 @@ pub(crate) fn run_chat(arguments: ChatArguments, application: Application) -> Re
             result => result?,
         }
     }
-    runtime.block_on(conversation.finish_hold())?;
+    runtime.block_on(conversation.finish_call())?;
     print_events(&mut conversation);
     Ok(ExitCode::SUCCESS)
 }

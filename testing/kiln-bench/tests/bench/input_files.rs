@@ -137,6 +137,15 @@ fn invalid_script_names_the_file_and_the_key() {
         ("", "turn"),
         ("turn = []", "at least one [[turn]]"),
         ("[[turn]]\nsays = 'hello'", "says"),
+        ("[[turn]]\npress = '1a'", "turn 1: press: `a`"),
+        (
+            "[[turn]]\npress = ''",
+            "turn 1: press: the turn has no keys",
+        ),
+        (
+            "[[turn]]\nsay = 'one'\npress = '1'",
+            "exactly one of say and press",
+        ),
         (
             "caller_number = 'Kiara'\n[[turn]]\nsay = 'hello'",
             "caller_number",

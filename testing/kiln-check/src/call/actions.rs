@@ -51,7 +51,7 @@ impl CallCheck<'_> {
                     }
                     Kind::ActionFinished(result) if result.id == *id => {
                         facts.state = match result.status() {
-                            ActionStatus::Delayed => ActionState::Delayed,
+                            ActionStatus::Delayed => facts.state,
                             ActionStatus::Succeeded | ActionStatus::Rejected => ActionState::Done,
                             ActionStatus::Withdrawn
                                 if requests.iter().any(|(request_id, _)| request_id == id) =>
@@ -68,9 +68,7 @@ impl CallCheck<'_> {
                     Kind::CallClosed(_)
                         if matches!(
                             facts.state,
-                            ActionState::Unfinished
-                                | ActionState::Delayed
-                                | ActionState::Interrupted
+                            ActionState::Unfinished | ActionState::Interrupted
                         ) =>
                     {
                         facts.state = ActionState::Abandoned;

@@ -73,6 +73,26 @@ fn terms_that_played_during_a_long_loss_are_repeated() {
 }
 
 #[test]
+fn long_loss_voids_a_key_only_from_the_start_of_the_terms() {
+    for (last_word, is_paid) in [
+        ("stay", true),
+        ("line.", false),
+        ("is", false),
+        ("pounds.", false),
+    ] {
+        let mut session = start_call();
+        session.send_frames(Silence, CallerFrame::LOST, 60);
+        session.send_silence(3_000);
+        session.say_sentence("payout");
+        session.wait_for_words(last_word);
+        session.send_frames(Silence, CallerFrame::LOST, 400);
+        session.wait_for_words("press 1.");
+        session.send_frame(Silence, 0, b'1');
+        assert_eq!(session.settle_call() == [Succeeded], is_paid, "{last_word}");
+    }
+}
+
+#[test]
 fn suppressed_silence_counts_only_once_a_packet_confirms_it() {
     for (flag, expected) in [
         (CallerFrame::CONFIRMS_SILENCE, Succeeded),

@@ -236,3 +236,25 @@ fn queued_background_requests_count_against_neither_the_worker_nor_admission() {
         1.0
     );
 }
+
+#[test]
+fn background_request_that_keeps_failing_does_not_park_the_other_actions_of_its_call() {
+    let fixture = &mut Fixture::new(Stage::Tool, 2, SchedulerSettings::default());
+    let mut fail_request = |is_background| {
+        let tool = kiln_protocol::worker::ToolRequest {
+            is_background: Some(is_background),
+            ..Default::default()
+        };
+        let request = Request {
+            kind: Some(request::Kind::Tool(tool)),
+            ..Default::default()
+        };
+        (fixture.scheduler).start_request(CALL_INDEX, request, Urgency::Unknown, fixture.now);
+        fixture.advance_time(50);
+        let received = fixture.requests.pop_front()?;
+        fixture.send_response(&received, response::Kind::Failure(Failure::default()));
+        Some(())
+    };
+    assert_eq!((0..10).filter_map(|_| fail_request(true)).count(), 6);
+    assert!(fail_request(false).is_some());
+}

@@ -1,0 +1,60 @@
+//! What the agent says that it notes reaches the claims system, however the call ends.
+
+use std::time::Duration;
+
+use kiln_claims::api::{LedgerEvent, Operation};
+use kiln_protocol::record::CloseReason;
+
+use crate::session::{Session, assert_contains};
+
+const DETAILS: [&str; 2] = ["we were asleep upstairs", "the plumber came at noon"];
+
+fn start_with_details() -> Session {
+    let mut session = Session::start_with_open_claim();
+    for detail in DETAILS {
+        assert_contains(&session.take_turn(detail), "adding those details");
+    }
+    session
+}
+
+#[track_caller]
+fn assert_details_noted_once(session: &mut Session) {
+    session.finish_call();
+    let notes: Vec<_> = (session.host.stages.ledger.iter())
+        .filter(|entry| entry.request.operation == Operation::AddNote)
+        .filter(|entry| matches!(entry.event, LedgerEvent::Applied(_)))
+        .collect();
+    assert_eq!(notes.len(), 1);
+    assert_contains(&notes[0].request.body, &DETAILS.join(" "));
+}
+
+#[test]
+fn details_are_noted_once_despite_a_crash_at_any_time_after_the_hang_up() {
+    for (delay_ms, keeps_unsynced) in [0, 5, 15, 200]
+        .into_iter()
+        .flat_map(|delay_ms| [(delay_ms, false), (delay_ms, true)])
+    {
+        let mut session = start_with_details();
+        let host = &mut session.host;
+        host.call
+            .handle_close(CloseReason::CallerHungUp, &mut host.context);
+        host.run_until(host.context.now + Duration::from_millis(delay_ms));
+        host.take_over(keeps_unsynced, true);
+        host.run_until(host.context.now + Duration::from_secs(60));
+        assert!(host.close_reason.is_some());
+        assert_details_noted_once(&mut session);
+    }
+}
+
+#[test]
+fn details_are_noted_if_the_call_ends_in_a_hold_or_with_a_farewell() {
+    let mut session = start_with_details();
+    session.take_turn("i would like the payout");
+    session.approve_payout();
+    session.wait_for_words("Paying");
+    assert_details_noted_once(&mut session);
+
+    let mut session = start_with_details();
+    session.take_turn("goodbye");
+    assert_details_noted_once(&mut session);
+}
