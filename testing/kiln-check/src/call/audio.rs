@@ -12,7 +12,7 @@ use super::frames::LogIndexes;
 use super::held::count_frames;
 use crate::findings::Exemption;
 use crate::findings::ViolationKey::{AudioDisorder, StaleAudio};
-use crate::observation::{HeardRun, MAX_FRAME_INTERVAL, Transport, WordKind};
+use crate::observation::{HeardRun, Transport, WordKind};
 
 const MAX_STALE_TIME: Duration = Duration::from_millis(100);
 /// By this much continuous speech, any voice detector has reported a barge-in.
@@ -114,9 +114,7 @@ impl CallCheck<'_> {
                     (last.last_arrival - cancelled_at).as_millis(),
                     self.observation.format_time(cancelled_at)
                 );
-                if last.get_min_last_arrival() - cancelled_at
-                    > MAX_STALE_TIME + self.measure_clock_stall(record)
-                {
+                if last.get_min_last_arrival() - cancelled_at > MAX_STALE_TIME {
                     self.report_violation(StaleAudio, explanation);
                 } else {
                     self.findings
@@ -125,24 +123,6 @@ impl CallCheck<'_> {
                 }
             }
         }
-    }
-
-    /// A record echoes the newest clock value that its controller had. If the gateway stalled right
-    /// after that value, returns the rest of the stall, at any time of which the record can date.
-    fn measure_clock_stall(&self, record: &Record) -> Duration {
-        let (frames, echo) = (
-            &self.log.frames,
-            Timestamp::from_micros(record.client_clock_us),
-        );
-        frames
-            .iter_arrival_pairs(record.frame_count..frames.len())
-            .take_while(|[previous, next]| {
-                self.observation.transport == Transport::Carrier
-                    && previous.leg == next.leg
-                    && previous.clock <= echo + MAX_FRAME_INTERVAL
-            })
-            .find(|[previous, next]| next.clock - previous.clock > MAX_STALE_TIME)
-            .map_or(Duration::ZERO, |[_, next]| next.clock - echo)
     }
 
     /// Speech cancels the audio that is playing, whatever time the log gives or omits for that.

@@ -14,10 +14,8 @@ use crate::findings::ViolationKey::FramesLost;
 use crate::logged::compute_frame_digest;
 use crate::observation::{NO_AUDIO, Transport};
 
-/// A loss of 60 ms that touches a word must not be logged as silence.
-const MIN_SPEECH_GAP_FRAMES: usize = 3;
-/// A shorter loss of silence looks like a Twilio stream that sends none.
-const MIN_SILENT_GAP_FRAMES: usize = 100;
+/// A loss of 60 ms must not be logged as silence.
+const MIN_GAP_FRAMES: usize = 3;
 
 /// Where the log has each frame that the caller sent.
 pub(super) struct LogIndexes {
@@ -184,15 +182,7 @@ impl CallCheck<'_> {
                 .iter()
                 .filter(|digest| **digest == NO_AUDIO)
                 .count();
-            let has_speech = (self.observation.spoken_words.iter()).any(|word| {
-                (word.frames.start as usize) < frames.end && frames.start < word.frames.end as usize
-            });
-            let min_count = if has_speech {
-                MIN_SPEECH_GAP_FRAMES
-            } else {
-                MIN_SILENT_GAP_FRAMES
-            };
-            if undelivered_count >= min_count
+            if undelivered_count >= MIN_GAP_FRAMES
                 && frames.start > 0
                 && !has_leg_gap
                 && !logged.has_loss(&positions)

@@ -98,10 +98,10 @@ fn restart_is_conclusive_if_a_gap_precedes_its_earliest_arrival() {
 }
 
 #[test]
-fn cancellation_can_date_from_any_time_of_a_stall_that_follows_its_clock() {
+fn gateway_stall_does_not_postpone_a_cancellation() {
     // The last frame of the offer arrives 400 ms after the echoed clock.
-    for (stall_frames, is_conclusive) in [(160..173, true), (160..174, false), (165..179, true)] {
-        assert_violation(StaleAudio, is_conclusive, |history| {
+    for stall_frames in [160..173, 160..174, 165..179] {
+        assert_violation(StaleAudio, true, |history| {
             history.records[3].frame_count = 160;
             history.records[3].client_clock_us = history.get_client_clock(159);
             for frame in stall_frames.clone() {

@@ -795,7 +795,6 @@ fn undelivered_frames_must_be_a_logged_gap() {
         (CallerFrame::SUPPRESSED, Some(FramesLost)),
     ] {
         assert_key_on(Transport::Carrier, expected, |history| {
-            history.spoken_words.push(("no", 795, WordKind::Speech));
             history.lose_frames(800..803);
             history.logged_frames[800..803]
                 .iter_mut()
