@@ -168,7 +168,8 @@ def record_history(binary: Path, directory: Path, scenario: Scenario) -> History
         cluster.start_processes()
         calls, faults, planned_end_us = run_load(cluster, scenario)
         if not wait_until(cluster.is_ready, 30):
-            cluster.errors.append("the cluster is not ready 30 s after the last fault")
+            status = cluster.run_command("cluster", "status").stdout
+            cluster.errors.append(f"the cluster is not ready 30 s after the last fault:\n{status}")
         wait_until(
             lambda: all(row["state"] != "live" for row in cluster.run_list_command("calls")),
             SETTLE_TIMEOUT_S,
