@@ -5,7 +5,6 @@ import contextlib
 import ctypes
 import json
 import math
-import struct
 import subprocess
 import threading
 import time
@@ -34,8 +33,6 @@ CALLERS_PER_PROCESS = 80
 RAMP_US = 3_000_000
 OVERLOAD_END_US = 7_000_000
 SETTLE_TIMEOUT_S = 90
-# The flags and the samples of a packed caller frame.
-LATE_FRAME = struct.Struct("<6xB21x160s")
 
 
 @dataclass(frozen=True)
@@ -144,13 +141,13 @@ def export_call(cluster: Cluster, call: Call) -> None:
         texts.append(path.read_text())
         path.unlink()
     call.records = json.loads(texts[0])["records"]
-    for record in call.get_records("late_frames"):
-        frames = LATE_FRAME.iter_unpack(bytes(record["frames"]))
-        call.late_audio.update(audio for flags, audio in frames if not flags & NO_AUDIO_FLAGS)
     for row in map(json.loads, texts[1].splitlines()):
         audio = base64.b64decode(row["audio"])
         header = (row["leg"], row["sequence"], row["flags"], row["client_clock_us"])
-        call.logged.append(LoggedFrame(*header, audio, row["keypad"]))
+        if row["late_position"] is None:
+            call.logged.append(LoggedFrame(*header, audio, row["keypad"]))
+        elif not row["flags"] & NO_AUDIO_FLAGS:
+            call.late_audio.add(audio)
 
 
 def record_history(binary: Path, directory: Path, scenario: Scenario) -> History:

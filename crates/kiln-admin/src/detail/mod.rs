@@ -9,7 +9,7 @@ mod transcript;
 
 use kiln_archive::{CallSummary, LoggedRecord, Recording};
 use kiln_log::CallLog;
-use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::frame::{CallerFrame, list_late_frames};
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{Record, Word};
 use kiln_protocol::{CallId, Message};
@@ -109,6 +109,12 @@ impl Admin {
     /// Returns every logged frame of a call. Those of a damaged pack are flagged as lost.
     pub fn read_frames(&self, call_id: CallId) -> Result<Vec<CallerFrame>, Error> {
         self.require_frames(&self.read_log(call_id)?)
+    }
+
+    /// Returns the frames that arrived late, each with the index of the logged frame that it precedes.
+    pub fn read_late_frames(&self, call_id: CallId) -> Result<Vec<(u32, CallerFrame)>, Error> {
+        let records = decode_records(&self.read_log(call_id)?.records)?;
+        Ok(list_late_frames(&records))
     }
 
     pub(crate) fn require_frames(&self, log: &CallLog) -> Result<Vec<CallerFrame>, Error> {

@@ -216,6 +216,10 @@ fn late_audio_follows_the_recording_and_is_not_in_the_records() {
     let (_fixture, admin) = create_admin(&[call]);
     let channels = kiln_audio::wav::decode_wav(&admin.export_recording(call_id).unwrap()).unwrap();
     assert_eq!(channels[0][160 * FRAME_COUNT as usize..], [7; 160]);
+    assert_eq!(
+        admin.read_late_frames(call_id).unwrap()[0].1.audio,
+        [7; 160]
+    );
     let records = admin.read_call(call_id).unwrap().records;
     assert!(
         !records

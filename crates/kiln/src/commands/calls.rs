@@ -190,12 +190,13 @@ fn export_call(admin: &Admin, call_id: CallId, path: &Path, operator: &str) -> R
     {
         Some("wav") => admin.export_recording(call_id)?,
         Some("json") => format_json(&call)?.into_bytes(),
-        Some("jsonl") => admin
-            .read_frames(call_id)?
-            .into_iter()
-            .map(format_frame)
-            .collect::<String>()
-            .into_bytes(),
+        Some("jsonl") => {
+            let frames =
+                (admin.read_frames(call_id)?.into_iter()).map(|frame| format_frame(frame, None));
+            let late_frames = (admin.read_late_frames(call_id)?.into_iter())
+                .map(|(position, frame)| format_frame(frame, Some(position)));
+            frames.chain(late_frames).collect::<String>().into_bytes()
+        }
         _ => bail!(
             "{}: expected the extension .wav, .json or .jsonl",
             path.display()
@@ -213,7 +214,7 @@ fn export_call(admin: &Admin, call_id: CallId, path: &Path, operator: &str) -> R
     Ok(report_omissions(&[], &call.damaged_objects))
 }
 
-fn format_frame(frame: CallerFrame) -> String {
+fn format_frame(frame: CallerFrame, late_position: Option<u32>) -> String {
     let CallerFrame {
         sequence,
         leg,
@@ -228,7 +229,7 @@ fn format_frame(frame: CallerFrame) -> String {
         "leg": leg,
         "sequence": sequence,
         "flags": flags,
-        "keypad": keypad,
+        "keypad": keypad, "late_position": late_position,
         "client_clock_us": client_clock_us,
         "played_epoch": played_epoch,
         "played_frame_count": played_frame_count,
