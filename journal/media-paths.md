@@ -40,6 +40,7 @@ absorb, or a pause between the check and the send, which a gateway test covers.
 | Simulator | An owner that got its call back hid the audio that its rival had received | Its new rank starts at its next loss or silence, with a gap |
 | Simulator | A source was released before its last acknowledgement | The release follows it |
 | Simulator | A word at a change of source was in neither transcript | Late frames are recognized with 500 ms of context |
+| `starved-gateways` | A successor's re-INVITE overtook the first 200, and its 481 closed the call | It ends only that source while the log has no frame |
 | `busy-gateways` | An owner that returned played before the carrier had moved back | It waits for its re-INVITE's response |
 
 ## Starved gateways
@@ -48,4 +49,5 @@ With 1,400 SIP calls beside 8 busy loops, the first version changed owners 2,663
 to have been healthy for 2 s gave 3,291: the gateways' loads differ threefold, so the lightest one is
 healthy until hundreds of re-INVITEs arrive at once, and then the emptied one is. No report from before a
 move can prevent that. A gateway now accepts 16 invitations in each iteration of its event loop, and none
-while iterations are slow.
+while iterations are slow. One run of 704c0fd then had 291 moves and lost no frame. 554 callers hung up,
+because the busiest gateway had CPU for their audio only.

@@ -687,7 +687,10 @@ impl Merger {
         self.preferred = input.source;
         if std::mem::replace(&mut self.feed, input.source) != input.source {
             let gap = (now - self.appended_at).saturating_sub(FRAME_DURATION * frames.len() as u32);
-            self.start_leg(frames[0].sequence, (!is_continuous).then_some(gap), effects);
+            // An owner in between may have had the frames that a returning owner lacks.
+            let is_returning = input.rank > Some(input.source);
+            let has_gap = !is_continuous || is_returning && frames[0].has_flag(CallerFrame::LOST);
+            self.start_leg(frames[0].sequence, has_gap.then_some(gap), effects);
         }
         self.raise_logged_rank(index);
         effects.push(Effect::AppendFrames(frames.clone()));

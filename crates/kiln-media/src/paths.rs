@@ -326,6 +326,10 @@ impl MediaPaths {
     /// Ends the source on `route` after `frame_count` frames. With a `reason`, the call ends too
     /// unless the carrier has left that source.
     pub fn end_source(&mut self, route: Route, frame_count: u32, reason: Option<CloseReason>) {
+        // A carrier also rejects a re-INVITE as unknown while a slow gateway has yet to answer the call.
+        let is_unanswered = self.merger.get_mark().frame_count == 0
+            && self.get_feed_route().is_some_and(|other| other != route);
+        let reason = reason.filter(|reason| *reason != CloseReason::Lost || !is_unanswered);
         let source = (self.sources.iter_mut()).find(|source| source.route == Some(route));
         if let Some(source) = source.filter(|source| !source.has_ended()) {
             source.phase = Phase::Ending {

@@ -43,14 +43,19 @@ impl Call {
         self.advance_state(context);
     }
 
-    /// Returns whether a change of gateway now would fall in neither an utterance nor a payout.
+    /// Returns whether a change of gateway now would fall in no utterance, and in a payout only if
+    /// the caller needs to hear something.
     pub fn is_caller_silent(&self) -> bool {
-        self.recognizer.is_idle() && self.actions.is_empty() && !self.consents.is_result_expected()
+        self.recognizer.is_idle() && (self.playout.is_running() || !self.has_open_action())
     }
 
-    /// The same, while the agent speaks, so that the caller is unlikely to start.
+    /// Returns whether it would fall in neither, while the agent speaks, so that the caller is unlikely to start.
     pub fn is_caller_listening(&self) -> bool {
-        self.is_caller_silent() && self.playout.is_running()
+        self.recognizer.is_idle() && self.playout.is_running() && !self.has_open_action()
+    }
+
+    fn has_open_action(&self) -> bool {
+        !self.actions.is_empty() || self.consents.is_result_expected()
     }
 
     /// Handles a record of the media paths, which the host has appended.

@@ -61,6 +61,10 @@ pub struct Harness {
 impl Harness {
     /// Gateway 0 has a call with media and a carrier state.
     pub fn start() -> Self {
+        Self::start_call(true)
+    }
+
+    pub fn start_call(has_media: bool) -> Self {
         let mut harness = Self {
             cluster: Cluster::start(10),
             gateways: [0, 1, 2].map(Gateway::new),
@@ -74,7 +78,7 @@ impl Harness {
         gateway
             .client
             .save_carrier_state(now, call, "dialog".into());
-        (gateway.call, gateway.has_media) = (Some(call), true);
+        (gateway.call, gateway.has_media) = (Some(call), has_media);
         harness.run_for(500);
         harness
     }

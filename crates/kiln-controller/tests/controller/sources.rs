@@ -136,6 +136,27 @@ fn redirect_without_a_stream_neither_takes_nor_ends_the_call() {
 }
 
 #[test]
+fn rejected_reinvite_does_not_end_a_call_that_a_slow_gateway_has_yet_to_answer() {
+    let mut harness = Harness::start_call(false);
+    harness.gateways[1].accepts_invitations = true;
+    harness.gateways[0].is_sending_blocked = true;
+    harness.wait_for_new_owner();
+    let gateway = &mut harness.gateways[1];
+    gateway.accepts_invitations = false;
+    gateway.client.close_call(
+        harness.cluster.now,
+        gateway.call.unwrap(),
+        CloseReason::Lost,
+    );
+    harness.run_for(200);
+    harness.gateways[0].is_sending_blocked = false;
+    harness.move_media(0);
+    harness.run_for(1000);
+    harness.assert_all_frames_logged(0, None);
+    assert_eq!(harness.gateways[0].owner_number, Some(2));
+}
+
+#[test]
 fn stop_of_a_stream_during_a_redirect_is_not_a_hang_up() {
     for (silence_ms, expected) in [(0, CallOutcome::Closed), (1000, CallOutcome::Superseded)] {
         let mut harness = Harness::start();

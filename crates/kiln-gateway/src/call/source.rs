@@ -100,7 +100,7 @@ impl Call {
             }
             if let Media::Rtp(session, _) = &mut self.media {
                 session.set_sending(role.serves_caller());
-                self.is_returning = ownership.is_some();
+                self.is_returning |= ownership.is_some();
             }
             self.update_hold(now, context);
             self.notify_leg(LegEvent::OwnershipChanged(ownership));
@@ -123,6 +123,10 @@ impl Call {
     ) {
         match (ending, &self.media) {
             _ if !self.is_logging() => {}
+            // The carrier may still accept this source's re-INVITE.
+            (Ending::Retired, _) if self.is_returning => {
+                self.ending = Some((ending, now + IDLE_TIMEOUT))
+            }
             // The closing handshake delivers any audio that is still in flight.
             (Ending::Retired, Media::Twilio(_)) => self.redirect_stream(now),
             (Ending::LineClosed(reason), _) if self.role.serves_caller() => {

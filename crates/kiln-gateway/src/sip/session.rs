@@ -67,6 +67,8 @@ struct Session {
     is_established: bool,
     /// Our offer, in a request or a response, has no answer yet.
     is_offer_pending: bool,
+    /// The pending offer is from an earlier ownership, so a rival's may still overrule it.
+    is_offer_stale: bool,
     /// When to send a re-INVITE, for a session refresh or after a collision.
     reinvite_at: Option<Instant>,
     role: Role,
@@ -133,6 +135,7 @@ impl Session {
             is_adopted: false,
             is_established: false,
             is_offer_pending: false,
+            is_offer_stale: false,
             reinvite_at: None,
             role: if state.negotiation.is_recording {
                 Role::Copy

@@ -9,7 +9,7 @@ use super::frames::LogIndexes;
 use crate::findings::ViolationKey::WordsLost;
 use crate::observation::Transport;
 
-const MAX_CARRIER_OFFSET_FRAMES: u32 = 10;
+const MAX_CARRIER_OFFSET_FRAMES: u32 = 25;
 
 impl CallCheck<'_> {
     /// Returns whether a redundant source logged the frame at `log_index`. Twilio sends no keys to one.

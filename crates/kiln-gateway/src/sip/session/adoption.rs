@@ -48,7 +48,7 @@ impl Session {
         }) = ownership
         else {
             // The carrier can accept a re-INVITE until its transaction ends.
-            if !self.is_established && !self.is_offer_pending {
+            if self.is_adopted && !self.is_established && !self.is_offer_pending {
                 self.leg.send_command(Command::EndSource).await;
             }
             return;
@@ -65,6 +65,7 @@ impl Session {
             self.state.negotiation.update_local_key();
         }
         self.acknowledge_earlier_invites(number).await;
+        self.is_offer_stale = self.is_offer_pending;
         self.state.dialog.start_owner(number);
         self.state.negotiation.start_owner(number);
         // Even an owner that has the audio offers again, or a delayed re-INVITE could take it for ever.

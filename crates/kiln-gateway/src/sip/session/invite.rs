@@ -149,7 +149,7 @@ impl Session {
         if self.is_offer_pending {
             return self.schedule_retry();
         }
-        self.is_offer_pending = true;
+        (self.is_offer_pending, self.is_offer_stale) = (true, false);
         self.expires_at
             .get_or_insert(Instant::now() + REINVITE_TIMEOUT);
         let body = self.build_description(true);
@@ -167,6 +167,9 @@ impl Session {
                 self.state.dialog.refresh_target(response);
                 self.state.timer = SessionTimer::from_response(response);
                 self.restart_session_timer();
+                if self.is_offer_stale {
+                    self.schedule_retry();
+                }
                 self.apply_answer(&response.body).await;
             }
             // The controller returns the call to its former owner, or chooses another.

@@ -80,6 +80,8 @@ struct Session {
     phase: Phase,
     /// The CSeq of the last request.
     sequence: u32,
+    /// The CSeq of the re-INVITE that has no response yet.
+    pending_sequence: Option<u32>,
 }
 
 pub(super) struct Signalling {
@@ -118,7 +120,11 @@ impl Signalling {
         request: Request,
     ) -> Option<()> {
         let now = context.now;
-        if let Request::Response(_) = request {
+        if let Request::Response(status) = request {
+            let session = self.sessions.get_mut(&leg.id)?;
+            if session.pending_sequence.take() != Some(session.sequence) && status == 200 {
+                session.retry_reinvite();
+            }
             gateway.handle_command(now, leg.id, Command::CompleteReinvite);
         }
         match request {
@@ -227,6 +233,7 @@ impl Signalling {
                 events,
                 phase,
                 sequence: 0,
+                pending_sequence: None,
             },
         );
         gateway.handle_command(context.now, leg.id, Command::Start(source, sender));
@@ -349,10 +356,11 @@ impl Signalling {
 }
 
 impl Session {
-    /// Sends a re-INVITE if the session is an owner other than the first.
+    /// Sends a re-INVITE if the session is an owner other than the first, and has none pending.
     fn retry_reinvite(&mut self) {
-        if self.sequence >= SEQUENCES_PER_OWNER {
+        if self.sequence >= SEQUENCES_PER_OWNER && self.pending_sequence.is_none() {
             self.sequence += 1;
+            self.pending_sequence = Some(self.sequence);
             self.socket.send_reply(Reply::Reinvite {
                 sequence: self.sequence,
             });
