@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from check_keypad import match_logged_keys
+from check_playout import collect_steps
 from history import Call, History, SpokenWord
 from scripted_audio import REPLY
 
@@ -62,7 +63,7 @@ def check_words(call: Call, history: History) -> Iterator[str]:
 
 
 def check_late_words(call: Call, history: History) -> Iterator[str]:
-    """A word that arrived after its gap was logged is in a late transcript."""
+    """A word that arrived after its gap was logged is in a late transcript, and requested again."""
     late = {index for index, frame in enumerate(call.sent) if frame.audio in call.late_audio}
     texts = [w["text"] for record in call.get_records("late_transcript") for w in record["words"]]
     for word in call.words:
@@ -70,8 +71,23 @@ def check_late_words(call: Call, history: History) -> Iterator[str]:
             continue
         if history.apply_exemption("late_words", (call.call_id, word), word.text in texts):
             texts.remove(word.text)
+            if word.intent not in ("backchannel", "courtesy") and lacks_repeat_request(call, word):
+                yield f"{word} arrived late, and the caller was not asked again"
         elif word.end_frame <= find_open_turn_frame(call):
             yield f"{word} arrived late and is in no late transcript"
+
+
+def lacks_repeat_request(call: Call, word: SpokenWord) -> bool:
+    """Return whether two turns were answered after `word`, and no reply began to ask for it."""
+    steps = collect_steps(call)
+    played = [f.word for f in call.played if f.latest_us > call.sent[word.first_frame].sent_us]
+    step_ids = {(frame.turn, frame.step) for frame in played if frame.kind == REPLY} & steps.keys()
+    texts = {steps[step_id]["reply"] for step_id in step_ids} | {frame.text for frame in played}
+    phrases = ["again", "the line broke up"]
+    if word.intent in ("approval", "refusal", "evasion", "objection"):
+        phrases.append("offer is")
+    has_request = any(phrase in text for text in texts for phrase in phrases)
+    return not has_request and len({turn for turn, _ in step_ids}) > 2
 
 
 def remove_non_words(texts: list[str]) -> list[str]:

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from cluster import FLEET, MEMBER_PORT_OFFSETS, ZONES, Cluster, Node, wait_until
-from history import Fault, read_clock_us
+from history import Fault, has_every_gateway, read_clock_us
 from proxy import Rule
 from volatile_disk import VolatileDisk
 
@@ -104,6 +104,7 @@ class FaultInjector:
         self.mix = mix
         self.seed = seed
         self.end_us = end_us
+        self.planned_end_us = end_us.value
         self.is_stopped = False
         self.faults: list[Fault] = []
         self.node_locks = {node: threading.Lock() for node in cluster.nodes}
@@ -147,6 +148,9 @@ class FaultInjector:
     def run_fault(self, action: str, target: str, rng: random.Random) -> None:
         nodes = self.select_nodes(target, rng)
         names = tuple(node.name for node in nodes)
+        # An extension must reach a payout, and no Twilio call survives such a fault.
+        if has_every_gateway(names) and read_clock_us() > self.planned_end_us:
+            return
         delay_us = rng.choice(LINK_DELAYS_US) if action in DELAY_ACTIONS else 0
         with contextlib.ExitStack() as stack:
             for node in nodes:

@@ -184,6 +184,10 @@ class Fault(NamedTuple):
     injected_us: int = 0
 
 
+def has_every_gateway(node_names: tuple[str, ...]) -> bool:
+    return sum(name.startswith("gateway") for name in node_names) == 3
+
+
 def is_outage(faults: list[Fault], includes_workers: bool) -> bool:
     """Return whether `faults` together affect two replicas, or one role in all zones."""
     # A node's name is ROLE-ZONE-INDEX.

@@ -7,11 +7,13 @@ import time
 
 from actions import select_applied
 from cluster import Cluster
-from history import TRANSPORTS, Fault, is_outage, read_clock_us
+from history import TRANSPORTS, Fault, has_every_gateway, is_outage, read_clock_us
 from load import get_caller_transport
 
 MAX_DURATION_FACTOR = 3
 POLL_INTERVAL_S = 1
+# The time in which a new call reaches a payout under faults.
+REDIAL_US = 60_000_000
 
 
 def compute_extended_end_us(start_us: int, duration_us: int, faults: list[Fault]) -> int:
@@ -22,6 +24,9 @@ def compute_extended_end_us(start_us: int, duration_us: int, faults: list[Fault]
             end_us = fault.start_us + fault.injected_us
             outage_us += max(0, end_us - max(fault.start_us, counted_until_us))
             counted_until_us = max(counted_until_us, end_us)
+    # Such a fault ends every Twilio call.
+    if any(has_every_gateway(fault.nodes) for fault in faults):
+        outage_us += REDIAL_US
     return start_us + min(duration_us + outage_us, MAX_DURATION_FACTOR * duration_us)
 
 

@@ -166,6 +166,27 @@ def lose_call_in_short_outage(history: History, call: Call) -> None:
     call.outcome = "lost"
 
 
+@expect_violation("dropped", "dropped after 0 ms")
+def lose_call_in_worker_outage(history: History, call: Call) -> None:
+    workers = tuple(f"tts-z{zone}-0" for zone in range(3))
+    history.faults = [Fault("kill", workers, call.ended_us - 12_000_000, call.ended_us)]
+    call.outcome = "lost"
+
+
+@expect_violation("words_lost", "was not asked again", CARRIERS)
+def ignore_late_word(history: History, call: Call) -> None:
+    word = next(word for word in call.words if word.intent in ("description", "payout"))
+    call.late_audio.update(frame.audio for frame in call.sent[word.first_frame : word.end_frame])
+    call.records.append({"kind": {"late_transcript": {"words": [{"text": word.text}] * 9}}})
+    # Three later turns get a reply that asks for nothing.
+    step, frame = call.get_records("step_committed")[0], call.played[find_played_index(call, REPLY)]
+    call.played = []
+    for turn in range(1000, 1003):
+        call.records.append({"kind": {"step_committed": {**step, "turn": turn, "reply": "Okay."}}})
+        reply_word = frame.word._replace(turn=turn, step=step["step"])
+        call.played.append(frame._replace(latest_us=call.ended_us, word=reply_word))
+
+
 @expect_violation("frames_lost", "logged 0 times")
 def drop_key(history: History, call: Call) -> None:
     index = find_key_index(call)

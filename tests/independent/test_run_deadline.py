@@ -15,6 +15,7 @@ OUTAGE = Fault("kill", QUORUM, 10, 30, injected_us=20)
         ([Fault("kill", ("log-z0-0", "controller-z0-0"), 10, 30, injected_us=20)], 100),
         ([Fault("delay", QUORUM, 10, 30, delay_us=5, injected_us=20)], 100),
         ([OUTAGE], 120),
+        ([OUTAGE._replace(nodes=tuple(f"gateway-z{zone}-0" for zone in range(3)))], 300),
         ([OUTAGE._replace(end_us=90)], 120),
         ([OUTAGE._replace(start_us=20, end_us=40), OUTAGE], 130),
         ([OUTAGE._replace(end_us=900, injected_us=890)], 300),
