@@ -67,6 +67,27 @@ counts as a cancellation whatever the log says.
 I could not reproduce the symptom: the 900-call run above, and one with 1,300 calls and 14 busy loops, had no
 `stale_audio`. So the second error is shown by the controller's code and a test of the checker, not by a run.
 
+## Review of the exemptions
+
+A second reviewer compared each change with the definitions.
+
+| Change | Verdict |
+|---|---|
+| A finding that holds at only one bound of a TCP timestamp is counted apart | Kept. The kernel's timestamp is wrong, and a trace proved it |
+| A stall of the gateway widens a cancellation's bounds | Removed. A working fence stops old audio 80 ms after the echoed clock whether or not the gateway stalls, so the bound could only hide a missing fence |
+| Lost silence needs a logged gap only from 2 s | Removed. RTP sequence numbers show every loss. With 60 ms again, `noisy-lines.toml` and `partial-partitions.toml` at 100 calls had no finding on SIP or Twilio |
+| A parked action that a later call paid or refused need not be listed | Kept. The refusal must now be one that the caller spoke |
+| A Twilio stream may close after 8 s of outage | Kept for the apology. An outage of workers, or a reset, no longer excuses that or a dropped call |
+
+The independent check and those benchmarks found these faults of the platform:
+
+- A caller approved, withdrew during an outage and lost the call. The log ended after the approval, so an operator
+  could execute it without a review. Only a hang-up now counts as the end of what the caller said.
+- No JSON export had late frames.
+- No mix had a fault between 25 s and the 60 s for which a gateway keeps its frames. The first run of `prolonged`
+  showed that 3 s without any controller dropped all 20 Twilio calls: each gateway took itself for cut off and answered 503.
+- Over Twilio, a gateway without the carrier dropped 36 and 38 calls of 60 in two runs of `partial-partitions.toml`.
+
 ## A falling target
 
 A finished caller was replaced if its own slot was below the target, even while the total was far above it. Half
