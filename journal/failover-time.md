@@ -54,3 +54,9 @@ passes, spread 750 calls with long logs over about 50 passes.
 One pair of `controller-faults` runs at 2,000 calls, on a shared machine whose load differed between them,
 gave a p99 of 634 ms before that change and 539 ms after, with no dropped call. The 500 ms goal for a paused
 or partitioned controller is therefore not met reliably when one process holds most of the calls.
+
+## With balanced controllers
+Calls now [return to a restarted controller](link-monitor.md). One fault a run at 2,000 calls gave a p99 of 479 ms
+for a pause (on a slower machine), 389 for a paused machine, 401 for a one-way partition and 404 for 150 ms of added
+latency, where acknowledgements take nearly that long before any call moves. In a profile of the busiest 250 ms of a
+takeover, the kernel's zeroing of new pages was 45% of the controllers' time. A resident reserve is still not built.

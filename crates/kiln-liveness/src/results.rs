@@ -17,12 +17,12 @@ const SCORE_THRESHOLD: f64 = 8.0;
 const RESULT_WEIGHT: f64 = 0.2;
 /// A failing peer is tried again after this time, which doubles while it keeps failing.
 const MIN_AVOIDANCE: Duration = Duration::from_secs(2);
-const MAX_AVOIDANCE: Duration = Duration::from_secs(32);
+const MAX_AVOIDANCE: Duration = Duration::from_secs(16);
 
 /// A peer that fails again this soon after its avoidance had not recovered, but only lost its load.
 const RELAPSE_PERIOD: Duration = Duration::from_secs(5);
 /// A peer without a result in this time is assumed to be healthy, so that it is tried.
-const RESULT_LIFETIME: Duration = Duration::from_secs(30);
+const RESULT_LIFETIME: Duration = Duration::from_secs(25);
 
 #[derive(Default)]
 pub(crate) struct ResultHistory {
@@ -64,7 +64,7 @@ impl ResultHistory {
     pub fn has_failed_repeatedly(&self, clock: Timestamp) -> bool {
         self.score == SCORE_THRESHOLD
             && self.avoidance_duration >= MIN_AVOIDANCE * 4
-            && clock - self.avoided_until < RESULT_LIFETIME
+            && clock - self.last_result_at < RESULT_LIFETIME
     }
 
     pub fn is_failing(&self, clock: Timestamp) -> bool {

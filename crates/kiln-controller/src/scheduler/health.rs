@@ -19,7 +19,7 @@ const RESULT_WEIGHT: f64 = 0.1;
 /// Above this failure rate, avoiding workers has not helped, so their dependency is at fault.
 const DEPENDENCY_FAILURE_RATE: f64 = 0.7;
 /// How long the failure rate counts without another result.
-const FAILURE_RATE_LIFETIME: Duration = Duration::from_secs(60);
+const FAILURE_RATE_LIFETIME: Duration = Duration::from_secs(25);
 
 impl Pool {
     /// Records a message whose `round_trip` is known if the worker echoes the controller's clock.

@@ -146,6 +146,8 @@ fn tool_worker_that_reaches_no_claims_system_loses_its_requests() {
         |worker| if worker == 0 { 30_000 } else { 200 },
     );
     assert_eq!(list_problems(fixture), ["node_avoided worker-0"]);
+    fixture.advance_time(25_000);
+    assert_eq!(list_problems(fixture), [""; 0]);
 }
 
 #[test]
@@ -158,6 +160,8 @@ fn claims_system_that_is_down_for_all_is_blamed_instead_of_the_workers() {
         "{request_counts:?}"
     );
     assert_eq!(list_problems(fixture), ["dependency_failing tool"]);
+    fixture.advance_time(25_000);
+    assert_eq!(list_problems(fixture), [""; 0]);
 }
 
 #[test]
