@@ -104,5 +104,10 @@ used 85% of it, and 1.0 four seconds later, by which time 600 more calls had bee
 879 at first, but recovered at 50 calls a second whenever samples dipped under 0.5. A limit now barely rises while busy
 samples recur, and a gateway that has been busy lets few calls ring.
 
+With those changes and the CPU that 1,000 calls use (0.8, 0.4 and 0.4 cores), controllers gave 506, 650, 0% and 0,
+gateways 865, 722, 60% and 0, and replicas 1,383, 3,942, 1.7% and 1,759. So starved controllers are safe but use only
+half their CPU, gateways still stutter, and replicas still collapse. A replica's disk and archive threads are not
+measured. The next thing to try is the idle share of each node's cores: CPU use rose steadily in these traces.
+
 When the agent began to write a note for each turn, the queued notes counted as load on the claims system, and
 `controller-faults` refused 44% of its calls. Requests that no caller waits for are now left out.
