@@ -242,6 +242,8 @@ impl Replica {
         self.outbox
             .send_synced_votes(&self.disk.journals.entries, self.incarnations.digest());
         if self.phase == Phase::Stopped {
+            // A commit is deferred while an earlier write is in flight.
+            self.disk.journals.entries.commit();
             return Ok(());
         }
         self.disk.delete_replaced_segments();

@@ -179,16 +179,24 @@ impl Cluster {
 
     /// Stops a replica cleanly, if its disk completes the last sync.
     pub fn stop_replica(&mut self, slot: usize) {
+        self.try_stop_replica(slot);
+    }
+
+    /// Returns whether the record of the stop was synced.
+    pub fn try_stop_replica(&mut self, slot: usize) -> bool {
+        let mut has_stopped = false;
         if let Some(replica) = &mut self.replicas[slot] {
             replica.stop(self.now);
             loop {
                 replica.handle_timeout(self.now).unwrap();
-                if replica.has_stopped() || !self.disks[slot].complete_write() {
+                has_stopped = replica.has_stopped();
+                if has_stopped || !self.disks[slot].complete_write() {
                     break;
                 }
             }
         }
         self.kill_node(slot, true);
+        has_stopped
     }
 
     pub fn fail_archive_requests(&mut self, node: usize) {

@@ -112,3 +112,12 @@ fn replica_whose_syncs_hang_is_not_a_healthy_peer() {
         cluster.get_replica(1).has_healthy_peers(cluster.now)
     });
 }
+
+#[test]
+fn stop_completes_although_a_write_is_in_flight() {
+    let (mut cluster, owners) = start_without_third_zone(5);
+    cluster.sync_probabilities[0] = 0.0;
+    cluster.stream_entries(&owners, 100);
+    assert!(cluster.disks[0].has_pending_write());
+    assert!(cluster.try_stop_replica(0));
+}
