@@ -13,10 +13,13 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.role }} {{ $labels.instance }} is not ready" }
       - alert: KilnReplyLatencyHigh
-        expr: histogram_quantile(0.9, sum by (le) (rate(kiln_reply_latency_seconds_bucket[2m]))) > 0.7
+        # A reply that never starts has no latency, but it has several fillers.
+        expr: >-
+          histogram_quantile(0.9, sum by (le) (rate(kiln_reply_latency_seconds_bucket[2m]))) > 0.7
+          or sum(rate(kiln_fillers_total[2m])) > sum(rate(kiln_turns_total[2m]))
         for: 5m
         labels: { severity: page }
-        annotations: { summary: "p90 reply latency is {{ $value | humanizeDuration }}" }
+        annotations: { summary: "p90 reply latency is over 700 ms, or replies do not start" }
       - alert: KilnCapacityLow
         expr: sum(kiln_calls_active) / max(kiln_cluster_call_limit) > 0.9
         for: 5m

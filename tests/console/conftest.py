@@ -73,6 +73,11 @@ class Console:
         command = [os.environ["KILN_BIN"], "call", f"{name}.toml"]
         return start_process(command, self.cluster.directory / f"{name}.log")
 
+    def generate_calls(self, *arguments: str) -> None:
+        archive = self.cluster.directory / ".kiln/data/archive"
+        generator = "cargo run --quiet --package kiln-admin --example generate_archive --".split()
+        subprocess.run([*generator, str(archive), *arguments], cwd=REPOSITORY, check=True)
+
     def find_call_owner(self) -> str:
         members = self.read_json("cluster", "status")["members"]
         (owner,) = (name for name in members if members[name]["gauges"].get("calls_active"))
@@ -150,10 +155,8 @@ def open_page(console: Console) -> Iterator[Page]:
 @pytest.fixture(scope="session")
 def console(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Console]:
     with start_cluster(tmp_path_factory.mktemp("cluster")) as cluster:
-        archive = cluster.directory / ".kiln/data/archive"
-        generator = "cargo run --quiet --package kiln-admin --example generate_archive --".split()
-        subprocess.run([*generator, str(archive), "--calls=110"], cwd=REPOSITORY, check=True)
         console = Console(cluster)
+        console.generate_calls("--calls=110")
         place_calls(console)
         wait_until(
             lambda: all(

@@ -168,7 +168,7 @@ def test_call_lost_in_a_payout_hold(start):
 
         def is_held():
             calls = json.loads(run_kiln(monitored.directory, "calls", "list", "--json"))["calls"]
-            return calls and '"held"' in run_kiln(
+            return calls and '"holding"' in run_kiln(
                 monitored.directory, "calls", "show", calls[0]["id"], "--json"
             )
 

@@ -59,13 +59,41 @@ def test_overview_shows_frozen_nodes_and_missed_goals(page: Page, console: Conso
     expect(active_calls).to_have_text("0 of 10")
 
     overview = json.load(console.send_request("overview", console.token))
-    overview["history"][-1].update(latency_p90_ms=1234, active_calls=12)
+    overview["history"][-1].update(latency_p90_ms=1234, active_calls=12, fillers_per_s=1)
     overview["problems"] = [{"kind": "node_avoided", "subject": "log-0", "detail": "slow disk"}]
     page.route("**/api/overview", lambda route: route.fulfill(json=overview))
     for text in ["over the 700 ms goal", "exceed the rated capacity", "log-0: node avoided: slow"]:
         expect(warnings).to_contain_text(text)
+    expect(warnings).to_contain_text("more fillers than replies")
     expect(page.locator(".scale.values").nth(1).locator("span")).to_have_text(["1,500", "0"])
     save_screenshot(page, "warnings")
+
+
+def test_many_parked_actions_are_paged_and_a_rejection_shows_its_reason(
+    page: Page, console: Console
+) -> None:
+    console.generate_calls("--calls=60", "--parked-interval=1")
+    page.get_by_role("button", name="Sign out").click()
+    sign_in(page, console.add_operator("approver-1", "approver"))
+    page.get_by_role("link", name="Parked actions").click()
+    cards = page.locator(".card", has_text="Request")
+    expect(cards).to_have_count(50)
+    expect(cards.first).to_contain_text("+15550000001")
+    page.get_by_role("link", name="Newer actions").click()
+    expect(cards).to_have_count(10)
+
+    # The cluster's agent does not have the tool of the synthetic calls.
+    page.evaluate("() => { window.confirm = () => true; }")
+    cards.first.get_by_label("I have listened").check()
+    cards.first.get_by_role("button", name="Execute").click()
+    expect(cards.first).to_contain_text("rejected (approver-1)")
+    expect(cards.first).to_contain_text(re.compile("Result.*tool"))
+    page.get_by_role("button", name="Refresh").click()
+    expect(cards).to_have_count(9)
+    page.get_by_role("link", name="Show resolved").click()
+    expect(cards).to_have_count(50)
+    page.get_by_role("link", name="Newer actions").click()
+    expect(cards.first.locator(".badge")).to_have_text("rejected")
 
 
 def test_live_call_is_followed_through_a_takeover_to_a_named_approval(

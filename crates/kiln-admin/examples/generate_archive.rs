@@ -17,15 +17,19 @@ const CALL_INTERVAL_MS: u64 = 500;
 #[derive(Parser)]
 struct Arguments {
     directory: PathBuf,
-    /// One in a thousand has a parked payout. Only the newest has audio.
+    /// Only the newest has audio.
     #[arg(long)]
     calls: u64,
+    /// One in this many calls has a parked payout.
+    #[arg(long, default_value_t = 1000)]
+    parked_interval: u64,
 }
 
 fn main() -> anyhow::Result<()> {
     let Arguments {
         directory,
         calls: call_count,
+        parked_interval,
     } = Arguments::parse();
     let settings = Settings {
         directory,
@@ -45,7 +49,7 @@ fn main() -> anyhow::Result<()> {
             stored_count += 1;
         } else if index < call_count.min(stored_count + MAX_OUTSTANDING_REQUESTS) {
             index += 1;
-            let status = if index.is_multiple_of(1000) {
+            let status = if index.is_multiple_of(parked_interval) {
                 ActionStatus::Parked
             } else {
                 ActionStatus::Succeeded

@@ -48,6 +48,7 @@ function listWarnings(overview) {
   return [
     latest.latency_p90_ms > LATENCY_TARGET_MS &&
       `Reply latency is over the ${LATENCY_TARGET_MS} ms goal.`,
+    latest.fillers_per_s > latest.turns_per_s && "Callers hear more fillers than replies.",
     latest.active_calls > capacity && `Active calls exceed the rated capacity of ${capacity}.`,
     refusalRate > 0 && "New calls are being refused.",
     overview.call_limit < capacity && `Capacity is below the rated ${capacity} calls.`,

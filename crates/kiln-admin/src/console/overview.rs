@@ -39,6 +39,7 @@ struct Sample {
     latency_p50_ms: Option<f64>,
     latency_p90_ms: Option<f64>,
     turns_per_s: f64,
+    fillers_per_s: f64,
     aborts_per_s: f64,
     refusals_per_s: f64,
     /// A carrier may retry such a call on another gateway.
@@ -207,6 +208,7 @@ fn build_sample(earlier: &ClusterStatus, current: &ClusterStatus, elapsed: Durat
         latency_p50_ms: estimate_quantile(&latency_counts, 0.5),
         latency_p90_ms: estimate_quantile(&latency_counts, 0.9),
         turns_per_s: compute_rate("turns"),
+        fillers_per_s: compute_rate("fillers"),
         aborts_per_s: compute_rate("speculation_misses") + compute_rate("barge_ins"),
         refusals_per_s: compute_rate("calls_refused"),
         gateway_refusals_per_s: compute_role_rate(Role::Gateway, "carrier_calls_refused"),

@@ -36,7 +36,12 @@ impl Call {
             Phase::Closing(CloseReason::PlatformFailure) => {
                 self.release_carrier(LegOutcome::Aborted)
             }
-            Phase::Closing(_) => self.release_carrier(LegOutcome::Completed),
+            // The caller has hung up before the apology was due.
+            Phase::Closing(_) => {
+                context.metrics.failed_count +=
+                    u64::from(self.events.is_some() && self.role.serves_caller());
+                self.release_carrier(LegOutcome::Completed)
+            }
             Phase::Disconnected | Phase::Apologizing(_) | Phase::Finished => {}
         }
     }
