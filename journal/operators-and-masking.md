@@ -36,3 +36,18 @@ call's audio, a calculated 490 MB/s at full load.
 We expected the controllers' `calls_refused` to count callers. In a 10-call overload it matched the
 benchmark's 83 refusals over `ingest` and Twilio, and was 249 over SIP: after a 503 the carrier tries each
 of the three gateways. One controller now counts the hashes of the refused callers.
+
+## The Overview against the benchmark
+One run of `overload` at 100 calls for each transport, with a debug build on a busy machine. The benchmark
+marked the Twilio run invalid. Cells are Overview / report. The Overview's latencies are the medians of its
+10 s windows after warm-up.
+
+| Transport | Refusals | Mean active calls | p50 ms | p90 ms |
+|---|---|---|---|---|
+| `ingest` | 2,571 / 2,571 | 104.1 / 104.1 | 521 / 516 | 670 / 711 |
+| SIP | 2,583 / 2,582 | 104.0 / 104.0 | 528 / 528 | 649 / 708 |
+| Twilio | 2,578 / 2,578 | 104.4 / 104.4 | 525 / 528 | 693 / 761 |
+
+The p90 is 6-9% low and turns are 9% high. The likely cause is that a controller cannot know what the caller
+meant: it counts an early start as a further, quick turn. Aborts are about half of the report's, because the
+Overview counts attempts and the report counts requests to workers.

@@ -82,18 +82,25 @@ def test_many_parked_actions_are_paged_and_a_rejection_shows_its_reason(
     page.get_by_role("link", name="Newer actions").click()
     expect(cards).to_have_count(10)
 
-    # The cluster's agent does not have the tool of the synthetic calls.
+    # The agent lacks the synthetic calls' tool, so a real request's outcome is unknown.
     page.evaluate("() => { window.confirm = () => true; }")
     cards.first.get_by_label("I have listened").check()
     cards.first.get_by_role("button", name="Execute").click()
-    expect(cards.first).to_contain_text("rejected (approver-1)")
-    expect(cards.first).to_contain_text(re.compile("Result.*tool"))
+    expect(cards.first).to_contain_text("it may have been applied")
+    action = json.load(console.send_request("actions?limit=60", console.token))["actions"][-1]
+    action.update(state="rejected", result='{"error": "the offer has expired"}')
+    page.route("**/resolution", lambda route: route.fulfill(json=action), times=1)
+    cards.last.get_by_role("button", name="Execute").click()
+    expect(cards.last).to_contain_text("error: the offer has expired")
+    cards.first.get_by_label("Verified as unapplied").check()
+    cards.first.get_by_role("button", name="Dismiss").click()
+    expect(cards.first).to_contain_text("dismissed (approver-1)")
     page.get_by_role("button", name="Refresh").click()
     expect(cards).to_have_count(9)
     page.get_by_role("link", name="Show resolved").click()
     expect(cards).to_have_count(50)
     page.get_by_role("link", name="Newer actions").click()
-    expect(cards.first.locator(".badge")).to_have_text("rejected")
+    expect(cards.first.locator(".badge")).to_have_text("dismissed")
 
 
 def test_live_call_is_followed_through_a_takeover_to_a_named_approval(
