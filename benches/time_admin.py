@@ -69,11 +69,12 @@ def time_pages(url: str, token: str, call_id: str) -> None:
     with sync_playwright() as playwright:
         page = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page()
         page.goto(url)
-        page.evaluate("token => sessionStorage.setItem('kiln-token', token)", token)
+        page.get_by_label("Token").fill(token)
+        page.get_by_role("button", name="Sign in").click()
         for route, selector in [
             ("", "h1 .badge"),
             ("calls", ".card"),
-            (f"calls/{call_id}", "audio[src]"),
+            (f"calls/{call_id}", ".bar"),
             ("actions", ".card"),
         ]:
             print_timing(f"page /{route}", partial(load_page, page, f"{url}/#/{route}", selector))
