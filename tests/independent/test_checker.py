@@ -259,7 +259,7 @@ def remove_commits(history: History, call: Call) -> None:
     remove_records(call, "step_committed")
 
 
-@expect_violation("wrong_replies", "transcript hashes")
+@expect_violation("wrong_replies", "different hashes")
 def answer_other_transcript(history: History, call: Call) -> None:
     call.played += [
         frame._replace(word=frame.word._replace(transcript_hash=0)) for frame in call.played
