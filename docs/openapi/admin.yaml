@@ -166,6 +166,34 @@ paths:
           description: The action. It is still `parked` if the outcome is unknown.
           content: { application/json: { schema: { $ref: "#/components/schemas/Action" } } }
         default: { $ref: "#/components/responses/Error" }
+  /browser-calls:
+    post:
+      operationId: startBrowserCall
+      x-role: administrator
+      summary: Get a ticket for one call over a WebSocket
+      description: >
+        Open `socket_path` at the console's root within 30 s. Binary messages in both directions are 160
+        16-bit little-endian samples at 8 kHz. Text messages from the console are JSON objects whose `event`
+        is `opened` (with `call_id`), `cancelled` (discard queued audio), `ended`, `refused` or `lost`.
+        A console holds at most 8 calls and tickets.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [caller_number]
+              properties:
+                caller_number: { type: string }
+                dialled_number: { type: string }
+      responses:
+        "200":
+          description: The ticket
+          content:
+            application/json:
+              schema: { type: object, required: [socket_path], properties: { socket_path: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
   /erasures:
     post:
       operationId: eraseCalls

@@ -14,6 +14,7 @@ import { renderCall } from "./call.js";
 import { renderCalls } from "./calls.js";
 import { createCard, createElement, createField } from "./dom.js";
 import { renderOverview } from "./overview.js";
+import { renderTalk } from "./talk.js";
 
 const main = document.querySelector("main");
 const errorBanner = document.querySelector("#error");
@@ -110,6 +111,7 @@ async function renderRoute() {
   const pages = new Map([
     ["calls", id ? renderCall : renderCalls],
     ["actions", renderActions],
+    ["talk", renderTalk],
     ["accesses", renderAccesses],
   ]);
   let content;

@@ -167,6 +167,7 @@ impl Simulation {
                 };
                 let words = Vec::from_iter(has_speech.then_some(word));
                 let transcript = Transcript {
+                    end_of_turn_score: None,
                     first_frame,
                     end_frame,
                     words,

@@ -44,6 +44,8 @@ pub struct LoadHint {
     pub min_speculation_confidence: f32,
     /// Synthesize only for final transcripts, and no further ahead than playout needs.
     pub is_tts_saturated: bool,
+    /// The time that the `asr` workers declare for a final. It raises `final_timeout_ms`.
+    pub asr_compute_ms: u32,
 }
 
 /// Something that the host must do for a call.

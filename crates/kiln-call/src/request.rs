@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiln_protocol::dialogue::StepInput;
+use kiln_protocol::dialogue::{AnswerKind, StepInput};
 use kiln_protocol::node::Stage;
 use kiln_protocol::worker::{
     AsrRequest, Priority, Request, TtsRequest, TurnDetectorRequest, request,
@@ -32,6 +32,10 @@ pub struct StageRequest {
     pub slack: Duration,
     /// For `reasoning` and a first clause, when the reply should start to play. Otherwise [`Timestamp::MAX`].
     pub reply_due: Timestamp,
+    /// For `asr`, what the agent has asked for.
+    pub expected_answer: AnswerKind,
+    /// For `asr`, the caller may dictate digits unasked.
+    pub may_dictate_number: bool,
     /// The stage and its input.
     pub body: RequestBody,
 }
@@ -74,6 +78,8 @@ impl StageRequest {
         let kind = match self.body {
             RequestBody::Asr => request::Kind::Asr(AsrRequest {
                 is_single_utterance: true,
+                expected_answer: Some(self.expected_answer.into()),
+                may_dictate_number: Some(self.may_dictate_number),
             }),
             RequestBody::TurnDetector(body) => request::Kind::TurnDetector(body),
             RequestBody::Reasoning {
@@ -124,6 +130,8 @@ pub(crate) struct Requester {
     pub epoch: Epoch,
     /// The turn whose reply the live epoch carries.
     pub turn: u32,
+    /// What the agent had asked for when the newest utterance began.
+    pub expected_answer: AnswerKind,
     request_count: u32,
 }
 
@@ -132,6 +140,7 @@ impl Requester {
         Self {
             epoch,
             turn: 0,
+            expected_answer: AnswerKind::Open,
             request_count: 0,
         }
     }
@@ -161,6 +170,8 @@ impl Requester {
             confidence: confidence.unwrap_or(1.0),
             slack,
             reply_due,
+            expected_answer: self.expected_answer,
+            may_dictate_number: context.prompts.lexicon.number_length > 0,
             body,
         })));
         id

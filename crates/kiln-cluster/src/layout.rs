@@ -10,7 +10,7 @@ use serde::Deserialize;
 
 use crate::config::{get_default_first_port, parse_table};
 use crate::topology::{MAX_CONTROLLERS_PER_HOST, MAX_GATEWAYS_PER_HOST, MAX_LOGS_PER_HOST};
-use crate::{ClusterFile, Host, Override, PortReservation};
+use crate::{ClusterFile, Host, ModelKind, Override, PortReservation};
 
 const MAX_LOCAL_CALLS: u32 = 200_000;
 // Each leaves room for the calls of a lost zone. `docs/performance.md` has the measurements.
@@ -24,6 +24,8 @@ const CALLS_PER_LOG_GROUP: u32 = 20_000;
 pub struct LocalOptions {
     /// The rated capacity, which sizes every role.
     pub calls: u32,
+    /// What serves the model stages; simulated models by default.
+    pub models: Option<ModelKind>,
     /// The model profile; the built-in one by default.
     pub profile: Option<PathBuf>,
     /// Seeds the simulated stages and the claims server; random by default.
@@ -93,6 +95,7 @@ pub fn plan_local_cluster(options: &LocalOptions) -> Result<(ClusterFile, PortRe
             .map(std::path::absolute)
             .transpose()?,
         seed: options.seed.map(|seed| (seed ^ seed >> 32) as u32),
+        models: options.models,
         claims_server: options.claims_server.clone(),
         console: options
             .has_console
@@ -114,13 +117,17 @@ pub fn plan_local_cluster(options: &LocalOptions) -> Result<(ClusterFile, PortRe
 fn plan_hosts(options: &LocalOptions, layout: &Layout) -> Result<Vec<Host>> {
     let calls = options.calls;
     let fleet = kiln_models::Profile::load(options.profile.as_deref())?.size_fleet(calls);
-    let fleet = [
+    let mut fleet = [
         fleet.asr,
         fleet.turn_detector,
         fleet.reasoning,
         fleet.tts,
         fleet.tool,
     ];
+    if options.models == Some(ModelKind::Speech) {
+        // A speech worker has several threads, and each process loads its own weights.
+        fleet.fill(ZONE_COUNT);
+    }
     let calls_per_gateway = if options.is_sip_only {
         SIP_CALLS_PER_GATEWAY
     } else {

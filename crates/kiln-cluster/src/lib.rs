@@ -14,7 +14,7 @@ mod topology;
 mod usage;
 
 pub use cluster::{Cluster, ClusterStatus};
-pub use config::{AgentSection, ClusterConfig, ClusterFile, Host, Override};
+pub use config::{AgentSection, ClusterConfig, ClusterFile, Host, ModelKind, Override};
 pub use layout::{LocalOptions, plan_local_cluster};
 pub use local::LocalCluster;
 pub use ports::PortReservation;

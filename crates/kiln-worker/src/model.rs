@@ -1,5 +1,7 @@
 //! The interface between the scheduler and a stage's implementation.
 
+use std::time::Duration;
+
 use kiln_protocol::Timestamp;
 use kiln_protocol::node::Stage;
 use kiln_protocol::worker::{Request, StreamAudio, response};
@@ -27,6 +29,12 @@ pub trait Model {
 
     /// The number of jobs that may run at once.
     fn slot_count(&self) -> u32;
+
+    /// For a model whose slots share a few cores: the longest normal time to a first response or a
+    /// final transcript. Controllers then send no duplicate sooner, because it would slow both copies.
+    fn max_compute_time(&self) -> Option<Duration> {
+        None
+    }
 
     /// Starts `request`, whose kind matches [`Self::stage`], in a free slot.
     fn start_job(&mut self, now: Timestamp, job_id: JobId, request: Request);

@@ -209,6 +209,10 @@ impl<M: Model> Worker<M> {
             total_busy_us: self.slot_time.busy.as_micros() as u64,
             total_dead_us: self.slot_time.dead.as_micros() as u64,
             total_aborts: self.abort_count,
+            max_compute_ms: self
+                .model
+                .max_compute_time()
+                .map(|time| time.as_millis() as u32),
             ..Default::default()
         }
     }

@@ -44,6 +44,8 @@ enum Command {
     /// Convert a script to a WAV file, or decode a recording
     #[cfg(feature = "benchmark")]
     Wav(commands::wav::Arguments),
+    /// Download and try the speech models
+    Speech(commands::speech::Arguments),
     /// Search, show, export and erase calls
     Calls(commands::calls::Arguments),
     /// List and resolve parked actions
@@ -114,6 +116,7 @@ fn run_command(command: Command, application: Application) -> Result<ExitCode> {
         Command::ClaimsConformance(arguments) => return commands::conformance::run(arguments),
         #[cfg(feature = "benchmark")]
         Command::Wav(arguments) => return commands::wav::run(arguments),
+        Command::Speech(arguments) => return commands::speech::run(arguments),
         Command::Archive(arguments) => return commands::archive::run(arguments),
         Command::Operators(arguments) => return commands::operators::run(arguments),
         Command::Calls(arguments) => return commands::calls::run(arguments),

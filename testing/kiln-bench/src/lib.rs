@@ -3,7 +3,7 @@
 //! A [`Workload`] and its [`Schedule`] configure a [`Generator`], which plays callers over a
 //! [`transport::Transport`] without any I/O of its own, so that the simulator runs it too.
 //! [`run::run_benchmark`] adds threads, a cluster, faults and the history check, and returns
-//! [`report::Measurements`]. [`script`] plays single hand-written calls.
+//! [`report::Measurements`]. [`script`] plays single hand-written calls, and [`spoken`] real speech.
 
 mod acoustics;
 mod caller;
@@ -20,6 +20,7 @@ mod schedule;
 pub mod script;
 mod session;
 mod speech;
+pub mod spoken;
 pub mod target;
 pub mod timeline;
 pub mod transport;

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use kiln_archive::Archive;
 use kiln_check::{ClusterChecker, Findings, ScanSettings};
 use kiln_claims::ClaimsClient;
-use kiln_claims::api::LedgerEntry;
+use kiln_claims::api::{LedgerEntry, LedgerFilter};
 use kiln_cluster::{Cluster, NodeKind, Port};
 use kiln_log::LogReader;
 use kiln_protocol::node::Role;
@@ -129,8 +129,13 @@ pub fn open_log_reader(cluster: &Cluster) -> Result<LogReader> {
     ))
 }
 
-/// Reads the ledger entries that the check of `findings` needs. Retries errors for up to 60 s.
+/// Reads the ledger entries that the check of `findings` needs.
 pub fn read_ledger(cluster: &Cluster, findings: &Findings) -> Result<Vec<LedgerEntry>> {
+    search_ledger(cluster, &findings.build_ledger_filter())
+}
+
+/// Reads the ledger entries that match `filter`. Retries errors for up to 60 s.
+pub(crate) fn search_ledger(cluster: &Cluster, filter: &LedgerFilter) -> Result<Vec<LedgerEntry>> {
     let client = ClaimsClient::new(
         &cluster.config.get_claims_url()?,
         cluster.config.file.claims.token.clone(),
@@ -138,11 +143,10 @@ pub fn read_ledger(cluster: &Cluster, findings: &Findings) -> Result<Vec<LedgerE
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
-    let filter = findings.build_ledger_filter();
     let search = async {
         loop {
             match client
-                .search_ledger(&filter)
+                .search_ledger(filter)
                 .await
                 .context("cannot read the claims ledger")
             {

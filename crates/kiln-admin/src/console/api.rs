@@ -45,6 +45,12 @@ pub(super) fn build_router(console: Arc<Console>) -> Router {
             Role::Approver,
             post(resolve_action),
         ),
+        // The call can claim any caller's number, and so cause a payout.
+        (
+            "/browser-calls",
+            Role::Administrator,
+            post(super::talk::issue_ticket),
+        ),
         ("/erasures", Role::Administrator, post(erase_calls)),
         ("/accesses", Role::Administrator, get(list_accesses)),
     ];
@@ -303,7 +309,7 @@ fn reject_parameter(name: &str) -> Error {
     Error::InvalidRequest(format!("unknown parameter {name:?}"))
 }
 
-fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
+pub(super) fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
     serde_json::from_slice(body)
         .map_err(|error| Error::InvalidRequest(format!("invalid request body: {error}")))
 }

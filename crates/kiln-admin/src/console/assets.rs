@@ -38,6 +38,8 @@ const ASSETS: &[(&str, &str, &str)] = &[
     include_asset!("overview.js", "text/javascript"),
     include_asset!("player.js", "text/javascript"),
     include_asset!("replies.js", "text/javascript"),
+    include_asset!("talk.js", "text/javascript"),
+    include_asset!("talk-worklet.js", "text/javascript"),
     include_asset!("timeline.js", "text/javascript"),
 ];
 

@@ -4,6 +4,7 @@ mod api;
 mod assets;
 mod auth;
 mod overview;
+mod talk;
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
@@ -46,6 +47,7 @@ pub struct Console {
     /// The error of each job whose last run failed.
     job_errors: Mutex<BTreeMap<&'static str, String>>,
     request_permits: Arc<Semaphore>,
+    browser_calls: talk::BrowserCalls,
 }
 
 impl Console {
@@ -59,12 +61,16 @@ impl Console {
             operators: Mutex::default(),
             job_errors: Mutex::default(),
             request_permits,
+            browser_calls: Default::default(),
         })
     }
 
     /// Starts the threads that sample `cluster`, refresh the index, enforce retention, deliver calls
     /// and export spans. They run until the process exits.
     pub fn spawn_jobs(self: &Arc<Self>, cluster: Cluster) -> Result<(), Error> {
+        self.browser_calls
+            .cluster
+            .get_or_init(|| cluster.access.clone());
         self.spawn_job("overview", SAMPLE_INTERVAL, move |console| {
             let status = cluster.fetch_status().map_err(std::io::Error::other)?;
             console.overview.lock().add_sample(
@@ -117,6 +123,10 @@ impl Console {
             .clone()
             .zip(self.admin.settings.key_file.clone());
         let service = Router::new()
+            .route(
+                "/talk/{ticket}",
+                axum::routing::get(talk::open_socket).with_state(self.clone()),
+            )
             .nest("/api", api::build_router(self))
             .merge(assets::build_router())
             .layer(axum::middleware::map_response(add_security_headers))

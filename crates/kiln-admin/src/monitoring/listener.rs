@@ -29,7 +29,9 @@ pub(crate) fn create_server(
     };
     let mut server = axum_server::from_tcp(listener)?
         .acceptor(limit)
-        .http1_only();
+        .first_request_timeout(IDLE_TIMEOUT);
+    // `http1_only` would turn off WebSockets. Without a stream, HTTP/2 ends at the timeout above.
+    server.http_builder().http2().max_concurrent_streams(0);
     server
         .http_builder()
         .http1()

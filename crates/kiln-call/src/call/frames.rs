@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use kiln_audio::detector::Activity;
 use kiln_protocol::UNKNOWN_WORD;
+use kiln_protocol::dialogue::AnswerKind;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::{GapDetected, PlayoutPosition, UtteranceFinalized, record::Kind};
 
 use super::turn::may_hide_utterance;
 use super::{Call, Client, Phase};
 use crate::Context;
+use crate::history::TurnText;
 use crate::playout::LINE_DELAY_FRAMES;
 use crate::recognizer::{Recognizer, Utterance};
 use crate::timing::to_frame_count;
@@ -146,6 +148,7 @@ impl Call {
             self.line.reset_clock(context.now);
             let first_frame =
                 (index - self.recognizer.count_onset_frames()).max(self.history.sound_end_frame);
+            self.requester.expected_answer = self.find_expected_answer(played, context);
             let mut utterance = Utterance::new(first_frame, played, overlaps_agent);
             utterance.frames_since_playout = self.playout.count_frames_since_playout(first_frame);
             self.recognizer
@@ -158,6 +161,22 @@ impl Call {
                 context.now,
             );
         }
+    }
+
+    /// Returns what the agent has asked a caller who starts to speak at `played`.
+    fn find_expected_answer(&self, played: PlayoutPosition, context: &Context) -> AnswerKind {
+        // A greeting has no plan. If the agent takes numbers unasked, callers start with one.
+        if self.history.last_step.turn == 0 && context.prompts.lexicon.number_length > 0 {
+            return AnswerKind::Digits;
+        }
+        let text = TurnText {
+            transcript: String::new(),
+            has_gap: false,
+            has_long_gap: false,
+            played,
+            is_keypad: false,
+        };
+        self.history.get_expectation(&text).kind()
     }
 
     pub(super) fn log_gap(&mut self, gap: Range<u32>, context: &mut Context) {

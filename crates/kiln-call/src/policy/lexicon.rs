@@ -36,7 +36,7 @@ pub(super) struct TrailingNumber {
 #[derive(Clone, Debug, Default)]
 pub struct Lexicon {
     classes: HashMap<String, WordClass>,
-    pub(super) number_length: u32,
+    pub(crate) number_length: u32,
 }
 
 impl From<&WordLists> for Lexicon {

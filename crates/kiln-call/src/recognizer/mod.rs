@@ -49,6 +49,8 @@ struct PauseScore {
     first_frame: u32,
     request: Option<RequestId>,
     score: Option<f32>,
+    /// Stands in for `score` once `turn_detector` has returned none.
+    recognizer_score: Option<f32>,
 }
 
 /// The fields that each frame touches come first.
@@ -289,6 +291,7 @@ impl Recognizer {
                 first_frame: utterance.first_frame,
                 request: Some(requester.start_request(body, context)),
                 score: None,
+                recognizer_score: None,
             });
         }
         self.ended.push_back(utterance);
@@ -316,11 +319,23 @@ impl Recognizer {
         transcript: Transcript,
         context: &mut Context,
     ) {
-        if let Some(utterance) = self
+        let Some(utterance) = self
             .iter_pending_mut()
             .find(|utterance| utterance.has_stream(id))
+        else {
+            return;
+        };
+        let first_frame = utterance.first_frame;
+        let score = transcript
+            .end_of_turn_score
+            .filter(|score| transcript.is_final && (0.0..=1.0).contains(score));
+        utterance.handle_transcript(id, transcript, context);
+        if let Some(pause) = self
+            .scores
+            .iter_mut()
+            .find(|pause| pause.first_frame == first_frame)
         {
-            utterance.handle_transcript(id, transcript, context);
+            pause.recognizer_score = score;
         }
     }
 
@@ -353,10 +368,13 @@ impl Recognizer {
 
     /// Returns the score of the utterance that starts at `first_frame`.
     pub fn get_score(&self, first_frame: u32) -> Option<f32> {
-        self.scores
+        let pause = self
+            .scores
             .iter()
-            .find(|pause| pause.first_frame == first_frame)?
+            .find(|pause| pause.first_frame == first_frame)?;
+        pause
             .score
+            .or(pause.recognizer_score.filter(|_| pause.request.is_none()))
     }
 
     /// Removes the oldest utterance if it is final. Transcripts are thus logged in spoken order.

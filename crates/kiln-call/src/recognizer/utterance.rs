@@ -76,6 +76,13 @@ pub(crate) struct Utterance {
     replay_count: u32,
 }
 
+fn get_final_timeout_ms(context: &Context) -> u32 {
+    context
+        .settings
+        .final_timeout_ms
+        .max(context.load.asr_compute_ms)
+}
+
 impl Utterance {
     pub fn new(first_frame: u32, played: PlayoutPosition, overlaps_agent: bool) -> Self {
         Self {
@@ -143,7 +150,7 @@ impl Utterance {
         }
         self.sent_end_frame = self.end_frame;
         if self.progress != Progress::Open {
-            let timeout = to_duration(context.settings.final_timeout_ms);
+            let timeout = to_duration(get_final_timeout_ms(context));
             self.replay_at = self.replay_at.min(context.now + timeout);
         }
     }
@@ -265,7 +272,7 @@ impl Utterance {
             self.sent_end_frame = self.end_frame;
             self.replay_count += 1;
             context.metrics.asr_replays += 1;
-            let timeout_ms = context.settings.final_timeout_ms << self.replay_count.min(3);
+            let timeout_ms = get_final_timeout_ms(context) << self.replay_count.min(3);
             self.replay_at = if self.progress != Progress::Open {
                 context.now + to_duration(timeout_ms)
             } else {

@@ -190,3 +190,25 @@ fn sound_without_words_is_noise_only_on_a_verdict() {
         assert_eq!(texts == [UNKNOWN_WORD], has_speech == Some(true));
     }
 }
+
+#[test]
+fn recognizer_score_decides_the_wait_only_without_a_detector_score() {
+    let measure_wait_ms = |detector_response: Kind, recognizer_score| {
+        let mut session = Session::start_with_open_claim();
+        session.host.rewrite_response = Box::new(move |response| match response {
+            Kind::Transcript(transcript) => transcript.end_of_turn_score = Some(recognizer_score),
+            Kind::Score(_) => *response = detector_response.clone(),
+            _ => {}
+        });
+        session.say_sentence("the floor is ruined");
+        session.wait_for_words("anything else?");
+        let mut waits = session.iter_records().filter_map(|kind| match kind {
+            record::Kind::StepCommitted(step) => step.wait,
+            _ => None,
+        });
+        waits.next_back().unwrap().duration_ms
+    };
+    assert!(measure_wait_ms(Kind::NoScore(Default::default()), 0.99) < 700);
+    assert!(measure_wait_ms(Kind::NoScore(Default::default()), 0.01) > 700);
+    assert!(measure_wait_ms(Kind::Score(0.01), 0.99) > 700);
+}

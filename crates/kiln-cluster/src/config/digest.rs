@@ -97,6 +97,7 @@ fn is_read_at_startup(kind: NodeKind, key: &str) -> bool {
             kind,
             Log { .. } | Controller | Worker { stage: Stage::Tool }
         ),
+        "models" | "speech" => matches!(kind, Gateway | Worker { .. }),
         "worker" | "profile" => matches!(kind, Worker { .. }),
         "claims" | "claims_server" => matches!(kind, ClaimsServer | Worker { stage: Stage::Tool }),
         _ => true,

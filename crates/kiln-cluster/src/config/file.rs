@@ -28,6 +28,9 @@ pub struct ClusterFile {
     pub tls_directory: Option<PathBuf>,
     pub profile: Option<PathBuf>,
     pub seed: Option<u32>,
+    pub models: Option<ModelKind>,
+    #[serde(skip_serializing_if = "Table::is_empty")]
+    pub speech: Table,
     #[serde(skip_serializing_if = "Table::is_empty")]
     pub gateway: Table,
     #[serde(skip_serializing_if = "Table::is_empty")]
@@ -53,6 +56,16 @@ pub struct ClusterFile {
     /// The command line's changes to the file, which a reload applies again.
     #[serde(skip)]
     pub applied_overrides: Vec<super::Override>,
+}
+
+/// What serves the model stages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum ModelKind {
+    /// The profile's latencies, on scripted audio
+    Simulated,
+    /// Real recognition and synthesis on the CPU
+    Speech,
 }
 
 /// Where tool workers find the claims system.
@@ -96,6 +109,11 @@ pub(crate) const fn get_default_first_port() -> u16 {
 }
 
 impl ClusterFile {
+    /// Returns whether the cluster recognizes and synthesizes real speech.
+    pub fn has_speech_models(&self) -> bool {
+        self.models == Some(ModelKind::Speech)
+    }
+
     /// Writes the file, readable only by its owner because it holds tokens.
     pub fn save(&self, path: &Path) -> Result<()> {
         let file = std::fs::File::options()

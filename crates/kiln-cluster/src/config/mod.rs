@@ -9,7 +9,7 @@ use toml::Table;
 
 pub use self::agents::AgentSection;
 pub(crate) use self::file::get_default_first_port;
-pub use self::file::{ClusterFile, Host};
+pub use self::file::{ClusterFile, Host, ModelKind};
 pub use self::overrides::Override;
 
 mod agents;

@@ -28,6 +28,8 @@ pub(super) struct LatencyWindow {
     sample_count: usize,
     /// `None` until there are enough samples.
     pub quantiles: Option<Quantiles>,
+    /// The longest `max_compute_ms` that an available worker declares.
+    pub compute_time: Option<Duration>,
     late_threshold: Option<Duration>,
     /// Twice the window's own threshold, so that an outage cannot raise `late_threshold` for long.
     max_late_threshold: Duration,
@@ -37,7 +39,9 @@ pub(super) struct LatencyWindow {
 
 impl LatencyWindow {
     pub fn get_hedge_delay(&self) -> Option<Duration> {
-        self.quantiles.map(|quantiles| quantiles.hedge_delay)
+        self.quantiles
+            .map(|quantiles| quantiles.hedge_delay)
+            .max(self.compute_time)
     }
 
     /// Returns the wait from which a response is late.

@@ -65,6 +65,10 @@ impl Scheduler {
         let excess = reasoning - self.settings.speculation_max_utilization;
         LoadHint {
             min_speculation_confidence: (excess / SPECULATION_RAMP).max(0.0) as f32,
+            asr_compute_ms: self.pools[Stage::Asr as usize]
+                .latency
+                .compute_time
+                .map_or(0, |time| time.as_millis() as u32),
             is_tts_saturated: tts >= TTS_SATURATED_UTILIZATION,
         }
     }

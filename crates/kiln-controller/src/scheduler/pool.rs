@@ -20,6 +20,8 @@ pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Once a controller uses this much of its share, it also probes the workers that it believes idle.
 const REPORT_UTILIZATION: f64 = 0.8;
 const RECENT_TIME_CONSTANT: Duration = Duration::from_millis(400);
+/// Bounds the delay that one worker can declare for its whole pool.
+const MAX_COMPUTE_TIME: Duration = Duration::from_secs(10);
 pub(super) const MAX_HEDGE_TOKENS: f64 = 20.0;
 
 #[derive(Default)]
@@ -127,9 +129,8 @@ impl Pool {
     pub fn update_worker(&mut self, index: usize, update: impl FnOnce(&mut Worker)) {
         let worker = &mut self.workers[index];
         update(worker);
-        let rank = worker
-            .is_available()
-            .then(|| worker.compute_rank(self.packing));
+        let packing = worker.load.max_compute_ms.map_or(self.packing, |_| 0.0);
+        let rank = worker.is_available().then(|| worker.compute_rank(packing));
         if rank != worker.rank {
             if let Some(old_rank) = std::mem::replace(&mut worker.rank, rank) {
                 self.ranking.remove(&(old_rank, index));
@@ -208,7 +209,9 @@ impl Pool {
     }
 
     pub fn can_hedge(&self, settings: &SchedulerSettings) -> bool {
-        self.hedge_tokens >= 1.0 && self.is_below(settings.hedge_max_utilization)
+        self.hedge_tokens >= 1.0
+            && self.latency.compute_time.is_none()
+            && self.is_below(settings.hedge_max_utilization)
     }
 
     /// Returns whether this controller will soon need the load of workers that it believes idle.
@@ -219,6 +222,7 @@ impl Pool {
     pub fn sample_utilization(&mut self) {
         let (mut request_count, mut slot_count) = (0.0, 0.0);
         self.own_slot_count = 0.0;
+        let mut compute_ms = None;
         for (_, worker) in self
             .workers
             .iter()
@@ -227,7 +231,10 @@ impl Pool {
             request_count += f64::from(worker.in_flight_count) + f64::from(worker.foreign_count);
             slot_count += f64::from(worker.load.slot_count);
             self.own_slot_count += worker.count_own_slots();
+            compute_ms = compute_ms.max(worker.load.max_compute_ms);
         }
+        self.latency.compute_time =
+            compute_ms.map(|time_ms| Duration::from_millis(time_ms.into()).min(MAX_COMPUTE_TIME));
         (self.request_count, self.slot_count) = (request_count, slot_count);
         let utilization = if slot_count > 0.0 {
             request_count / slot_count

@@ -24,6 +24,7 @@ struct Fixture {
     scheduler: Scheduler,
     stage: Stage,
     now: Timestamp,
+    max_compute_ms: Option<u32>,
     paused_workers: Vec<u32>,
     /// The workers whose round trip is 250 ms.
     distant_workers: Vec<u32>,
@@ -44,6 +45,7 @@ impl Fixture {
             scheduler: Scheduler::new(settings, 1),
             stage,
             now: Timestamp::from_millis(1000),
+            max_compute_ms: None,
             paused_workers: Vec::new(),
             distant_workers: Vec::new(),
             requests: VecDeque::new(),
@@ -77,6 +79,7 @@ impl Fixture {
     fn build_load(&self) -> WorkerLoad {
         WorkerLoad {
             stage: self.stage.into(),
+            max_compute_ms: self.max_compute_ms,
             slot_count: 3,
             controller_count: 3,
             ..Default::default()
@@ -291,6 +294,26 @@ fn first_dispatch_to_respond_supplies_every_response() {
     fixture.send_response(&original, build_chunk(true));
     fixture.send_response(&hedge, build_chunk(true));
     assert_eq!(fixture.take_responses(), [(1, false), (1, false)]);
+}
+
+#[test]
+fn declared_compute_time_spreads_requests_and_delays_duplicates() {
+    let asr_fixture = Fixture::new(Stage::Asr, 2, SchedulerSettings::default());
+    for (mut fixture, expected_hint_ms) in [(Fixture::with_history(2), 0), (asr_fixture, 900)] {
+        fixture.max_compute_ms = Some(900);
+        (0..2).for_each(|worker| fixture.send_message(worker, fixture.build_load(), Vec::new()));
+        fixture.advance_time(100);
+        assert_eq!(
+            fixture.scheduler.compute_load_hint().asr_compute_ms,
+            expected_hint_ms
+        );
+        assert_ne!(
+            fixture.dispatch_request(1).worker,
+            fixture.dispatch_request(2).worker
+        );
+        fixture.advance_time(900);
+        assert!(fixture.requests.is_empty());
+    }
 }
 
 #[test]

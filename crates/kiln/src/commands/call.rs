@@ -27,7 +27,7 @@ pub(crate) struct Arguments {
 pub(super) struct CallOptions {
     /// Saves the call as a WAV file, with the caller on the left channel and the agent on the right
     #[arg(long, value_name = "FILE")]
-    record: Option<PathBuf>,
+    pub(super) record: Option<PathBuf>,
     /// The protocol that the caller uses
     #[arg(long, value_enum, default_value_t)]
     pub(super) transport: TransportKind,

@@ -7,15 +7,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use kiln_cluster::{
-    Cluster, ClusterConfig, LocalOptions, NodeSpec, Override, PortReservation, Supervisor,
-    ensure_not_running, find_supervisor, plan_local_cluster,
+    Cluster, ClusterConfig, LocalOptions, ModelKind, NodeSpec, Override, PortReservation,
+    Supervisor, ensure_not_running, find_supervisor, plan_local_cluster,
 };
 use rustix::process::{Signal, kill_process};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 
 use super::cluster_status::{print_endpoints, print_status};
 use super::{ConfigArgument, LOCAL_CONFIG_PATH};
-use crate::nodes::check_settings;
+use crate::nodes::{check_settings, speech};
 
 const DEFAULT_CALLS: u32 = 100;
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -68,9 +68,12 @@ enum Command {
 
 #[derive(clap::Args)]
 struct UpArguments {
-    /// Size a local cluster for this many concurrent calls [default: 100]
+    /// Size a local cluster for this many concurrent calls [default: 100, or 3 a core with speech models]
     #[arg(long, value_name = "C", conflicts_with = "config")]
     calls: Option<u32>,
+    /// The models of a local cluster [default: simulated]
+    #[arg(long, value_enum, conflicts_with = "config")]
+    models: Option<ModelKind>,
     /// The model profile of a local cluster [default: built in]
     #[arg(long, value_name = "FILE", conflicts_with = "config")]
     profile: Option<PathBuf>,
@@ -160,13 +163,21 @@ fn write_local_config(arguments: &UpArguments) -> Result<Option<PortReservation>
     let path = Path::new(LOCAL_CONFIG_PATH);
     if path.exists()
         && arguments.calls.is_none()
+        && arguments.models.is_none()
         && arguments.profile.is_none()
         && arguments.overrides.is_empty()
     {
         return Ok(None);
     }
+    let default_calls = match arguments.models {
+        Some(ModelKind::Speech) => {
+            kiln_speech::CALLS_PER_CORE * std::thread::available_parallelism()?.get() as u32
+        }
+        _ => DEFAULT_CALLS,
+    };
     let options = LocalOptions {
-        calls: arguments.calls.unwrap_or(DEFAULT_CALLS),
+        calls: arguments.calls.unwrap_or(default_calls.min(DEFAULT_CALLS)),
+        models: arguments.models,
         profile: arguments.profile.clone(),
         overrides: arguments.overrides.clone(),
         has_gateways: true,
@@ -194,6 +205,7 @@ fn start_in_background(
 ) -> Result<()> {
     let config = &cluster.config;
     ensure_not_running(config, host)?;
+    speech::fetch_models(config, host)?;
     let ports = new_ports.map_or_else(
         || PortReservation::reserve_hosts(&config.file.hosts, host),
         Ok,

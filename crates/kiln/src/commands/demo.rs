@@ -1,13 +1,15 @@
 //! `kiln demo`: Kiara's call on a temporary local cluster.
 
+mod spoken;
+
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use kiln_bench::script::{STOCK_SCRIPT_NAME, Script};
 use kiln_bench::target::{TransportKind, check_call};
 use kiln_claims::api::LedgerEntry;
-use kiln_cluster::{LocalCluster, LocalOptions};
+use kiln_cluster::{LocalCluster, LocalOptions, ModelKind};
 
 use super::call::{CallOptions, place_call};
 
@@ -45,11 +47,21 @@ pub(crate) struct Arguments {
     /// A script file to play instead of the built-in one
     #[arg(long, value_name = "FILE")]
     script: Option<PathBuf>,
+    /// The models [default: simulated]
+    #[arg(long, value_enum)]
+    models: Option<ModelKind>,
     #[command(flatten)]
     options: CallOptions,
 }
 
 pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
+    if arguments.models == Some(ModelKind::Speech) {
+        ensure!(
+            arguments.script.is_none(),
+            "--script needs simulated models"
+        );
+        return spoken::run(&arguments.options);
+    }
     let script = Script::load(
         arguments
             .script
@@ -72,21 +84,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
     let is_dropped = call.end_reason.is_platform_failure();
     let (check, ledger) = check_call(cluster, call)?;
 
-    let payments: Vec<_> = ledger
-        .iter()
-        .filter_map(LedgerEntry::parse_payment)
-        .collect();
-    println!(
-        "\nLedger: {} payout{}",
-        payments.len(),
-        if payments.len() == 1 { "" } else { "s" }
-    );
-    for payment in &payments {
-        println!(
-            "  {} pounds for offer {}, reference {}",
-            payment.amount, payment.offer_id, payment.reference
-        );
-    }
+    let payment_count = print_payments(&ledger);
 
     let checked = check.checked;
     println!(
@@ -112,11 +110,31 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
             .iter()
             .for_each(|violation| println!("           {}", violation.explanation));
     }
-    let has_expected_payout = arguments.script.is_some() || payments.len() == 1;
+    let has_expected_payout = arguments.script.is_some() || payment_count == 1;
     let is_success = check.violations.count_all() == 0 && !is_dropped && has_expected_payout;
     Ok(if is_success {
         ExitCode::SUCCESS
     } else {
         ExitCode::FAILURE
     })
+}
+
+/// Prints the payments in `ledger` and returns their number.
+fn print_payments(ledger: &[LedgerEntry]) -> usize {
+    let payments: Vec<_> = ledger
+        .iter()
+        .filter_map(LedgerEntry::parse_payment)
+        .collect();
+    println!(
+        "\nLedger: {} payout{}",
+        payments.len(),
+        if payments.len() == 1 { "" } else { "s" }
+    );
+    for payment in &payments {
+        println!(
+            "  {} pounds for offer {}, reference {}",
+            payment.amount, payment.offer_id, payment.reference
+        );
+    }
+    payments.len()
 }

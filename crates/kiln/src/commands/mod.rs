@@ -15,6 +15,7 @@ pub(crate) mod demo;
 pub(crate) mod operators;
 #[cfg(feature = "simulator")]
 pub(crate) mod simulate;
+pub(crate) mod speech;
 pub(crate) mod text;
 #[cfg(feature = "benchmark")]
 pub(crate) mod wav;

@@ -66,7 +66,11 @@ pub(crate) fn run(context: &NodeContext) -> Result<()> {
     settings.twilio.gateway_addresses = gateways
         .map(|node| (node.name.clone(), node.get_address(Port::Twilio)))
         .collect();
-    let apology = load_apology(&settings)?;
+    let apology = if context.config.file.has_speech_models() && settings.apology_file.is_none() {
+        super::speech::synthesize_prompt(&context.config, APOLOGY_TEXT)?
+    } else {
+        load_apology(&settings)?
+    };
     kiln_gateway::run(settings, context.start_node()?, listeners, apology)
 }
 

@@ -7,6 +7,7 @@ pub(crate) mod controller;
 pub(crate) mod gateway;
 pub(crate) mod log;
 mod reload;
+pub(crate) mod speech;
 pub(crate) mod worker;
 
 use std::path::PathBuf;
@@ -124,6 +125,7 @@ impl NodeContext {
 pub(crate) fn check_settings(config: &ClusterConfig) -> Result<()> {
     console::load_settings(config)?;
     agents::check_settings(config)?;
+    speech::load_settings(config)?;
     let mut nodes = config.list_nodes();
     nodes.dedup_by_key(|node| node.kind);
     nodes.into_iter().try_for_each(|spec| {

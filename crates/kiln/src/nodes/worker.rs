@@ -10,7 +10,7 @@ use kiln_protocol::DEFAULT_AGENT;
 use kiln_protocol::node::Stage;
 use kiln_worker::{AgentModel, Settings, ToolModel};
 
-use super::{NodeArguments, NodeContext, agents};
+use super::{NodeArguments, NodeContext, agents, speech};
 use crate::{Application, ToolBackend};
 
 #[derive(clap::Args)]
@@ -67,6 +67,10 @@ pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()
             .then(|| application.agent.build_description(DEFAULT_AGENT)),
         ..config.parse_section("worker", &config.file.worker)?
     };
+    let has_speech_models = config.file.has_speech_models();
+    if has_speech_models && matches!(stage, Stage::Asr | Stage::Tts) {
+        return speech::run_worker(&context, stage, settings);
+    }
     let agent_threads = agents::spawn_language_model_workers(&context, stage)?;
     let (node, agent) = (context.start_node()?, application.agent.clone());
     if stage == Stage::Tool {
@@ -75,7 +79,7 @@ pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()
             node.handle(),
         )?;
         kiln_worker::run(settings, node, model)?;
-    } else if stage == Stage::Reasoning && !agent.is_synchronous() {
+    } else if stage == Stage::Reasoning && (has_speech_models || !agent.is_synchronous()) {
         let model = AgentModel::new(agent, node.handle())?;
         kiln_worker::run(settings, node, model)?;
     } else {

@@ -114,6 +114,7 @@ impl Utterance {
                 end_frame: word.end_frame.min(end_frame),
             });
         Transcript {
+            end_of_turn_score: None,
             first_frame: self.first_frame,
             end_frame,
             words: words.collect(),

@@ -2,7 +2,7 @@
 
 mod notation;
 mod numerals;
-mod player;
+pub(crate) mod player;
 mod recording;
 mod transcript;
 

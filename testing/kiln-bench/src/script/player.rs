@@ -16,7 +16,7 @@ use crate::transport::{
     CallKey, Disconnection, NetworkTransport, Transport, TransportEvent, TransportEventKind,
 };
 
-const CALL: CallKey = CallKey(0);
+pub(crate) const CALL: CallKey = CallKey(0);
 
 /// Receives a scripted call's progress.
 pub trait ScriptListener {
@@ -36,10 +36,10 @@ pub struct PlayedCall {
 }
 
 /// Passes calls through and keeps their audio.
-struct RecordingTransport<'a> {
-    inner: &'a mut dyn NetworkTransport,
-    channels: [Vec<u8>; 2],
-    is_released: bool,
+pub(crate) struct RecordingTransport<'a> {
+    pub inner: &'a mut dyn NetworkTransport,
+    pub channels: [Vec<u8>; 2],
+    pub is_released: bool,
 }
 
 impl Transport for RecordingTransport<'_> {
@@ -83,9 +83,34 @@ impl Transport for RecordingTransport<'_> {
     }
 }
 
-impl RecordingTransport<'_> {
+impl<'a> RecordingTransport<'a> {
+    /// Dials [`CALL`], and returns its id and the time of the answer.
+    pub fn place_call(
+        inner: &'a mut dyn NetworkTransport,
+        caller_number: &str,
+        zone: u32,
+    ) -> Result<(Self, CallId, Timestamp)> {
+        let mut transport = RecordingTransport {
+            inner,
+            channels: Default::default(),
+            is_released: false,
+        };
+        transport.dial(CALL, caller_number, zone);
+        let (call_id, start) = loop {
+            let event = transport.wait_for_event()?;
+            match event.kind {
+                TransportEventKind::Answered(call_id) => break (call_id, event.time),
+                TransportEventKind::Released(cause) => {
+                    bail!("the cluster did not admit the call: {cause}")
+                }
+                _ => {}
+            }
+        };
+        Ok((transport, call_id, start))
+    }
+
     /// Every transport ends a dial or a disconnection with an event within its own timeout.
-    fn wait_for_event(&mut self) -> Result<TransportEvent> {
+    pub fn wait_for_event(&mut self) -> Result<TransportEvent> {
         loop {
             if let Some(event) = self.poll_event() {
                 return Ok(event);
@@ -104,22 +129,8 @@ pub fn play_script(
     if let Some(number) = &script.dialled_number {
         transport.set_dialled_number(number);
     }
-    let mut transport = RecordingTransport {
-        inner: transport,
-        channels: Default::default(),
-        is_released: false,
-    };
-    transport.dial(CALL, &script.caller_number, 0);
-    let (call_id, start) = loop {
-        let event = transport.wait_for_event()?;
-        match event.kind {
-            TransportEventKind::Answered(call_id) => break (call_id, event.time),
-            TransportEventKind::Released(cause) => {
-                bail!("the cluster did not admit the call: {cause}")
-            }
-            _ => {}
-        }
-    };
+    let (mut transport, call_id, start) =
+        RecordingTransport::place_call(transport, &script.caller_number, 0)?;
     listener.handle_answer(call_id, start);
 
     let settings = SessionSettings {

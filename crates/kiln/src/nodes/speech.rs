@@ -1,0 +1,61 @@
+//! The parts of the nodes that use real speech models.
+
+use anyhow::Result;
+use kiln_cluster::{ClusterConfig, Host};
+use kiln_protocol::Audio;
+use kiln_protocol::node::Stage;
+use kiln_speech::{ModelStore, Recognizer, Settings, Synthesizer, Voice};
+
+use super::NodeContext;
+
+pub(super) fn load_settings(config: &ClusterConfig) -> Result<Settings> {
+    config.parse_section("speech", &config.file.speech)
+}
+
+fn open_store(config: &ClusterConfig) -> Result<ModelStore> {
+    ModelStore::new(
+        load_settings(config)?
+            .model_directory
+            .map(|path| config.resolve_path(&path)),
+    )
+}
+
+/// Downloads the models that the nodes of `host_name` need, here where a person sees the progress.
+pub(crate) fn fetch_models(config: &ClusterConfig, host_name: Option<&str>) -> Result<()> {
+    let needs_models = |host: &Host| {
+        let has_workers = [Stage::Asr, Stage::Tts]
+            .iter()
+            .any(|stage| host.workers.get(stage) > Some(&0));
+        has_workers && host_name.is_none_or(|name| name == host.name)
+    };
+    if config.file.has_speech_models() && config.file.hosts.iter().any(needs_models) {
+        open_store(config)?.fetch_cluster_models()?;
+    }
+    Ok(())
+}
+
+/// Runs an `asr` or `tts` worker.
+pub(super) fn run_worker(
+    context: &NodeContext,
+    stage: Stage,
+    worker_settings: kiln_worker::Settings,
+) -> Result<()> {
+    let (settings, store) = (
+        load_settings(&context.config)?,
+        open_store(&context.config)?,
+    );
+    let node = context.start_node()?;
+    let handle = node.handle();
+    let wake_worker = move || handle.wake();
+    let model = match stage {
+        Stage::Asr => Recognizer::load(&store)?.start_model(&settings, wake_worker)?,
+        _ => Synthesizer::load(&store, Voice::AGENT)?.start_model(&settings, wake_worker)?,
+    };
+    Ok(kiln_worker::run(worker_settings, node, model)?)
+}
+
+/// Returns `text` in the agent's voice.
+pub(super) fn synthesize_prompt(config: &ClusterConfig, text: &str) -> Result<Vec<Audio>> {
+    let audio = Synthesizer::load(&open_store(config)?, Voice::AGENT)?.synthesize_text(text)?;
+    Ok(audio.as_chunks().0.to_vec())
+}

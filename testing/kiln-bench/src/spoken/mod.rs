@@ -1,0 +1,245 @@
+//! Plays a claims call in real speech.
+//!
+//! The caller times the agent by its audio. Once that stops, the caller takes the agent's words from
+//! the call's log, so that no second recognizer adds its errors and its load.
+
+mod caller;
+mod speech;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use kiln_audio::g711::{decode_ulaw, encode_ulaw};
+use kiln_audio::vad::is_speech;
+use kiln_claims::api::{LedgerEntry, LedgerFilter};
+use kiln_cluster::Cluster;
+use kiln_log::LogReader;
+use kiln_protocol::record::{Record, record::Kind};
+use kiln_protocol::{Audio, CallId, FRAME_DURATION, Message, Timestamp};
+
+use self::caller::Dialogue;
+pub use self::caller::{Caller, TurnKind};
+pub use self::speech::{SPEECH_AMPLITUDE, Speech, normalize_audio};
+use crate::Shard;
+use crate::script::ScriptListener;
+use crate::script::player::{CALL, RecordingTransport};
+use crate::target::{TransportKind, find_endpoints, open_log_reader, search_ledger};
+use crate::timeline::{CallEvent, EndReason};
+use crate::transport::{Disconnection, Transport, TransportEventKind};
+
+/// The agent's silence after which the caller answers.
+const RESPONSE_DELAY: Duration = Duration::from_millis(800);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_CALL_DURATION: Duration = Duration::from_secs(130);
+/// 120 ms.
+const ECHO_DELAY_SAMPLES: usize = 960;
+
+/// The result of [`play_spoken_call`].
+pub struct SpokenCall {
+    /// The μ-law samples of the caller and of the agent.
+    pub channels: [Vec<u8>; 2],
+    /// The call's requests to the claims system.
+    pub ledger: Vec<LedgerEntry>,
+}
+
+/// Returns the text of each clause and prompt that has started to play.
+fn read_clauses(reader: &LogReader, call_id: CallId) -> Result<Vec<String>> {
+    let log = reader.read_call(call_id)?.context("the call has no log")?;
+    let mut clauses = Vec::new();
+    for record in &log.records {
+        if let Some(Kind::SegmentStarted(segment)) = Record::decode(record.body.as_ref())?.kind {
+            clauses.push(segment.text);
+        }
+    }
+    Ok(clauses)
+}
+
+struct Player<'a, Listener> {
+    caller: Caller,
+    dialogue: Dialogue,
+    transport: RecordingTransport<'a>,
+    listener: &'a mut Listener,
+    reader: Arc<LogReader>,
+    call_id: CallId,
+    start: Timestamp,
+    /// The rest of the current turn.
+    samples: VecDeque<f32>,
+    /// The end of the speech so far in a turn that has no reply yet.
+    turn_end: Option<Timestamp>,
+    agent_speech_end: Timestamp,
+    /// The start of the agent's speech whose words have not been read yet.
+    agent_speech_start: Option<Timestamp>,
+    /// Reads on another thread, so that no frame is late. It has the start of the speech.
+    log_read: Option<(Timestamp, JoinHandle<Result<Vec<String>>>)>,
+    heard_clause_count: usize,
+    answered_clause_count: usize,
+}
+
+impl<Listener: ScriptListener> Player<'_, Listener> {
+    fn report_event(&mut self, time: Timestamp, event: CallEvent) {
+        self.listener.handle_event(time - self.start, &event);
+    }
+
+    fn run_call(&mut self) -> Result<EndReason> {
+        let mut next_frame_at = self.start;
+        loop {
+            while let Some(event) = self.transport.poll_event() {
+                match event.kind {
+                    TransportEventKind::AgentFrame { audio, .. } if is_speech(&audio) => {
+                        self.handle_agent_speech(event.time)
+                    }
+                    // A pause inside a clause is not digital silence.
+                    TransportEventKind::AgentFrame { audio, .. }
+                        if audio != kiln_audio::SILENT_FRAME =>
+                    {
+                        self.agent_speech_end = event.time
+                    }
+                    TransportEventKind::AgentDisconnected(_) => return Ok(EndReason::Completed),
+                    TransportEventKind::Released(_) => return Ok(EndReason::Dropped),
+                    _ => {}
+                }
+            }
+            let now = self.transport.read_clock();
+            let is_silent = now - self.agent_speech_end > SILENCE_TIMEOUT;
+            if is_silent || now - self.start > MAX_CALL_DURATION {
+                self.transport.disconnect(CALL, Disconnection::HangUp);
+                return Ok(if is_silent {
+                    EndReason::SilenceTimeout
+                } else {
+                    EndReason::HungUp
+                });
+            }
+            self.advance_dialogue(now)?;
+            while next_frame_at <= now {
+                if !self.samples.is_empty() {
+                    self.turn_end = self.turn_end.and(Some(next_frame_at));
+                    // After a cut-off, the caller waits for the reply to the whole turn.
+                    self.agent_speech_start = None;
+                }
+                let frame = self.mix_frame();
+                self.transport.send_frame(now, CALL, Some(&frame));
+                next_frame_at += FRAME_DURATION;
+            }
+            self.transport.inner.exchange_io(next_frame_at)?;
+        }
+    }
+
+    fn handle_agent_speech(&mut self, time: Timestamp) {
+        self.agent_speech_end = time;
+        self.agent_speech_start.get_or_insert(time);
+        match self.turn_end.take() {
+            Some(end) if self.samples.is_empty() => {
+                self.report_event(time, CallEvent::ReplyStarted(time - end))
+            }
+            Some(_) => self.report_event(time, CallEvent::CutOff),
+            None => {}
+        }
+    }
+
+    fn advance_dialogue(&mut self, now: Timestamp) -> Result<()> {
+        if !self.samples.is_empty() || now < self.agent_speech_end + RESPONSE_DELAY {
+            return Ok(());
+        }
+        if let Some(start) = self.agent_speech_start.take() {
+            let (reader, call_id) = (self.reader.clone(), self.call_id);
+            self.log_read = Some((
+                start,
+                std::thread::spawn(move || read_clauses(&reader, call_id)),
+            ));
+        }
+        let Some((start, thread)) = self.log_read.take_if(|(_, thread)| thread.is_finished())
+        else {
+            return Ok(());
+        };
+        let clauses = thread.join().expect("the reader does not panic")?;
+        let text =
+            clauses[std::mem::replace(&mut self.heard_clause_count, clauses.len())..].join(" ");
+        let duration = self.agent_speech_end - start;
+        self.report_event(
+            start,
+            CallEvent::AgentSpoke {
+                text,
+                duration,
+                reply: None,
+            },
+        );
+        if let Some(kind) = self.dialogue.choose_turn(
+            &self.caller,
+            &clauses[self.answered_clause_count..].join(" "),
+        ) {
+            let speech = self
+                .caller
+                .take_speech(kind)
+                .with_context(|| format!("the caller has no {kind:?} turn"))?;
+            self.answered_clause_count = clauses.len();
+            (self.samples, self.turn_end) = (speech.samples.into(), Some(now));
+            self.report_event(now, CallEvent::TurnStarted(speech.text));
+        }
+        Ok(())
+    }
+
+    fn mix_frame(&mut self) -> Audio {
+        let [sent_samples, agent_samples] = &self.transport.channels;
+        let Caller {
+            noise, echo_gain, ..
+        } = &self.caller;
+        std::array::from_fn(|offset| {
+            let index = sent_samples.len() + offset;
+            let echo = index
+                .checked_sub(ECHO_DELAY_SAMPLES)
+                .and_then(|index| agent_samples.get(index));
+            let sample = self.samples.pop_front().unwrap_or(0.0)
+                + index
+                    .checked_rem(noise.len())
+                    .map_or(0.0, |index| noise[index])
+                + echo.map_or(0.0, |code| f32::from(decode_ulaw(*code)) * echo_gain);
+            encode_ulaw(sample as i16)
+        })
+    }
+}
+
+/// Places `caller`'s call and returns when it is released.
+pub fn play_spoken_call(
+    cluster: &Cluster,
+    transport: TransportKind,
+    caller: Caller,
+    listener: &mut impl ScriptListener,
+) -> Result<SpokenCall> {
+    let reader = Arc::new(open_log_reader(cluster)?);
+    let mut transport = find_endpoints(cluster, transport, Shard::ALL)?.connect()?;
+    let (transport, call_id, start) =
+        RecordingTransport::place_call(transport.as_mut(), &caller.caller_number, caller.zone)?;
+    listener.handle_answer(call_id, start);
+    let mut player = Player {
+        caller,
+        dialogue: Dialogue::default(),
+        transport,
+        listener,
+        reader,
+        call_id,
+        start,
+        samples: VecDeque::new(),
+        turn_end: None,
+        agent_speech_end: start,
+        agent_speech_start: None,
+        log_read: None,
+        heard_clause_count: 0,
+        answered_clause_count: 0,
+    };
+    let reason = player.run_call()?;
+    player.report_event(player.transport.read_clock(), CallEvent::Ended(reason));
+    while !player.transport.is_released {
+        player.transport.wait_for_event()?;
+    }
+    let filter = LedgerFilter {
+        call_ids: vec![call_id.to_string()],
+        caller_numbers: Vec::new(),
+    };
+    Ok(SpokenCall {
+        channels: player.transport.channels,
+        ledger: search_ledger(cluster, &filter)?,
+    })
+}
