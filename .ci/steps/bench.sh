@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Runs the demo, and a two-shard benchmark on each transport against one running cluster.
+# phase: quiet
 set -euo pipefail
 
 mypy --strict benches/measure_published.py benches/run_cluster.py

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Type-checks the Pipecat comparison, in its own environment because Pipecat pins many packages.
+# phase: test
 set -euo pipefail
 environment=$(mktemp -d)
 trap 'rm -rf "$environment"' EXIT

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # The example caller completes a claim through a gateway.
+# phase: calls
+# pip: websockets
 set -euo pipefail
-pip install --quiet --disable-pip-version-check websockets
 mypy --strict examples/twilio_caller.py
 pytest --quiet tests/telephony/test_python_caller.py

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Unpacks the release archive outside the checkout, then resizes and restarts a cluster under load.
+# phase: quiet
 set -euo pipefail
 directory=$(mktemp -d)
 clean_up() {

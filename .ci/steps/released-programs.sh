@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Release 0.1.0's example agent, callers and Python worker module work unchanged with this build.
+# phase: test
+# pip: aiohttp grpcio-tools pytest-xdist uvloop websockets
 set -euo pipefail
-pip install --quiet --disable-pip-version-check aiohttp grpcio-tools pytest-xdist uvloop websockets
 KILN_RELEASE_SOURCE=$(mktemp --directory)
 trap 'rm -rf "$KILN_RELEASE_SOURCE"' EXIT
 git archive da03fc8 | tar --extract --directory "$KILN_RELEASE_SOURCE"

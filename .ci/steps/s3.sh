@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # The archive's conformance tests run against SeaweedFS on loopback.
+# phase: test
 set -euo pipefail
 directory=$(mktemp --directory)
 server_pid=
@@ -37,4 +38,4 @@ send_put() {
 }
 send_put "$KILN_TEST_S3_ENDPOINT/kiln"
 send_put "$KILN_TEST_S3_ENDPOINT/kiln/ready" --data ready
-cargo test --quiet --package kiln-archive --test archive conformance
+cargo test --quiet --workspace --test archive conformance

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # Runs a fixed range of simulation seeds, and checks that the planted bugs still apply.
+# phase: test
 set -euo pipefail
 
-"$KILN_BIN" simulate --seeds 400
+nice "$KILN_BIN" simulate --seeds 400
 for patch in testing/kiln-sim/planted-bugs/*.patch; do
   git apply --check --unidiff-zero "$patch"
 done

@@ -1,14 +1,13 @@
 #!/usr/bin/env bash
 # Debian's SIP phone, tester and proxy call a local cluster, on loopback.
+# phase: calls
+# pip: pytest-xdist
+# apt: baresip-core sip-tester kamailio rtpengine-daemon
+# apt: asterisk-core-sounds-en-wav asterisk-core-sounds-es-wav asterisk-core-sounds-fr-wav
+# apt: asterisk-core-sounds-it-wav asterisk-core-sounds-ru-wav
 set -euo pipefail
-packages=(baresip-core sip-tester kamailio rtpengine-daemon asterisk-core-sounds-{en,es,fr,it,ru}-wav)
-if ! dpkg --status "${packages[@]}" &>/dev/null; then
-    apt-get update -qq
-    DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "${packages[@]}" >/dev/null
-fi
-pip install --quiet --disable-pip-version-check pytest-xdist
 mypy --strict tests/telephony
 export KILN_SPEECH_DIRECTORY=/usr/share/asterisk/sounds
-cargo test --quiet --package kiln-gateway --lib recorded_speech_has_no_keys -- --ignored
+cargo test --quiet --workspace --lib recorded_speech_has_no_keys -- --ignored
 # The calls run in real time and use little CPU.
 pytest --quiet --numprocesses 11 --dist worksteal tests/telephony --ignore tests/telephony/test_python_caller.py

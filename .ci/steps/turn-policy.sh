@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # Type-checks the plot and evaluation scripts and plots the turn policy from the recorded measurements.
+# phase: test
+# pip: matplotlib pandas-stubs
 set -euo pipefail
 
-pip install --quiet --disable-pip-version-check matplotlib pandas-stubs
 mypy --strict benches/plot_turn_policy.py benches/plot_soak.py benches/evaluate_turn_policy.py
 plot_file=$(mktemp --suffix .svg)
 trap 'rm -f "$plot_file"' EXIT

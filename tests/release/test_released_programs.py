@@ -99,6 +99,7 @@ def test_example_agent_builds_and_books_a_table(tmp_path, monkeypatch):
         serde_json = "1"
         {workspace[workspace.index("[profile.") :]}""")
     command = [
+        "nice",
         "cargo",
         "build",
         "--quiet",

@@ -1,0 +1,5 @@
+#!/usr/bin/env bash
+# Runs the Rust tests.
+# phase: test
+set -euo pipefail
+cargo test --workspace
