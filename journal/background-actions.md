@@ -11,6 +11,10 @@
 | A call had one failure budget. A note that was queued on four workers as they disconnected spent it, and the call's payout was parked unsent | Background requests have their own |
 | A controller filled 512 slots of its zone's worker, which could send 33, before it used another | Locality ends at the worker's share of the limit |
 
+With all of these and the closing actions below, the same workload pays 559 of 582 and misses no action.
+They were not measured apart. Notes were also blamed for the answer p90 of 5.0 s, wrongly: it is the same
+in virtual time, where nothing queues. Approvals are 15% of tool turns, so it measures the hold and the payout.
+
 ## When details are sent
 
 | Option | Result |

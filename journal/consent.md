@@ -82,3 +82,15 @@ produced each wrong approval below. All phrase lists are model-written.
 
 Of 110 deliberately idiomatic approvals, the first grammar accepted 79. It accepts 108 since they were
 added, which says nothing about unseen ones. A miss costs one more request.
+
+## A second review
+
+| Found | Change |
+|---|---|
+| "Oh great" and "that's just perfect" approved | They are courtesies. As other words they would have withdrawn a sincere approval in the hold |
+| "Mm-mm" and "uh oh" in the hold were fillers | They are other words |
+| An interrupted approval was parked and notified although a later answer at the hang-up refused it or replaced it | It waits for the later request's outcome |
+| A 400 ms loss voided a key even before the terms began | It counts from the earliest time at which they can have started |
+
+On `weak-lines`, unpaid approvals were mostly those that the run ended, and repeated opening turns pushed many
+there. With fewer [repeats](turn-policy.md), 4,000 calls went from 950 of 1,033 paid to 1,299 of 1,350.

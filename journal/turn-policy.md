@@ -108,3 +108,20 @@ after it starts, and no setting that was tried reached 750 ms, even at 0.75% of 
   recognizer is slow, and Kiln always waits for the final. Without it, and with the policy unchanged, p90
   is 630 ms (7.5% over) and 5.0% of turns are interrupted. Short pauses still get incomplete transcripts;
   with no words at all for them, 5.3% are interrupted (6.2% in the fitting half).
+
+## Turns with a gap
+
+Any loss of 200 ms in speech voided the turn, so `weak-lines` repeated 21% of turns. The claims agent now
+uses a turn whose gaps are under 600 ms where one missing word is harmless, and repeats 8.4%. Most of the
+rest are numbers and longer gaps.
+
+| Change, in virtual time with 4,000 calls | Effect | Kept |
+|---|---|---|
+| Dead air costs 4,800 or 3,000 ms instead of 5,800 | `weak-lines` cut-offs 0.51 to 0.49 or 0.46%; p90 1,070 to 1,082 or 1,132 ms | 4,800 |
+| Longest wait 4.8 s instead of 4.5 | `slow-callers` cut-offs 0.91 to 0.89% and 0.92 to 0.91% | Yes |
+| 5.0 s, and 6.4 s for the slowest | 0.91 to 0.85% | No: some callers hang up after 5 s |
+| Odds fall with the pause scale to the power 2.5 instead of 2 | 0.91 to 0.86%, but mean 835 to 893 ms | No |
+| On noisy lines, a goal of 690 ms and lateness at 1.5 times the cost | `noisy-lines` p90 894 to 814 ms, but cut-offs 0.47 to 0.53% | No |
+
+On SIP with heavy jitter, the gateway's log outran the clock by 160 ms in one protected pause, and the agent
+started after 3.9 s. Such a pause now also has a limit on the controller's clock.

@@ -13,6 +13,10 @@ trap '"$KILN_BIN" cluster down; rm -rf "$work_directory"' EXIT
 grep 'has been paid' demo.txt
 
 "$KILN_BIN" cluster up --calls 60
+printf '[[turn]]\npress = "4821930775#"\n' > keys.toml
+"$KILN_BIN" call keys.toml --transport sip > keys.txt
+grep 'What happened' keys.txt
+
 start=$(($(date +%s) + 5))
 process_ids=()
 for transport in ingest twilio sip; do

@@ -212,8 +212,9 @@ impl History {
             self.revocable_turn = Some((input.clone(), expectation));
             self.results
                 .retain(|result| !input.results.contains(result));
-            // A gateway's gap can hide whole sentences, so it counts until the caller has heard the reply to it.
-            self.answers_leg_gap = input.has_gap && (self.answers_leg_gap || self.has_leg_gap);
+            // A gateway's gap can hide whole sentences, so it also counts in a turn that interrupts the reply to it.
+            self.answers_leg_gap = input.has_gap
+                && (self.has_leg_gap || (self.answers_leg_gap && commit.continues_previous_turn()));
             (self.has_leg_gap, self.has_late_frames) = (false, false);
             self.transcript_hash = hash_transcript(&input.transcript);
             self.committed_end_frame = commit.end_frame;

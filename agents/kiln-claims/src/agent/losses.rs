@@ -1,6 +1,6 @@
 //! Turns descriptions into claims and notes.
 
-use kiln_agent::Action;
+use kiln_agent::{Action, HeardHistory};
 
 use super::numbers::CARD_DIGITS;
 use super::state::{Confirmation, Notice, Payout, Phase};
@@ -220,7 +220,10 @@ impl Step<'_> {
             self.send_details();
         }
         self.remark = match self.state.payout {
-            Payout::Offered => "I need a clear yes or no.",
+            Payout::Offered if self.input.has_heard_before_turn("approve") => {
+                "I need a clear yes or no."
+            }
+            Payout::Offered => "",
             _ if self.state.is_awaiting_result() => "",
             _ if self.input.has_gap => {
                 "The line is poor, but I am adding what I heard to your claim."

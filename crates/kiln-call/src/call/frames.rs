@@ -253,7 +253,10 @@ impl Call {
                 && (self.recognizer.detector.has_echo() || !self.is_consent_pending());
             let is_backchannel = is_echo || utterance.is_backchannel(lexicon);
             self.train_detector(&utterance, repeats_playout);
-            if !utterance.words.is_empty() && !is_backchannel {
+            if let Some(word) = utterance.words.last().filter(|_| !is_backchannel) {
+                self.last_word_at = self
+                    .line
+                    .estimate_time(word.end_frame.min(utterance.sound_end_frame));
                 self.silence.note_words();
             } else if utterance.is_prominent
                 && !utterance.overlaps_agent

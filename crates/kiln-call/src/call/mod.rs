@@ -66,6 +66,11 @@ pub struct Call {
     durable_step: Option<DurableStep>,
     /// The wait of the last committed turn, which outlasts its commit by `commit_lead_ms`.
     committed_wait: Option<Wait>,
+    /// When the caller's last final word ended, as estimated when it was logged.
+    last_word_at: Timestamp,
+    /// No wait ends before this. A gateway that fills delays with silence makes the log outrun the
+    /// clock, so frames alone cannot guarantee a protected pause.
+    protected_until: Timestamp,
     /// The frame count at which the open turn got its end-of-turn score.
     score_frame: Option<u32>,
     silence: Silence,
@@ -121,6 +126,8 @@ impl Call {
             reasoning_backoff: Backoff::default(),
             durable_step: None,
             committed_wait: None,
+            last_word_at: Timestamp::ZERO,
+            protected_until: Timestamp::ZERO,
             score_frame: None,
             silence: Silence::default(),
             late_speech: LateSpeech::default(),

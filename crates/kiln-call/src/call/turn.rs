@@ -14,6 +14,8 @@ use crate::policy::{PROTECTED_WAIT_MS, Pause};
 use crate::recognizer::{MAX_SOUNDLESS_FRAMES, Progress};
 use crate::timing::{FRAME_MS, Wakeup, to_duration, to_frame_count};
 
+/// The agent never starts sooner after a word that cannot end a turn.
+const GUARANTEED_PAUSE_MS: u32 = 4_000;
 /// Frames of a wait that may still be in transit when it ends.
 const FRAMES_IN_TRANSIT: u32 = 2;
 /// The shortest wait after a gap, in which the caller may have resumed.
@@ -111,6 +113,14 @@ impl Call {
         let parts = self.list_turn_parts(&mut wakeup, context);
         let turn = self.build_open_turn(&parts, context);
         self.wakeup = wakeup;
+        if let Some(turn) = &turn {
+            self.protected_until = match turn.confidence {
+                0.0 if turn.wait_reason != WaitReason::Keypad => {
+                    self.last_word_at + to_duration(GUARANTEED_PAUSE_MS)
+                }
+                _ => Timestamp::ZERO,
+            };
+        }
         if turn.as_ref().is_some_and(|turn| turn.may_be_noise) {
             self.wakeup.wake_at_frame(self.line.frame_count + 1);
         }
@@ -327,7 +337,8 @@ impl Call {
     pub(super) fn has_wait_ended(&mut self, wait: Wait, now: Timestamp) -> bool {
         let end_frame =
             wait.start_frame + (wait.duration_ms / FRAME_MS).saturating_sub(FRAMES_IN_TRANSIT);
-        self.wakeup.has_passed(self.estimate_wait_end(wait), now)
+        self.wakeup
+            .has_passed(self.estimate_wait_end(wait).max(self.protected_until), now)
             && self
                 .wakeup
                 .has_reached(end_frame, self.line.frame_count - self.line.lost_run_length)

@@ -22,7 +22,7 @@ use crate::settings::{SettingsError, check_range};
 /// covers the guaranteed 4 s.
 pub const PROTECTED_WAIT_MS: u32 = 4_100;
 /// The longest wait of a typical caller, and that of the slowest, on an intact line.
-const MAX_WAIT_MS: [f32; 2] = [4_500.0, 5_800.0];
+const MAX_WAIT_MS: [f32; 2] = [4_800.0, 5_800.0];
 /// The longest unprotected wait in a turn with a gap, whose last words may be lost.
 const MAX_GAP_WAIT_MS: u32 = 2_400;
 /// The detector's odds are raised to this power, because its scores are overconfident.
@@ -30,7 +30,7 @@ const CALIBRATION_EXPONENT: f32 = 0.8;
 /// The extra cost of a reply that misses the latency goal.
 const LATENESS_COST_MS: f32 = 5_800.0;
 /// On a line with gaps, the further cost of missing the goal by over [`DEAD_AIR_MARGIN_MS`].
-const DEAD_AIR_COST_MS: f32 = 5_800.0;
+const DEAD_AIR_COST_MS: f32 = 4_800.0;
 const DEAD_AIR_MARGIN_MS: u32 = 400;
 /// A clean line has at most this many gaps or noises a minute.
 const MAX_CLEAN_RATE: f32 = 2.0;

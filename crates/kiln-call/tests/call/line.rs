@@ -392,3 +392,18 @@ fn turn_with_a_gap_is_used_only_if_the_gap_is_short_and_a_lost_word_is_harmless(
         session.finish_call();
     }
 }
+
+#[test]
+fn log_that_outruns_the_clock_does_not_shorten_a_protected_pause() {
+    let mut session = Session::start_with_open_claim();
+    session.say_sentence("it ruined the");
+    let (start, host) = (session.get_time(), &mut session.host);
+    let played_count = host.played_frames.len();
+    for index in 1..300 {
+        let time = start + std::time::Duration::from_millis(16 * index + 4 * index.min(20));
+        host.submit_frame(time, SILENCE, 0, 0);
+        host.run_until(time);
+    }
+    let pause_ms = (host.played_frames[played_count].time - start).as_millis();
+    assert!((4_000..4_200).contains(&pause_ms), "{pause_ms}");
+}

@@ -60,7 +60,7 @@ fn agent_waits_four_seconds_after_a_function_word_or_inside_a_number() {
             session.host.context.settings.turn.preset = preset;
             session.say_words(text, 0.999, kind);
             let latency_ms = session.wait_for_agent();
-            assert!((4_400..4_600).contains(&latency_ms), "{text}: {latency_ms}");
+            assert!((4_700..4_900).contains(&latency_ms), "{text}: {latency_ms}");
             session.finish_call();
         }
     }
@@ -85,7 +85,7 @@ fn low_score_aborts_the_speculative_attempt() {
 fn late_score_keeps_the_attempt_but_no_reply_rests_on_an_assumed_score() {
     for (delay_ms, score, expected_ms) in [
         (200, 0.98, 420..500),
-        (200, 0.002, 4_300..4_600),
+        (200, 0.002, 4_600..4_900),
         (9_000, 0.98, 1_700..2_300),
     ] {
         let mut session = Session::start_with_open_claim();

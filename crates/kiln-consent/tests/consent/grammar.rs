@@ -116,7 +116,7 @@ fn invalid_grammar_names_its_rule_and_cause() {
 fn possible_sarcasm_neither_approves_nor_withdraws() {
     assert_class(
         "oh great|oh brilliant|ah wonderful thanks a bunch|oh well lovely|oh very generous|just perfect|\
-         that's just great|well that's just fantastic|great just great",
+         that's just great|well that's just fantastic|great just great|oh brilliant just brilliant",
         PhraseClass::Courtesy,
     );
     assert_class(

@@ -8,7 +8,7 @@ use kiln_net::{ClusterAccess, Event, Node, NodeHandle, NodeOptions, read_clock};
 use kiln_protocol::node::{Member, Role, Stage};
 use kiln_protocol::worker::{FromWorker, Request, ToWorker, ToolRequest, request, response};
 use kiln_protocol::{ConnectionId, Lane, Message};
-use kiln_worker::{Settings, ToolModel};
+use kiln_worker::{JobEvent, JobId, Model, Settings, ToolModel};
 
 struct Pair {
     controller: Node,
@@ -113,4 +113,35 @@ fn worker_reconnects_after_a_malformed_message_or_a_close() {
         greeting.load.unwrap().process_id
     );
     pair.drain_worker();
+}
+
+#[test]
+fn queued_background_requests_leave_slots_for_others() {
+    let node = Node::start(NodeOptions::default()).unwrap();
+    let toolbox = Toolbox::default().with_tool("", |_| std::future::pending());
+    let mut model = ToolModel::new(toolbox, node.handle()).unwrap();
+    let request = Request {
+        kind: Some(request::Kind::Tool(ToolRequest {
+            is_background: Some(true),
+            ..Default::default()
+        })),
+        ..Default::default()
+    };
+    for index in 0..model.slot_count() {
+        model.start_job(read_clock(), JobId(index.into()), request.clone());
+    }
+    let (deadline, mut retry_count) = (read_clock() + Duration::from_secs(30), 0);
+    while retry_count < model.slot_count() / 4 {
+        assert!(
+            read_clock() < deadline,
+            "only {retry_count} slots became free"
+        );
+        if let Some(JobEvent::Output(_, response::Kind::Tool(response))) =
+            model.poll_event(read_clock())
+        {
+            assert_eq!(response, kiln_agent::ToolOutcome::Retry.into());
+            retry_count += 1;
+        }
+        thread::yield_now();
+    }
 }
