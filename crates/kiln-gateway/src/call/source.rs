@@ -85,6 +85,8 @@ impl Call {
         state: SourceState,
     ) {
         let role = match (state.owner_number, self.role) {
+            // This source has ended, so a re-INVITE would move the audio to a closed port.
+            (Some(_), role) if self.phase == Phase::Disconnected => role,
             (Some(number), _) => Role::Owner(number),
             (None, Role::Owner(_)) => Role::Standby,
             (None, role) => role,
