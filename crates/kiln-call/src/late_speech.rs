@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use kiln_protocol::frame::{CallerFrame, SILENCE, parse_packed};
 use kiln_protocol::record::record::Kind;
-use kiln_protocol::record::{LateTranscript, Record, Word};
+use kiln_protocol::record::{LateTranscript, PlayoutPosition, Record, Word};
 use kiln_protocol::worker::Transcript;
-use kiln_protocol::{Audio, Timestamp};
+use kiln_protocol::{Audio, Epoch, Timestamp};
 
 use crate::recognizer::Recognizer;
 use crate::request::Requester;
@@ -40,11 +40,19 @@ pub(crate) struct LateSpeech {
     attempt_count: u32,
     /// The frame count when the agent last asked the caller to repeat something.
     pub repeat_frame: u32,
+    /// The text and the end of the last fixed prompt, until the caller speaks.
+    last_prompt: Option<(String, (Epoch, u32))>,
 }
 
 impl LateSpeech {
     pub fn is_idle(&self) -> bool {
         self.frames.is_empty()
+    }
+
+    /// Returns whether the last fixed prompt was `text`, and `played` is before its end.
+    pub fn is_prompt_unheard(&self, text: &str, played: PlayoutPosition) -> bool {
+        (self.last_prompt.as_ref())
+            .is_some_and(|(last, end)| last == text && (played.epoch, played.frame_count) < *end)
     }
 
     pub fn apply_record(&mut self, record: &Record) {
@@ -60,6 +68,16 @@ impl LateSpeech {
             Some(Kind::LateTranscript(late)) => (self.frames).retain(|key, _| {
                 !((late.source, 0)..(late.source, late.end_sequence)).contains(key)
             }),
+            Some(Kind::SegmentStarted(prompt)) if prompt.is_fixed_prompt => {
+                let end_index =
+                    prompt.first_frame_index + prompt.word_frame_counts.iter().sum::<u32>();
+                self.last_prompt = Some((prompt.text.clone(), (prompt.epoch, end_index)));
+            }
+            Some(Kind::UtteranceFinalized(utterance))
+                if !utterance.is_backchannel && !utterance.words.is_empty() =>
+            {
+                self.last_prompt = None
+            }
             Some(Kind::LegStarted(_)) => self.leg_start = Some(record.frame_count),
             Some(Kind::StepCommitted(step)) if step.input.has_gap && !step.input.is_gap_short() => {
                 self.repeat_frame = record.frame_count

@@ -128,6 +128,11 @@ impl Call {
         self.playout.update_position(played, self.line.frame_count);
         if std::mem::take(&mut self.needs_takeover_epoch) {
             self.raise_epoch(EpochCause::Takeover, context.now, context);
+            // Otherwise the caller would never learn that some words were missed.
+            let text = &context.prompts.get_prompt(PromptKind::SayAgain).text;
+            if self.late_speech.is_prompt_unheard(text, played) {
+                self.pending_prompt = Some(PromptKind::SayAgain);
+            }
         }
         // The previous owner may have been about to play a filler.
         let restart_ms = REPLY_RESTART_MS * u32::from(self.has_unfinished_speech());

@@ -157,3 +157,12 @@ fn action_is_not_sent_again_after_its_key_may_have_expired() {
         (vec![Parked], request_count)
     );
 }
+
+#[test]
+fn interrupted_request_to_repeat_is_played_again() {
+    let mut session = Session::start_with_open_claim();
+    session.host.replace_gateway();
+    session.wait_for_words("Sorry,");
+    session.host.take_over(true, false);
+    assert_contains(&session.listen_to_reply(), "say that again?");
+}
