@@ -485,6 +485,7 @@ components:
               latency_p50_ms: { type: [number, "null"] }
               latency_p90_ms: { type: [number, "null"] }
               turns_per_s: { type: number }
+              fillers_per_s: { type: number }
               aborts_per_s: { type: number }
               refusals_per_s: { type: number }
               gateway_refusals_per_s: { type: number, description: A carrier may retry such a call on another gateway }

@@ -1,5 +1,6 @@
 //! Applies the caller's turn to the dialogue state.
 
+use kiln_agent::spoken::find_digit_runs;
 use kiln_agent::{Ending, HeardHistory, Trigger};
 
 use super::state::{Confirmation, Notice, Payout, Phase, Topic, push_unique};
@@ -9,6 +10,7 @@ use crate::language::loss::is_loss;
 use crate::language::number::find_dictation;
 use crate::language::{Rule, Utterance};
 
+const MIN_CORRECTION_DIGITS: usize = 3;
 const TOPIC_RULES: [(Rule, Topic); 3] = [
     (Rule::Cover, Topic::Cover),
     (Rule::Status, Topic::Status),
@@ -105,6 +107,9 @@ impl Step<'_> {
             && (utterance.matches(Rule::Disclaimer) || utterance.matches(Rule::ClaimWithdrawal))
         {
             self.apply_disclaimer();
+        } else if self.is_unclear_policy_correction(utterance) {
+            self.state.phase = Phase::AwaitingPolicy;
+            self.reject_turn("I am sorry, I did not get exactly ten digits.");
         } else if utterance.matches(Rule::Correction) || utterance.matches(Rule::Denial) {
             self.apply_denial(utterance);
         } else if utterance.matches(Rule::SmallTalk) {
@@ -113,6 +118,28 @@ impl Step<'_> {
         } else {
             self.apply_detail(utterance);
         }
+    }
+
+    /// Returns whether the caller answers the read-back with another number that was not recognized.
+    /// The call must not continue on the policy that was read back.
+    fn is_unclear_policy_correction(&self, utterance: &Utterance) -> bool {
+        let runs = find_digit_runs(&utterance.words);
+        let has_digits =
+            runs.iter().map(|run| run.value.len()).sum::<usize>() >= MIN_CORRECTION_DIGITS;
+        let names_number = utterance
+            .words
+            .windows(2)
+            .any(|pair| pair == ["policy", "number"]);
+        let signs = [
+            has_digits,
+            names_number,
+            utterance.matches(Rule::CorrectionMarker),
+        ];
+        matches!(
+            self.state.phase,
+            Phase::VerifyingPolicy | Phase::AwaitingDescription
+        ) && self.state.other_claims.is_empty()
+            && signs.iter().filter(|sign| **sign).count() >= 2
     }
 
     /// Applies the losses and the questions about a claim in `utterance`. Returns whether it has any.

@@ -273,3 +273,22 @@ fn transfer_that_is_talked_over_goes_on_unless_the_caller_objects() {
         assert_eq!(call.plan.ending(), expected);
     }
 }
+
+#[test]
+fn misrecognized_correction_discards_the_policy_that_was_read_back() {
+    for turn in [
+        "sorry my policy number is takes to take kevin t t seven seven five eight",
+        "no it's all eight you'll pay too five two four",
+        "sorry my policy number the hero takes me",
+    ] {
+        let mut call = Conversation::new();
+        call.say_turn(POLICY_WORDS);
+        call.finish_action();
+        assert_eq!(
+            call.say_turn(turn).question,
+            Some(Question::PolicyNumber),
+            "{turn}"
+        );
+        assert!(!call.say_turn("my kitchen flooded").is_awaiting_result);
+    }
+}

@@ -307,12 +307,13 @@ fn declared_compute_time_spreads_requests_and_delays_duplicates() {
             fixture.scheduler.compute_load_hint().asr_compute_ms,
             expected_hint_ms
         );
-        assert_ne!(
-            fixture.dispatch_request(1).worker,
-            fixture.dispatch_request(2).worker
-        );
+        (0..2).for_each(|request_id| fixture.start_request(request_id, 0, Priority::Committed));
         fixture.advance_time(900);
-        assert!(fixture.requests.is_empty());
+        let workers = fixture.scheduler.pools[fixture.stage as usize]
+            .workers
+            .iter();
+        let request_counts: Vec<_> = workers.map(|(_, worker)| worker.in_flight_count).collect();
+        assert_eq!(request_counts, [1, 1]);
     }
 }
 

@@ -10,8 +10,8 @@ pub(super) const REPAIR_BIAS: f32 = 10.0;
 const DICTATION_WORDS: [&str; 12] = [
     "it's", "is", "that's", "number", "sorry", "no", "not", "yes", "then", "oh", "uh", "um",
 ];
-/// Other words of a dictation, and the first tokens of "Forty", "Fifty" and "Ninety".
-const OTHER_NUMBER_TOKENS: [&str; 6] = ["double", "triple", "hundred", "fort", "fif", "nin"];
+/// Other words of a dictation, and the first tokens of "Forty" and "Fifty".
+const OTHER_NUMBER_TOKENS: [&str; 5] = ["double", "triple", "hundred", "fort", "fif"];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum TokenClass {

@@ -3,6 +3,7 @@
 //! The first step computes a clause's latent frames and the length of each phoneme. Each later step
 //! converts a slice of those frames to audio, so playout starts long before the clause is complete.
 
+mod cache;
 mod numerals;
 mod phonemes;
 
@@ -16,10 +17,12 @@ use kiln_audio::{FRAME_BYTES, SAMPLE_RATE_HZ};
 use kiln_protocol::FRAME_DURATION;
 use kiln_protocol::node::Stage;
 use kiln_protocol::worker::{AudioChunk, Request, request, response};
+use parking_lot::Mutex;
 use rten_tensor::prelude::*;
 use rten_tensor::{NdTensor, Tensor};
 use serde::Deserialize;
 
+use self::cache::{ClauseCache, Lookup};
 pub(crate) use self::numerals::{NUMBER_WORDS, TENS};
 use self::phonemes::Phonemizer;
 use crate::executor::{Engine, Job, Progress, StepContext};
@@ -53,6 +56,7 @@ struct VoiceConfig {
 struct Piper {
     graph: rten::Model,
     config: VoiceConfig,
+    cache: Mutex<ClauseCache>,
     phonemizer: Phonemizer,
     resampler: Resampler,
     /// Converts a sample to 16 bits.
@@ -74,6 +78,7 @@ impl Synthesizer {
             graph: load_graph(&store.fetch_file(voice.file)?)?,
             config: load_json(&store.fetch_file(PIPER_CONFIG)?)?,
             phonemizer: Phonemizer::load()?,
+            cache: Mutex::default(),
             output_scale: voice.gain * f32::from(i16::MAX),
             resampler: Resampler::new(MODEL_RATE_HZ, SAMPLE_RATE_HZ as usize),
         };
@@ -112,6 +117,7 @@ impl Synthesizer {
             text,
             deadline,
             clause: None,
+            chunks_to_cache: None,
         }
     }
 
@@ -203,7 +209,20 @@ impl Engine for Synthesizer {
         let Some(request::Kind::Tts(input)) = request.kind else {
             unreachable!("the worker checks the request's stage")
         };
-        Box::new(self.create_synthesis(input.text, deadline))
+        let chunks_to_cache = match self
+            .piper
+            .cache
+            .lock()
+            .look_up_clause(&input.text, request.call_id)
+        {
+            Lookup::Hit(chunks) => return Box::new(CachedClause(chunks)),
+            Lookup::Shared => Some(Vec::new()),
+            Lookup::Private => None,
+        };
+        Box::new(Synthesis {
+            chunks_to_cache,
+            ..self.create_synthesis(input.text, deadline)
+        })
     }
 }
 
@@ -267,12 +286,25 @@ impl Clause {
     }
 }
 
+struct CachedClause(Vec<AudioChunk>);
+
+impl Job for CachedClause {
+    fn run_step(&mut self, context: &mut StepContext) -> Result<Progress> {
+        context
+            .outputs
+            .extend(self.0.drain(..).map(response::Kind::Chunk));
+        Ok(Progress::Finished)
+    }
+}
+
 struct Synthesis {
     synthesizer: Synthesizer,
     text: String,
     /// When the first chunk is needed.
     deadline: Instant,
     clause: Option<Clause>,
+    /// The chunks so far, if the clause is to be cached.
+    chunks_to_cache: Option<Vec<AudioChunk>>,
 }
 
 impl Job for Synthesis {
@@ -287,6 +319,16 @@ impl Job for Synthesis {
             true => Progress::Finished,
             false => Progress::Runnable(needed_at.min(Instant::now() + MAX_SLICE_SLACK)),
         };
+        if let Some(chunks) = &mut self.chunks_to_cache {
+            chunks.push(chunk.clone());
+            if chunk.is_last {
+                self.synthesizer
+                    .piper
+                    .cache
+                    .lock()
+                    .insert_clause(&self.text, std::mem::take(chunks));
+            }
+        }
         context.outputs.push(response::Kind::Chunk(chunk));
         Ok(progress)
     }
