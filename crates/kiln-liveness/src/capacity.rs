@@ -17,6 +17,10 @@ pub const LOOP_TARGET_UTILIZATION: f64 = 0.7;
 pub const MIN_CPU_LIMIT: f64 = 128.0;
 /// Below this, fixed costs dominate and an extrapolation would be far too low.
 const MIN_UTILIZATION: f64 = 0.5;
+/// With fewer calls, an event loop's utilization is its baseline, and gives no estimate.
+const MIN_SAMPLED_CALL_COUNT: f64 = 32.0;
+/// A loop near its target is late whatever the cause, so no more than this is left out as baseline.
+const MAX_BASELINE_UTILIZATION: f64 = 0.5;
 /// The median of this many estimates ignores a stall or a burst of takeovers.
 const ESTIMATE_COUNT: usize = 12;
 const RECOVERY_TIME_CONSTANT: Duration = Duration::from_secs(20);
@@ -38,7 +42,16 @@ pub struct LimitEstimator {
     share: f64,
     /// The time since the last sample of at least `MIN_UTILIZATION`.
     quiet_duration: Duration,
+    /// An event loop's samples, newest first.
     utilizations: [f64; ESTIMATE_COUNT],
+    /// The part of an event loop's utilization that calls did not cause.
+    baseline_utilization: f64,
+}
+
+fn compute_median(mut values: [f64; ESTIMATE_COUNT]) -> f64 {
+    *values
+        .select_nth_unstable_by(ESTIMATE_COUNT / 2, f64::total_cmp)
+        .1
 }
 
 impl Default for LimitEstimator {
@@ -48,6 +61,7 @@ impl Default for LimitEstimator {
             share: 1.0,
             quiet_duration: RECOVERY_TIME_CONSTANT,
             utilizations: [0.0; ESTIMATE_COUNT],
+            baseline_utilization: 0.0,
         }
     }
 }
@@ -56,17 +70,13 @@ impl LimitEstimator {
     /// Records that the resource could serve `capacity` calls, judging by `utilization`.
     /// Call it every [`ESTIMATE_INTERVAL`].
     pub fn record_estimate(&mut self, capacity: f64, utilization: f64, configured_limit: f64) {
-        self.utilizations.rotate_right(1);
-        self.utilizations[0] = utilization;
         self.estimates.rotate_right(1);
         self.estimates[0] = if utilization < MIN_UTILIZATION {
             1.0
         } else {
             (capacity / configured_limit).min(1.0)
         };
-        let mut estimates = self.estimates;
-        let (_, &mut median, _) =
-            estimates.select_nth_unstable_by(ESTIMATE_COUNT / 2, f64::total_cmp);
+        let median = compute_median(self.estimates);
         let weight = ESTIMATE_INTERVAL.div_duration_f64(RECOVERY_TIME_CONSTANT);
         self.quiet_duration = if utilization < MIN_UTILIZATION {
             self.quiet_duration + ESTIMATE_INTERVAL
@@ -82,11 +92,23 @@ impl LimitEstimator {
 
     /// Records the `utilization` of an event loop that serves `call_count` calls.
     pub fn record_loop_sample(&mut self, call_count: f64, utilization: f64, configured_limit: f64) {
-        let capacity = (LOOP_TARGET_UTILIZATION * call_count / utilization).max(MIN_CPU_LIMIT);
-        self.record_estimate(capacity, utilization, configured_limit);
+        self.utilizations.rotate_right(1);
+        self.utilizations[0] = utilization;
+        let median = compute_median(self.utilizations);
+        if call_count < MIN_SAMPLED_CALL_COUNT {
+            self.baseline_utilization = median.min(MAX_BASELINE_UTILIZATION);
+            return self.record_estimate(configured_limit, 0.0, configured_limit);
+        }
+        let baseline = self.baseline_utilization.min(median);
+        self.baseline_utilization = baseline;
+        // The calls have the range from the baseline to the target.
+        let used_share = (utilization - baseline) / (LOOP_TARGET_UTILIZATION - baseline);
+        let call_utilization = (LOOP_TARGET_UTILIZATION * used_share).min(utilization);
+        let capacity = (LOOP_TARGET_UTILIZATION * call_count / call_utilization).max(MIN_CPU_LIMIT);
+        self.record_estimate(capacity, call_utilization, configured_limit);
     }
 
-    /// Returns whether the resource has been under half used throughout the last 20 s.
+    /// Returns whether calls have used under half of the resource throughout the last 20 s.
     pub fn has_been_quiet(&self) -> bool {
         self.quiet_duration >= RECOVERY_TIME_CONSTANT
     }

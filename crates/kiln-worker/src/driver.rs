@@ -79,6 +79,10 @@ pub fn run(settings: Settings, mut node: Node, model: impl Model) -> io::Result<
         }
         dialer.handle_timeout(now, &mut node, &mut worker);
         worker.handle_timeout(now);
+        if !new_connections.is_empty() {
+            // Start-up and TLS handshakes are not load from calls.
+            loop_meter = LoopMeter::new(now);
+        }
         loop_utilization = loop_meter
             .poll_utilization(now, || None)
             .or(loop_utilization);

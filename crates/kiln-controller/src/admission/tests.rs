@@ -16,6 +16,7 @@ struct Fixture {
     /// The calls that fill each controller's event loop.
     loop_capacities: [f64; 3],
     worker_loop_capacity: f64,
+    worker_baseline_utilization: f64,
     /// The calls that fill the controllers' 32-core machine, and other programs' share of it.
     machine: Option<(f64, f64)>,
     log_limit: u32,
@@ -39,6 +40,7 @@ impl Fixture {
             pool: (Stage::Tts, 1e6, 0.16),
             loop_capacities: [1e6; 3],
             worker_loop_capacity: 1e6,
+            worker_baseline_utilization: 0.0,
             machine: None,
             log_limit: u32::MAX,
             longest_ring: Duration::ZERO,
@@ -63,7 +65,9 @@ impl Fixture {
             slot_count,
             request_count: admission.reservations.active_count * slots_per_call,
             established_request_count: admission.reservations.established_count * slots_per_call,
-            loop_utilization: (active_count / self.worker_loop_capacity).min(1.0),
+            loop_utilization: (self.worker_baseline_utilization
+                + active_count / self.worker_loop_capacity)
+                .min(1.0),
         };
         admission.record_cpu_sample(CpuSample {
             loop_utilization: (admission.reservations.weighted_count / self.loop_capacities[index])
@@ -251,5 +255,20 @@ fn other_programs_on_the_machine_refuse_no_call_that_fits() {
         let mut fixture = Fixture::new(RATED_COUNT);
         fixture.machine = Some((62_000.0, other_share));
         fixture.assert_calls(26, 3030..=3032, Refusal::Capacity);
+    }
+}
+
+#[test]
+fn load_of_idle_workers_lowers_neither_the_limit_nor_the_answer_rate() {
+    for (idle_utilization, later_utilization) in [(0.2, 0.0), (1.0, 0.0), (0.2, 0.2)] {
+        let mut fixture = Fixture::new(RATED_COUNT);
+        fixture.worker_baseline_utilization = idle_utilization;
+        for _ in 0..60 {
+            fixture.now += ESTIMATE_INTERVAL;
+            (0..3).for_each(|index| fixture.sample_resources(index));
+        }
+        fixture.worker_baseline_utilization = later_utilization;
+        fixture.assert_calls(10, 1250..=1350, Refusal::Rate);
+        fixture.assert_calls(15, 3030..=3032, Refusal::Capacity);
     }
 }

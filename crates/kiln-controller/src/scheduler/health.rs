@@ -14,6 +14,8 @@ use super::worker::Health;
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// A report of other controllers' load is refreshed by a probe at this age.
 const MAX_REPORT_AGE: Duration = Duration::from_secs(2);
+/// A worker reports its event loop only with its responses, so after this silence the loop is idle.
+const MAX_LOOP_SAMPLE_AGE: Duration = Duration::from_secs(1);
 /// The weight of one result in the pool's failure rate.
 const RESULT_WEIGHT: f64 = 0.1;
 /// Above this failure rate, avoiding workers has not helped, so their dependency is at fault.
@@ -65,6 +67,9 @@ impl Pool {
         let needs_reports = self.needs_reports();
         let mut probed_indexes = Vec::new();
         for (index, worker) in &mut self.workers {
+            if now - worker.last_heard_at > MAX_LOOP_SAMPLE_AGE {
+                worker.load.loop_utilization = None;
+            }
             if worker.is_overdue {
                 continue;
             }

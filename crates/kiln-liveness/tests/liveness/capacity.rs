@@ -11,7 +11,7 @@ fn limit_ignores_a_stall_falls_at_once_and_rises_slowly() {
         (6, 1000.0, 1.0, 3000..=3000),
         (1, 1000.0, 1.0, 700..=701),
         (85, 700.0, 0.1, 1700..=1850),
-        (12, 3.0, 1.0, 128..=129),
+        (12, 40.0, 1.0, 128..=129),
     ] {
         for _ in 0..sample_count {
             estimator.record_loop_sample(call_count, utilization, 3000.0);
@@ -56,4 +56,37 @@ fn limit_barely_rises_while_busy_samples_recur() {
         estimator.record_loop_sample(800.0, utilization, 20_000.0);
     }
     assert!((800..950).contains(&estimator.compute_limit(20_000.0)));
+}
+
+#[test]
+fn busy_loop_with_few_calls_keeps_its_limit() {
+    for call_count in [0.0, 3.0, 31.0] {
+        let mut estimator = LimitEstimator::default();
+        (0..40).for_each(|_| estimator.record_loop_sample(call_count, 1.0, 3000.0));
+        assert_eq!(estimator.compute_limit(3000.0), 3000);
+        assert!(estimator.has_been_quiet() && estimator.is_loop_busy());
+    }
+}
+
+#[test]
+fn baseline_utilization_is_not_charged_to_calls_but_counts_toward_the_target() {
+    for (baseline, utilization_per_call, expected) in [
+        (0.5, 0.00004, 3000..=3000),
+        (0.4, 0.0003, 995..=1005),
+        (0.9, 0.0, 128..=150),
+    ] {
+        let (mut estimator, mut call_count) = (LimitEstimator::default(), 0_u32);
+        (0..12).for_each(|_| estimator.record_loop_sample(0.0, baseline, 3000.0));
+        for _ in 0..400 {
+            let utilization = baseline + utilization_per_call * f64::from(call_count);
+            estimator.record_loop_sample(call_count.into(), utilization, 3000.0);
+            call_count = estimator
+                .compute_limit(3000.0)
+                .clamp(call_count, call_count + 10);
+        }
+        assert!(
+            expected.contains(&call_count),
+            "baseline {baseline}, call_count {call_count}"
+        );
+    }
 }

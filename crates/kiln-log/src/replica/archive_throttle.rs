@@ -1,5 +1,5 @@
 //! Defers parts while the journal's syncs are slow, because the archive may share its disk.
-//! See `journal/disk-overload.md`.
+//! See `journal/disk-overload.md`. Also slows the upload of a backlog while calls need the CPU.
 
 use std::time::Duration;
 
@@ -7,6 +7,7 @@ use kiln_protocol::Timestamp;
 use kiln_store::Usage;
 
 use super::HEARTBEAT_INTERVAL;
+use crate::REPLICA_COUNT;
 
 const MAX_PACKS_IN_FLIGHT: usize = 4;
 /// The disk is overloaded once parts have been deferred for this long.
@@ -19,6 +20,14 @@ const DEFERRAL_DURATION: Duration = Duration::from_millis(500);
 /// disks slow down with the number of blocks in use, so a short stall must not grow the journals.
 const MAX_DEFERRED_BYTES: u64 = 512 << 20;
 const SATURATION_DURATION: Duration = Duration::from_secs(3);
+/// With CPU to spare, a backlog is loaded at the rate at which frames arrive, which is three times
+/// a replica's usual rate of uploads, but at least at this many frames in each round.
+const MIN_LOADED_FRAMES: u32 = 40_000;
+/// Above this, a backlog is loaded more slowly. Admission starts to limit calls at 0.5.
+const MAX_BACKLOG_UTILIZATION: f64 = 0.4;
+const MAX_BACKLOG_HALVINGS: f64 = 4.0;
+/// One halving is undone in 2 s, so that few of admission's samples include a rate that is too high.
+const HALVINGS_RECOVERED_PER_SAMPLE: f64 = 0.125;
 
 pub(super) struct UploadLimits {
     /// The parts of open calls wait.
@@ -36,6 +45,8 @@ pub(super) struct ArchiveThrottle {
     slow_sync_at: Option<Timestamp>,
     /// Rises while syncs are slow, and falls otherwise.
     slow_sync_duration: Duration,
+    /// How many times the rate of loading a backlog is halved.
+    backlog_halvings: f64,
 }
 
 impl ArchiveThrottle {
@@ -68,6 +79,24 @@ impl ArchiveThrottle {
         };
     }
 
+    /// Records the replica's CPU `utilization`, every 250 ms.
+    pub fn record_cpu_utilization(&mut self, utilization: f64) {
+        let change = if utilization > MAX_BACKLOG_UTILIZATION {
+            1.0
+        } else {
+            -HALVINGS_RECOVERED_PER_SAMPLE
+        };
+        self.backlog_halvings = (self.backlog_halvings + change).clamp(0.0, MAX_BACKLOG_HALVINGS);
+    }
+
+    /// Returns how many frames of a backlog to load in a round in which `arriving_frames` arrive.
+    /// It is at least this replica's share of those, so that the backlog does not grow.
+    pub fn compute_frame_budget(&self, arriving_frames: u32) -> u32 {
+        let full_budget = f64::from(MIN_LOADED_FRAMES.max(arriving_frames));
+        ((full_budget / self.backlog_halvings.exp2()) as u32)
+            .max(arriving_frames / REPLICA_COUNT as u32)
+    }
+
     /// Records whether any due part is deferred.
     pub fn record_deferral(&mut self, has_deferred_part: bool, now: Timestamp) {
         self.deferred_since = has_deferred_part.then(|| self.deferred_since.unwrap_or(now));
@@ -78,5 +107,38 @@ impl ArchiveThrottle {
 
     fn has_slow_sync_within(&self, duration: Duration, now: Timestamp) -> bool {
         self.slow_sync_at.is_some_and(|time| now < time + duration)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiln_liveness::LimitEstimator;
+
+    use super::*;
+
+    #[test]
+    fn backlog_uses_spare_cpu_and_does_not_lower_the_call_limit() {
+        for (call_utilization, min_mean_budget) in [(0.05_f64, 10_000), (0.2, 8333), (0.45, 8333)] {
+            let (mut throttle, mut estimator) =
+                (ArchiveThrottle::default(), LimitEstimator::default());
+            let mut loaded_frames = 0;
+            for _ in 0..400 {
+                let frame_budget = throttle.compute_frame_budget(25_000);
+                loaded_frames += frame_budget;
+                let utilization = (call_utilization + f64::from(frame_budget) / 40_000.0).min(1.0);
+                throttle.record_cpu_utilization(utilization);
+                estimator.record_loop_sample(2000.0, utilization, 20_000.0);
+                assert!(
+                    estimator.compute_limit(20_000.0) > 2020,
+                    "call_utilization {call_utilization}"
+                );
+            }
+            assert!(
+                loaded_frames / 400 >= min_mean_budget,
+                "loaded_frames {loaded_frames}"
+            );
+            (0..32).for_each(|_| throttle.record_cpu_utilization(0.1));
+            assert_eq!(throttle.compute_frame_budget(25_000), MIN_LOADED_FRAMES);
+        }
     }
 }

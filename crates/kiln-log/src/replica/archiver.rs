@@ -34,9 +34,6 @@ const MAX_DEFERRED_INTERVALS: u32 = 30;
 const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
 /// How long a closed call is left to each healthy replica of a lower rank.
 const CLOSED_CALL_DELAY: Duration = Duration::from_secs(5);
-/// A backlog is loaded at the rate at which frames arrive, which for three replicas is three times
-/// the usual rate of uploads, but at least at this many frames in each round.
-const MIN_LOADED_FRAMES: u32 = 40_000;
 const MAX_LOADED_FRAMES_PER_CALL: u32 = 3000;
 
 pub(super) enum ArchiveJob {
@@ -213,7 +210,7 @@ impl Archiver {
     ) -> Vec<Selection> {
         let arriving_frames = (MAINTENANCE_INTERVAL * conditions.open_call_count as u32)
             .div_duration_f64(FRAME_DURATION) as u32;
-        let mut frame_budget = MIN_LOADED_FRAMES.max(arriving_frames);
+        let mut frame_budget = self.throttle.compute_frame_budget(arriving_frames);
         let frames_per_call =
             (frame_budget / due_calls.len().max(1) as u32).clamp(1, MAX_LOADED_FRAMES_PER_CALL);
         let (mut selections, mut parts, mut pack_bytes) = (Vec::new(), Vec::new(), 0);

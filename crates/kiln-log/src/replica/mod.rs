@@ -285,6 +285,7 @@ impl Replica {
     /// calls, and a busy loop also slows catch-up.
     pub fn record_loop_utilization(&mut self, utilization: f64, now: Timestamp) {
         self.is_cpu_busy = utilization > kiln_liveness::TARGET_UTILIZATION;
+        self.archiver.throttle.record_cpu_utilization(utilization);
         let (call_count, usage) = (self.open_call_count(), self.disk.journals.usage());
         self.call_limit
             .record_sample(call_count, utilization, &usage, now);
