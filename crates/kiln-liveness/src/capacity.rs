@@ -32,6 +32,8 @@ const RECOVERY_FACTOR_PER_S: f64 = 0.1;
 /// The share of the configured limit that is added to the goal after `RECOVERY_TIME_CONSTANT`, so
 /// that a limit of zero recovers too.
 const MIN_RECOVERY_SHARE: f64 = 0.05;
+/// A CPU has shown headroom if at most this many of the last samples lack it.
+const MAX_OUTLIER_COUNT: usize = 2;
 
 /// Turns a resource's estimates of its capacity into its limit, which falls at once and rises slowly.
 ///
@@ -39,6 +41,8 @@ const MIN_RECOVERY_SHARE: f64 = 0.05;
 #[derive(Clone, Debug)]
 pub struct LimitEstimator {
     estimates: [f64; ESTIMATE_COUNT],
+    /// For each sample of a CPU, its calls and up to a tenth more that it had headroom for.
+    served_shares: [f64; ESTIMATE_COUNT],
     share: f64,
     /// The time since the last sample of at least `MIN_UTILIZATION`.
     quiet_duration: Duration,
@@ -48,16 +52,15 @@ pub struct LimitEstimator {
     baseline_utilization: f64,
 }
 
-fn compute_median(mut values: [f64; ESTIMATE_COUNT]) -> f64 {
-    *values
-        .select_nth_unstable_by(ESTIMATE_COUNT / 2, f64::total_cmp)
-        .1
+fn select_nth_lowest(mut values: [f64; ESTIMATE_COUNT], index: usize) -> f64 {
+    *values.select_nth_unstable_by(index, f64::total_cmp).1
 }
 
 impl Default for LimitEstimator {
     fn default() -> Self {
         Self {
             estimates: [1.0; ESTIMATE_COUNT],
+            served_shares: [0.0; ESTIMATE_COUNT],
             share: 1.0,
             quiet_duration: RECOVERY_TIME_CONSTANT,
             utilizations: [0.0; ESTIMATE_COUNT],
@@ -76,7 +79,7 @@ impl LimitEstimator {
         } else {
             (capacity / configured_limit).min(1.0)
         };
-        let median = compute_median(self.estimates);
+        let median = select_nth_lowest(self.estimates, ESTIMATE_COUNT / 2);
         let weight = ESTIMATE_INTERVAL.div_duration_f64(RECOVERY_TIME_CONSTANT);
         self.quiet_duration = if utilization < MIN_UTILIZATION {
             self.quiet_duration + ESTIMATE_INTERVAL
@@ -90,22 +93,37 @@ impl LimitEstimator {
         self.share = median.min(self.share + (goal - self.share) * weight);
     }
 
+    /// Records an estimate for a CPU that serves `call_count` calls. Its limit stays above the calls
+    /// that it has just served with headroom, so a short loss of CPU has no lasting effect.
+    pub fn record_cpu_estimate(
+        &mut self,
+        call_count: f64,
+        capacity: f64,
+        utilization: f64,
+        configured_limit: f64,
+    ) {
+        self.record_estimate(capacity, utilization, configured_limit);
+        self.served_shares.rotate_right(1);
+        self.served_shares[0] =
+            (capacity.min(INITIAL_RECOVERY_FACTOR * call_count) / configured_limit).min(1.0);
+    }
+
     /// Records the `utilization` of an event loop that serves `call_count` calls.
     pub fn record_loop_sample(&mut self, call_count: f64, utilization: f64, configured_limit: f64) {
         self.utilizations.rotate_right(1);
         self.utilizations[0] = utilization;
-        let median = compute_median(self.utilizations);
+        let median = select_nth_lowest(self.utilizations, ESTIMATE_COUNT / 2);
         if call_count < MIN_SAMPLED_CALL_COUNT {
             self.baseline_utilization = median.min(MAX_BASELINE_UTILIZATION);
-            return self.record_estimate(configured_limit, 0.0, configured_limit);
+            return self.record_cpu_estimate(call_count, configured_limit, 0.0, configured_limit);
         }
         let baseline = self.baseline_utilization.min(median);
         self.baseline_utilization = baseline;
         // The calls have the range from the baseline to the target.
-        let used_share = (utilization - baseline) / (LOOP_TARGET_UTILIZATION - baseline);
+        let used_share = (utilization - baseline).max(0.0) / (LOOP_TARGET_UTILIZATION - baseline);
         let call_utilization = (LOOP_TARGET_UTILIZATION * used_share).min(utilization);
         let capacity = (LOOP_TARGET_UTILIZATION * call_count / call_utilization).max(MIN_CPU_LIMIT);
-        self.record_estimate(capacity, call_utilization, configured_limit);
+        self.record_cpu_estimate(call_count, capacity, call_utilization, configured_limit);
     }
 
     /// Returns whether calls have used under half of the resource throughout the last 20 s.
@@ -130,7 +148,8 @@ impl LimitEstimator {
 
     /// Returns the number of calls that the resource may have.
     pub fn compute_limit(&self, configured_limit: f64) -> u32 {
-        (self.share * configured_limit).ceil() as u32
+        let served_share = select_nth_lowest(self.served_shares, MAX_OUTLIER_COUNT);
+        (self.share.max(served_share) * configured_limit).ceil() as u32
     }
 }
 

@@ -63,7 +63,7 @@ impl CpuLimit {
         let cost = (utilization / call_count).min(max_cost);
         let capacity = (target / cost).max(MIN_CPU_LIMIT);
         self.machine
-            .record_estimate(capacity, cost * call_count, configured_limit);
+            .record_cpu_estimate(call_count, capacity, cost * call_count, configured_limit);
         self.machine_capacity = Some(capacity);
     }
 

@@ -10,7 +10,7 @@ fn limit_ignores_a_stall_falls_at_once_and_rises_slowly() {
         (20, 100.0, 0.45, 3000..=3000),
         (6, 1000.0, 1.0, 3000..=3000),
         (1, 1000.0, 1.0, 700..=701),
-        (85, 700.0, 0.1, 1700..=1850),
+        (85, 630.0, 0.1, 1700..=1850),
         (12, 40.0, 1.0, 128..=129),
     ] {
         for _ in 0..sample_count {
@@ -88,5 +88,15 @@ fn baseline_utilization_is_not_charged_to_calls_but_counts_toward_the_target() {
             expected.contains(&call_count),
             "baseline {baseline}, call_count {call_count}"
         );
+    }
+}
+
+#[test]
+fn limit_returns_to_the_served_calls_soon_after_a_short_loss_of_cpu() {
+    let mut estimator = LimitEstimator::default();
+    for (utilization, expected) in [(1.0, 700..=701), (0.55, 1100..=1110)] {
+        (0..12).for_each(|_| estimator.record_loop_sample(1000.0, utilization, 3000.0));
+        let limit = estimator.compute_limit(3000.0);
+        assert!(expected.contains(&limit), "{limit} is not in {expected:?}");
     }
 }
