@@ -97,7 +97,7 @@ function createTiles({ history, call_capacity: ratedCapacity, call_limit: callLi
       `p50 ${formatNumber(latest.latency_p50_ms)} ms, target ${LATENCY_TARGET_MS} ms`,
       LATENCY_TARGET_MS,
     ),
-    createTile("Aborts", "aborts_per_s", "per second", "Missed speculations and barge-ins"),
+    createTile("Aborts", "aborts_per_s", "per second", "Reasoning and synthesis requests"),
     createTile(
       "Refusals",
       "refusals_per_s",

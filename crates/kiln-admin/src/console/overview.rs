@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use kiln_cluster::{ClusterStatus, NodeKind, NodeSpec};
-use kiln_protocol::node::{Histogram, NodeStatus, Problem, Role};
+use kiln_protocol::node::{Histogram, NodeStatus, Problem, Role, Stage};
 use serde::Serialize;
 
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
@@ -187,6 +187,21 @@ fn sum_increase(
         .sum()
 }
 
+/// Counts the `reasoning` and `tts` requests that workers aborted, as the benchmark does.
+fn count_aborts(earlier: &ClusterStatus, current: &ClusterStatus) -> u64 {
+    let pairs = current
+        .workers
+        .iter()
+        .filter_map(|(name, after)| Some((earlier.workers.get(name)?, after)));
+    pairs
+        .filter(|(before, after)| {
+            before.process_id == after.process_id
+                && matches!(after.stage(), Stage::Reasoning | Stage::Tts)
+        })
+        .map(|(before, after)| after.total_aborts.saturating_sub(before.total_aborts))
+        .sum()
+}
+
 fn build_sample(earlier: &ClusterStatus, current: &ClusterStatus, elapsed: Duration) -> Sample {
     let compute_role_rate = |role, name: &str| {
         sum_increase(earlier, current, role, |status| status.counters.get(name)) as f64
@@ -207,9 +222,11 @@ fn build_sample(earlier: &ClusterStatus, current: &ClusterStatus, elapsed: Durat
             .fold(0.0, |sum, count| sum + count),
         latency_p50_ms: estimate_quantile(&latency_counts, 0.5),
         latency_p90_ms: estimate_quantile(&latency_counts, 0.9),
-        turns_per_s: compute_rate("turns"),
+        // A turn that the caller continues after an early start is committed twice.
+        turns_per_s: compute_rate("turns") - compute_rate("continued_turns"),
         fillers_per_s: compute_rate("fillers"),
-        aborts_per_s: compute_rate("speculation_misses") + compute_rate("barge_ins"),
+        aborts_per_s: count_aborts(earlier, current) as f64
+            / elapsed.as_secs_f64().max(f64::EPSILON),
         refusals_per_s: compute_rate("calls_refused"),
         gateway_refusals_per_s: compute_role_rate(Role::Gateway, "carrier_calls_refused"),
         takeovers_per_s: compute_rate("takeovers"),
