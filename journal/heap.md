@@ -21,11 +21,15 @@ Cores at 2,000 `peak` calls, in simultaneous runs on four cores each:
   also differed in other commits, gave 0.48, 0.46 and 0.51 cores with it against 0.55, 0.53 and 0.50.
   It needed a custom allocator, and raised private memory from 1.2 to 2.9 MiB, or by 5 GiB for
   3,000 workers.
-- **The main thread's block cache in front of glibc: kept** for workers. They took 0.44, 0.43 and 0.41 cores against
+- **The main thread's block cache in front of glibc: kept at first** for workers. They took 0.44, 0.43 and 0.41 cores against
   0.51, 0.46 and 0.46. Unchanged roles also differed by up to 12% in those pairs, so its own gain is about 4%. It
   costs 0.4 MiB under load.
 - **Unmapping a worker's start-up code: rejected** (6ade9e9, removed likewise). It lowered the resident figure by
   about 6 MiB and freed nothing, because those pages are shared.
+- **The block cache and the log writer's prefetch by address: removed.** Both are in da03fc8
+  (`crates/kiln/src/heap/cache.rs`, `first_call_address`). The cache had gained 3% in a controller and about 4% in a
+  worker, and the address 1% ([controller-cpu.md](controller-cpu.md)). That did not justify a hand-written, unsafe
+  free list under every allocation, or an assumption about `Slab`'s memory layout. The removal was not measured again.
 
 The allocator must be chosen before the arguments are parsed, since parsing allocates. It reads
 `/proc/self/cmdline` once.

@@ -94,8 +94,6 @@ pub struct Writer {
     settings: WriterSettings,
     rng: StdRng,
     calls: Slab<Call>,
-    /// For prefetching only, because a lookup in `calls` would itself wait for the cache line.
-    first_call_address: usize,
     next_generation: u32,
     groups: Vec<Group>,
     /// The index in `groups` of each group that has been connected or named by a takeover.
@@ -133,7 +131,6 @@ impl Writer {
             settings,
             rng,
             calls: Slab::new(),
-            first_call_address: 0,
             next_generation: 0,
             groups: Vec::new(),
             group_indexes: FxHashMap::default(),
@@ -368,9 +365,9 @@ impl Writer {
     /// Starts to load the call's state into the cache, ahead of [`Self::prefetch_buffer`].
     #[inline]
     pub fn prefetch_state(&self, handle: CallHandle) {
-        let call = std::ptr::without_provenance::<Call>(self.first_call_address)
-            .wrapping_add(handle.index());
-        kiln_protocol::prefetch_bytes(call, size_of::<Call>());
+        if let Some(call) = self.calls.get(handle.index()) {
+            kiln_protocol::prefetch_bytes::<Call>(call, size_of::<Call>());
+        }
     }
 
     /// Starts to load the memory that [`Self::append_frames`] will write.
@@ -554,7 +551,7 @@ impl Writer {
         if self.linger_deadlines.len() <= key.handle.index() {
             self.linger_deadlines.push(Timestamp::MAX);
         }
-        let call = self.calls.vacant_entry().insert(Call {
+        self.calls.vacant_entry().insert(Call {
             key,
             group_index,
             tail: None,
@@ -563,11 +560,7 @@ impl Writer {
             adopted_frame_count: 0,
             adopted_frames: Bytes::new(),
             stall: Stall::default(),
-        });
-        self.first_call_address = std::ptr::from_ref(call)
-            .wrapping_sub(key.handle.index())
-            .addr();
-        call
+        })
     }
 
     fn emit_event(&mut self, key: CallKey, event: WriterEvent) {

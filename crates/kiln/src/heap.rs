@@ -5,16 +5,12 @@
 
 #![allow(unsafe_code)]
 
-mod cache;
-
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::LazyLock;
 
 use libmimalloc_sys::{mi_option_purge_delay, mi_option_set_default};
 use mimalloc::MiMalloc;
 use rustix::fs::{Mode, OFlags};
-
-use self::cache::SizeClass;
 
 /// How long free memory stays resident, so that periodic work does not fault it in again.
 const PURGE_DELAY_MS: std::ffi::c_long = 2500;
@@ -33,9 +29,8 @@ static IS_WORKER: LazyLock<bool> = LazyLock::new(|| {
 
 struct Allocator;
 
-/// Configures the allocator for a process whose event loop runs on this thread.
+/// Configures the allocator before the process starts a second thread.
 pub(crate) fn configure_heap() {
-    cache::enable_cache();
     // SAFETY: the process has one thread so far.
     unsafe { mi_option_set_default(mi_option_purge_delay, PURGE_DELAY_MS) };
 }
@@ -47,49 +42,26 @@ macro_rules! call_backend {
     };
 }
 
-/// Returns the layout of the backend's block for `layout`, which lets any thread cache the block.
-#[inline]
-fn round_layout(layout: Layout) -> Layout {
-    SizeClass::from_layout(layout).map_or(layout, |class| class.layout)
-}
-
 // SAFETY: `IS_WORKER` never changes, so each block returns to the allocator that made it.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        SizeClass::from_layout(layout)
-            .and_then(SizeClass::pop_block)
-            .unwrap_or_else(|| unsafe { call_backend!(alloc(round_layout(layout))) })
+        unsafe { call_backend!(alloc(layout)) }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe { call_backend!(alloc_zeroed(round_layout(layout))) }
+        unsafe { call_backend!(alloc_zeroed(layout)) }
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        if !SizeClass::from_layout(layout).is_some_and(|class| unsafe { class.push_block(block) }) {
-            unsafe { call_backend!(dealloc(block, round_layout(layout))) }
-        }
+        unsafe { call_backend!(dealloc(block, layout)) }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        unsafe {
-            let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
-            match [layout, new_layout].map(SizeClass::from_layout) {
-                [None, None] => return call_backend!(realloc(block, layout, new_size)),
-                [class, new_class] if class == new_class => return block,
-                _ => {}
-            }
-            let new_block = self.alloc(new_layout);
-            if !new_block.is_null() {
-                new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
-                self.dealloc(block, layout);
-            }
-            new_block
-        }
+        unsafe { call_backend!(realloc(block, layout, new_size)) }
     }
 }
 
