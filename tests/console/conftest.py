@@ -75,8 +75,11 @@ class Console:
 
     def generate_calls(self, *arguments: str) -> None:
         archive = self.cluster.directory / ".kiln/data/archive"
-        generator = "cargo run --quiet --package kiln-admin --example generate_archive --".split()
-        subprocess.run([*generator, str(archive), *arguments], cwd=REPOSITORY, check=True)
+        # With these options, the build of `cargo test --workspace` is reused.
+        build = "cargo build --quiet --workspace --example generate_archive"
+        subprocess.run(build.split(), cwd=REPOSITORY, check=True)
+        generator = REPOSITORY / "target/debug/examples/generate_archive"
+        subprocess.run([generator, archive, "--calls=110"], check=True)
 
     def find_call_owner(self) -> str:
         members = self.read_json("cluster", "status")["members"]
