@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use kiln_net::{ConnectionId, Event, Lane, Node, read_clock};
+use kiln_net::{ConnectionId, Event, Node, read_clock};
 use kiln_protocol::ingest::Downlink;
 use kiln_protocol::node::{NodeStatus, Role, Service};
 use kiln_protocol::{Message, Timestamp};
@@ -101,7 +101,7 @@ impl ClientDriver {
             }
         }
         while let Some((connection, uplink)) = self.client.poll_uplink(now) {
-            node.send(connection, Lane::Bulk, &uplink);
+            node.send(connection, &uplink);
         }
         node.flush();
     }

@@ -81,9 +81,8 @@ pub fn run(
             match output {
                 Output::Send {
                     connection,
-                    lane,
                     payload,
-                } => node.send_parts(connection, lane, &[payload]),
+                } => node.send_parts(connection, &[payload]),
                 Output::Close(connection) => node.close(connection),
             }
         }

@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use kiln_protocol::worker::{Request, Response, request};
-use kiln_protocol::{ConnectionId, Lane, Message, Timestamp};
+use kiln_protocol::{ConnectionId, Message, Timestamp};
 use slab::Slab;
 
 use crate::error::ProtocolError;
@@ -58,7 +58,6 @@ impl OperatorTools {
         let connection = self.0.remove(call_index - FIRST_OPERATOR_CALL_INDEX);
         outputs.push(Output::Send {
             connection,
-            lane: Lane::Bulk,
             payload: Bytes::from(response.encode_to_vec()),
         });
     }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::{Bytes, BytesMut};
-use kiln_protocol::{ConnectionId, Lane, Message};
+use kiln_protocol::{ConnectionId, Message};
 
 const ENCODE_BUFFER_BYTES: usize = 64 << 10;
 
@@ -14,8 +14,6 @@ pub enum Output {
     Send {
         /// The destination.
         connection: ConnectionId,
-        /// The send queue.
-        lane: Lane,
         /// The encoded message.
         payload: Bytes,
     },
@@ -31,7 +29,7 @@ pub(crate) struct OutputQueue {
 }
 
 impl OutputQueue {
-    pub fn push_message(&mut self, connection: ConnectionId, lane: Lane, message: &impl Message) {
+    pub fn push_message(&mut self, connection: ConnectionId, message: &impl Message) {
         let length = message.encoded_len();
         if self.encode_buffer.capacity() < length {
             self.encode_buffer.reserve(length.max(ENCODE_BUFFER_BYTES));
@@ -40,7 +38,6 @@ impl OutputQueue {
         let payload = self.encode_buffer.split().freeze();
         self.push(Output::Send {
             connection,
-            lane,
             payload,
         });
     }

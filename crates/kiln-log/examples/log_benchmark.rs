@@ -17,7 +17,7 @@ use kiln_archive::Archive;
 use kiln_log::{
     CallHandle, Claim, Flush, ReplicaId, ReplicaSettings, Writer, WriterEvent, WriterSettings,
 };
-use kiln_net::{ClusterAccess, Event, Lane, Node, NodeHandle, NodeOptions, read_clock};
+use kiln_net::{ClusterAccess, Event, Node, NodeHandle, NodeOptions, read_clock};
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::node::{Member, Role, Service};
 use kiln_protocol::{CallId, Timestamp};
@@ -294,7 +294,7 @@ fn run_writer(index: u64, shared: Arc<Shared>) -> Result<()> {
         generator.handle_events(now)?;
         generator.writer.handle_timeout(now);
         while let Some((connection, message)) = generator.writer.poll_transmit() {
-            node.send_parts(connection, Lane::Bulk, &[message]);
+            node.send_parts(connection, &[message]);
         }
     }
 }

@@ -7,7 +7,7 @@ use kiln_archive::{Archive, ArchiveWorker};
 use kiln_liveness::LoopMeter;
 use kiln_net::{Event, Node, read_clock};
 use kiln_protocol::node::{Histogram, Member, NodeStatus, Problem, Service};
-use kiln_protocol::{ConnectionId, Lane, Timestamp};
+use kiln_protocol::{ConnectionId, Timestamp};
 use kiln_store::{JournalPair, Position};
 use serde::{Deserialize, Serialize};
 
@@ -247,7 +247,7 @@ impl Driver {
             self.replica.handle_timeout(now)?;
             while let Some((connection, message)) = self.replica.poll_transmit() {
                 self.pacing.record_message(connection, message.len(), now);
-                self.node.send_parts(connection, Lane::Bulk, &[message]);
+                self.node.send_parts(connection, &[message]);
             }
             self.submit_archive_requests();
             let position = self.replica.journals().entries.appended_position();

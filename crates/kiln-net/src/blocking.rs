@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kiln_protocol::node::{NodeStatus, Service};
-use kiln_protocol::{ConnectionId, Lane, Message};
+use kiln_protocol::{ConnectionId, Message};
 use rustc_hash::FxHashMap;
 
 use crate::{ClusterAccess, Error, Event, Node, NodeOptions, read_clock};
@@ -42,13 +42,12 @@ impl BlockingConnection {
 
     /// Queues a protobuf message, which the next receive writes.
     pub fn send(&mut self, message: &impl Message) {
-        self.node.send(self.connection, Lane::Bulk, message);
+        self.node.send(self.connection, message);
     }
 
     /// Queues an encoded message, which the next receive writes.
     pub fn send_bytes(&mut self, payload: Bytes) {
-        self.node
-            .send_parts(self.connection, Lane::Bulk, &[payload]);
+        self.node.send_parts(self.connection, &[payload]);
     }
 
     /// Waits for the next message and decodes it.

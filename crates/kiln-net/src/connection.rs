@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kiln_protocol::node::{ClusterId, Hello, HelloReply, Service, hello_reply};
-use kiln_protocol::{ConnectionId, Lane, Message};
+use kiln_protocol::{ConnectionId, Message};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use socket2::Socket;
@@ -185,8 +185,7 @@ impl Connection {
     ) -> io::Result<bool> {
         let result = self.read_messages(buffer, events);
         if let Some(reply) = self.receiver.unsent_reply.take() {
-            self.outbox
-                .push_with(Lane::Urgent, |buffer| reply.encode_raw(buffer));
+            self.outbox.push_with(|buffer| reply.encode_raw(buffer));
             // A refusal is written before the error in `result` closes the connection.
             let flush_result = self.flush();
             return result.and_then(|has_more| flush_result.map(|()| has_more));

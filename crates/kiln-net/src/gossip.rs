@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use foca::{AccumulatingRuntime, Foca, NoCustomBroadcast, PeriodicParams, PostcardCodec, Timer};
 use kiln_protocol::node::{Member, Role, Service};
-use kiln_protocol::{ConnectionId, Lane, Timestamp};
+use kiln_protocol::{ConnectionId, Timestamp};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
@@ -143,9 +143,7 @@ impl Gossip {
                 .connections
                 .entry(peer.member.address)
                 .or_insert_with_key(|address| transport.connect(address, Service::Gossip));
-            transport.enqueue_message(*connection, |outbox| {
-                outbox.push_parts(Lane::Bulk, &[payload])
-            });
+            transport.enqueue_message(*connection, |outbox| outbox.push_parts(&[payload]));
         }
         has_changed.then(|| self.list_members(now))
     }

@@ -4,7 +4,7 @@
 //! connection first sends a [`Hello`](kiln_protocol::node::Hello), which the listener accepts or refuses.
 //!
 //! ```no_run
-//! # use kiln_net::{Event, Lane, Node, NodeOptions};
+//! # use kiln_net::{Event, Node, NodeOptions};
 //! # use kiln_protocol::Timestamp;
 //! # fn serve(options: NodeOptions) -> Result<(), kiln_net::Error> {
 //! let mut node = Node::start(options)?;
@@ -12,7 +12,7 @@
 //!     node.poll(Timestamp::MAX)?;
 //!     while let Some(event) = node.next_event() {
 //!         if let Event::Message { connection, payload, .. } = event {
-//!             node.send_parts(connection, Lane::Bulk, &[payload]);
+//!             node.send_parts(connection, &[payload]);
 //!         }
 //!     }
 //! }
@@ -37,7 +37,7 @@ mod transport;
 pub use blocking::{BlockingConnection, fetch_statuses};
 pub use error::Error;
 pub use handle::NodeHandle;
-pub use kiln_protocol::{ConnectionId, Lane};
+pub use kiln_protocol::ConnectionId;
 pub use mio;
 pub use node::Node;
 pub use options::{ClusterAccess, NodeOptions};

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use kiln_protocol::node::{Member, MemberList, NodeStatus, Service};
-use kiln_protocol::{ConnectionId, Lane, Message, Timestamp};
+use kiln_protocol::{ConnectionId, Message, Timestamp};
 use signal_hook::consts::{SIGTERM, SIGUSR1, SIGUSR2};
 
 use crate::directory::Subscription;
@@ -173,14 +173,14 @@ impl Node {
     }
 
     /// Queues a protobuf message.
-    pub fn send(&mut self, connection: ConnectionId, lane: Lane, message: &impl Message) {
-        self.transport.send(connection, lane, message);
+    pub fn send(&mut self, connection: ConnectionId, message: &impl Message) {
+        self.transport.send(connection, message);
     }
 
     /// Queues one message that is the concatenation of `parts`. Large parts are not copied.
-    pub fn send_parts(&mut self, connection: ConnectionId, lane: Lane, parts: &[Bytes]) {
+    pub fn send_parts(&mut self, connection: ConnectionId, parts: &[Bytes]) {
         self.transport
-            .enqueue_message(connection, |outbox| outbox.push_parts(lane, parts));
+            .enqueue_message(connection, |outbox| outbox.push_parts(parts));
     }
 
     /// Closes `connection`. No further event names it.
@@ -249,7 +249,6 @@ impl Node {
                     self.subscribers.push(connection);
                     self.transport.send(
                         connection,
-                        Lane::Bulk,
                         &MemberList {
                             members: self.members.clone(),
                         },
@@ -267,8 +266,7 @@ impl Node {
                     .subscribers
                     .retain(|subscriber| *subscriber != connection),
                 (Service::Status, Event::Accepted { .. }, _) => {
-                    self.transport
-                        .send(connection, Lane::Bulk, &self.handle.get_status())
+                    self.transport.send(connection, &self.handle.get_status())
                 }
                 (Service::Status, event @ Event::Message { .. }, _) => return Some(event),
                 (Service::Status, _, Membership::Gossip(_))
@@ -285,9 +283,8 @@ impl Node {
         let list = MemberList { members };
         let payload = [Bytes::from(list.encode_to_vec())];
         for subscriber in &self.subscribers {
-            self.transport.enqueue_message(*subscriber, |outbox| {
-                outbox.push_parts(Lane::Bulk, &payload)
-            });
+            self.transport
+                .enqueue_message(*subscriber, |outbox| outbox.push_parts(&payload));
         }
         self.members = list.members;
         self.transport.events.push_back(Event::MembersChanged);

@@ -69,7 +69,7 @@ fn configure_stream(stream: Socket) -> io::Result<Socket> {
             .with_interval(Duration::from_secs(1)),
     )?;
     stream.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
-    // Unsent bulk data stays in the outbox, where an urgent message can overtake it.
+    // Unsent data stays in the outbox, where it counts toward the connection's queued bytes.
     stream.set_tcp_notsent_lowat(256 << 10)?;
     stream.set_tcp_thin_linear_timeouts(true)?;
     shorten_retransmission_timers(&stream);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kiln_protocol::node::{ClusterId, Hello, Member, Service};
-use kiln_protocol::{ConnectionId, Lane, Message, PROTOCOL_VERSION, Timestamp};
+use kiln_protocol::{ConnectionId, Message, PROTOCOL_VERSION, Timestamp};
 use mio::unix::SourceFd;
 use mio::{Interest, Token};
 use slab::Slab;
@@ -145,7 +145,6 @@ impl Transport {
         let id = self.insert_connection(Some(service));
         self.send(
             id,
-            Lane::Urgent,
             &Hello {
                 service: service.into(),
                 min_protocol_version: Some(get_min_version(service, self.hello.role())),
@@ -202,9 +201,9 @@ impl Transport {
         connection.attach_stream(stream, self.poll.registry(), get_token(id.index()))
     }
 
-    pub(crate) fn send(&mut self, id: ConnectionId, lane: Lane, message: &impl Message) {
+    pub(crate) fn send(&mut self, id: ConnectionId, message: &impl Message) {
         self.enqueue_message(id, |outbox| {
-            outbox.push_with(lane, |buffer| message.encode_raw(buffer))
+            outbox.push_with(|buffer| message.encode_raw(buffer))
         });
     }
 

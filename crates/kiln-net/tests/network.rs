@@ -58,7 +58,7 @@ impl EchoServer {
                         ..
                     } = event
                     {
-                        node.send_parts(connection, Lane::Bulk, &[payload]);
+                        node.send_parts(connection, &[payload]);
                     }
                 }
             }

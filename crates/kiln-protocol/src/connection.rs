@@ -18,12 +18,3 @@ impl ConnectionId {
         self.index as usize
     }
 }
-
-/// The send queue of a message. Order is kept within each lane.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
-    /// Overtakes queued bulk messages; for cancellations.
-    Urgent,
-    /// Everything else.
-    Bulk,
-}

@@ -15,7 +15,7 @@ mod time;
 mod transcript;
 mod validation;
 
-pub use connection::{ConnectionId, Lane};
+pub use connection::ConnectionId;
 pub use frame::{Audio, FRAME_BYTES, FRAME_DURATION};
 pub use ids::{CallId, Epoch, ParseCallIdError};
 pub use prefetch::prefetch_bytes;

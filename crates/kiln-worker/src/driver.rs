@@ -7,7 +7,7 @@ use kiln_liveness::LoopMeter;
 use kiln_net::{Event, Node, read_clock, read_cpu_us};
 use kiln_protocol::node::NodeStatus;
 use kiln_protocol::worker::{AgentDescription, ToWorker};
-use kiln_protocol::{Lane, Message, Timestamp};
+use kiln_protocol::{Message, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::dialer::Dialer;
@@ -101,7 +101,7 @@ pub fn run(settings: Settings, mut node: Node, model: impl Model) -> io::Result<
                 new_connections.swap_remove(index);
                 message.agent.clone_from(&settings.agent);
             }
-            node.send(connection, Lane::Bulk, &message);
+            node.send(connection, &message);
         }
         if drain_deadline.is_some_and(|deadline| worker.is_idle() || deadline <= now) {
             node.flush();

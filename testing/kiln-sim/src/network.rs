@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kiln_protocol::node::Service;
-use kiln_protocol::{ConnectionId, Lane, Timestamp};
+use kiln_protocol::{ConnectionId, Timestamp};
 use rand::Rng;
 use slab::Slab;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -42,7 +42,6 @@ pub(crate) struct Input {
 
 struct InFlight {
     segment: Segment,
-    lane: Lane,
     sent_at: Timestamp,
     due_at: Timestamp,
 }
@@ -98,7 +97,7 @@ impl Network {
         };
         self.endpoints
             .extend([source, destination].map(create_endpoint));
-        self.transmit_segment(environment, id, Lane::Urgent, Segment::Open(source));
+        self.transmit_segment(environment, id, Segment::Open(source));
         self.assign_connection_id(id)
     }
 
@@ -107,11 +106,10 @@ impl Network {
         environment: &mut Environment,
         node: NodeKind,
         connection: ConnectionId,
-        lane: Lane,
         payload: Bytes,
     ) {
         if let Some(id) = self.find_endpoint(node, connection) {
-            self.transmit_segment(environment, id, lane, Segment::Message(payload));
+            self.transmit_segment(environment, id, Segment::Message(payload));
         }
     }
 
@@ -200,9 +198,7 @@ impl Network {
                 return None;
             }
             // The kernel answers, even for a paused process.
-            Segment::Open(_) => {
-                self.transmit_segment(environment, peer_id, Lane::Urgent, Segment::Established)
-            }
+            Segment::Open(_) => self.transmit_segment(environment, peer_id, Segment::Established),
             Segment::Established => {}
             Segment::Message(payload) => {
                 environment.outcome.digest =
@@ -238,7 +234,6 @@ impl Network {
         &mut self,
         environment: &mut Environment,
         id: EndpointId,
-        lane: Lane,
         segment: Segment,
     ) {
         let nodes = [id.0, id.0 ^ 1].map(|index| self.endpoints[index].node);
@@ -248,26 +243,12 @@ impl Network {
         }
         let sent_at = environment.true_time;
         let due_at = sent_at + draw_latency(environment, nodes);
-        let mut index = endpoint.outgoing.len();
-        if lane == Lane::Urgent {
-            let bulk_count = endpoint
-                .outgoing
-                .iter()
-                .rev()
-                .take_while(|queued| queued.lane == Lane::Bulk)
-                .count();
-            index -= environment.rng.random_range(0..=bulk_count);
-        }
-        endpoint.outgoing.insert(
-            index,
-            InFlight {
-                segment,
-                lane,
-                sent_at,
-                due_at,
-            },
-        );
-        if index == 0 {
+        endpoint.outgoing.push_back(InFlight {
+            segment,
+            sent_at,
+            due_at,
+        });
+        if endpoint.outgoing.len() == 1 {
             environment.schedule_event(due_at, Event::Deliver(id));
         }
     }
@@ -279,7 +260,7 @@ impl Network {
             endpoint
                 .outgoing
                 .truncate(environment.rng.random_range(0..=endpoint.outgoing.len()));
-            self.transmit_segment(environment, id, Lane::Bulk, Segment::Close);
+            self.transmit_segment(environment, id, Segment::Close);
             self.endpoints[id.0].is_closed = true;
         }
     }

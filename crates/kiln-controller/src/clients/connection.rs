@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use kiln_protocol::frame::{AgentFrame, FrameAck};
 use kiln_protocol::ingest::{Adopt, ClientReport, ControllerControl, Downlink, controller_control};
-use kiln_protocol::{ConnectionId, Lane, Timestamp};
+use kiln_protocol::{ConnectionId, Timestamp};
 use zerocopy::IntoBytes;
 
 use crate::error::ProtocolError;
@@ -142,7 +142,7 @@ impl ClientConnection {
             adoptions: std::mem::take(&mut self.adoptions),
             ..status.clone()
         };
-        outputs.push_message(self.connection, Lane::Bulk, &downlink);
+        outputs.push_message(self.connection, &downlink);
         (self.flushed_at, self.flush_at) = (now, now + HEARTBEAT_INTERVAL);
     }
 }

@@ -18,7 +18,7 @@ use kiln_call::{Call, Context, RequestId};
 use kiln_log::{Writer, WriterEvent};
 use kiln_protocol::ingest::Downlink;
 use kiln_protocol::node::{Hello, Member, Role, Service};
-use kiln_protocol::{ConnectionId, Lane, Timestamp};
+use kiln_protocol::{ConnectionId, Timestamp};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -374,7 +374,6 @@ impl Controller {
         while let Some((connection, payload)) = self.writer.poll_transmit() {
             self.outputs.push(Output::Send {
                 connection,
-                lane: Lane::Bulk,
                 payload,
             });
         }

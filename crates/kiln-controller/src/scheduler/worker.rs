@@ -2,7 +2,7 @@
 
 use kiln_protocol::node::WorkerLoad;
 use kiln_protocol::worker::ToWorker;
-use kiln_protocol::{ConnectionId, Lane, Timestamp, ZONE_COUNT};
+use kiln_protocol::{ConnectionId, Timestamp, ZONE_COUNT};
 
 use crate::output::OutputQueue;
 
@@ -164,7 +164,7 @@ impl Worker {
     pub fn flush_batch(&mut self, now: Timestamp, outputs: &mut OutputQueue) {
         let batch = &mut self.batch;
         batch.clock_us = now.as_micros();
-        outputs.push_message(self.connection, Lane::Bulk, batch);
+        outputs.push_message(self.connection, batch);
         batch.fences.clear();
         batch.cancelled_request_ids.clear();
         batch.promoted_request_ids.clear();

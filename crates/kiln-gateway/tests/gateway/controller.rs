@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kiln_media::{Attachment, Effect, GatewayHealth, Gateways, MediaPaths, Route};
-use kiln_net::{ConnectionId, Event, Lane, Node, read_clock};
+use kiln_net::{ConnectionId, Event, Node, read_clock};
 use kiln_protocol::frame::{AgentFrame, CallerFrame, UplinkFrame, parse_packed};
 use kiln_protocol::ingest::client_control::Kind as Request;
 use kiln_protocol::ingest::controller_control::Kind as Reply;
@@ -430,7 +430,7 @@ pub fn run_controller(mut node: Node, state: Arc<Mutex<ControllerState>>) {
             } else {
                 u64::MAX
             });
-            node.send(*connection, Lane::Bulk, &std::mem::take(downlink));
+            node.send(*connection, &std::mem::take(downlink));
         }
     }
 }

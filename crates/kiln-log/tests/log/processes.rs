@@ -10,7 +10,7 @@ use kiln_archive::Archive;
 use kiln_log::{
     CallLog, Flush, LogReader, ReadError, ReplicaId, RunError, Settings, Writer, WriterSettings,
 };
-use kiln_net::{ClusterAccess, Event, Lane, Node, NodeHandle, NodeOptions, read_clock};
+use kiln_net::{ClusterAccess, Event, Node, NodeHandle, NodeOptions, read_clock};
 use kiln_protocol::CallId;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::node::{Member, Role, Service};
@@ -29,7 +29,7 @@ impl WriterNode {
             assert!(now < deadline, "no result within 60 s");
             self.writer.handle_timeout(now);
             while let Some((connection, message)) = self.writer.poll_transmit() {
-                self.node.send_parts(connection, Lane::Bulk, &[message]);
+                self.node.send_parts(connection, &[message]);
             }
             self.node.poll(now + Duration::from_millis(10)).unwrap();
             while let Some(event) = self.node.next_event() {

@@ -7,7 +7,7 @@ use kiln_agent::Toolbox;
 use kiln_net::{ClusterAccess, Event, Node, NodeHandle, NodeOptions, read_clock};
 use kiln_protocol::node::{Member, Role, Stage};
 use kiln_protocol::worker::{FromWorker, Request, ToWorker, ToolRequest, request, response};
-use kiln_protocol::{ConnectionId, Lane, Message};
+use kiln_protocol::{ConnectionId, Message};
 use kiln_worker::{JobEvent, JobId, Model, Settings, ToolModel};
 
 struct Pair {
@@ -85,7 +85,6 @@ fn worker_registers_answers_a_request_and_drains() {
     };
     pair.controller.send(
         connection,
-        Lane::Bulk,
         &ToWorker {
             requests: vec![request],
             ..Default::default()
@@ -104,7 +103,7 @@ fn worker_reconnects_after_a_malformed_message_or_a_close() {
     let mut pair = Pair::start();
     let (first_connection, greeting) = pair.receive_message();
     pair.controller
-        .send_parts(first_connection, Lane::Bulk, &[vec![0xFF; 3].into()]);
+        .send_parts(first_connection, &[vec![0xFF; 3].into()]);
     let (second_connection, _) = pair.receive_message();
     assert_ne!(first_connection, second_connection);
     pair.controller.close(second_connection);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kiln_claims::api::{LedgerEntry, LedgerEvent, Operation, Request, Response};
 use kiln_claims::system::{Admission, Behavior, ClaimsSystem};
-use kiln_protocol::{ConnectionId, Lane, Timestamp};
+use kiln_protocol::{ConnectionId, Timestamp};
 use rand::Rng;
 
 use super::{Context, Process};
@@ -122,7 +122,6 @@ fn commit_entry(
     if let Some(response) = response {
         context.send_message(
             connection,
-            Lane::Bulk,
             serde_json::to_vec(&response).expect("a response is valid JSON"),
         );
     }

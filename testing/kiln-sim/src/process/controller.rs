@@ -90,9 +90,8 @@ impl Process for ControllerProcess {
             match output {
                 Output::Send {
                     connection,
-                    lane,
                     payload,
-                } => context.send_message(connection, lane, payload),
+                } => context.send_message(connection, payload),
                 Output::Close(connection) => context.close_connection(connection),
             }
         }

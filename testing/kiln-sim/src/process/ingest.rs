@@ -3,7 +3,7 @@
 use kiln_client::Client;
 use kiln_protocol::ingest::Downlink;
 use kiln_protocol::node::Service;
-use kiln_protocol::{ConnectionId, Lane, Message, Timestamp, ZONE_COUNT};
+use kiln_protocol::{ConnectionId, Message, Timestamp, ZONE_COUNT};
 
 use super::Context;
 use super::dialer::Dialer;
@@ -53,7 +53,7 @@ impl IngestConnections {
         client: &mut Client<ConnectionId>,
     ) -> Timestamp {
         while let Some((connection, uplink)) = client.poll_uplink(context.now) {
-            context.send_message(connection, Lane::Bulk, uplink.encode_to_vec());
+            context.send_message(connection, uplink.encode_to_vec());
         }
         self.0.dial_nodes(context).min(client.poll_timeout())
     }

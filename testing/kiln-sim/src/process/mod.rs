@@ -13,7 +13,7 @@ mod worker;
 use bytes::Bytes;
 use kiln_log::{Replica, Writer};
 use kiln_protocol::node::{Service, Stage};
-use kiln_protocol::{ConnectionId, Lane, Timestamp};
+use kiln_protocol::{ConnectionId, Timestamp};
 
 pub(crate) use self::client::CALLER_START_TIME;
 use crate::environment::Environment;
@@ -60,14 +60,9 @@ impl Context<'_, '_> {
             .open_connection(self.environment, self.node, destination, service)
     }
 
-    fn send_message(&mut self, connection: ConnectionId, lane: Lane, payload: impl Into<Bytes>) {
-        self.network.send_message(
-            self.environment,
-            self.node,
-            connection,
-            lane,
-            payload.into(),
-        );
+    fn send_message(&mut self, connection: ConnectionId, payload: impl Into<Bytes>) {
+        self.network
+            .send_message(self.environment, self.node, connection, payload.into());
     }
 
     fn close_connection(&mut self, connection: ConnectionId) {

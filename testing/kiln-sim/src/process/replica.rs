@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kiln_log::{Replay, Replica, ReplicaId};
 use kiln_protocol::node::Service;
-use kiln_protocol::{Lane, Timestamp, ZONE_COUNT};
+use kiln_protocol::{Timestamp, ZONE_COUNT};
 use kiln_store::{JournalPair, MemoryDisk};
 use rand::Rng;
 
@@ -177,7 +177,7 @@ impl Process for ReplicaProcess {
             .handle_timeout(context.now)
             .expect("the simulated disk reports no I/O error");
         while let Some((connection, payload)) = self.replica.poll_transmit() {
-            context.send_message(connection, Lane::Bulk, payload);
+            context.send_message(connection, payload);
         }
         if self.replica.has_stopped() {
             // A later rollback may restore the record of this stop.

@@ -7,7 +7,7 @@ use kiln_agent::{ToolCall, ToolOutcome};
 use kiln_claims::tools::{build_request, parse_response};
 use kiln_protocol::node::{Service, Stage};
 use kiln_protocol::worker::{Request, ToolResponse, response};
-use kiln_protocol::{ConnectionId, Lane, Timestamp};
+use kiln_protocol::{ConnectionId, Timestamp};
 use kiln_worker::{JobEvent, JobId, Model, build_tool_call};
 
 use super::worker::WorkerProcess;
@@ -117,7 +117,6 @@ impl Process for ToolProcess {
             let connection = context.open_connection(NodeKind::Claims, Service::Admin);
             context.send_message(
                 connection,
-                Lane::Bulk,
                 serde_json::to_vec(&request).expect("a request is valid JSON"),
             );
             self.attempts.insert(

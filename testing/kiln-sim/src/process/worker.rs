@@ -6,7 +6,7 @@ use kiln_claims::KinrossAgent;
 use kiln_models::SimulatedModel;
 use kiln_protocol::node::{Service, Stage};
 use kiln_protocol::worker::{ReplyWords, Response, ToWorker, response};
-use kiln_protocol::{Lane, Message, Timestamp, ZONE_COUNT};
+use kiln_protocol::{Message, Timestamp, ZONE_COUNT};
 use kiln_worker::{Model, Worker};
 use rand::Rng;
 
@@ -78,7 +78,7 @@ impl<M: Model> Process for WorkerProcess<M> {
             if message.responses.iter().any(has_payout_plan) {
                 context.environment.fire_trigger(Trigger::PayoutPlanned);
             }
-            context.send_message(connection, Lane::Bulk, message.encode_to_vec());
+            context.send_message(connection, message.encode_to_vec());
         }
         let deadline = self
             .dialer
