@@ -28,6 +28,8 @@ pub struct LocalOptions {
     pub models: Option<ModelKind>,
     /// The model profile; the built-in one by default.
     pub profile: Option<PathBuf>,
+    /// The simulated workers that `profile` needs for `calls`, in the order of [`Stage::ALL`].
+    pub worker_counts: [u32; Stage::ALL.len()],
     /// Seeds the simulated stages and the claims server; random by default.
     pub seed: Option<u64>,
     /// Whether to start gateways.
@@ -116,14 +118,7 @@ pub fn plan_local_cluster(options: &LocalOptions) -> Result<(ClusterFile, PortRe
 
 fn plan_hosts(options: &LocalOptions, layout: &Layout) -> Result<Vec<Host>> {
     let calls = options.calls;
-    let fleet = kiln_models::Profile::load(options.profile.as_deref())?.size_fleet(calls);
-    let mut fleet = [
-        fleet.asr,
-        fleet.turn_detector,
-        fleet.reasoning,
-        fleet.tts,
-        fleet.tool,
-    ];
+    let mut fleet = options.worker_counts;
     if options.models == Some(ModelKind::Speech) {
         // A speech worker has several threads, and each process loads its own weights.
         fleet.fill(ZONE_COUNT);

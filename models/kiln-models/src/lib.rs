@@ -4,7 +4,6 @@ pub mod distribution;
 pub mod profile;
 pub mod script;
 mod stages;
-pub mod toml_file;
 
 pub use distribution::{LogNormal, Probability, ScoreTable};
 pub use profile::{Fleet, Profile};

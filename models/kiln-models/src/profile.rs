@@ -3,9 +3,9 @@
 use std::num::{NonZeroU16, NonZeroU32};
 use std::path::Path;
 
+use kiln_toml::{TomlFileError, load_toml, parse_toml};
 use serde::{Deserialize, Deserializer, de};
 
-use crate::toml_file::{TomlFileError, load_toml, parse_toml};
 use crate::{LogNormal, Probability, ScoreTable};
 
 /// The text of the built-in profile.
@@ -168,6 +168,19 @@ pub struct Fleet {
     pub reasoning: u32,
     pub tts: u32,
     pub tool: u32,
+}
+
+impl Fleet {
+    /// Returns the worker counts in the order of `Stage::ALL`.
+    pub fn to_array(self) -> [u32; 5] {
+        [
+            self.asr,
+            self.turn_detector,
+            self.reasoning,
+            self.tts,
+            self.tool,
+        ]
+    }
 }
 
 /// The `[end_of_turn_score]` table.

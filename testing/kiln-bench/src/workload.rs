@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use indexmap::IndexMap;
 use kiln_models::LogNormal;
-use kiln_models::toml_file::parse_toml;
+use kiln_toml::parse_toml;
 use serde::Deserialize;
 
 use crate::fault::Fault;

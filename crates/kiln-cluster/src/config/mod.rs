@@ -57,7 +57,7 @@ impl ClusterConfig {
     /// Only parses the file, which is enough to find the data directory and stop the nodes.
     pub fn load_unchecked(path: &Path) -> Result<Self> {
         Ok(Self {
-            file: kiln_models::toml_file::load_toml(path)?,
+            file: kiln_toml::load_toml(path)?,
             path: resolve_directory(path)?,
         })
     }
@@ -138,14 +138,9 @@ impl ClusterConfig {
         Ok(settings)
     }
 
-    /// Loads the model profile.
-    pub fn load_profile(&self) -> Result<kiln_models::Profile> {
-        let path = self
-            .file
-            .profile
-            .as_deref()
-            .map(|path| self.resolve_path(path));
-        Ok(kiln_models::Profile::load(path.as_deref())?)
+    /// Returns the model profile's path, or `None` for the built-in profile.
+    pub fn get_profile_path(&self) -> Option<PathBuf> {
+        Some(self.resolve_path(self.file.profile.as_deref()?))
     }
 }
 

@@ -175,8 +175,11 @@ fn write_local_config(arguments: &UpArguments) -> Result<Option<PortReservation>
         }
         _ => DEFAULT_CALLS,
     };
+    let calls = arguments.calls.unwrap_or(default_calls.min(DEFAULT_CALLS));
+    let profile = kiln_models::Profile::load(arguments.profile.as_deref())?;
     let options = LocalOptions {
-        calls: arguments.calls.unwrap_or(default_calls.min(DEFAULT_CALLS)),
+        calls,
+        worker_counts: profile.size_fleet(calls).to_array(),
         models: arguments.models,
         profile: arguments.profile.clone(),
         overrides: arguments.overrides.clone(),

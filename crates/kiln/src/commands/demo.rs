@@ -69,8 +69,12 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
             .unwrap_or(STOCK_SCRIPT_NAME.as_ref()),
     )?;
     let has_gateways = arguments.options.transport != TransportKind::Ingest;
+    let calls = 10;
     let local_cluster = LocalCluster::start(&LocalOptions {
-        calls: 10,
+        calls,
+        worker_counts: kiln_models::Profile::reference()
+            .size_fleet(calls)
+            .to_array(),
         has_gateways,
         ..LocalOptions::default()
     })?;

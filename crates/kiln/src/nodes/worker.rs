@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use kiln_cluster::{ClusterConfig, Host};
-use kiln_models::SimulatedModel;
+use kiln_models::{Profile, SimulatedModel};
 use kiln_protocol::DEFAULT_AGENT;
 use kiln_protocol::node::Stage;
 use kiln_worker::{AgentModel, Settings, ToolModel};
@@ -41,7 +41,7 @@ pub(crate) fn build_tool_backend(config: &ClusterConfig) -> Result<ToolBackend> 
 
 pub(super) fn check_settings(NodeContext { config, .. }: &NodeContext) -> Result<()> {
     config.parse_section::<Settings>("worker", &config.file.worker)?;
-    config.load_profile()?;
+    Profile::load(config.get_profile_path().as_deref())?;
     build_tool_backend(config).map(drop)
 }
 
@@ -86,7 +86,7 @@ pub(crate) fn run(arguments: &Arguments, application: &Application) -> Result<()
         crate::process::set_batch_scheduling();
         let model = SimulatedModel::new(
             stage,
-            Arc::new(config.load_profile()?),
+            Arc::new(Profile::load(config.get_profile_path().as_deref())?),
             Arc::new(agent),
             context.derive_seed(),
         );

@@ -70,8 +70,10 @@ pub fn run_benchmark(
         None => Vec::new(),
     };
     overrides.extend_from_slice(&options.overrides);
+    let profile = kiln_models::Profile::load(options.profile.as_deref())?;
     let local_options = LocalOptions {
         calls: options.calls,
+        worker_counts: profile.size_fleet(options.calls).to_array(),
         profile: options.profile.clone(),
         seed: Some(workload.seed),
         has_gateways: options.transport != TransportKind::Ingest,
@@ -144,7 +146,7 @@ impl<'a> Run<'a> {
             schedule: options.build_schedule(workload),
             endpoints,
             all_gateways: list_gateways(cluster, options.transport)?,
-            profile: cluster.config.load_profile()?,
+            profile: kiln_models::Profile::load(cluster.config.get_profile_path().as_deref())?,
         })
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use kiln_claims::Question;
-use kiln_models::toml_file::parse_toml;
+use kiln_toml::parse_toml;
 use serde::Deserialize;
 
 pub use self::player::{PlayedCall, ScriptListener, play_script};
