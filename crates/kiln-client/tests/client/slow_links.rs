@@ -19,9 +19,9 @@ fn run_with_round_trips(harness: &mut Harness, round_trips_ms: [u64; 3], duratio
 }
 
 #[test]
-fn calls_leave_a_slow_link_for_a_healthy_one() {
+fn calls_leave_a_slow_link_for_a_healthy_one_although_it_is_overloaded() {
     let harness = &mut start_calls();
-
+    harness.controllers[2].is_overloaded = true;
     run_with_round_trips(harness, [150, 150, 0], 900);
     assert_eq!(harness.client.metrics().failover_count, 0);
     run_with_round_trips(harness, [150, 150, 150], 50);
