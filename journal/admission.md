@@ -111,3 +111,22 @@ measured. The next thing to try is the idle share of each node's cores: CPU use 
 
 When the agent began to write a note for each turn, the queued notes counted as load on the claims system, and
 `controller-faults` refused 44% of its calls. Requests that no caller waits for are now left out.
+
+## Load that calls did not cause
+A new cluster on three 8-core hosts admitted 321 of its first 666 calls. Idle workers reported 0.12-0.2, apparently from
+their start-up, and are probed only every 5 s. Weighted by 2.5 and divided among no calls, that gave the minimum limit
+of 128, which had recovered only to 1,500 after 45 s. Likewise, the upload of an archive backlog cut the limit to 1,400
+of 2,000, and a short loss of CPU to the host held it at 45% of the rating. The changes, each tested in virtual time
+except the workers' two:
+
+- Under 32 calls, a loop's utilization is its baseline and gives no estimate. Calls get the range from there to the target.
+  Ignoring small samples alone would leave a lasting baseline of 0.5 limiting the calls to 1.4 times their number.
+- A worker's sample restarts at each new connection, and expires after 1 s.
+- The backlog's rate halves at each sample above 0.4, down to the usual rate of uploads.
+- A CPU's limit is at least the calls that it has just served with headroom, and up to a tenth more.
+
+## CPU time of gateways and replicas
+These roles now also compare their CPU time on a machine with that time plus the idle time of their cores. Summing the
+run-queue waits of a replica's threads was rejected, because threads on separate cores would count as a full one. A role
+is assumed to get a third of its cores, so that other programs cannot stop admission. A replica's CPU time is far from
+linear (three used 0.14 cores for 350 calls and 0.21 for 1,500), so a starved one probably carries well under what it could.

@@ -5,11 +5,10 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use kiln_liveness::LoopMeter;
-use kiln_net::{Event, Node, read_clock, read_unix_ms};
+use kiln_net::{CpuSampler, Event, Node, read_clock, read_unix_ms};
 use kiln_protocol::Timestamp;
 use kiln_protocol::node::Service;
 
-use crate::cpu_sampler::CpuSampler;
 use crate::{AdmissionSettings, Controller, CpuSample, Output, Settings};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
@@ -35,7 +34,7 @@ pub fn run(
         read_clock(),
     );
     let (mut next_status_at, mut was_ready) = (Timestamp::ZERO, false);
-    let mut cpu_sampler = CpuSampler::new();
+    let mut cpu_sampler = CpuSampler::default();
     let (mut loop_meter, mut loop_utilization) = (LoopMeter::new(read_clock()), 0.0);
     while !controller.is_drained() {
         node.poll(controller.poll_timeout())?;

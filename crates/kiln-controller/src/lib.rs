@@ -6,7 +6,6 @@
 //! |---|---|
 //! | `controller` | Routes input to each call's state machine and carries out its outputs |
 //! | `admission` | Limits new calls to the cluster's headroom |
-//! | `cpu_sampler` | Measures the machine's idle CPU for admission |
 //! | `scheduler` | Chooses workers; hedges, resends and cancels requests |
 //! | `clients` | Monitors ingest connections and batches their traffic |
 //! | `agents`, `prompts` | Chooses a call's agent, and synthesizes each agent's fixed prompts |
@@ -16,7 +15,6 @@ mod admission;
 mod agents;
 mod clients;
 mod controller;
-mod cpu_sampler;
 mod driver;
 mod error;
 mod log_dialer;
@@ -26,7 +24,7 @@ mod prompts;
 mod scheduler;
 mod settings;
 
-pub use admission::{CpuSample, MachineSample};
+pub use admission::CpuSample;
 pub use controller::Controller;
 pub use driver::run;
 pub use error::SettingsError;

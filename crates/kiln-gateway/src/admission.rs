@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use kiln_liveness::{LimitEstimator, Load, TARGET_UTILIZATION};
+use kiln_liveness::{
+    CoreLimit, LOOP_TARGET_UTILIZATION, LimitEstimator, Load, MachineSample, TARGET_UTILIZATION,
+};
 use kiln_protocol::Timestamp;
 
 use crate::Settings;
@@ -12,12 +14,15 @@ use crate::Settings;
 const MAX_RINGING_SHARE: f64 = 0.05;
 /// That and a busy loop refuse nothing below this number of calls.
 const MIN_LOADED_CALL_COUNT: usize = 100;
+/// The lowest limit by CPU time. Several gateways may share one core.
+const MIN_CORE_LIMIT: u32 = 64;
 
 pub(crate) struct Admission {
     /// The latest sample of the event loop.
     pub utilization: f64,
     active_call_count: usize,
     estimator: LimitEstimator,
+    cores: CoreLimit,
     configured_limit: f64,
     max_calls_per_second: u32,
     rate_window_start: Timestamp,
@@ -30,6 +35,7 @@ impl Admission {
             utilization: 0.0,
             active_call_count: 0,
             estimator: LimitEstimator::default(),
+            cores: CoreLimit::default(),
             configured_limit: settings.max_calls as f64,
             max_calls_per_second: settings.max_calls_per_second,
             rate_window_start: Timestamp::ZERO,
@@ -44,10 +50,19 @@ impl Admission {
             .record_loop_sample(call_count as f64, utilization, self.configured_limit);
     }
 
+    /// Records a `sample` of the same interval as the latest one of the event loop.
+    pub fn record_machine_sample(&mut self, sample: MachineSample) {
+        self.cores.record_sample(self.active_call_count, sample);
+    }
+
     pub fn compute_load(&self, call_count: usize) -> Load {
+        let core_limit = self
+            .cores
+            .compute_limit(LOOP_TARGET_UTILIZATION)
+            .max(MIN_CORE_LIMIT);
         Load {
             call_count: call_count as u32,
-            limit: self.estimator.compute_limit(self.configured_limit),
+            limit: core_limit.min(self.estimator.compute_limit(self.configured_limit)),
         }
     }
 
@@ -135,6 +150,22 @@ mod tests {
             admission.record_loop_sample(200, utilization);
             assert_eq!(admission.is_growing_too_fast(call_count), expected);
         }
+    }
+
+    #[test]
+    fn nearly_full_core_stops_admission_before_the_event_loop_shows_it() {
+        let mut admission = Admission::new(&Settings::default());
+        for _ in 0..20 {
+            admission.record_loop_sample(115, 0.33);
+            admission.record_machine_sample(MachineSample {
+                core_count: 1,
+                idle_core_count: 0.12,
+                process_core_count: 0.11,
+                node_count: 6,
+            });
+        }
+        assert_eq!(admission.compute_load(115).compute_headroom(), 0);
+        assert_eq!(admission.report_load(115).limit, 115);
     }
 
     #[test]

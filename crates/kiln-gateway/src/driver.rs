@@ -7,7 +7,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use kiln_liveness::LoopMeter;
-use kiln_net::{Event, Node, read_clock, read_unix_ms};
+use kiln_net::{CpuSampler, Event, Node, read_clock, read_unix_ms};
 use kiln_protocol::Timestamp;
 use mio::Token;
 use tokio::sync::mpsc;
@@ -58,6 +58,7 @@ impl Driver {
         let mut next_status_at = Timestamp::ZERO;
         let (mut commands, mut refusal) = (Vec::new(), None);
         let mut loop_meter = LoopMeter::new(read_clock());
+        let mut cpu_sampler = CpuSampler::default();
         while !self.gateway.is_drained(read_clock()) {
             if self.gateway.call_count() == 0 && self.commands.is_empty() {
                 self.node
@@ -104,7 +105,9 @@ impl Driver {
             if let Some(utilization) =
                 loop_meter.poll_utilization(ended_at, kiln_net::read_thread_times)
             {
-                self.gateway.record_loop_utilization(utilization);
+                cpu_sampler.set_members(self.node.member(), self.node.members());
+                self.gateway
+                    .record_cpu_sample(utilization, cpu_sampler.poll_sample(ended_at));
             }
             if self.commands.is_empty() && self.input.ready_sockets.is_empty() {
                 let sleep_duration = now + TICK - ended_at;

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kiln_client::{ClientDriver, ClientEvent, ClientSettings, Invitation};
-use kiln_liveness::LinkState;
+use kiln_liveness::{LinkState, MachineSample};
 use kiln_protocol::ingest::{GatewayReport, Open, SourceKind};
 use kiln_protocol::node::NodeStatus;
 use kiln_protocol::{Audio, Timestamp, prefetch_bytes};
@@ -266,14 +266,17 @@ impl Gateway {
         self.isolation.record_connectivity(clock);
     }
 
-    /// Records the event loop's utilization, every 250 ms. It limits new calls.
-    pub fn record_loop_utilization(&mut self, utilization: f64) {
+    /// Records the event loop's `utilization` and the cores' load, every 250 ms. They limit new calls.
+    pub fn record_cpu_sample(&mut self, utilization: f64, machine: Option<MachineSample>) {
         let calls = self
             .calls
             .iter()
             .filter(|(_, call)| !matches!(call.media, Media::None));
         self.admission
             .record_loop_sample(calls.count(), utilization);
+        if let Some(sample) = machine {
+            self.admission.record_machine_sample(sample);
+        }
     }
 
     /// Refuses new calls, and has the controllers move the others. Idempotent.

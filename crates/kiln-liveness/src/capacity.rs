@@ -16,9 +16,9 @@ pub const LOOP_TARGET_UTILIZATION: f64 = 0.7;
 /// This many calls use too little of a node's CPU for their refusal to help the others.
 pub const MIN_CPU_LIMIT: f64 = 128.0;
 /// Below this, fixed costs dominate and an extrapolation would be far too low.
-const MIN_UTILIZATION: f64 = 0.5;
+pub(crate) const MIN_UTILIZATION: f64 = 0.5;
 /// With fewer calls, an event loop's utilization is its baseline, and gives no estimate.
-const MIN_SAMPLED_CALL_COUNT: f64 = 32.0;
+pub(crate) const MIN_SAMPLED_CALL_COUNT: f64 = 32.0;
 /// A loop near its target is late whatever the cause, so no more than this is left out as baseline.
 const MAX_BASELINE_UTILIZATION: f64 = 0.5;
 /// The median of this many estimates ignores a stall or a burst of takeovers.

@@ -6,6 +6,7 @@
 //! `docs/scheduling.md` describes the behaviour.
 
 mod capacity;
+mod cores;
 mod monitor;
 mod placement;
 mod results;
@@ -14,5 +15,6 @@ pub use capacity::{
     ESTIMATE_INTERVAL, LOOP_TARGET_UTILIZATION, LimitEstimator, LoopMeter, MIN_CPU_LIMIT,
     TARGET_UTILIZATION, ThreadTimes,
 };
+pub use cores::{CoreLimit, MachineSample};
 pub use monitor::{AvoidanceReason, Heartbeat, LinkMonitor, LinkState, MAX_LINK_DELAY};
 pub use placement::{Candidate, LOAD_MARGIN, Load, Purpose, place_call};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kiln_archive::{Archive, ArchiveWorker};
 use kiln_liveness::LoopMeter;
-use kiln_net::{Event, Node, read_clock};
+use kiln_net::{CpuSampler, Event, Node, read_clock};
 use kiln_protocol::node::{Histogram, Member, NodeStatus, Problem, Service};
 use kiln_protocol::{ConnectionId, Timestamp};
 use kiln_store::{JournalPair, Position};
@@ -160,6 +160,7 @@ pub fn run(
         timed_append: None,
         sync_durations: Histogram::default(),
         loop_meter: LoopMeter::new(read_clock()),
+        cpu_sampler: CpuSampler::default(),
     };
     driver.run_until_drained(Duration::from_millis(settings.drain_timeout_ms))
 }
@@ -231,6 +232,7 @@ struct Driver {
     timed_append: Option<(Position, Timestamp)>,
     sync_durations: Histogram,
     loop_meter: LoopMeter,
+    cpu_sampler: CpuSampler,
 }
 
 impl Driver {
@@ -258,7 +260,10 @@ impl Driver {
                 .loop_meter
                 .poll_utilization(now, kiln_net::read_thread_times)
             {
-                self.replica.record_loop_utilization(utilization, now);
+                self.cpu_sampler
+                    .set_members(self.node.member(), self.node.members());
+                let machine = self.cpu_sampler.poll_sample(now);
+                self.replica.record_cpu_sample(utilization, machine, now);
             }
             if now >= self.status_deadline {
                 self.status_deadline = now + STATUS_INTERVAL;

@@ -21,6 +21,7 @@
 
 mod blocking;
 mod connection;
+mod cpu_sampler;
 mod directory;
 mod error;
 mod gossip;
@@ -35,6 +36,7 @@ mod tls;
 mod transport;
 
 pub use blocking::{BlockingConnection, fetch_statuses};
+pub use cpu_sampler::CpuSampler;
 pub use error::Error;
 pub use handle::NodeHandle;
 pub use kiln_protocol::ConnectionId;

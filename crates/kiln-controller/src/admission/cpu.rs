@@ -1,6 +1,8 @@
 //! A controller's own limit, from its event loop and from the cores of its machine.
 
-use kiln_liveness::{LOOP_TARGET_UTILIZATION, LimitEstimator, MIN_CPU_LIMIT, TARGET_UTILIZATION};
+use kiln_liveness::{
+    LOOP_TARGET_UTILIZATION, LimitEstimator, MIN_CPU_LIMIT, MachineSample, TARGET_UTILIZATION,
+};
 
 use crate::settings::AdmissionSettings;
 
@@ -13,20 +15,9 @@ const IDLE_CORE_FACTOR: f64 = 0.55;
 pub struct CpuSample {
     /// From a [`kiln_liveness::LoopMeter`].
     pub loop_utilization: f64,
-    /// `None` if it could not be read.
+    /// `None` if it could not be read. Thousands of nearly idle event loops can fill a machine, and
+    /// none of them is late until it is full.
     pub machine: Option<MachineSample>,
-}
-
-/// The load of the cores that a controller may run on. Thousands of nearly idle event loops can
-/// fill a machine, and none of them is late until it is full.
-#[derive(Clone, Copy, Debug)]
-pub struct MachineSample {
-    /// The number of those cores.
-    pub core_count: u32,
-    /// The mean number that were idle or ran processes of low priority.
-    pub idle_core_count: f64,
-    /// The controllers that share the cores, including this one.
-    pub controller_count: u32,
 }
 
 #[derive(Default)]
@@ -58,8 +49,7 @@ impl CpuLimit {
             .clamp(LOOP_TARGET_UTILIZATION, TARGET_UTILIZATION);
         // Load beyond what the calls can explain belongs to other programs. Whether that delays the
         // calls shows in the event loops.
-        let max_cost =
-            settings.cores_per_new_call * f64::from(machine.controller_count.max(1)) / core_count;
+        let max_cost = settings.cores_per_new_call * f64::from(machine.node_count) / core_count;
         let cost = (utilization / call_count).min(max_cost);
         let capacity = (target / cost).max(MIN_CPU_LIMIT);
         self.machine

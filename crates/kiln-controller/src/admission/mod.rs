@@ -17,7 +17,7 @@ use kiln_protocol::Timestamp;
 use kiln_protocol::ingest::ClientReport;
 
 use self::cpu::CpuLimit;
-pub use self::cpu::{CpuSample, MachineSample};
+pub use self::cpu::CpuSample;
 use self::pools::PoolLimits;
 pub(crate) use self::pools::{PoolSample, PoolSamples};
 pub(crate) use self::reservations::Reservations;

@@ -1,5 +1,6 @@
 //! Three controllers' admission against modelled resources, in virtual time.
 
+use kiln_liveness::MachineSample;
 use kiln_protocol::node::Stage;
 
 use super::*;
@@ -75,7 +76,8 @@ impl Fixture {
             machine: self.machine.map(|(capacity, other_share)| MachineSample {
                 core_count: 32,
                 idle_core_count: 32.0 * (1.0 - other_share - weighted_count / capacity).max(0.0),
-                controller_count: 3,
+                process_core_count: 0.0,
+                node_count: 3,
             }),
         });
         admission.record_pool_samples(&samples, self.now);

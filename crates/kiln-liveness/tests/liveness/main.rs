@@ -1,5 +1,6 @@
 //! Tests of the link monitor and the placement function, in virtual time.
 
 mod capacity;
+mod cores;
 mod monitor;
 mod placement;

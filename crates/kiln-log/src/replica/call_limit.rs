@@ -1,13 +1,15 @@
-//! Estimates how many open calls a replica's event loop and journal can serve.
+//! Estimates how many open calls a replica's event loop, cores and journal can serve.
 
 use std::collections::VecDeque;
 
-use kiln_liveness::{LimitEstimator, Load, TARGET_UTILIZATION};
+use kiln_liveness::{CoreLimit, LimitEstimator, Load, MIN_CPU_LIMIT, TARGET_UTILIZATION};
 use kiln_protocol::Timestamp;
 use kiln_store::Usage;
 
 /// About what one core can log. It only sets how far a limit recovers.
 const CONFIGURED_LIMIT: f64 = 20_000.0;
+/// The planned share of the available CPU time. A replica that is short of it batches more.
+const CORE_TARGET_UTILIZATION: f64 = 0.8;
 /// The free space must last for this long at the journal's current growth, so that calls can end.
 const JOURNAL_HORIZON_S: f64 = 300.0;
 /// The growth is the largest of those over 10, 60 and 300 s, because few calls fill a segment slowly.
@@ -21,6 +23,8 @@ const WORKING_SET_S: f64 = 15.0;
 pub(super) struct CallLimit {
     call_count: u32,
     event_loop: LimitEstimator,
+    /// Includes the disk and archive threads.
+    pub cores: CoreLimit,
     journal: LimitEstimator,
     /// The journal's size less the open calls' working set, newest first.
     backlog_samples: VecDeque<(Timestamp, f64)>,
@@ -65,7 +69,12 @@ impl CallLimit {
     pub fn compute_load(&self) -> Option<Load> {
         let [loop_limit, journal_limit] = [&self.event_loop, &self.journal]
             .map(|estimator| estimator.compute_limit(CONFIGURED_LIMIT));
-        let (call_count, limit) = (self.call_count, loop_limit.min(journal_limit));
+        let core_limit = self
+            .cores
+            .compute_limit(CORE_TARGET_UTILIZATION)
+            .max(MIN_CPU_LIMIT as u32);
+        let call_count = self.call_count;
+        let limit = loop_limit.min(journal_limit).min(core_limit);
         (limit < 2 * call_count + 1000).then_some(Load { call_count, limit })
     }
 }

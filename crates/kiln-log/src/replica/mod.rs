@@ -281,14 +281,25 @@ impl Replica {
         self.outbox.poll_message()
     }
 
-    /// Records the event loop's utilization, every 250 ms. With the journal's growth it limits new
-    /// calls, and a busy loop also slows catch-up.
-    pub fn record_loop_utilization(&mut self, utilization: f64, now: Timestamp) {
+    /// Records the event loop's `utilization` and the cores' load, every 250 ms. With the journal's
+    /// growth they limit new calls. A busy CPU also slows catch-up and the upload of a backlog.
+    pub fn record_cpu_sample(
+        &mut self,
+        utilization: f64,
+        machine: Option<kiln_liveness::MachineSample>,
+        now: Timestamp,
+    ) {
         self.is_cpu_busy = utilization > kiln_liveness::TARGET_UTILIZATION;
-        self.archiver.throttle.record_cpu_utilization(utilization);
         let (call_count, usage) = (self.open_call_count(), self.disk.journals.usage());
         self.call_limit
             .record_sample(call_count, utilization, &usage, now);
+        let cores = &mut self.call_limit.cores;
+        if let Some(sample) = machine {
+            cores.record_sample(call_count, sample);
+        }
+        self.archiver
+            .throttle
+            .record_cpu_utilization(utilization.max(cores.compute_utilization()));
     }
 
     /// Makes writers prefer other groups. A group with two draining replicas gets no new calls.

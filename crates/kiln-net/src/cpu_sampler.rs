@@ -3,20 +3,24 @@
 use std::io;
 use std::time::Duration;
 
+use kiln_liveness::MachineSample;
 use kiln_protocol::Timestamp;
-use kiln_protocol::node::{Member, Role};
+use kiln_protocol::node::Member;
 use procfs::{CurrentSI, KernelStats};
 use rustix::process::getpriority_process;
 use rustix::thread::sched_getaffinity;
 
-use crate::MachineSample;
+use crate::read_cpu_us;
 
-pub(crate) struct CpuSampler {
+/// Takes the [`MachineSample`]s for admission.
+#[derive(Default)]
+pub struct CpuSampler {
     sampled_at: Timestamp,
+    process_cpu_us: u64,
     /// Empty if the last read failed.
     idle_times: Vec<Duration>,
     has_warned: bool,
-    controller_count: u32,
+    node_count: u32,
 }
 
 /// Returns each core's total time idle or in processes with a positive nice value. The latter count
@@ -37,23 +41,14 @@ fn get_host(member: &Member) -> Option<&str> {
 }
 
 impl CpuSampler {
-    pub fn new() -> Self {
-        Self {
-            sampled_at: Timestamp::ZERO,
-            idle_times: Vec::new(),
-            has_warned: false,
-            controller_count: 1,
-        }
-    }
-
-    /// Counts the controllers among `members` that share the machine of `local_member`.
+    /// Counts the `members` that have the role and the machine of `local_member`.
     pub fn set_members(&mut self, local_member: &Member, members: &[Member]) {
-        let is_local_controller = |member: &&Member| {
-            member.role() == Role::Controller
+        let is_local_peer = |member: &&Member| {
+            member.role() == local_member.role()
                 && !member.is_down
                 && get_host(member) == get_host(local_member)
         };
-        self.controller_count = members.iter().filter(is_local_controller).count() as u32;
+        self.node_count = members.iter().filter(is_local_peer).count() as u32;
     }
 
     /// Returns a sample if one is due. A failed read, as at the descriptor limit, only skips samples.
@@ -75,10 +70,15 @@ impl CpuSampler {
         let previous_times = std::mem::take(&mut self.idle_times);
         let affinity = sched_getaffinity(None)?;
         self.idle_times = read_idle_times()?;
+        let previous_cpu_us = std::mem::replace(&mut self.process_cpu_us, read_cpu_us());
         let mut sample = MachineSample {
             core_count: 0,
             idle_core_count: 0.0,
-            controller_count: self.controller_count,
+            process_core_count: Duration::from_micros(
+                self.process_cpu_us.saturating_sub(previous_cpu_us),
+            )
+            .div_duration_f64(interval),
+            node_count: self.node_count.max(1),
         };
         for (index, (total, previous)) in self.idle_times.iter().zip(previous_times).enumerate() {
             if affinity.is_set(index) {
@@ -93,10 +93,10 @@ impl CpuSampler {
 
 #[cfg(test)]
 mod tests {
-    use kiln_net::read_clock;
     use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
     use super::*;
+    use crate::read_clock;
 
     #[test]
     fn own_load_is_not_idle_at_a_positive_nice_value() {
@@ -106,7 +106,7 @@ mod tests {
             affinity.set(sched_getcpu());
             sched_setaffinity(None, &affinity).unwrap();
             rustix::process::nice(1).unwrap();
-            let mut sampler = CpuSampler::new();
+            let mut sampler = CpuSampler::default();
             let deadline = read_clock() + Duration::from_secs(10);
             std::iter::repeat_with(read_clock)
                 .take_while(|now| *now < deadline)
