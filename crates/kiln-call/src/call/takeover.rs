@@ -130,7 +130,7 @@ impl Call {
             self.raise_epoch(EpochCause::Takeover, context.now, context);
             // Otherwise the caller would never learn that some words were missed.
             let text = &context.prompts.get_prompt(PromptKind::SayAgain).text;
-            if self.late_speech.is_prompt_unheard(text, played) {
+            if self.recognizer.is_idle() && self.late_speech.is_prompt_unheard(text, played) {
                 self.pending_prompt = Some(PromptKind::SayAgain);
             }
         }

@@ -166,3 +166,14 @@ fn interrupted_request_to_repeat_is_played_again() {
     session.host.take_over(true, false);
     assert_contains(&session.listen_to_reply(), "say that again?");
 }
+
+#[test]
+fn request_to_repeat_is_not_played_again_once_the_caller_answers() {
+    let mut session = Session::start_with_open_claim();
+    session.host.replace_gateway();
+    session.wait_for_words("Sorry,");
+    schedule_crash(&mut session, Duration::from_millis(900), true);
+    session.say_sentence("i would like the payout");
+    let reply = session.listen_to_reply();
+    assert!(!reply.contains("I missed that"), "{reply}");
+}
