@@ -16,6 +16,8 @@ pub struct Gateway {
     /// The carrier sends this gateway a frame every 20 ms.
     pub has_media: bool,
     pub accepts_invitations: bool,
+    /// A controller has asked it to redirect the call through the carrier's API.
+    pub has_redirect_request: bool,
     pub is_sending_blocked: bool,
     pub is_receiving_blocked: bool,
     blocked_uplinks: Vec<(usize, Uplink)>,
@@ -39,6 +41,7 @@ impl Gateway {
             call: None,
             has_media: false,
             accepts_invitations: false,
+            has_redirect_request: false,
             is_sending_blocked: false,
             is_receiving_blocked: false,
             blocked_uplinks: Vec::new(),
@@ -164,6 +167,9 @@ impl Harness {
                         if gateway.accepts_invitations && gateway.call.is_none() =>
                     {
                         gateway.call = Some(client.accept_invitation(now, &invitation))
+                    }
+                    ClientEvent::Invited(invitation) => {
+                        gateway.has_redirect_request |= invitation.is_owner_silent
                     }
                     ClientEvent::StateChanged { state, .. } => {
                         gateway.owner_number = state.owner_number;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiln_client::CallOutcome;
-use kiln_protocol::ingest::SourceKind;
+use kiln_protocol::ingest::{GatewayReport, SourceKind};
 use kiln_protocol::record::CloseReason;
 
 use crate::gateways::{Gateway, Harness};
@@ -291,5 +291,42 @@ fn retained_frames_are_logged_soon_after_a_long_outage() {
             harness.gateways[0].acknowledged_count >= retained_count,
             "outage_ms {outage_ms}"
         );
+    }
+}
+
+#[test]
+fn call_is_redirected_if_no_stream_follows_a_requested_close() {
+    for has_new_stream in [false, true] {
+        let mut harness = Harness::start();
+        harness.run_for(2000);
+        harness.gateways[0]
+            .client
+            .set_gateway_report(GatewayReport {
+                is_draining: true,
+                ..Default::default()
+            });
+        let has_request = |harness: &Harness| {
+            harness
+                .gateways
+                .iter()
+                .any(|gateway| gateway.has_redirect_request)
+        };
+        for _ in 0..1000 {
+            if harness.get_counters(["adoption_requests"]) == [0] {
+                harness.run_for(20);
+            }
+        }
+        let gateway = &mut harness.gateways[0];
+        gateway.has_media = false;
+        gateway
+            .client
+            .end_source(harness.cluster.now, gateway.call.unwrap());
+        harness.run_for(1000);
+        assert!(!has_request(&harness));
+        if has_new_stream {
+            harness.attach_source(1, SourceKind::Stream);
+        }
+        harness.run_for(1000);
+        assert_eq!(has_request(&harness), !has_new_stream);
     }
 }

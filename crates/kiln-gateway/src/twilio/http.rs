@@ -134,12 +134,7 @@ impl Server {
             (&Method::GET, path) if path.ends_with("/twilio/stream") => {
                 self.upgrade_connection(request)
             }
-            (&Method::POST, _) => tokio::select! {
-                biased;
-                response = self.serve_webhook(request) => response,
-                // The load balancer can then try another gateway without waiting for its timeout.
-                () = self.link.wait_until_cut_off() => Err(StatusCode::SERVICE_UNAVAILABLE),
-            },
+            (&Method::POST, _) => self.serve_webhook(request).await,
             _ => Err(StatusCode::NOT_FOUND),
         }
     }
@@ -166,9 +161,6 @@ impl Server {
             .build_webhook_url(&head)
             .ok_or(StatusCode::BAD_REQUEST)?;
         self.check_signature(&head, &[url], &form.0)?;
-        if self.link.is_unavailable() {
-            return Err(StatusCode::SERVICE_UNAVAILABLE);
-        }
         let urls = self
             .urls
             .build_public_urls(&head)
@@ -176,21 +168,36 @@ impl Server {
         let webhooks = self.webhooks.clone();
         let parse =
             |call_id, token| twiml::parse_credentials(call_id, token).ok_or(StatusCode::NOT_FOUND);
-        let document = match self
-            .urls
-            .strip_prefix(head.uri.path())
-            .split('/')
-            .collect::<Vec<_>>()[..]
-        {
-            ["", "twilio", "voice"] => webhooks.answer_call(&form, &urls).await,
-            ["", "twilio", name @ ("reconnect" | "retry"), call_id, token] => Ok(webhooks
-                .reconnect_call(parse(call_id, token)?, &form, &urls, name == "retry")
-                .await),
-            ["", "twilio", "transferred", call_id, token] => Ok(webhooks
-                .finish_transfer(parse(call_id, token)?, &form, &urls)
-                .await),
-            _ => Err(StatusCode::NOT_FOUND),
-        }?;
+        let segments: Vec<_> = self.urls.strip_prefix(head.uri.path()).split('/').collect();
+        let answer = async {
+            match segments[..] {
+                _ if self.link.is_unavailable() => Err(StatusCode::SERVICE_UNAVAILABLE),
+                ["", "twilio", "voice"] => webhooks.answer_call(&form, &urls).await,
+                ["", "twilio", name, call_id, token] if twiml::parse_wait_count(name).is_some() => {
+                    Ok(webhooks
+                        .reconnect_call(parse(call_id, token)?, &form, &urls, name == "retry")
+                        .await)
+                }
+                ["", "twilio", "transferred", call_id, token] => Ok(webhooks
+                    .finish_transfer(parse(call_id, token)?, &form, &urls)
+                    .await),
+                _ => Err(StatusCode::NOT_FOUND),
+            }
+        };
+        let document = tokio::select! {
+            biased;
+            () = self.link.wait_until_cut_off() => {
+                // Every gateway may be cut off, and Twilio hangs up after a few 503s.
+                let ["", "twilio", name, call_id, token] = segments[..] else {
+                    return Err(StatusCode::SERVICE_UNAVAILABLE);
+                };
+                let wait_count =
+                    twiml::parse_wait_count(name).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+                let transfer_to = self.webhooks.transfer_to.as_deref();
+                twiml::build_wait(&urls, &parse(call_id, token)?, wait_count, transfer_to)
+            }
+            document = answer => document?,
+        };
         let mut response = Response::new(document);
         response
             .headers_mut()

@@ -11,6 +11,9 @@ use crate::APOLOGY_TEXT;
 
 /// Twilio's connection overrides. Without them, a 5xx or a timeout of one gateway ends the call.
 const RETRY_POLICY: &str = "#rc=5&rp=ct,rt,5xx&ct=1000&rt=5000";
+const IMMEDIATE_WAIT_COUNT: u32 = 3;
+/// The later redirects take 8 s, as long as two that wait for a controller.
+const MAX_WAIT_COUNT: u32 = IMMEDIATE_WAIT_COUNT + 8;
 /// How long Twilio rings a transfer target.
 pub(super) const DIAL_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -76,6 +79,31 @@ pub(super) fn build_retry(urls: &PublicUrls, credentials: &CallCredentials) -> S
         "<Response><Redirect>{}</Redirect></Response>",
         build_action(urls, "retry", credentials)
     )
+}
+
+/// Returns how many gateways that were cut off have passed on the redirect to the webhook `name`.
+pub(super) fn parse_wait_count(name: &str) -> Option<u32> {
+    match name {
+        "reconnect" | "retry" => Some(0),
+        _ => name.strip_prefix("wait")?.parse().ok(),
+    }
+}
+
+/// Passes a redirect on: at once while another gateway is likely to work, then once a second, and
+/// finally to the apology.
+pub(super) fn build_wait(
+    urls: &PublicUrls,
+    credentials: &CallCredentials,
+    wait_count: u32,
+    transfer_to: Option<&str>,
+) -> String {
+    let pause = match wait_count {
+        ..IMMEDIATE_WAIT_COUNT => "",
+        IMMEDIATE_WAIT_COUNT..MAX_WAIT_COUNT => PAUSE,
+        _ => return build_apology(transfer_to, credentials.call_id),
+    };
+    let action = build_action(urls, &format!("wait{}", wait_count + 1), credentials);
+    format!("<Response>{pause}<Redirect>{action}</Redirect></Response>")
 }
 
 /// Says the apology, then dials `number` or hangs up. Nothing leads back to the agent.

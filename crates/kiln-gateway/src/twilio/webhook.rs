@@ -60,7 +60,7 @@ struct PendingCall {
 pub(super) struct Webhooks {
     link: MediaLink,
     failover: Arc<Failover>,
-    transfer_to: Option<String>,
+    pub transfer_to: Option<String>,
     pending_calls: Mutex<FxHashMap<CallId, PendingCall>>,
 }
 

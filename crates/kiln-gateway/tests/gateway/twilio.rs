@@ -143,7 +143,7 @@ pub fn extract_text<'a>(document: &'a str, prefix: &str, terminator: char) -> &'
 #[track_caller]
 fn assert_redirect_refused(twilio: &Twilio, gateway: &Gateway, redirect: &str) {
     let response = twilio.post_form(gateway, redirect, VOICE_FORM);
-    assert!(response.starts_with("HTTP/1.1 503"), "{response}");
+    assert!(response.contains("<Response><Redirect>"), "{response}");
 }
 
 #[test]
@@ -469,6 +469,24 @@ fn waiting_redirect_is_refused_when_its_gateway_is_cut_off() {
     cluster.lock_controller().is_log_stalled = true;
     cluster.lock_controller().gateway_without_quorum = gateways[1].name.clone();
     assert_redirect_refused(&twilio, &gateways[1], &redirect);
+}
+
+#[test]
+fn redirect_waits_8_s_while_every_gateway_is_cut_off() {
+    let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut stream, mut redirect) = twilio.start_call(&cluster, &gateways[1]);
+    cluster.lock_controller().gateway_without_quorum = gateways[1].name.clone();
+    assert_eq!(stream.receive_audio(), None);
+    for wait_count in 0..11 {
+        let twiml = twilio.post_form(&gateways[1], &redirect, VOICE_FORM);
+        assert_eq!(twiml.contains("<Pause"), wait_count >= 3, "{twiml}");
+        redirect = extract_text(&twiml, "<Redirect>", '#').to_owned();
+    }
+    for (index, expected_verb) in [(1, "<Say>"), (0, "<Connect>")] {
+        let twiml = twilio.post_form(&gateways[index], &redirect, VOICE_FORM);
+        assert!(twiml.contains(expected_verb), "{twiml}");
+    }
 }
 
 #[test]

@@ -54,6 +54,8 @@ pub(super) struct Ownership {
     unheard_since: Option<Timestamp>,
     next_invitation_at: Option<Timestamp>,
     invitation_count: u32,
+    /// This controller has asked the owner to give up the call.
+    has_requested_move: bool,
     /// The `record_count` of the `OwnerSuspected` that the due invitation waits for.
     suspicion_record_count: Option<u32>,
     /// Until this time, a stopped stream is not a hang-up.
@@ -72,6 +74,7 @@ impl Ownership {
             unheard_since: None,
             next_invitation_at: None,
             invitation_count: 0,
+            has_requested_move: false,
             suspicion_record_count: None,
             redirect_ends_at: Timestamp::ZERO,
         }
@@ -186,6 +189,7 @@ impl Ownership {
         match condition {
             Condition::Serving if is_playing => {
                 (self.next_invitation_at, self.invitation_count) = (None, 0);
+                self.has_requested_move = false;
                 self.suspicion_record_count = None;
                 return Timestamp::MAX;
             }
@@ -216,13 +220,22 @@ impl Ownership {
         let owner = sources
             .iter()
             .find(|source| source.get_number() == self.source);
+        // The close of a stream does not reach a carrier that the owner is cut off from.
+        self.has_requested_move |= condition != Condition::Failed;
+        let is_close_lost = self.has_requested_move
+            && self.invitation_count >= 2
+            && !sources.iter().any(|source| {
+                source.kind != SourceKind::Redundant && source.get_number() > self.source
+            });
         // A carrier redirects by itself if the owner's process has died or has closed the stream.
         // Another redirect would restart one that is in progress.
         let is_owner_silent = condition == Condition::Failed
             && now + REDIRECT_TIMEOUT / 2 >= self.redirect_ends_at
-            && owner.is_some_and(|owner| {
-                owner.phase == Phase::Open && (owner.route.is_some() || self.invitation_count > 0)
-            });
+            && (is_close_lost
+                || owner.is_some_and(|owner| {
+                    owner.phase == Phase::Open
+                        && (owner.route.is_some() || self.invitation_count > 0)
+                }));
         if is_owner_silent {
             // The record shows that this controller still hosts the call, and warns its successor.
             let record_count = *self.suspicion_record_count.get_or_insert_with(|| {
