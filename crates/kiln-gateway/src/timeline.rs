@@ -20,6 +20,12 @@ pub(crate) struct LineFrame {
     pub is_speech: bool,
 }
 
+struct QueuedKey {
+    key: u8,
+    /// The frames that were due before the press and are still missing.
+    overdue_frame_count: u32,
+}
+
 /// Assembles one call's frames. Received audio is never discarded, except on hold.
 #[derive(Default)]
 pub(crate) struct Timeline {
@@ -29,7 +35,7 @@ pub(crate) struct Timeline {
     has_partial_audio: bool,
     /// Flags for the next completed frame.
     pending_flags: u8,
-    keys: VecDeque<u8>,
+    keys: VecDeque<QueuedKey>,
     has_unconfirmed_silence: bool,
     is_in_speech: bool,
     /// On hold, when the next frame is due.
@@ -96,10 +102,14 @@ impl Timeline {
         self.has_unconfirmed_silence = true;
     }
 
-    /// Attaches a key press to the next frame that has none.
-    pub fn push_key(&mut self, key: u8) {
+    /// Attaches a key press to the next frame that has none. If the `overdue` audio before the press
+    /// turns out to be lost, the press follows that loss.
+    pub fn push_key(&mut self, key: u8, overdue: Duration) {
         if !self.is_on_hold() && self.keys.len() < MAX_QUEUED_KEY_COUNT {
-            self.keys.push_back(key);
+            self.keys.push_back(QueuedKey {
+                key,
+                overdue_frame_count: overdue.div_duration_f64(FRAME_DURATION) as u32,
+            });
         }
     }
 
@@ -173,13 +183,24 @@ impl Timeline {
         }
     }
 
+    /// Returns the key of the next frame, which has `flags`.
+    fn take_key(&mut self, flags: u8) -> Option<u8> {
+        let is_lost = flags & CallerFrame::LOST != 0;
+        let due = (self.keys).pop_front_if(|queued| !is_lost || queued.overdue_frame_count == 0);
+        for queued in &mut self.keys {
+            queued.overdue_frame_count = queued.overdue_frame_count.saturating_sub(1);
+        }
+        due.map(|queued| queued.key)
+    }
+
     fn complete_frame(&mut self, audio: Audio, flags: u8) {
+        let keypad = self.take_key(flags).unwrap_or(0);
         self.is_in_speech = kiln_audio::vad::is_speech(&audio);
         self.frames.push(LineFrame {
             audio,
             is_speech: self.is_in_speech,
             flags: flags | std::mem::take(&mut self.pending_flags),
-            keypad: self.keys.pop_front().unwrap_or(0),
+            keypad,
         });
     }
 }

@@ -32,11 +32,13 @@ pub(super) struct Keypad {
 impl Keypad {
     const MAX_PRESS_COUNT: usize = 8;
 
+    /// `overdue` is the audio that was due before the press and has not arrived.
     pub fn start_press(
         &mut self,
         now: Timestamp,
         key: u8,
         method: KeyMethod,
+        overdue: Duration,
         timeline: &mut Timeline,
     ) {
         let presses = &mut self.recent_presses;
@@ -55,7 +57,7 @@ impl Keypad {
             methods: method as u8,
             active_at: now,
         });
-        timeline.push_key(key);
+        timeline.push_key(key, overdue);
     }
 
     /// Notes that `key` is still down.

@@ -114,7 +114,9 @@ impl RtpReceiver {
     }
 
     pub fn handle_info_key(&mut self, now: Timestamp, key: u8, timeline: &mut Timeline) {
-        (self.depacketizer.keypad).start_press(now, key, KeyMethod::Info, timeline);
+        let overdue = (now - self.depacketizer.next_audio_at.unwrap_or(now))
+            .saturating_sub(SAMPLE_DURATION * self.depacketizer.filled_sample_count);
+        (self.depacketizer.keypad).start_press(now, key, KeyMethod::Info, overdue, timeline);
         self.depacketizer.record_press(now);
     }
 
@@ -425,7 +427,8 @@ impl Depacketizer {
             match self.tones.handle_block(block) {
                 ToneState::Absent => continue,
                 ToneState::Starts(key) => {
-                    self.keypad.start_press(now, key, KeyMethod::Tone, timeline)
+                    self.keypad
+                        .start_press(now, key, KeyMethod::Tone, Duration::ZERO, timeline)
                 }
                 ToneState::Continues(key) => self.keypad.extend_press(now, key),
             }
@@ -464,9 +467,10 @@ impl Depacketizer {
     fn handle_event(&mut self, now: Timestamp, event: TelephoneEvent, timeline: &mut Timeline) {
         self.record_press(now);
         match (self.presses.handle_event(event), event.get_key()) {
-            (true, Some(key)) => self
-                .keypad
-                .start_press(now, key, KeyMethod::Event, timeline),
+            (true, Some(key)) => {
+                self.keypad
+                    .start_press(now, key, KeyMethod::Event, Duration::ZERO, timeline)
+            }
             (false, Some(key)) => self.keypad.extend_press(now, key),
             (_, None) => {}
         }

@@ -110,7 +110,8 @@ impl ChunkReceiver {
     }
 
     pub fn handle_key(&mut self, now: Timestamp, key: u8, timeline: &mut Timeline) {
-        timeline.push_key(key);
+        let logged = FRAME_DURATION * (1 + self.filled_sample_count / FRAME_BYTES) as u32;
+        timeline.push_key(key, (now - self.last_chunk_at).saturating_sub(logged));
         if self.mode == SilenceMode::Suppressed {
             // The stream is ordered, so no earlier chunk is still on its way.
             timeline.resolve_silence(false);

@@ -9,7 +9,7 @@ use super::frames::LogIndexes;
 use crate::findings::ViolationKey::WordsLost;
 use crate::observation::Transport;
 
-const MAX_CARRIER_OFFSET_FRAMES: u32 = 25;
+const MAX_CARRIER_OFFSET_FRAMES: u32 = 10;
 
 impl CallCheck<'_> {
     /// Returns whether a redundant source logged the frame at `log_index`. Twilio sends no keys to one.
@@ -80,10 +80,11 @@ impl CallCheck<'_> {
                 matches!(kind, Kind::LateTranscript(late) if indexes.contains(&late.position)
                     && late.words.iter().any(|word| parse_key(&word.text) == Some(key.into())))
             });
+            let is_excused = is_late && self.is_requested_again(frame);
             let is_delivered = log_indexes
                 .get(frame)
                 .is_some_and(|index| !self.is_from_copy(index));
-            if frame < open_turn_frame && is_delivered && !is_late {
+            if frame < open_turn_frame && is_delivered && !is_excused {
                 lengths.clear();
             }
             lengths.extend(matches);

@@ -4,9 +4,8 @@ use std::cmp::Reverse;
 
 use kiln_claims::{Question, classify_reply};
 use kiln_protocol::UNKNOWN_WORD;
-use kiln_protocol::dialogue::ActionStatus;
 use kiln_protocol::record::record::Kind;
-use kiln_protocol::record::{StepCommitted, Word};
+use kiln_protocol::record::{ConsentStep, ConsentStepKind, StepCommitted, Word};
 
 use super::CallCheck;
 use super::frames::LogIndexes;
@@ -120,7 +119,7 @@ impl<'a> CallCheck<'a> {
             .any(|(_, &(source, sequence))| self.has_late_word(word, source, sequence))
         {
             Err("arrived late and is in no late transcript")
-        } else if !self.is_requested_again(word) {
+        } else if !self.is_requested_again(word.frames.end) {
             Err("arrived late, and the caller was not asked again")
         } else {
             Ok(Exemption::WordsInLateTranscripts)
@@ -136,21 +135,20 @@ impl<'a> CallCheck<'a> {
         })
     }
 
-    /// Returns false if the agent moved on after `word`, and never began to ask for it again.
-    fn is_requested_again(&self, word: &SpokenWord) -> bool {
-        let mut runs = self.iter_runs_after(word.frames.end);
+    /// Returns false if the agent moved on after `end_frame`, and never began to ask again.
+    pub(super) fn is_requested_again(&self, end_frame: u32) -> bool {
+        let mut runs = self.iter_runs_after(end_frame);
         // The caller may have interrupted a reply before its question.
         let find_question = |run: &HeardRun| {
             let mut steps = self.iter_steps().filter(|_| !run.first.is_fixed_prompt);
             let step =
                 steps.find(|step| (step.turn, step.step) == (run.first.turn, run.first.step))?;
-            // A gap voids a consent. The reply then reports the refusal instead of asking again.
-            let reports_refusal =
-                (step.input.results.iter()).any(|result| result.status() == ActionStatus::Refused);
-            if reports_refusal {
-                Some(Question::Repeat)
-            } else {
-                classify_reply(&step.reply).question
+            // A request for consent by key ends in "press 1", which is not phrased as a question.
+            match step.consent.as_ref().map(ConsentStep::kind) {
+                Some(ConsentStepKind::Request | ConsentStepKind::KeyRequest) => {
+                    Some(Question::Approval)
+                }
+                _ => classify_reply(&step.reply).question,
             }
         };
         runs.clone().find_map(find_question) != Some(Question::AnythingElse)

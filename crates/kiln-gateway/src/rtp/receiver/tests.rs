@@ -759,3 +759,22 @@ fn delays_that_add_up_to_200_ms_of_silence_are_a_gap() {
         [false, false, true]
     );
 }
+
+#[test]
+fn info_keys_keep_their_positions_in_a_loss() {
+    let mut line = Line::new();
+    line.receiver.depacketizer.is_source_continuous = true;
+    line.send_audio(0, 0, 'a');
+    for (key, delay_ms) in [(b'1', 0), (b'2', 60), (b'3', 100)] {
+        line.advance_ms(delay_ms);
+        (line.receiver).handle_info_key(line.now, key, &mut line.timeline);
+    }
+    line.send_audio(9, 9, 'b');
+    line.receiver.flush_packets(line.now, &mut line.timeline);
+    let frames = line.take_frames();
+    let keys = frames.iter().map(|frame| frame.keypad).enumerate();
+    assert_eq!(
+        Vec::from_iter(keys.filter(|(_, key)| *key != 0)),
+        [(1, b'1'), (4, b'2'), (9, b'3')]
+    );
+}
