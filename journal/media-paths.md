@@ -40,6 +40,11 @@ absorb, or a pause between the check and the send, which a gateway test covers.
 | Simulator | An owner that got its call back hid the audio that its rival had received | Its new rank starts at its next loss or silence, with a gap |
 | Simulator | A source was released before its last acknowledgement | The release follows it |
 | Simulator | A word at a change of source was in neither transcript | Late frames are recognized with 500 ms of context |
+| Simulator | The late frames of an owner that never fed the log preceded its predecessor's audio | Its position advances with that audio |
+| Simulator | After a takeover, a copy's backlog over two gaps was logged at the first | `LegStarted` has a digest of the audio after the gap. `gap_ms` is too inexact: 80 ms for a gap of no frames |
+| Simulator | A copy that had stopped was logged before the feed's backlog | It waits until the log advances or the feed ends |
+| Simulator | A starved owner's delay counted as the silence that starts its new rank | Silence needs a logged filler |
+| Simulator | A key sent by INFO or Twilio during a loss was logged at the loss's start | It follows the audio that was overdue when it arrived |
 | `starved-gateways` | A successor's re-INVITE overtook the first 200, and its 481 closed the call | It ends only that source while the log has no frame |
 | `busy-gateways` | An owner that returned played before the carrier had moved back | It waits for its re-INVITE's response |
 

@@ -89,6 +89,8 @@ pub struct Merger {
     logged_rank: u32,
     /// The log index of each gap between sources, and of each loss that ended a `next_rank`.
     gap_indexes: Vec<u32>,
+    /// The log index of a gap and the digest of the audio after it. Unlike anchors, all are restored.
+    gap_digests: Vec<(u32, u64)>,
     /// The frames before this index were logged by an earlier controller, and have no anchors.
     first_restored_index: u32,
     late_frame_count: usize,
@@ -119,6 +121,7 @@ impl Merger {
             feed_record_count: 0,
             logged_rank: 0,
             gap_indexes: Vec::new(),
+            gap_digests: Vec::new(),
             first_restored_index: 0,
             late_frame_count: 0,
             waits_start_at: Timestamp::ZERO,
@@ -383,6 +386,16 @@ impl Merger {
             || !input.is_redundant && input.rank.is_some_and(|rank| rank < self.logged_rank)
     }
 
+    /// Returns whether `input` is a copy that started after the last logged frame and has stopped.
+    /// Any number of the frames that the feed has yet to deliver may precede its own.
+    fn is_position_unknown(&self, input: &Input) -> bool {
+        input.is_redundant
+            && !input.is_delivering
+            && input.alignment == Alignment::Unknown
+            && input.position >= self.mark.frame_count
+            && self.find_input(self.feed).is_some()
+    }
+
     fn compute_deadline(&self, input: &Input) -> Timestamp {
         let Some(oldest) = input.pending.front() else {
             return Timestamp::MAX;
@@ -390,7 +403,7 @@ impl Merger {
         if self.is_superseded(input) || input.pending.len() > MAX_BACKLOG_FRAME_COUNT {
             return Timestamp::ZERO;
         }
-        if input.rank.is_none() {
+        if input.rank.is_none() || self.is_position_unknown(input) {
             return Timestamp::MAX;
         }
         let is_continuous = self.is_continuous(input);
@@ -465,7 +478,11 @@ impl Merger {
         frame: &CallerFrame,
         effects: &mut Vec<Effect>,
     ) {
-        let follows_silence = frame.flags == 0 && now - self.content_at >= FEED_TIMEOUT;
+        // A feed that has logged no filler since its last audio was delayed, not silent.
+        let is_delayed =
+            self.inputs[index].source == self.feed && self.content_end == self.mark.frame_count;
+        let follows_silence =
+            frame.flags == 0 && !is_delayed && now - self.content_at >= FEED_TIMEOUT;
         if (follows_silence || frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS))
             && let Some(rank) = self.inputs[index].next_rank.take()
         {
@@ -473,7 +490,7 @@ impl Merger {
             self.inputs[index].rank = Some(rank);
             if self.inputs[index].source == self.feed {
                 // The other owner may have had these frames, so they are not line loss.
-                self.start_leg(frame.sequence, Some(FRAME_DURATION), effects);
+                self.start_leg(std::slice::from_ref(frame), Some(FRAME_DURATION), effects);
             }
         }
         self.inputs[index].next_sequence += 1;
@@ -620,8 +637,37 @@ impl Merger {
         }
     }
 
-    /// Moves the first `frame_count` pending frames to a record.
-    fn log_late_frames(&mut self, index: usize, frame_count: usize, effects: &mut Vec<Effect>) {
+    /// Moves the first `frame_count` pending frames to records, one for each gap that they span.
+    fn log_late_frames(&mut self, index: usize, mut frame_count: usize, effects: &mut Vec<Effect>) {
+        while let Some((run_length, gap_index)) =
+            self.find_gap_end(&self.inputs[index], frame_count)
+        {
+            self.log_late_run(index, run_length, effects);
+            self.inputs[index].position = gap_index + 1;
+            frame_count -= run_length;
+        }
+        self.log_late_run(index, frame_count, effects);
+    }
+
+    /// Searches the first `frame_count` pending frames of a copy for the audio after a gap that
+    /// precedes the anchors. Returns the offset of that frame and the log index of the gap.
+    fn find_gap_end(&self, input: &Input, frame_count: usize) -> Option<(usize, u32)> {
+        if !input.is_redundant || !input.is_aligned() {
+            return None;
+        }
+        (self.gap_digests.iter())
+            .filter(|(index, _)| (input.position..self.first_restored_index).contains(index))
+            .find_map(|&(gap_index, digest)| {
+                let mut frames = input.pending.range(..frame_count);
+                Some((
+                    frames.position(|frame| frame.digest == Some(digest))?,
+                    gap_index,
+                ))
+            })
+    }
+
+    /// Moves the first `frame_count` pending frames to one record.
+    fn log_late_run(&mut self, index: usize, frame_count: usize, effects: &mut Vec<Effect>) {
         let input = &mut self.inputs[index];
         // The log may have these frames of a copy in another encoding, or before its anchors.
         let next_gap_index = self
@@ -690,7 +736,7 @@ impl Merger {
             // An owner in between may have had the frames that a returning owner lacks.
             let is_returning = input.rank > Some(input.source);
             let has_gap = !is_continuous || is_returning && frames[0].has_flag(CallerFrame::LOST);
-            self.start_leg(frames[0].sequence, has_gap.then_some(gap), effects);
+            self.start_leg(&frames, has_gap.then_some(gap), effects);
         }
         self.raise_logged_rank(index);
         effects.push(Effect::AppendFrames(frames.clone()));
@@ -699,21 +745,29 @@ impl Merger {
         input.logged_offset = input.logged_offset.or(Some(input.compute_offset()));
     }
 
-    /// Logs that the feed continues at `first_sequence`, after `gap` if audio is missing.
-    fn start_leg(&mut self, first_sequence: u32, gap: Option<Duration>, effects: &mut Vec<Effect>) {
+    /// Logs that the feed continues with `frames`, after `gap` if audio is missing.
+    fn start_leg(
+        &mut self,
+        frames: &[CallerFrame],
+        gap: Option<Duration>,
+        effects: &mut Vec<Effect>,
+    ) {
+        let first_audio_digest = gap.and_then(|_| frames.iter().find_map(compute_digest));
         let started = LegStarted {
             leg: self.feed,
             gap_ms: gap.map_or(0, |gap| gap.as_millis() as u32),
-            first_sequence: Some(first_sequence),
+            first_sequence: Some(frames[0].sequence),
+            first_audio_digest,
             is_continuous: Some(gap.is_none()),
         };
         self.feed_record_count = self.append_record(Kind::LegStarted(started), effects);
         if gap.is_some() {
-            self.record_gap();
+            self.record_gap(first_audio_digest);
         }
     }
 
-    fn record_gap(&mut self) {
+    fn record_gap(&mut self, first_audio_digest: Option<u64>) {
+        (self.gap_digests).extend(first_audio_digest.map(|digest| (self.mark.frame_count, digest)));
         self.gap_indexes.push(self.mark.frame_count);
         for input in &mut self.inputs {
             // After a takeover, the duplicates that a source has delivered are not known.
@@ -764,6 +818,7 @@ impl Merger {
             return;
         }
         let is_redundant = input.is_redundant;
+        self.advance_successors(index, first_index);
         for (log_index, frame) in (first_index..).zip(frames) {
             self.is_on_hold = frame.has_flag(CallerFrame::ON_HOLD);
             self.played = (frame.played_epoch, frame.played_frame_count);
@@ -782,6 +837,25 @@ impl Merger {
             }
         }
         self.trim_anchors();
+    }
+
+    /// Records that the frames from `first_index` on, which an input has fed, precede the audio of
+    /// each later owner that has not fed the log yet.
+    #[inline]
+    fn advance_successors(&mut self, index: usize, first_index: u32) {
+        let feed = &self.inputs[index];
+        let Some(feed_rank) = feed.rank.filter(|_| !feed.is_redundant) else {
+            return;
+        };
+        for input in &mut self.inputs {
+            if !input.is_aligned()
+                && !input.is_redundant
+                && input.source > feed_rank
+                && (input.source == self.owner || input.position == first_index)
+            {
+                input.position = self.mark.frame_count;
+            }
+        }
     }
 
     /// Compares the pending frames of an input with the frame at `log_index`.

@@ -71,6 +71,9 @@ impl Merger {
             let input = &mut self.inputs[index];
             input.next_sequence += fed_count;
             (input.cursor, input.position) = (self.mark.frame_count, self.mark.frame_count);
+            if fed_count > 0 {
+                self.advance_successors(index, frame_count - fed_count);
+            }
         }
     }
 
@@ -101,7 +104,7 @@ impl Merger {
                             input.position = self.mark.frame_count;
                         }
                     }
-                    self.record_gap();
+                    self.record_gap(started.first_audio_digest);
                 }
                 let index = self.find_input(started.leg)?;
                 let input = &mut self.inputs[index];

@@ -1,4 +1,5 @@
 use kiln_protocol::frame::{SILENCE, parse_packed};
+use kiln_protocol::record::Record;
 use zerocopy::FromZeros;
 
 use super::*;
@@ -11,7 +12,8 @@ const SUCCESSOR: u32 = 2;
 struct Harness {
     merger: Merger,
     now: Timestamp,
-    sequences: [u32; 3],
+    sequences: [u32; 4],
+    records: Vec<Record>,
     log: String,
     late: Vec<(u32, String)>,
 }
@@ -33,26 +35,48 @@ impl Harness {
         let mut harness = Self {
             merger: Merger::new(now, true),
             now,
-            sequences: [0; 3],
+            sequences: [0; 4],
+            records: Vec::new(),
             log: String::new(),
             late: Vec::new(),
         };
+        harness.append_record(Kind::SourceStarted(SourceStarted::default()));
         if has_copy {
-            harness.merger.add_source(&SourceStarted {
-                source: COPY,
-                is_redundant: true,
-                ..Default::default()
-            });
+            harness.add_source(COPY);
         }
         harness
     }
 
-    fn replace_owner(&mut self) {
-        self.merger.set_delivering(0, false);
-        self.merger.add_source(&SourceStarted {
-            source: SUCCESSOR,
+    fn add_source(&mut self, source: u32) {
+        let started = SourceStarted {
+            source,
+            is_redundant: source == COPY,
+            ..Default::default()
+        };
+        self.merger.add_source(&started);
+        self.append_record(Kind::SourceStarted(started));
+    }
+
+    fn append_record(&mut self, kind: Kind) {
+        self.records.push(Record {
+            frame_count: self.log.replace(['|', '/'], "").len() as u32,
+            kind: Some(kind),
             ..Default::default()
         });
+    }
+
+    /// Simulates a takeover after which no logged frame has an anchor.
+    fn restore_merger(&mut self) {
+        self.merger = Merger::restore(&self.records, self.merger.get_mark().frame_count);
+        (self.merger).restore_frames(self.now, self.now, &self.records, &[]);
+        for (source, frame_count) in (0..).zip(self.sequences) {
+            self.merger.skip_acknowledged_frames(source, frame_count);
+        }
+    }
+
+    fn replace_owner(&mut self) {
+        self.merger.set_delivering(0, false);
+        self.add_source(SUCCESSOR);
         self.merger.set_owner(SUCCESSOR, SUCCESSOR);
     }
 
@@ -94,6 +118,9 @@ impl Harness {
 
     fn apply_effects(&mut self, effects: Vec<Effect>) {
         for effect in effects {
+            if let Effect::AppendRecord(kind) = &effect {
+                self.append_record(Kind::clone(kind));
+            }
             match effect {
                 Effect::AppendFrames(frames) => self.log += &describe_frames(&frames),
                 Effect::AppendRecord(kind) => match *kind {
@@ -254,4 +281,76 @@ fn duplicate_is_acknowledged_only_once_its_original_is_durable() {
         );
         assert_eq!(actual, expected);
     }
+}
+
+#[test]
+fn loss_of_a_returning_owner_is_a_gap_between_sources() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "ab");
+    harness.replace_owner();
+    harness.deliver(SUCCESSOR, "c");
+    harness.merger.set_delivering(SUCCESSOR, false);
+    harness.merger.set_delivering(0, true);
+    harness.merger.set_owner(0, 3);
+    harness.deliver(0, "___f");
+    harness.assert_log("ab|c|__f", &[]);
+}
+
+#[test]
+fn late_frames_of_an_intermediate_owner_follow_those_of_its_predecessor() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "a");
+    harness.replace_owner();
+    harness.add_source(3);
+    harness.merger.set_owner(3, 3);
+    harness.deliver(SUCCESSOR, "cd");
+    harness.wait(300);
+    harness.deliver(3, "ef");
+    harness.merger.set_owner(SUCCESSOR, 4);
+    harness.deliver(SUCCESSOR, "__g");
+    harness.assert_log("a|cd|__g", &[(3, "ef")]);
+}
+
+#[test]
+fn stopped_copy_waits_for_the_backlog_of_the_feed() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "a");
+    harness.merger.set_delivering(0, false);
+    harness.add_source(COPY);
+    harness.deliver(COPY, "cd");
+    harness.merger.set_delivering(COPY, false);
+    harness.wait(2000);
+    harness.deliver(0, "bc");
+    harness.assert_log("abc/d", &[]);
+}
+
+#[test]
+fn backlog_of_a_copy_is_split_between_gaps_after_a_takeover() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "a");
+    harness.replace_owner();
+    harness.deliver(SUCCESSOR, "cd");
+    harness.wait(300);
+    harness.add_source(3);
+    harness.merger.set_owner(3, 3);
+    harness.deliver(3, "ghijkl");
+    harness.wait(300);
+    harness.restore_merger();
+    harness.deliver(COPY, "bcdef");
+    harness.wait(300);
+    harness.assert_log("a|cd|ghijkl", &[(1, "b"), (3, "cdef")]);
+}
+
+#[test]
+fn delay_of_a_returning_owner_does_not_supersede_the_intermediate_owner() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "a");
+    harness.replace_owner();
+    harness.merger.set_owner(0, 3);
+    harness.wait(400);
+    harness.deliver(0, "bc");
+    harness.deliver(SUCCESSOR, "d");
+    harness.wait(300);
+    harness.assert_log("abc|d", &[]);
 }
