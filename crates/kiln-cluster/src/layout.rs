@@ -13,10 +13,9 @@ use crate::topology::{MAX_CONTROLLERS_PER_HOST, MAX_GATEWAYS_PER_HOST, MAX_LOGS_
 use crate::{ClusterFile, Host, ModelKind, Override, PortReservation};
 
 const MAX_LOCAL_CALLS: u32 = 200_000;
-// Each leaves room for the calls of a lost zone. `docs/performance.md` has the measurements.
-const CALLS_PER_CONTROLLER: u32 = 2_300;
-const TWILIO_CALLS_PER_GATEWAY: u32 = 400;
-const SIP_CALLS_PER_GATEWAY: u32 = 650;
+// Each leaves room for the calls of a lost zone. `journal/density.md` has the measurements.
+const CALLS_PER_CONTROLLER: u32 = 2_000;
+const CALLS_PER_GATEWAY: u32 = 770;
 const CALLS_PER_LOG_GROUP: u32 = 20_000;
 
 /// What to start on this machine.
@@ -34,8 +33,6 @@ pub struct LocalOptions {
     pub seed: Option<u64>,
     /// Whether to start gateways.
     pub has_gateways: bool,
-    /// Sizes the gateways for SIP, which costs about half as much as Twilio.
-    pub is_sip_only: bool,
     /// Whether to start the console.
     pub has_console: bool,
     /// The `[claims_server]` section: latencies, error rates and the concurrency limit.
@@ -123,13 +120,9 @@ fn plan_hosts(options: &LocalOptions, layout: &Layout) -> Result<Vec<Host>> {
         // A speech worker has several threads, and each process loads its own weights.
         fleet.fill(ZONE_COUNT);
     }
-    let calls_per_gateway = if options.is_sip_only {
-        SIP_CALLS_PER_GATEWAY
-    } else {
-        TWILIO_CALLS_PER_GATEWAY
-    };
     let default_gateways = if options.has_gateways {
-        calls.div_ceil(calls_per_gateway)
+        // Carriers load the zones unevenly, which matters most with few gateways.
+        calls.div_ceil(CALLS_PER_GATEWAY) + 1
     } else {
         0
     };

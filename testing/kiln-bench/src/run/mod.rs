@@ -77,7 +77,6 @@ pub fn run_benchmark(
         profile: options.profile.clone(),
         seed: Some(workload.seed),
         has_gateways: options.transport != TransportKind::Ingest,
-        is_sip_only: options.transport == TransportKind::Sip,
         claims_server: toml::Table::try_from(workload.build_claims_behavior(options.calls))?,
         program: options.program.clone(),
         overrides,
