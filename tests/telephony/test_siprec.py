@@ -163,12 +163,14 @@ def test_no_sample_is_lost_when_the_gateway_is_killed(tmp_path: Path) -> None:
             socket.socket(type=socket.SOCK_DGRAM) as recorder,
             place_call(tmp_path, f"127.0.0.1:{port}", "udp", "audio_codecs=PCMU"),
         ):
-            kill_time = time.monotonic() + loud_indexes[len(loud_indexes) // 2] / 8000
+            start_time = time.monotonic()
+            kill_time = start_time + loud_indexes[len(loud_indexes) // 2] / 8000
             recorder.settimeout(10)
             recorder.connect(("127.0.0.1", cluster.ports[second_gateway] + SIP_PORT_OFFSET))
             call_id = start_recording(recorder, control_port, proxy_log)
-            time.sleep(kill_time - time.monotonic())
+            time.sleep(max(0, kill_time - time.monotonic()))
             cluster.send_signal(first_gateway, signal.SIGKILL)
+            assert time.monotonic() < start_time + loud_indexes[-1] / 8000, "the speech has ended"
         run_kiln(tmp_path, "calls", "export", call_id, "call.wav")
     assert proxy_log.read_text().count("answered") >= 2
     is_complete = speech.tobytes() in read_first_channel(tmp_path / "call.wav").tobytes()

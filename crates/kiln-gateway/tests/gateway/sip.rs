@@ -482,8 +482,8 @@ fn handover_logs_the_audio_of_a_late_acceptance_whose_response_is_lost() {
     let (mut carrier, _) = start_call(&cluster, &gateways[1]);
     gateways[1].node.request_drain();
     wait_for_handover(&gateways[0]);
-    // The carrier gets the second transmission.
-    let transmissions = [(); 2].map(|()| carrier.drop_message());
+    // The carrier gets the fourth transmission, after 3.5 s.
+    let transmissions = [(); 4].map(|()| carrier.drop_message());
     carrier.send_audio(parse_media_address(&transmissions[0]), 1, 2);
     cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (1, 2)]);
 }
