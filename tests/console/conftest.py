@@ -79,7 +79,7 @@ class Console:
         build = "cargo build --quiet --workspace --example generate_archive"
         subprocess.run(build.split(), cwd=REPOSITORY, check=True)
         generator = REPOSITORY / "target/debug/examples/generate_archive"
-        subprocess.run([generator, archive, "--calls=110"], check=True)
+        subprocess.run([generator, archive, *arguments], check=True)
 
     def find_call_owner(self) -> str:
         members = self.read_json("cluster", "status")["members"]
