@@ -14,6 +14,7 @@
 mod decision;
 mod evidence;
 mod grammar;
+pub mod number_names;
 pub mod pattern;
 mod script;
 pub mod sequence;

@@ -1,6 +1,8 @@
 //! Dictated identifiers, such as policy and phone numbers.
 
-use super::number::{SMALL_NAMES, parse_digit, parse_number, parse_scale, parse_small};
+use kiln_consent::number_names::SMALL_NAMES;
+
+use super::number::{parse_digit, parse_number, parse_scale, parse_small};
 use super::{Match, find_amounts, find_dates, find_matches, get_word};
 
 /// After these words, a lone "one" is not a digit.

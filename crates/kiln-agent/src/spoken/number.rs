@@ -1,32 +1,8 @@
 //! Cardinal numbers.
 
-use super::{Match, find_matches, get_word};
+use kiln_consent::number_names::{SMALL_NAMES, TENS_NAMES};
 
-pub(super) const SMALL_NAMES: [&str; 20] = [
-    "zero",
-    "one",
-    "two",
-    "three",
-    "four",
-    "five",
-    "six",
-    "seven",
-    "eight",
-    "nine",
-    "ten",
-    "eleven",
-    "twelve",
-    "thirteen",
-    "fourteen",
-    "fifteen",
-    "sixteen",
-    "seventeen",
-    "eighteen",
-    "nineteen",
-];
-const TENS_NAMES: [&str; 8] = [
-    "twenty", "thirty", "forty", "fifty", "sixty", "seventy", "eighty", "ninety",
-];
+use super::{Match, find_matches, get_word};
 
 /// Finds whole numbers, such as "two thousand and five", "twelve hundred" and "1,250".
 pub fn find_numbers(words: &[String]) -> Vec<Match<u64>> {

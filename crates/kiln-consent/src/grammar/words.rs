@@ -1,29 +1,6 @@
 //! Normalizes text, so that a recognizer's spelling does not change a class.
 
-const UNITS: [&str; 19] = [
-    "one",
-    "two",
-    "three",
-    "four",
-    "five",
-    "six",
-    "seven",
-    "eight",
-    "nine",
-    "ten",
-    "eleven",
-    "twelve",
-    "thirteen",
-    "fourteen",
-    "fifteen",
-    "sixteen",
-    "seventeen",
-    "eighteen",
-    "nineteen",
-];
-const TENS: [&str; 8] = [
-    "twenty", "thirty", "forty", "fifty", "sixty", "seventy", "eighty", "ninety",
-];
+use crate::number_names::{SMALL_NAMES, TENS_NAMES};
 
 /// Splits `text` into lower-case words without apostrophes or thousands separators.
 pub(crate) fn split_words(text: &str) -> Vec<String> {
@@ -62,11 +39,11 @@ pub(super) fn replace_spelled_numbers(words: &mut Vec<String>, terms: &[String])
 fn spell_number(number: usize, scale: usize, joiner: &str) -> String {
     let (divisor, name) = match number {
         0 => return String::new(),
-        1..20 => return UNITS[number - 1].into(),
+        1..20 => return SMALL_NAMES[number].into(),
         20..100 => {
             return format!(
                 "{} {}",
-                TENS[number / 10 - 2],
+                TENS_NAMES[number / 10 - 2],
                 spell_number(number % 10, scale, joiner)
             );
         }
