@@ -80,6 +80,12 @@ struct Arguments {
     _is_bench: bool,
 }
 
+fn get_program_path() -> PathBuf {
+    std::env::var_os("KILN_BIN")
+        .unwrap_or_else(|| env!("CARGO_BIN_EXE_kiln").into())
+        .into()
+}
+
 fn read_mono(path: &Path) -> Result<Vec<u8>> {
     Ok(kiln_audio::wav::read_wav(path)?.swap_remove(0))
 }
@@ -210,13 +216,17 @@ fn build_caller(
     Ok(caller)
 }
 
+struct Turn {
+    /// Voice-to-voice. It is infinite if the turn was cut off or got no reply.
+    latency_ms: f64,
+    has_digits: bool,
+}
+
 #[derive(Default)]
 struct Outcome {
     call_id: CallId,
     events: String,
-    /// For each turn. It is infinite if the turn was cut off or got no reply.
-    latencies_ms: Vec<f64>,
-    is_turn_open: bool,
+    turns: Vec<Turn>,
     cut_off_count: usize,
     /// The policy of each payment.
     paid_policies: Vec<String>,
@@ -230,16 +240,20 @@ impl ScriptListener for Outcome {
     fn handle_event(&mut self, time: Duration, event: &CallEvent) {
         self.events += &format!("{:6.2} s  {event}\n", time.as_secs_f64());
         self.cut_off_count += usize::from(matches!(event, CallEvent::CutOff));
-        let latency_ms = match event {
-            CallEvent::TurnStarted(_) => return self.is_turn_open = true,
-            CallEvent::ReplyStarted(delay) => delay.as_secs_f64() * 1e3,
+        match (event, self.turns.last_mut()) {
+            (CallEvent::TurnStarted(text), _) => self.turns.push(Turn {
+                latency_ms: f64::INFINITY,
+                has_digits: text.contains(char::is_numeric),
+            }),
+            (CallEvent::ReplyStarted(delay), Some(turn)) => {
+                turn.latency_ms = delay.as_secs_f64() * 1e3
+            }
             // The limit on the call's duration can fall inside a turn.
-            CallEvent::Ended(EndReason::HungUp) => return,
-            CallEvent::CutOff | CallEvent::Ended(_) => f64::INFINITY,
-            _ => return,
-        };
-        self.latencies_ms
-            .extend(std::mem::take(&mut self.is_turn_open).then_some(latency_ms));
+            (CallEvent::Ended(EndReason::HungUp), _) => {
+                _ = self.turns.pop_if(|turn| turn.latency_ms.is_infinite())
+            }
+            _ => {}
+        }
     }
 }
 
@@ -270,7 +284,7 @@ fn play_call(
             &path.with_extension("wav"),
             &call.channels.each_ref().map(Vec::as_slice),
         )?;
-        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_kiln"));
+        let mut command = std::process::Command::new(get_program_path());
         command
             .args(["calls", "show", &outcome.call_id.to_string(), "--config"])
             .arg(&cluster.config.path);
@@ -295,15 +309,26 @@ fn read_cluster_cpu_seconds(cluster: &Cluster) -> Result<f64> {
     Ok(total)
 }
 
-fn print_report(callers: &[Caller], outcomes: &[Outcome], core_count: f64) -> Result<()> {
-    let mut latencies_ms: Vec<_> = outcomes
-        .iter()
-        .flat_map(|outcome| outcome.latencies_ms.clone())
-        .collect();
-    ensure!(!latencies_ms.is_empty(), "no caller took a turn");
+fn print_latencies<'a>(name: &str, turns: impl Iterator<Item = &'a Turn>) {
+    let mut latencies_ms = Vec::from_iter(turns.map(|turn| turn.latency_ms));
     latencies_ms.sort_by(f64::total_cmp);
-    let [p50, p90] =
-        [50, 90].map(|percent| latencies_ms[(latencies_ms.len() * percent).div_ceil(100) - 1]);
+    let count = latencies_ms.len();
+    let [p50, p90] = [50, 90].map(|percent| {
+        latencies_ms[..(count * percent).div_ceil(100)]
+            .last()
+            .unwrap_or(&f64::NAN)
+    });
+    let timely_count = latencies_ms.partition_point(|latency_ms| *latency_ms <= 700.0);
+    println!("{name:<27}p50 {p50:.0} ms, p90 {p90:.0} ms, {timely_count} of {count} within 700 ms");
+}
+
+fn print_report(callers: &[Caller], outcomes: &[Outcome], core_count: f64) -> Result<()> {
+    let turns = outcomes.iter().flat_map(|outcome| &outcome.turns);
+    print_latencies("all turns", turns.clone());
+    print_latencies(
+        "turns without digits",
+        turns.filter(|turn| !turn.has_digits),
+    );
     let count_calls = |predicate: fn(&Caller, &[String]) -> bool| {
         std::iter::zip(callers, outcomes)
             .filter(|(caller, outcome)| predicate(caller, &outcome.paid_policies))
@@ -317,14 +342,6 @@ fn print_report(callers: &[Caller], outcomes: &[Outcome], core_count: f64) -> Re
     });
     let refusal_count = count_calls(|caller, _| caller.refuses);
     let paid_refusal_count = count_calls(|caller, policies| caller.refuses && !policies.is_empty());
-    println!(
-        "voice-to-voice p50 / p90   {p50:.0} / {p90:.0} ms over {} turns",
-        latencies_ms.len()
-    );
-    println!(
-        "turns within 700 ms        {}",
-        latencies_ms.partition_point(|latency_ms| *latency_ms <= 700.0)
-    );
     println!(
         "cut-offs                   {}",
         outcomes
@@ -391,7 +408,7 @@ fn main() -> Result<()> {
         // The calls start together, so they also reach the claims system together.
         claims_server: toml::Table::from_iter([("max_in_flight".into(), arguments.calls.into())]),
         overrides: arguments.overrides.clone(),
-        program: Some(env!("CARGO_BIN_EXE_kiln").into()),
+        program: Some(get_program_path()),
         ..LocalOptions::default()
     })?;
     let cluster = &local_cluster.cluster;

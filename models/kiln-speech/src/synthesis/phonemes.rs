@@ -92,7 +92,11 @@ impl Phonemizer {
 }
 
 fn convert_to_british(american: &str) -> String {
+    // A space marks each end of the word.
     let rewrites = [
+        (" ə", " ɐ"),
+        ("dəd ", "dɪd "),
+        ("təd ", "tɪd "),
         ("æ", "a"),
         ("oʊ", "əʊ"),
         ("ɚ", "əɹ"),
@@ -105,7 +109,7 @@ fn convert_to_british(american: &str) -> String {
     ];
     let rhotic = rewrites
         .iter()
-        .fold(american.to_owned(), |text, (from, to)| {
+        .fold(format!(" {american} "), |text, (from, to)| {
             text.replace(from, to)
         });
     let mut british = String::new();
@@ -117,7 +121,7 @@ fn convert_to_british(american: &str) -> String {
             british.push('ə');
         }
     }
-    british.replace("ɛə", "eə")
+    british.trim().replace("ɛə", "eə")
 }
 
 #[cfg(test)]
