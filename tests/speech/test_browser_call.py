@@ -122,7 +122,7 @@ def test_spoken_claim_is_paid_and_its_recording_has_the_offer(page: Page, cluste
     for _ in range(MAX_TURN_COUNT):
         reply = page.wait_for_function(QUESTION_SCRIPT, arg=reply, polling=100).json_value()
         print(page.locator(".transcript").first.inner_text(), end="\n---\n")
-        if "has been paid" in reply:
+        if cluster.count_payments():
             break
         answer = choose_answer(reply) or answer
         speak_text(page, cluster.directory, answer)
@@ -137,8 +137,10 @@ def test_spoken_claim_is_paid_and_its_recording_has_the_offer(page: Page, cluste
     run_kiln(cluster.directory, "calls", "export", call_id, "call.wav")
     lines = run_kiln(cluster.directory, "speech", "transcribe", "call.wav")
     print(lines)
-    agent_text = " ".join(re.findall(r"channel 2  (.*)", lines)).replace(",", "")
-    assert re.search(r"offer is £?(4300|four thousand three hundred)\b", agent_text, re.IGNORECASE)
+    agent_text = re.sub("[,.]", "", " ".join(re.findall(r"channel 2  (.*)", lines)))
+    assert re.search(
+        r"offer is £?(4300|four thousand (three hundred|300))\b", agent_text, re.IGNORECASE
+    )
 
 
 def test_ticket_opens_one_socket_which_a_malformed_frame_closes(
