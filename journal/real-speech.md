@@ -40,7 +40,7 @@ The first cluster run had no bias where it mattered: the greeting has no plan an
 correction answers "What happened?". The first turn now expects digits if the agent has a `number_length`, and a
 text that is mostly numbers is decoded again with bias 10.
 
-In that benchmark three of 20 callers were paid on a wrong policy. In the call that was read in full, the caller
+In that benchmark three of 20 callers were paid on a wrong policy. In each, the caller
 corrected the read-back, the correction was garbled, and the agent asked "What happened?" again. It now discards
 the policy in that case.
 
