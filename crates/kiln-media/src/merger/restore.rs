@@ -108,10 +108,9 @@ impl Merger {
                 }
                 let index = self.find_input(started.leg)?;
                 let input = &mut self.inputs[index];
-                input.rank = input
-                    .next_rank
-                    .take_if(|_| !started.is_continuous())
-                    .or(input.rank);
+                // A superseded source can have become the feed only with its next rank.
+                let has_returned = !started.is_continuous() || input.rank < Some(self.logged_rank);
+                input.rank = input.next_rank.take_if(|_| has_returned).or(input.rank);
                 input.next_sequence = started.first_sequence();
                 self.inputs[index].logged_offset =
                     Some(i64::from(self.mark.frame_count) - i64::from(started.first_sequence()));

@@ -1,5 +1,5 @@
 use kiln_protocol::frame::{SILENCE, parse_packed};
-use kiln_protocol::record::Record;
+use kiln_protocol::record::{OwnerChanged, Record};
 use zerocopy::FromZeros;
 
 use super::*;
@@ -353,4 +353,23 @@ fn delay_of_a_returning_owner_does_not_supersede_the_intermediate_owner() {
     harness.deliver(SUCCESSOR, "d");
     harness.wait(300);
     harness.assert_log("abc|d", &[]);
+}
+
+#[test]
+fn owner_that_returned_without_a_gap_still_feeds_after_a_takeover() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "a");
+    harness.replace_owner();
+    harness.deliver(SUCCESSOR, "b");
+    harness.merger.set_delivering(0, true);
+    harness.merger.set_owner(0, 3);
+    harness.append_record(Kind::OwnerChanged(OwnerChanged {
+        number: 3,
+        source: 0,
+    }));
+    harness.deliver(0, "_c");
+    harness.restore_merger();
+    harness.deliver(0, "d");
+    harness.deliver(0, "_f");
+    harness.assert_log("a|b/cd_f", &[]);
 }
