@@ -201,6 +201,13 @@ impl History {
         self.utterances.push(utterance.clone());
     }
 
+    /// Removes the input's state if the log already has it. Replicas keep records in memory.
+    pub fn omit_known_state(&self, commit: &mut StepCommitted) {
+        if commit.input.state == self.state {
+            (commit.input.state, commit.omits_input_state) = (String::new(), Some(true));
+        }
+    }
+
     fn start_step(&mut self, commit: &StepCommitted) {
         let input = &commit.input;
         let revoked_turn = self
@@ -209,7 +216,11 @@ impl History {
             .filter(|_| commit.continues_previous_turn());
         if commit.step == 0 {
             let expectation = revoked_turn.map_or(self.expectation, |(_, expectation)| expectation);
-            self.revocable_turn = Some((input.clone(), expectation));
+            let mut whole_input = input.clone();
+            if commit.omits_input_state() {
+                whole_input.state.clone_from(&self.state);
+            }
+            self.revocable_turn = Some((whole_input, expectation));
             self.results
                 .retain(|result| !input.results.contains(result));
             // A gateway's gap can hide whole sentences, so it also counts in a turn that interrupts the reply to it.

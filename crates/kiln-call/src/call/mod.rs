@@ -324,6 +324,9 @@ impl Call {
                 u64::from(result.status() == ActionStatus::Withdrawn);
             context.metrics.actions_parked += u64::from(result.status() == ActionStatus::Parked);
         }
+        if let Kind::StepCommitted(step) = &mut kind {
+            self.history.omit_known_state(step);
+        }
         let receipt = Receipt::for_record(&kind);
         let record = Box::new(Record {
             frame_count: self.line.frame_count,

@@ -26,7 +26,7 @@ impl Default for ReplicaSettings {
     fn default() -> Self {
         Self {
             part_interval_ms: 2000,
-            max_resident_ms: 6000,
+            max_resident_ms: 4000,
             checkpoint_interval_ms: 60_000,
             writer_timeout_ms: 700,
             orphan_timeout_ms: 5000,
