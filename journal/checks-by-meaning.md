@@ -86,7 +86,12 @@ The independent check and those benchmarks found these faults of the platform:
 - No JSON export had late frames.
 - No mix had a fault between 25 s and the 60 s for which a gateway keeps its frames. The first run of `prolonged`
   showed that 3 s without any controller dropped all 20 Twilio calls: each gateway took itself for cut off and answered 503.
+  Redirecting again instead kept the calls, but closed their streams for nothing, so a gateway now also asks its peers
+  whether they have a controller.
 - Over Twilio, a gateway without the carrier dropped 36 and 38 calls of 60 in two runs of `partial-partitions.toml`.
+  Its close never reached the carrier. With a REST redirect after 1.5 s, the next run dropped none.
+- A change of owner cancelled "Could you say that again?", so late words were never requested. Repeating the prompt
+  unconditionally kept a reply waiting for over 10 s under `stalls`; it now repeats only while the caller is silent.
 
 ## A falling target
 

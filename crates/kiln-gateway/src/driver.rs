@@ -1,6 +1,7 @@
 //! Runs a [`Gateway`] on a node's event loop, with real sockets and the signalling thread.
 
 mod input;
+mod outage_probe;
 
 use std::io::ErrorKind;
 use std::net::Ipv4Addr;
@@ -9,10 +10,12 @@ use std::time::Duration;
 use kiln_liveness::LoopMeter;
 use kiln_net::{CpuSampler, Event, Node, read_clock, read_unix_ms};
 use kiln_protocol::Timestamp;
+use kiln_protocol::node::Service;
 use mio::Token;
 use tokio::sync::mpsc;
 
 use self::input::CarrierInput;
+use self::outage_probe::OutageProbe;
 use crate::gateway::Gateway;
 use crate::leg::{Command, LegId};
 use crate::rtp::PortPool;
@@ -29,6 +32,7 @@ pub(crate) struct Driver {
     signalling: Signalling,
     commands: mpsc::Receiver<(LegId, Command)>,
     input: CarrierInput,
+    outage_probe: OutageProbe,
 }
 
 impl Driver {
@@ -51,6 +55,7 @@ impl Driver {
             signalling,
             commands,
             input: CarrierInput::new(ports),
+            outage_probe: OutageProbe::default(),
         }
     }
 
@@ -98,6 +103,13 @@ impl Driver {
                     .link
                     .set_capacity(self.gateway.has_capacity());
                 self.node.publish_status(self.gateway.build_status());
+                let needs_probe = self.gateway.needs_outage_probe();
+                if self
+                    .outage_probe
+                    .poll_outage(now, &mut self.node, needs_probe)
+                {
+                    self.gateway.record_connectivity(now);
+                }
             }
             self.gateway.ingest().flush(&mut self.node, polled_at);
             let ended_at = read_clock();
@@ -125,9 +137,14 @@ impl Driver {
             &Event::Socket {
                 token, is_closed, ..
             } => return self.input.ready_sockets.push((token, is_closed)),
+            Event::Message {
+                connection,
+                service: Service::Status,
+                payload,
+            } => self.outage_probe.handle_status(*connection, payload),
             Event::MembersChanged => self.signalling.link.set_members(self.node.members()),
             Event::Disconnected { reason, .. } if reason.contains("Connection refused") => {
-                self.gateway.record_refused_connection(now)
+                self.gateway.record_connectivity(now)
             }
             _ => {}
         }

@@ -20,7 +20,7 @@ use crate::admission::Admission;
 use crate::call::{Call, Context};
 use crate::carrier_silence::{CarrierSilence, get_silence_weight};
 use crate::invitations::InvitationQueue;
-use crate::isolation::Isolation;
+use crate::isolation::{Isolation, LACKS_CONTROLLER_GAUGE};
 use crate::leg::{CallSource, Command, LegEvent, LegId, LegOutcome};
 use crate::media::{Media, MediaEnd, RtpPort, StreamSocket};
 use crate::rtp::{RtpParameters, RtpSession};
@@ -260,8 +260,13 @@ impl Gateway {
         self.removed_indexes.pop()
     }
 
-    /// Records that a controller's host refused a connection, which shows that the network works.
-    pub fn record_refused_connection(&mut self, now: Timestamp) {
+    /// Returns whether the gateway cannot yet tell a partition from an outage of every controller.
+    pub fn needs_outage_probe(&self) -> bool {
+        self.isolation.needs_probe()
+    }
+
+    /// Records evidence that the controllers are down, and that the network works.
+    pub fn record_connectivity(&mut self, now: Timestamp) {
         let clock = self.context.driver.client.link_monitor().read_clock(now);
         self.isolation.record_connectivity(clock);
     }
@@ -318,6 +323,10 @@ impl Gateway {
                 self.admission.compute_load(0).limit.into(),
             ),
             ("live_controllers", controller_count as f64),
+            (
+                LACKS_CONTROLLER_GAUGE,
+                self.isolation.lacks_controller.into(),
+            ),
             ("gateway_utilization", self.admission.utilization),
         ];
         (status.gauges).extend(gauges.map(|(name, value)| (name.to_owned(), value)));

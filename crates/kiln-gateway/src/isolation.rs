@@ -9,6 +9,10 @@ use kiln_client::Client;
 use kiln_liveness::LinkState;
 use kiln_protocol::{ConnectionId, Timestamp};
 
+pub(crate) const LACKS_CONTROLLER_GAUGE: &str = "lacks_controller";
+
+/// After this long without a controller, the gateway asks other gateways about theirs.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 /// After this long, the gateway fails its health check, so that the redirects avoid it.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// After this long, it closes its streams.
@@ -19,6 +23,7 @@ const PARTITION_TIMEOUT: Duration = UNAVAILABLE_TIMEOUT.saturating_mul(2);
 pub(crate) struct Isolation {
     connected_at: Option<Timestamp>,
     duration: Duration,
+    pub lacks_controller: bool,
 }
 
 impl Isolation {
@@ -31,13 +36,19 @@ impl Isolation {
         let (clock, was_partitioned) =
             (client.link_monitor().read_clock(now), self.is_partitioned());
         // A controller of this zone that lacks a quorum may be cut off together with the gateway.
-        if client.get_best_link_state() < LinkState::Suspect || client.reaches_other_zone(zone) {
+        self.lacks_controller =
+            client.get_best_link_state() >= LinkState::Suspect && !client.reaches_other_zone(zone);
+        if !self.lacks_controller {
             self.record_connectivity(clock);
         }
         self.duration = clock - *self.connected_at.get_or_insert(clock);
         if self.is_partitioned() && !was_partitioned {
             tracing::warn!("cut off from the cluster; closing the Twilio streams");
         }
+    }
+
+    pub fn needs_probe(&self) -> bool {
+        self.duration >= PROBE_TIMEOUT
     }
 
     pub fn is_unavailable(&self) -> bool {

@@ -42,6 +42,8 @@ pub struct Gateway {
 }
 
 pub struct Cluster {
+    /// The zone of the nodes that start next.
+    pub zone: u32,
     pub settings: Settings,
     state: Arc<Mutex<ControllerState>>,
     seeds: Vec<Member>,
@@ -51,6 +53,7 @@ pub struct Cluster {
 impl Cluster {
     pub fn start() -> Self {
         let mut cluster = Self {
+            zone: 0,
             settings: Settings::default(),
             state: Arc::default(),
             seeds: Vec::new(),
@@ -104,6 +107,7 @@ impl Cluster {
             member: Member {
                 name: format!("node-{}", self.seeds.len()),
                 role: role.into(),
+                zone: self.zone,
                 ..Default::default()
             },
             listen: Some(([127, 0, 0, 1], 0).into()),

@@ -59,6 +59,7 @@ pub struct ControllerState {
     pub gateway_without_quorum: String,
     /// The gateway to which the controller reports that it hears nothing.
     pub unheard_gateway: String,
+    pub hears_no_gateway: bool,
     /// The gateway to which the controller reports a round trip of 150 ms.
     pub slow_gateway: String,
     paths: Option<MediaPaths>,
@@ -422,7 +423,8 @@ pub fn run_controller(mut node: Node, state: Arc<Mutex<ControllerState>>) {
             ..
         } in &mut state.links.0
         {
-            downlink.uplink_age_us = (*name == state.unheard_gateway).then_some(60_000_000);
+            downlink.uplink_age_us =
+                (state.hears_no_gateway || *name == state.unheard_gateway).then_some(60_000_000);
             downlink.free_call_count = state.free_call_count;
             downlink.lacks_quorum = Some(*name == state.gateway_without_quorum);
             downlink.echoed_clock_us = Some(if *name == state.slow_gateway {

@@ -371,6 +371,22 @@ fn gateway_that_reaches_no_other_node_gives_up_its_streams() {
 }
 
 #[test]
+fn streams_stay_open_while_no_gateway_has_a_controller() {
+    let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+    let gateways = [0, 1].map(|zone| {
+        cluster.zone = zone;
+        cluster.start_gateway()
+    });
+    let (mut stream, _) = twilio.start_call(&cluster, &gateways[1]);
+    cluster.lock_controller().hears_no_gateway = true;
+    // A gateway that is cut off has closed its streams after 3.5 s.
+    std::thread::sleep(std::time::Duration::from_millis(4500));
+    stream.send_audio(20, &[2; 160]);
+    cluster.lock_controller().hears_no_gateway = false;
+    cluster.wait_for_controller(|state| state.list_audio().contains(&(0, 2)));
+}
+
+#[test]
 fn redirect_whose_client_has_left_does_not_take_the_call() {
     let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
     let gateway = cluster.start_gateway();
