@@ -15,6 +15,13 @@ With all of these and the closing actions below, the same workload pays 559 of 5
 They were not measured apart. Notes were also blamed for the answer p90 of 5.0 s, wrongly: it is the same
 in virtual time, where nothing queues. Approvals are 15% of tool turns, so it measures the hold and the payout.
 
+## Lost responses
+
+At 2,000 calls, `claims-faults` still left 107 closing notes unsent 15 s after every caller had hung up.
+A note whose response was lost (5%) held its permit for 30 s, so about 1,500 notes block every
+background permit. Notes are now hedged like lookups, after 3 and 6 s. Payouts are not: a claims system
+that mishandles concurrent requests with one key would pay twice.
+
 ## When details are sent
 
 | Option | Result |

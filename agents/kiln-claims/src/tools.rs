@@ -17,8 +17,9 @@ pub use crate::validation::parse_response;
 pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The limit of one attempt, including its waits. The controller's limit is 35 s.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(34);
-/// A caller is waiting for a lookup, so after this long a second copy recovers a lost response.
-const HEDGE_DELAY: Duration = Duration::from_secs(3);
+/// After each delay, a copy of any request but a payout recovers a lost response. Otherwise that
+/// request would hold its permit for [`RESPONSE_TIMEOUT`].
+const HEDGE_DELAYS: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(6)];
 /// The range of the doubling interval between polls of a request that is reported as running.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(8);
@@ -109,17 +110,17 @@ impl RequestSender {
             Operation::PayOffer if started_at.elapsed() + RESPONSE_TIMEOUT > ATTEMPT_TIMEOUT => {
                 None
             }
-            Operation::PayOffer | Operation::AddNote | Operation::NotifyCaller => {
-                self.poll_response(request).await
-            }
-            Operation::LookUpPolicy | Operation::OpenClaim | Operation::LookUpClaim => {
-                let hedge = async {
-                    sleep(HEDGE_DELAY).await;
-                    self.poll_response(request).await
-                };
+            Operation::PayOffer => self.poll_response(request).await,
+            _ => {
+                let [first_hedge, second_hedge] = HEDGE_DELAYS.map(|delay| async move {
+                    sleep(delay).await;
+                    let response = self.poll_response(request).await;
+                    response.filter(|response| (200..300).contains(&response.status))
+                });
                 tokio::select! {
                     response = self.poll_response(request) => response,
-                    response @ Some(Response { status: 200 | 201, .. }) = hedge => response,
+                    Some(response) = first_hedge => Some(response),
+                    Some(response) = second_hedge => Some(response),
                 }
             }
         };

@@ -1,6 +1,7 @@
 //! The tools and the conformance checks against claims systems that are slow or break the rules.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -61,6 +62,28 @@ async fn slow_payout_is_sent_once_and_stays_connected() {
             .len(),
         1
     );
+}
+
+#[tokio::test]
+async fn background_request_recovers_two_lost_responses_in_one_attempt() {
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let url = start_server(move || async move {
+        if request_count.fetch_add(1, Ordering::Relaxed) < 2 {
+            std::future::pending::<()>().await;
+        }
+        "{}"
+    })
+    .await;
+    let toolbox = build_toolbox(ToolSettings {
+        url,
+        ..Default::default()
+    })
+    .unwrap();
+    let call = ToolCall {
+        tool: Operation::AddNote.tool_name().into(),
+        ..Default::default()
+    };
+    assert_eq!(toolbox.invoke(call).await.status(), ToolStatus::Succeeded);
 }
 
 #[tokio::test]
