@@ -3,7 +3,7 @@
 use kiln_agent::Ending;
 
 use super::compose::TRANSFER_ANNOUNCEMENT;
-use super::state::{Notice, Payout, Phase};
+use super::state::{Confirmation, Notice, Payout, Phase};
 use super::{Closing, Step};
 use crate::api::NoteKind;
 use crate::language::{Rule, Utterance};
@@ -69,7 +69,13 @@ impl Step<'_> {
             && !self.state.is_awaiting_result()
             && !utterance.matches(Rule::OfferRefusal)
         {
-            self.closing = Closing::End(Ending::Transfer);
+            if self.input.has_gap {
+                // The gap may hide an objection.
+                self.state.confirmation = Some(Confirmation::Transfer);
+                (self.closing, self.state.has_missed_words) = (Closing::NextQuestion, false);
+            } else {
+                self.closing = Closing::End(Ending::Transfer);
+            }
         }
     }
 

@@ -1,7 +1,8 @@
 //! Turns of which the line may have lost words.
 //!
 //! A short gap hides a word at most. Such a turn is used if a missing word can do no harm: the
-//! result is read back, or only reads the claim, or is a note that says so. Any other is asked again.
+//! caller must confirm it, or it only causes a lookup, or it is a note that says so. Any other is
+//! asked again.
 
 use kiln_agent::spoken::{Match, find_digit_runs};
 use kiln_protocol::UNKNOWN_WORD;

@@ -141,9 +141,13 @@ impl Step<'_> {
 
     fn extend_description(&mut self, utterance: &Utterance) {
         self.state.description = build_description(&self.state.description, utterance);
-        self.state.confirmation = None;
+        // The gap may hide a negation, so the description counts only once the caller confirms it.
+        self.state.confirmation = (self.input.has_gap)
+            .then(|| Confirmation::Loss(std::mem::take(&mut self.state.description)));
         self.remark = match self.state.phase {
-            Phase::AwaitingPolicy => "I am sorry to hear that. I can open a claim for it.".into(),
+            Phase::AwaitingPolicy if !self.input.has_gap => {
+                "I am sorry to hear that. I can open a claim for it.".into()
+            }
             _ => String::new(),
         };
     }

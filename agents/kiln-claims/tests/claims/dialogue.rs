@@ -261,6 +261,66 @@ fn policy_number_with_a_short_gap_is_asked_again_only_from_the_lost_digit() {
 }
 
 #[test]
+fn loss_with_a_short_gap_opens_a_claim_only_after_a_confirmation() {
+    for (answer, expected_count) in [("yes", 1), ("no", 0), ("my kitchen was not flooded", 0)] {
+        for is_policy_verified in [false, true] {
+            let mut call = Conversation::new();
+            call.say_turn(POLICY_WORDS);
+            if is_policy_verified {
+                call.finish_action();
+            }
+            (call.input.has_gap, call.input.is_gap_short) = (true, Some(true));
+            call.say_turn("my kitchen was flooded");
+            if !is_policy_verified {
+                call.finish_action();
+            }
+            let reply = call.get_last_reply();
+            assert!(
+                reply.contains("I heard: my kitchen was flooded."),
+                "{reply}"
+            );
+            assert!(call.pending_actions.is_empty());
+            call.say_turn(answer);
+            assert_eq!(call.pending_actions.len(), expected_count, "{answer}");
+        }
+    }
+}
+
+#[test]
+fn loss_with_a_short_gap_before_the_policy_number_opens_no_claim() {
+    let mut call = Conversation::new();
+    (call.input.has_gap, call.input.is_gap_short) = (true, Some(true));
+    call.say_turn("my kitchen was flooded");
+    call.say_turn(POLICY_WORDS);
+    assert_eq!(call.finish_action().question, Some(Question::Loss));
+    assert!(call.pending_actions.is_empty());
+}
+
+#[test]
+fn turn_with_a_short_gap_never_ends_the_call() {
+    for text in [
+        "i do want to speak to a person",
+        "that is all goodbye",
+        "thank you",
+    ] {
+        for interrupts_transfer in [false, true] {
+            let mut call = Conversation::new().open_claim();
+            if interrupts_transfer {
+                call.say_turn("can i speak to a person");
+                call.interrupt_reply(5);
+            }
+            (call.input.has_gap, call.input.is_gap_short) = (true, Some(true));
+            call.say_turn(text);
+            assert_eq!(call.plan.ending(), Ending::Continue, "{text}");
+            if interrupts_transfer {
+                call.say_turn("yes");
+                assert_eq!(call.plan.ending(), Ending::Transfer, "{text}");
+            }
+        }
+    }
+}
+
+#[test]
 fn transfer_that_is_talked_over_goes_on_unless_the_caller_objects() {
     for (text, expected) in [
         ("thank you", Ending::Transfer),
