@@ -317,7 +317,7 @@ impl Call {
         let is_logging = self.is_logging();
         // A frame is logged with the playout position, so it must not predate the last agent frame.
         let received_at = now.max(context.latest_time);
-        for frame in self.timeline.drain_frames() {
+        for mut frame in self.timeline.drain_frames() {
             if frame.is_speech || frame.keypad != 0 {
                 self.caller_silence = Duration::ZERO;
             } else if frame.flags & CallerFrame::LOST == 0 {
@@ -330,6 +330,11 @@ impl Call {
                 && let Some((Ending::Retired, due_at)) = &mut self.ending
             {
                 *due_at = now + IDLE_TIMEOUT;
+            }
+            if frame.flags & (CallerFrame::LOST | CallerFrame::REVEALS_LOSS) != 0
+                && self.media.may_have_caused_loss(now)
+            {
+                frame.flags |= CallerFrame::CLIENT_LOSS;
             }
             self.sent_frame_count += 1;
             context.metrics.caller_frame_count += 1;

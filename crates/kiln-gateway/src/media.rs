@@ -23,6 +23,11 @@ pub enum MediaEnd {
 pub trait RtpPort {
     /// Sends `datagram`. A failure is a lost packet.
     fn send_datagram(&self, datagram: Datagram);
+
+    /// Returns how many RTP packets the host has received but not delivered, modulo 2³².
+    fn read_drop_count(&self) -> u32 {
+        0
+    }
 }
 
 /// A non-blocking WebSocket.
@@ -68,6 +73,15 @@ impl Media {
                 session.set_sending(true);
                 session.play_frame(now, audio, &mut |datagram| port.send_datagram(datagram))
             }
+        }
+    }
+
+    /// Returns whether this gateway may have caused a loss that it detects at `now`.
+    #[cold]
+    pub fn may_have_caused_loss(&mut self, now: Timestamp) -> bool {
+        match self {
+            Self::None | Self::Twilio(_) => false,
+            Self::Rtp(session, port) => session.may_have_caused_loss(now, port.read_drop_count()),
         }
     }
 

@@ -43,6 +43,7 @@ pub use kiln_protocol::ConnectionId;
 pub use mio;
 pub use node::Node;
 pub use options::{ClusterAccess, NodeOptions};
+pub use socket::read_drop_count;
 pub use tls::{Tls, generate_certificates};
 pub use transport::{Event, MAX_SOCKET_TOKEN};
 

@@ -104,6 +104,27 @@ fn shorten_retransmission_timers(stream: &Socket) {
     }
 }
 
+/// Returns how many incoming packets the kernel has dropped at `socket`, modulo 2³².
+#[allow(unsafe_code)]
+pub fn read_drop_count(socket: &impl AsRawFd) -> io::Result<u32> {
+    let mut counters = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
+    let mut length = size_of_val(&counters) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `length` bytes to `counters`.
+    let result = unsafe {
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_MEMINFO,
+            counters.as_mut_ptr().cast(),
+            &raw mut length,
+        )
+    };
+    match result {
+        0 => Ok(counters[libc::SK_MEMINFO_DROPS as usize]),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
 fn create_unix_socket() -> io::Result<Socket> {
     Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)
 }

@@ -67,6 +67,8 @@ impl CallerFrame {
     pub const REVEALS_LOSS: u8 = 8;
     /// The caller has put the call on hold.
     pub const ON_HOLD: u8 = 16;
+    /// With `LOST` or `REVEALS_LOSS`: the client itself may have dropped the packets.
+    pub const CLIENT_LOSS: u8 = 32;
 
     /// Returns whether any of `flags` is set.
     #[inline]

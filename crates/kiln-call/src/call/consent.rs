@@ -49,6 +49,9 @@ impl Call {
         };
         let end_frame = index + u32::from(flags & CallerFrame::LOST != 0);
         self.consents.losses.add_loss(first_frame..end_frame);
+        if flags & CallerFrame::CLIENT_LOSS != 0 {
+            self.consents.losses.unlogged_platform_loss = Some(first_frame..end_frame);
+        }
         if self.consents.needs_evidence() {
             self.wakeup.wake_at_frame(0);
         }
@@ -72,6 +75,9 @@ impl Call {
 
     /// Logs the losses that end below `end_frame`.
     fn log_losses(&mut self, end_frame: u32, context: &mut Context) {
+        if let Some(frames) = self.consents.losses.unlogged_platform_loss.take() {
+            self.log_missing_audio(frames, MissingCause::Platform, context);
+        }
         while let Some(frames) = self.consents.losses.pop_unlogged_run(end_frame) {
             self.log_missing_audio(frames, MissingCause::Line, context);
         }

@@ -16,6 +16,8 @@ pub(crate) struct Losses {
     /// Disjoint and in order.
     runs: VecDeque<Range<u32>>,
     logged_end_frame: u32,
+    /// The newest loss that a gateway may have caused.
+    pub unlogged_platform_loss: Option<Range<u32>>,
 }
 
 impl Losses {

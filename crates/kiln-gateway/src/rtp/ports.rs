@@ -64,6 +64,10 @@ impl RtpPort for Port {
         };
         let _ = socket.send_to(datagram.bytes, datagram.destination);
     }
+
+    fn read_drop_count(&self) -> u32 {
+        kiln_net::read_drop_count(&self.rtp_socket).unwrap_or_default()
+    }
 }
 
 struct PortEntry {
@@ -385,6 +389,21 @@ mod tests {
     #[test]
     fn route_that_receives_packets_of_an_unknown_call_is_not_assigned() {
         [false, true].into_iter().for_each(check_blocked_route);
+    }
+
+    #[test]
+    fn overflow_of_the_receive_buffer_is_counted() {
+        let poll = Poll::new().unwrap();
+        let mut pool = PortPool::new([127, 0, 0, 1].into(), &SipSettings::default());
+        pool.open_port(Timestamp::ZERO, poll.registry()).unwrap();
+        let port = &pool.entries[0].port;
+        assert_eq!(port.read_drop_count(), 0);
+        let address = port.rtp_socket.local_addr().unwrap();
+        let carrier = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        assert!((0..100_000).any(|_| {
+            carrier.send_to(&[0; 1024], address).unwrap();
+            port.read_drop_count() > 0
+        }));
     }
 
     #[test]

@@ -27,6 +27,9 @@ const RTCP_PACKET_TYPES: std::ops::RangeInclusive<u8> = 192..=223;
 /// How long a packet that needs no key from the answer to an adoption waits for that answer.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_EARLY_PACKET_COUNT: usize = 1024;
+/// After a drop is detected, losses count as the gateway's for this long, because packets that were
+/// queued before the drop may have gaps of their own.
+const DROP_ATTRIBUTION_PERIOD: Duration = Duration::from_secs(2);
 
 struct EarlyPacket {
     received_at: Timestamp,
@@ -48,6 +51,11 @@ pub(crate) struct RtpSession {
     /// The packets that precede the answer to an adoption. Only that answer has their SRTP key, and
     /// shows whether they are hold music, because the logged direction may be stale.
     early_packets: Option<Vec<EarlyPacket>>,
+    /// The carrier's packets that a limit of this session has discarded.
+    discarded_count: u32,
+    /// The sum of `discarded_count` and the socket's drop count at the last loss.
+    known_drop_count: u32,
+    drop_attribution_end: Timestamp,
     /// The wall clock at `Timestamp::ZERO`.
     origin_unix_ms: u64,
     rng: SmallRng,
@@ -71,6 +79,9 @@ impl RtpSession {
             next_report_at: now + draw_report_interval(&mut rng),
             last_received_at: now,
             early_packets: parameters.is_adopted.then(Vec::new),
+            discarded_count: 0,
+            known_drop_count: 0,
+            drop_attribution_end: Timestamp::ZERO,
             origin_unix_ms: unix_ms.saturating_sub(now.as_micros() / 1000),
             rng,
         };
@@ -139,6 +150,7 @@ impl RtpSession {
         }
         if let Some(packets) = &mut self.early_packets {
             self.last_received_at = now;
+            self.discarded_count += u32::from(packets.len() == MAX_EARLY_PACKET_COUNT);
             return (packets.len() < MAX_EARLY_PACKET_COUNT).then(|| {
                 packets.push(EarlyPacket {
                     received_at: now,
@@ -158,12 +170,25 @@ impl RtpSession {
             self.latch.retain_packet(now, source, packet);
             return Some(());
         }
-        self.receiver.handle_packet(now, packet, timeline)?;
+        if self.receiver.handle_packet(now, packet, timeline).is_none() {
+            let is_rate_limited = RtpPacket::parse(packet).is_ok();
+            self.discarded_count = self.discarded_count.wrapping_add(is_rate_limited.into());
+            return None;
+        }
         if source == remote.rtp_address {
             self.latch = SourceLatch::Negotiated;
         }
         self.last_received_at = self.last_received_at.max(now);
         Some(())
+    }
+
+    /// Returns whether packets that this session or its socket dropped may explain a loss at `now`.
+    pub fn may_have_caused_loss(&mut self, now: Timestamp, socket_drop_count: u32) -> bool {
+        let drop_count = socket_drop_count.wrapping_add(self.discarded_count);
+        if std::mem::replace(&mut self.known_drop_count, drop_count) != drop_count {
+            self.drop_attribution_end = now + DROP_ATTRIBUTION_PERIOD;
+        }
+        now < self.drop_attribution_end
     }
 
     fn handle_rtcp(

@@ -56,6 +56,10 @@ fn gateway_fault_voids_even_an_approval_by_key() {
         session.host.append_media_record(kind);
         session.wait_for_words(KEY_REQUEST);
     }
+    session.send_frame(Silence, 0, b'1');
+    session.send_silence(1_000);
+    session.send_frame(Silence, CallerFrame::LOST | CallerFrame::CLIENT_LOSS, 0);
+    session.wait_for_words(KEY_REQUEST);
     assert_eq!(session.count_requests("test_pay"), 0);
     session.send_frame(Silence, 0, b'1');
     assert_eq!(session.settle_call(), [Succeeded]);

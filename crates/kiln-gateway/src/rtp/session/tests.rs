@@ -176,3 +176,25 @@ fn encrypted_packets_that_precede_a_late_answer_are_logged_or_are_a_gap() {
         assert_eq!(Vec::from_iter(frames), [expected; 11]);
     }
 }
+
+#[test]
+fn loss_is_attributed_to_the_gateway_only_after_it_drops_a_packet() {
+    let mut call = TestCall::new(build_parameters());
+    call.run_frames(10, &[(NEGOTIATED, 1)]);
+    call.run_frames(3, &[]);
+    call.receive_packet(NEGOTIATED, &[0; 20]);
+    call.run_frames(10, &[(NEGOTIATED, 1)]);
+    assert!(!call.session.may_have_caused_loss(call.now, 0));
+    for sequence in call.sequence..10_000 {
+        call.receive_packet(NEGOTIATED, &build_packet(sequence, 1));
+    }
+    for socket_drop_count in [0, 1] {
+        for expected in [true, true, false] {
+            let actual = call
+                .session
+                .may_have_caused_loss(call.now, socket_drop_count);
+            assert_eq!(actual, expected);
+            call.now += DROP_ATTRIBUTION_PERIOD / 2;
+        }
+    }
+}
