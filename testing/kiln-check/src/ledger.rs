@@ -193,6 +193,7 @@ impl Findings {
             unpaid_examples: calls
                 .iter()
                 .filter(|call| !index.payments.contains_key(call.caller_number.as_str()))
+                .filter(|call| call.has_finished_approval && !call.is_hold_ended_by_run)
                 .filter_map(|call| call.call_id.zip(call.unpaid_approval.clone()))
                 .take(MAX_EXAMPLES_PER_KEY)
                 .collect(),

@@ -679,12 +679,43 @@ fn withdrawal_that_the_line_lost_is_excused_only_after_a_key() {
 fn hold_that_the_end_of_the_run_cuts_short_is_not_counted_as_approved() {
     for (approval_frame, expected_counts) in [(800, (1, 0)), (900, (0, 1))] {
         let Report { payouts, .. } = assert_key(None, |history| {
-            remove_confirmation(history);
-            history.records.truncate(3);
-            history.ledger.pop();
-            history.approval_frame = Some(approval_frame);
-            history.prepare_observation = CallObservation::record_run_end;
+            end_run_before_payout(history, approval_frame)
         });
+        assert_eq!(
+            (payouts.approved, payouts.parked_at_run_end),
+            expected_counts
+        );
+    }
+}
+
+fn end_run_before_payout(history: &mut History, approval_frame: u32) {
+    remove_confirmation(history);
+    history.records.truncate(3);
+    history.ledger.pop();
+    history.approval_frame = Some(approval_frame);
+    history.prepare_observation = CallObservation::record_run_end;
+}
+
+#[test]
+fn repeated_announcement_extends_the_hold_only_after_an_interrupted_one() {
+    for (last_word, expected_counts) in [("2400", (0, 1)), ("moment.", (1, 0))] {
+        let mut history = History::new(Transport::Ingest);
+        let index = (history.agent_frames).partition_point(|frame| frame.content.turn < 2);
+        let mut frames = history.agent_frames.split_off(index).into_iter();
+        end_run_before_payout(&mut history, 800);
+        for (text, first_frame, step) in [
+            ("Paying", 860, 0),
+            (last_word, 870, 0),
+            ("Paying", 950, 1),
+            ("moment.", 960, 1),
+        ] {
+            for (index, mut frame) in (first_frame..first_frame + WORD_FRAMES).zip(&mut frames) {
+                (frame.content.text, frame.content.step) = (text.into(), step);
+                frame.arrived_at = get_frame_time(index);
+                history.agent_frames.push(frame);
+            }
+        }
+        let payouts = history.build_report().payouts;
         assert_eq!(
             (payouts.approved, payouts.parked_at_run_end),
             expected_counts
