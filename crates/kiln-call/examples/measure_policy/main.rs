@@ -44,6 +44,9 @@ struct Arguments {
     /// Each of the workload's faults leaves every call without a gateway for this long.
     #[arg(long, default_value_t = 400)]
     gateway_outage_ms: u64,
+    /// Makes the archive unavailable for the whole run, so that payouts wait.
+    #[arg(long)]
+    archive_outage: bool,
     /// Threads.
     #[arg(long, default_value = "8")]
     threads: std::num::NonZeroUsize,
@@ -124,6 +127,7 @@ fn run_shard(
     });
     let seed = workload.seed << 20 | u64::from(shard.index);
     let mut transport = VirtualTransport::new(settings.clone(), profile, seed, start);
+    transport.is_archive_unavailable = arguments.archive_outage;
     transport.gateway_outages = (workload.faults.iter())
         .map(|fault| start + Duration::from_secs_f64(fault.at_s))
         .map(|time| time..time + Duration::from_millis(arguments.gateway_outage_ms))

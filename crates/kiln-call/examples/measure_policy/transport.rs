@@ -34,6 +34,7 @@ pub struct VirtualTransport {
     pub slot_time: SlotTime,
     /// Caller frames in these intervals reach no gateway. Each call gets a new leg afterwards.
     pub gateway_outages: Vec<Range<Timestamp>>,
+    pub is_archive_unavailable: bool,
     /// The log and the claims requests of each disconnected call.
     pub histories: BTreeMap<CallId, (LoggedCall, Vec<LedgerEntry>)>,
     calls_without_leg: BTreeSet<usize>,
@@ -52,6 +53,7 @@ impl VirtualTransport {
             now,
             slot_time: SlotTime::default(),
             gateway_outages: Vec::new(),
+            is_archive_unavailable: false,
             histories: BTreeMap::new(),
             calls_without_leg: BTreeSet::new(),
             pressed_keys: BTreeMap::new(),
@@ -134,6 +136,7 @@ impl Transport for VirtualTransport {
             self.next_seed,
             self.now,
         );
+        host.archive.is_unavailable = self.is_archive_unavailable;
         host.hedge_delays = HEDGE_DELAYS_MS.map(|delay_ms| delay_ms.map(Duration::from_millis));
         self.push_event(call, TransportEventKind::Answered(host.call_id));
         self.hosts.insert(call.0, (self.now, Box::new(host)));
@@ -181,6 +184,7 @@ impl Transport for VirtualTransport {
     fn disconnect(&mut self, call: CallKey, _disconnection: Disconnection) {
         let (_, mut host) = self.hosts.remove(&call.0).expect("the call is answered");
         host.run_until(self.now);
+        host.archive.is_unavailable = false;
         host.call
             .handle_close(CloseReason::CallerHungUp, &mut host.context);
         host.run_until(self.now + Duration::from_secs(120));

@@ -239,6 +239,8 @@ impl TurnSettings {
         {
             // The caller also waits through gaps and noises, which do not count as silence.
             true => PROTECTED_WAIT_MS,
+            // The longest wait and one noise outlast the silence after which a fast caller hangs up.
+            false if !pause.statistics.has_repeated_long_pauses() => MAX_WAIT_MS[0] as u32,
             false => (MAX_WAIT_MS[0]
                 * pause_scale.max(pause.statistics.estimate_scale(number.digit_count > 0)))
             .clamp(MAX_WAIT_MS[0], MAX_WAIT_MS[1]) as u32,

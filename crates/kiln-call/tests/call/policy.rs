@@ -101,6 +101,15 @@ fn slow_dictation_does_not_lengthen_later_waits_and_old_pauses_decay() {
 }
 
 #[test]
+fn longest_wait_grows_only_after_a_second_long_pause() {
+    let mut pause = build_pause("it came through the");
+    for expected_ms in [4_800, 5_800] {
+        pause.statistics.add_pause(2_220, false);
+        assert_eq!(decide_wait_ms(&pause, 10), expected_ms);
+    }
+}
+
+#[test]
 fn word_lists_come_from_the_agent() {
     let lexicon = Lexicon::from(&WordLists {
         determiners: vec!["Der".into()],

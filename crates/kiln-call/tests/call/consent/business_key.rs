@@ -117,6 +117,26 @@ fn outage_delays_the_outcome_until_after_the_hang_up() {
 }
 
 #[test]
+fn call_has_no_long_silence_in_an_outage_of_ten_minutes() {
+    let mut session = start_in_hold();
+    let start = session.get_time();
+    let first_index = session.host.played_frames.len();
+    session.host.archive.is_unavailable = true;
+    session.wait_for_words("I cannot confirm that yet. Anything else?");
+    while session.get_time() < start + Duration::from_secs(600) {
+        assert_contains(&session.take_turn("the carpet is ruined"), "I see.");
+    }
+    for pair in session.host.played_frames[first_index..].windows(2) {
+        assert!(pair[1].time - pair[0].time < Duration::from_millis(3_500));
+    }
+    session.host.archive.is_unavailable = false;
+    assert_eq!(
+        session.close_call(CloseReason::CallerHungUp),
+        [Delayed, Succeeded]
+    );
+}
+
+#[test]
 fn refusal_after_the_hold_wins_only_if_it_is_stored_first() {
     for (is_release_stored, expected) in [(false, Refused), (true, Succeeded)] {
         let mut session = start_in_hold();
