@@ -125,3 +125,16 @@ rest are numbers and longer gaps.
 
 On SIP with heavy jitter, the gateway's log outran the clock by 160 ms in one protected pause, and the agent
 started after 3.9 s. Such a pause now also has a limit on the controller's clock.
+
+## One long pause
+
+A single pause of 2.2 s gave a hurried caller the longest wait of 5.8 s. A noise at 5.6 s then held the
+reply past that caller's limit of 6 s, and the call was dropped. The wait now exceeds 4.8 s only after
+two pauses of a second. In virtual time at 3,000 calls, `slow-callers` cut-offs went from 0.82 to 0.84%.
+Such drops are too rare for a run of that size to show the gain.
+
+## A loss with a short gap
+
+Opening a claim from a turn with a gap of under 600 ms was wrong, because the gap may hide "not". The
+agent now reads the loss back for a yes or no. That counts as a repeat, so `weak-lines` repeats rose
+from 8.5 to 12.2% of turns in virtual time.
