@@ -262,7 +262,8 @@ impl Merger {
             && !std::mem::replace(&mut self.inputs[index].is_sequence_known, true)
         {
             let input = &mut self.inputs[index];
-            input.next_sequence = input.next_sequence.max(frame_count);
+            let skipped_count = frame_count.saturating_sub(input.next_sequence);
+            input.next_sequence += skipped_count;
             input.acknowledged_count = input.next_sequence;
             let first_anchor = self.anchors.front().map_or(0, |anchor| anchor.index);
             if let Some(offset) = input.logged_offset
@@ -273,6 +274,12 @@ impl Merger {
                 } else {
                     input.position = input.position.max(position.min(self.mark.frame_count));
                 }
+            } else if input.is_aligned()
+                && let Some(gap_index) =
+                    (self.gap_indexes.iter()).find(|index| **index >= input.position)
+            {
+                // The skipped frames were duplicates, which leave no record.
+                input.position = input.position.saturating_add(skipped_count).min(*gap_index);
             }
         }
     }

@@ -121,7 +121,9 @@ impl Merger {
                 let frames = parse_packed::<CallerFrame>(&late.frames).ok()?;
                 self.late_frame_count += frames.len();
                 let index = self.find_input(late.source)?;
-                self.inputs[index].next_sequence = frames.last()?.sequence + 1;
+                let input = &mut self.inputs[index];
+                input.next_sequence = frames.last()?.sequence + 1;
+                input.position = input.position.max(late.position);
             }
             _ => {}
         }

@@ -325,7 +325,7 @@ fn stopped_copy_waits_for_the_backlog_of_the_feed() {
 }
 
 #[test]
-fn backlog_of_a_copy_is_split_between_gaps_after_a_takeover() {
+fn backlog_of_a_copy_is_split_between_gaps_across_takeovers() {
     let mut harness = Harness::new(true);
     harness.deliver(0, "a");
     harness.deliver(COPY, "a");
@@ -337,9 +337,12 @@ fn backlog_of_a_copy_is_split_between_gaps_after_a_takeover() {
     harness.deliver(3, "ghijkl");
     harness.wait(300);
     harness.restore_merger();
-    harness.deliver(COPY, "bcdef");
+    harness.deliver(COPY, "bcde");
     harness.wait(300);
-    harness.assert_log("a|cd|ghijkl", &[(1, "b"), (3, "cdef")]);
+    harness.restore_merger();
+    harness.deliver(COPY, "f");
+    harness.wait(300);
+    harness.assert_log("a|cd|ghijkl", &[(1, "b"), (3, "cde"), (3, "f")]);
 }
 
 #[test]
