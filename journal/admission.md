@@ -130,3 +130,15 @@ These roles now also compare their CPU time on a machine with that time plus the
 run-queue waits of a replica's threads was rejected, because threads on separate cores would count as a full one. A role
 is assumed to get a third of its cores, so that other programs cannot stop admission. A replica's CPU time is far from
 linear (three used 0.14 cores for 350 calls and 0.21 for 1,500), so a starved one probably carries well under what it could.
+
+One run a row, with a debug build on 8 cores that other programs also used, so the targets got less than their `cpu_share`.
+The rows are not comparable with the earlier ones.
+
+| Workload, rated for 2,000 SIP calls | Mean calls | p90 ms | Stutter | Dropped |
+|---|---|---|---|---|
+| `starved-logs` | 387 | 669 | 0.03% | 0 |
+| `starved-gateways` | 382 | 739 | 88% | 0 |
+| The same with 1,000 calls offered instead of 6,000, `--duration-scale 0.7` | 515 | 667 | 30% | 0 |
+
+Gateways stutter even at their minimum of 64 calls each, so admission alone does not protect them. The likely cause is the
+cost of refusing up to 1,000 INVITEs a second on the same core. Cheaper refusals are the next thing to try.
