@@ -45,6 +45,8 @@ absorb, or a pause between the check and the send, which a gateway test covers.
 | Simulator | A copy that had stopped was logged before the feed's backlog | It waits until the log advances or the feed ends |
 | Simulator | A starved owner's delay counted as the silence that starts its new rank | Silence needs a logged filler |
 | Simulator | A key sent by INFO or Twilio during a loss was logged at the loss's start | It follows the audio that was overdue when it arrived |
+| Simulator | An owner that returned without a gap was not heard after a takeover | A superseded source that feeds the log has taken its next rank |
+| Simulator | A returning owner that had never fed the log appended its old backlog | It too keeps its old rank until its next loss or silence |
 | `starved-gateways` | A successor's re-INVITE overtook the first 200, and its 481 closed the call | It ends only that source while the log has no frame |
 | `busy-gateways` | An owner that returned played before the carrier had moved back | It waits for its re-INVITE's response |
 

@@ -231,7 +231,8 @@ impl Merger {
         self.owner = source;
         if let Some(index) = self.find_input(source) {
             let input = &mut self.inputs[index];
-            match input.is_aligned() && number > source {
+            // A former owner that never fed the log may still have audio that the log has passed.
+            match (input.is_aligned() || source < self.logged_rank) && number > source {
                 true => input.next_rank = Some(number),
                 false => input.rank = Some(number),
             }

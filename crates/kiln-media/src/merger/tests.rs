@@ -376,3 +376,17 @@ fn owner_that_returned_without_a_gap_still_feeds_after_a_takeover() {
     harness.deliver(0, "_f");
     harness.assert_log("a|b/cd_f", &[]);
 }
+
+#[test]
+fn backlog_of_a_returning_owner_that_never_fed_is_late() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "a");
+    harness.replace_owner();
+    harness.merger.set_owner(0, 3);
+    harness.deliver(0, "_c");
+    harness.merger.set_owner(SUCCESSOR, 4);
+    harness.deliver(SUCCESSOR, "b");
+    harness.deliver(SUCCESSOR, "_d");
+    harness.wait(300);
+    harness.assert_log("a|_c|_d", &[(1, "b")]);
+}
