@@ -40,6 +40,12 @@ impl Step<'_> {
             && !names_phone
         {
             self.hand_over(NoteKind::BankDetails, utterance);
+        } else if !is_policy
+            && !names_phone
+            && !names_reference
+            && self.is_unclear_policy_correction(utterance)
+        {
+            self.discard_policy();
         } else if !is_policy && !names_phone && !is_bare {
             self.apply_detail(utterance);
         } else if digits.len() < POLICY_DIGITS && !digits.is_empty() {

@@ -108,8 +108,7 @@ impl Step<'_> {
         {
             self.apply_disclaimer();
         } else if self.is_unclear_policy_correction(utterance) {
-            self.state.phase = Phase::AwaitingPolicy;
-            self.reject_turn("I am sorry, I did not get exactly ten digits.");
+            self.discard_policy();
         } else if utterance.matches(Rule::Correction) || utterance.matches(Rule::Denial) {
             self.apply_denial(utterance);
         } else if utterance.matches(Rule::SmallTalk) {
@@ -122,7 +121,7 @@ impl Step<'_> {
 
     /// Returns whether the caller answers the read-back with another number that was not recognized.
     /// The call must not continue on the policy that was read back.
-    fn is_unclear_policy_correction(&self, utterance: &Utterance) -> bool {
+    pub(super) fn is_unclear_policy_correction(&self, utterance: &Utterance) -> bool {
         let runs = find_digit_runs(&utterance.words);
         let has_digits =
             runs.iter().map(|run| run.value.len()).sum::<usize>() >= MIN_CORRECTION_DIGITS;
@@ -130,16 +129,17 @@ impl Step<'_> {
             .words
             .windows(2)
             .any(|pair| pair == ["policy", "number"]);
-        let signs = [
-            has_digits,
-            names_number,
-            utterance.matches(Rule::CorrectionMarker),
-        ];
         matches!(
             self.state.phase,
             Phase::VerifyingPolicy | Phase::AwaitingDescription
         ) && self.state.other_claims.is_empty()
-            && signs.iter().filter(|sign| **sign).count() >= 2
+            && (names_number || (has_digits && utterance.matches(Rule::CorrectionMarker)))
+            && !is_loss(utterance)
+    }
+
+    pub(super) fn discard_policy(&mut self) {
+        self.state.phase = Phase::AwaitingPolicy;
+        self.reject_turn("I am sorry, I did not get exactly ten digits.");
     }
 
     /// Applies the losses and the questions about a claim in `utterance`. Returns whether it has any.

@@ -339,7 +339,8 @@ fn misrecognized_correction_discards_the_policy_that_was_read_back() {
     for turn in [
         "sorry my policy number is takes to take kevin t t seven seven five eight",
         "no it's all eight you'll pay too five two four",
-        "sorry my policy number the hero takes me",
+        "thank you my policy number st m dick hey duo nine",
+        "sorry my pulpy number is that is six two and you're hungry three one five six eight",
     ] {
         let mut call = Conversation::new();
         call.say_turn(POLICY_WORDS);

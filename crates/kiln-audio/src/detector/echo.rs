@@ -4,7 +4,7 @@
 //! that long before, less the loss. So each quiet frame raises the possible loss at every delay, and
 //! only the true delay keeps a low one. The caller's speech cannot disturb this, as it only adds power.
 
-use super::spectrum::Level;
+use super::spectrum::{Level, level_from_dbfs};
 
 /// Delays of up to 940 ms are covered.
 const DELAY_COUNT: usize = 48;
@@ -12,6 +12,8 @@ const DELAY_COUNT: usize = 48;
 const MIN_LOSS: u8 = 16;
 /// An echo may exceed its prediction by this much, as the loss depends on the frequency: 5 dB.
 const MARGIN: u8 = 10;
+/// G.711 rounds a quieter echo to silence, which therefore shows no more loss than this level does.
+const MIN_MEASURABLE_LEVEL: Level = level_from_dbfs(-64);
 /// A frame moves a loss by this fraction of the difference, so that one lost packet changes little.
 const LEARNING_DIVISOR: u8 = 8;
 /// The line has an echo once this many frames of sound have matched the prediction.
@@ -64,7 +66,9 @@ impl EchoModel {
     /// Learns from a received frame, and returns whether an echo explains its `level`.
     #[inline]
     pub fn push_received_level(&mut self, level: Level, is_sound: bool) -> bool {
-        let upper_level = level.max(std::mem::replace(&mut self.previous_level, level));
+        let upper_level = level
+            .max(std::mem::replace(&mut self.previous_level, level))
+            .max(MIN_MEASURABLE_LEVEL);
         if self.active_frame_count == 0 {
             return false;
         }

@@ -273,6 +273,16 @@ mod tests {
     }
 
     #[test]
+    fn echo_is_still_predicted_after_a_pause_whose_echo_rounds_to_silence() {
+        let mut detector = VoiceDetector::restore(&[]);
+        classify_frames(&mut detector, &crate::SILENT_FRAME, -66, 100);
+        assert_eq!(
+            classify_frames(&mut detector, &generate_tone(-35.0), -20, 9),
+            Activity::Sound
+        );
+    }
+
+    #[test]
     fn floor_follows_the_noise_up_and_down() {
         let mut detector = VoiceDetector::default();
         for dbfs in [-30.0, -60.0, -40.0] {

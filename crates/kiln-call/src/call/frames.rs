@@ -247,7 +247,13 @@ impl Call {
                 word.text = UNKNOWN_WORD.into();
             }
             let lexicon = &context.prompts.lexicon;
-            let repeats_playout = self.is_repeating_playout(&utterance);
+            // The first echo is transcribed before it is confirmed, and its words may be misrecognized.
+            let has_echo_levels = !utterance.is_prominent
+                && !utterance.extent.exceeds_echo
+                && !utterance.words.is_empty()
+                && self.recognizer.detector.has_echo()
+                && !self.is_consent_pending();
+            let repeats_playout = has_echo_levels || self.is_repeating_playout(&utterance);
             let is_echo = repeats_playout
                 && !utterance.is_prominent
                 && (self.recognizer.detector.has_echo() || !self.is_consent_pending());

@@ -22,6 +22,8 @@ pub(crate) struct SoundExtent {
     was_audible: bool,
     masked_frame_count: u8,
     has_prominent_frame: bool,
+    /// A frame of sound was louder than the agent's echo can be.
+    pub exceeds_echo: bool,
 }
 
 impl SoundExtent {
@@ -35,6 +37,7 @@ impl SoundExtent {
     ) -> bool {
         self.has_prominent_frame |= activity == Activity::Prominent;
         if !detector.may_be_echo() {
+            self.exceeds_echo |= activity >= Activity::Sound;
             self.peak_level = self.peak_level.max(detector.get_level());
         }
         let level = detector.get_level().min(self.peak_level);

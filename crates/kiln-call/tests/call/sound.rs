@@ -89,6 +89,23 @@ fn echo_does_not_interrupt_the_agent() {
 }
 
 #[test]
+fn misrecognized_first_echo_does_not_cancel_the_greeting() {
+    let mut session = Session::open();
+    add_echo(&mut session, 15.0, 120);
+    session.host.rewrite_response = Box::new(|response| {
+        if let kiln_protocol::worker::response::Kind::Transcript(transcript) = response {
+            transcript.words = vec![kiln_protocol::worker::Word {
+                text: "yellow".into(),
+                ..Default::default()
+            }];
+        }
+    });
+    session.send_silence(3_000);
+    assert!(get_last_utterance(&session).is_backchannel);
+    assert_eq!(session.host.context.metrics.barge_ins, 0);
+}
+
+#[test]
 fn sound_that_begins_during_a_reply_interrupts_it_at_most_once() {
     let conditions: [fn(&mut Session); 3] = [
         |session| add_noise(session, |_| -34.0),
