@@ -648,6 +648,8 @@ impl MediaPaths {
         match source.kind {
             SourceKind::Redundant => false,
             SourceKind::Invited if number > ownership.number => ownership.candidate != Some(number),
+            // The frames of a returning owner do not show that the carrier has moved back to it.
+            _ if ownership.number > ownership.source => false,
             _ => {
                 number < self.played_source
                     || number < ownership.source && self.merger.count_frames(ownership.source).0 > 0

@@ -330,3 +330,22 @@ fn call_is_redirected_if_no_stream_follows_a_requested_close() {
         assert_eq!(has_request(&harness), !has_new_stream);
     }
 }
+
+#[test]
+fn earlier_frames_of_a_returning_owner_retire_no_source() {
+    let mut harness = Harness::start();
+    harness.gateways[1].accepts_invitations = true;
+    for (old, new) in [(0, 1), (1, 0), (0, 1)] {
+        harness.run_for(3000);
+        harness.gateways[old].is_sending_blocked = true;
+        harness.run_for(1500);
+        assert!(harness.gateways[new].owner_number.is_some());
+        harness.gateways[old].has_media = true;
+        harness.run_for(100);
+        harness.gateways[old].is_sending_blocked = false;
+    }
+    // The re-INVITE is delayed, and the carrier suppresses the caller's silence.
+    harness.gateways[0].has_media = false;
+    harness.run_for(500);
+    assert_eq!(harness.gateways[0].outcome, None);
+}
