@@ -9,6 +9,7 @@ from scripted_audio import REPLY
 
 # A reply that starts this long after a word cannot have been planned before it.
 REPLY_IN_FLIGHT_FRAME_COUNT = 50
+QUESTION_ENDINGS = {"description": "happened?", "policy": "number?"}
 
 
 def is_half_present(word: SpokenWord, present_frames: set[int]) -> bool:
@@ -87,6 +88,8 @@ def lacks_repeat_request(call: Call, word: SpokenWord) -> bool:
     if word.intent in ("approval", "refusal", "evasion", "objection"):
         phrases.append("offer is")
     has_request = any(phrase in text for text in texts for phrase in phrases)
+    # The question that `word` answered may itself be played after it.
+    has_request |= any(frame.text == QUESTION_ENDINGS.get(word.intent) for frame in played)
     return not has_request and len({turn for turn, _ in step_ids}) > 2
 
 
