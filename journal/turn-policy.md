@@ -138,3 +138,10 @@ Such drops are too rare for a run of that size to show the gain.
 Opening a claim from a turn with a gap of under 600 ms was wrong, because the gap may hide "not". The
 agent now reads the loss back for a yes or no. That counts as a repeat, so `weak-lines` repeats rose
 from 8.5 to 12.2% of turns in virtual time.
+
+## A cut-off that became a transfer
+
+Ten-minute archive outages dropped a few calls, and the archive was not the cause. In two virtual runs
+(`measure_policy --archive-outage`), all three were "somebody ... forced the back door", cut off at the
+pause: the agent took the first word for a request for a person, and resumed the transfer after the
+rest. It now judges both parts together, and asks if they are no request.

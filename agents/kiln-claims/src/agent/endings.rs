@@ -3,9 +3,11 @@
 use kiln_agent::Ending;
 
 use super::compose::TRANSFER_ANNOUNCEMENT;
+use super::numbers::CARD_DIGITS;
 use super::state::{Confirmation, Notice, Payout, Phase};
 use super::{Closing, Step};
 use crate::api::NoteKind;
+use crate::language::number::redact_numbers;
 use crate::language::{Rule, Utterance};
 
 /// Consecutive failed turns after which the call is transferred.
@@ -43,6 +45,7 @@ impl Step<'_> {
         if let Some(kind) = self.find_handover_reason(utterance) {
             self.hand_over(kind, utterance);
         } else if utterance.matches(Rule::Transfer) {
+            self.state.transfer_request = redact_numbers(utterance, *CARD_DIGITS.start());
             self.closing = Closing::End(Ending::Transfer);
         } else if utterance.matches(Rule::Goodbye)
             || self.state.recording_count >= MAX_RECORDING_COUNT
@@ -59,7 +62,11 @@ impl Step<'_> {
     }
 
     /// Goes on with a transfer that the caller talked over, unless `utterance` objects or makes a request.
-    pub(super) fn resume_interrupted_transfer(&mut self, utterance: &Utterance) {
+    pub(super) fn resume_interrupted_transfer(
+        &mut self,
+        transfer_request: &str,
+        utterance: &Utterance,
+    ) {
         let is_interrupted = self.input.heard.last().is_some_and(|reply| {
             reply.text.ends_with(TRANSFER_ANNOUNCEMENT)
                 && (reply.heard_word_count as usize) < reply.text.split(' ').count()
@@ -69,8 +76,12 @@ impl Step<'_> {
             && !self.state.is_awaiting_result()
             && !utterance.matches(Rule::OfferRefusal)
         {
-            if self.input.has_gap {
-                // The gap may hide an objection.
+            // "Somebody ... forced the door" is no request, and a gap may hide an objection.
+            let sentence = format!("{transfer_request} {}", self.input.transcript);
+            let is_request_valid = transfer_request.is_empty()
+                || utterance.matches(Rule::Affirmation)
+                || Utterance::parse(&sentence).matches(Rule::Transfer);
+            if self.input.has_gap || !is_request_valid {
                 self.state.confirmation = Some(Confirmation::Transfer);
                 (self.closing, self.state.has_missed_words) = (Closing::NextQuestion, false);
             } else {

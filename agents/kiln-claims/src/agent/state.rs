@@ -43,6 +43,9 @@ pub struct State {
     /// The call is transferred once the payout's cancellation has an outcome.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) is_transfer_due: bool,
+    /// The last turn, if it asked for a person. The next turn may be the rest of its sentence.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) transfer_request: String,
     /// The caller has been read an amount, which "that is not enough" would dispute.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) has_stated_offer: bool,

@@ -39,8 +39,9 @@ impl Step<'_> {
             .get_claim()
             .map(|_| self.state.description.clone());
         let utterance = Utterance::parse(text);
+        let transfer_request = std::mem::take(&mut self.state.transfer_request);
         self.apply_utterance(&utterance);
-        self.resume_interrupted_transfer(&utterance);
+        self.resume_interrupted_transfer(&transfer_request, &utterance);
         // "That is a different loss" refers only to the previous turn, or to an open question.
         if self.state.get_claim().is_some()
             && self.state.confirmation.is_none()

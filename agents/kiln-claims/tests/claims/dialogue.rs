@@ -321,6 +321,26 @@ fn turn_with_a_short_gap_never_ends_the_call() {
 }
 
 #[test]
+fn interrupted_transfer_resumes_only_if_the_whole_sentence_requests_it() {
+    for (start, rest, expected) in [
+        ("somebody", "forced the back door", Ending::Continue),
+        ("somebody", "please", Ending::Transfer),
+        (
+            "can i speak to somebody",
+            "about the back door",
+            Ending::Transfer,
+        ),
+    ] {
+        let mut call = Conversation::new().open_claim();
+        call.say_turn(start);
+        assert_eq!(call.plan.ending(), Ending::Transfer);
+        call.interrupt_reply(1);
+        call.say_turn(rest);
+        assert_eq!(call.plan.ending(), expected, "{start} {rest}");
+    }
+}
+
+#[test]
 fn transfer_that_is_talked_over_goes_on_unless_the_caller_objects() {
     for (text, expected) in [
         ("thank you", Ending::Transfer),
