@@ -66,3 +66,20 @@ Moonshine's word errors in 82 synthesized words:
 | eSpeak NG, noise 0.667 | 3 | 4 |
 | eSpeak NG, noise 0 | 3 | 10 |
 | The CMU dictionary rewritten as British, noise 0 | 3 | 6 |
+
+## Echo
+
+With an echo 15 dB down, none of 40 callers was paid: the agent interrupted itself. The first guess was that played
+and received levels use different bands, which matters for a low voice. Changing that had no effect, and it was
+reverted. Replaying a logged call through the detector alone showed two causes:
+
+- Piper's pauses are at about -65 dBFS. G.711 rounds their echo to silence, from which the detector learned a far
+  higher loss at the true delay. Received levels now count as at least -64 dBFS.
+- The first 15 frames of an echo are transcribed, and were discarded only if every word matched. "Hello, Kinross"
+  came back as "a lokin ross". A sound that the confirmed echo explains in full is now an echo whatever its words.
+
+## The p90
+
+On clean lines, 31 of 189 turns without digits waited 1.9 to 2.9 s, which are the policy's waits for the two low
+scores. A flat score would remove them, but these callers never pause for long inside a sentence, so the benchmark
+could not show its cost in cut-offs. The scores were kept. A real end-of-turn model is the next step.
