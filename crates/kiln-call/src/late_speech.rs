@@ -40,6 +40,8 @@ pub(crate) struct LateSpeech {
     attempt_count: u32,
     /// The frame count when the agent last asked the caller to repeat something.
     pub repeat_frame: u32,
+    /// The last turn with a long gap and its frame count. It asks again, unless it has a further step.
+    gap_turn: Option<(u32, u32)>,
     /// The text and the end of the last fixed prompt, until the caller speaks.
     last_prompt: Option<(String, (Epoch, u32))>,
 }
@@ -47,6 +49,12 @@ pub(crate) struct LateSpeech {
 impl LateSpeech {
     pub fn is_idle(&self) -> bool {
         self.frames.is_empty()
+    }
+
+    /// Returns whether the agent has asked the caller to repeat something since log index `position`.
+    pub fn has_asked_again(&self, position: u32) -> bool {
+        self.repeat_frame >= position
+            || (self.gap_turn).is_some_and(|(_, frame_count)| frame_count >= position)
     }
 
     /// Returns whether the last fixed prompt was `text`, and `played` is before its end.
@@ -80,7 +88,15 @@ impl LateSpeech {
             }
             Some(Kind::LegStarted(_)) => self.leg_start = Some(record.frame_count),
             Some(Kind::StepCommitted(step)) if step.input.has_gap && !step.input.is_gap_short() => {
-                self.repeat_frame = record.frame_count
+                if let Some((_, frame_count)) =
+                    self.gap_turn.replace((step.turn, record.frame_count))
+                {
+                    self.repeat_frame = self.repeat_frame.max(frame_count);
+                }
+            }
+            // The agent acted on the words around the gap, and now reports the result.
+            Some(Kind::StepCommitted(step)) if step.step > 0 => {
+                self.gap_turn.take_if(|(turn, _)| *turn == step.turn);
             }
             _ => {}
         }
@@ -214,5 +230,33 @@ impl LateSpeech {
                 .chain(keys)
                 .collect(),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiln_protocol::record::StepCommitted;
+
+    use super::*;
+
+    #[test]
+    fn turn_with_a_gap_asks_again_unless_it_reports_a_result() {
+        for (result_turn, expected) in [(7, false), (8, true)] {
+            let mut late_speech = LateSpeech::default();
+            for (turn, step) in [(7, 0), (result_turn, 1)] {
+                let mut commit = StepCommitted {
+                    turn,
+                    step,
+                    ..Default::default()
+                };
+                commit.input.has_gap = step == 0;
+                late_speech.apply_record(&Record {
+                    frame_count: 100 + step,
+                    kind: Some(Kind::StepCommitted(commit)),
+                    ..Default::default()
+                });
+            }
+            assert_eq!(late_speech.has_asked_again(90), expected);
+        }
     }
 }

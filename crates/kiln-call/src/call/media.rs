@@ -93,7 +93,7 @@ impl Call {
             .all(|word| context.prompts.lexicon.is_backchannel(&word.text))
             && self.phase == Phase::Talking
             && !self.is_consent_pending()
-            && self.late_speech.repeat_frame < late.position
+            && !self.late_speech.has_asked_again(late.position)
         {
             self.pending_prompt = Some(PromptKind::SayAgain);
         }
