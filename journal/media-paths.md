@@ -47,6 +47,11 @@ absorb, or a pause between the check and the send, which a gateway test covers.
 | Simulator | A key sent by INFO or Twilio during a loss was logged at the loss's start | It follows the audio that was overdue when it arrived |
 | Simulator | An owner that returned without a gap was not heard after a takeover | A superseded source that feeds the log has taken its next rank |
 | Simulator | A returning owner that had never fed the log appended its old backlog | It too keeps its old rank until its next loss or silence |
+| Simulator | So did one whose old audio was still pending | The same |
+| Simulator | A returning owner's late frames preceded the intermediate owner's audio | They go to the gap before the next higher rank |
+| Simulator | After a takeover, an owner's backlog was not split at a copy's audio | Gap digests match like anchors |
+| Simulator | A turn with a gap withdrew a payout, and counted as asking again | A turn with a further step does not count. A transcript before that step still causes no question |
+| `gateway-faults` | After the close, a partitioned copy's last frames were logged at the start of its loss | Its position skips the loss, and the logged audio beyond the 5 s limit on placeholders |
 | `starved-gateways` | A successor's re-INVITE overtook the first 200, and its 481 closed the call | It ends only that source while the log has no frame |
 | `busy-gateways` | An owner that returned played before the carrier had moved back | It waits for its re-INVITE's response |
 

@@ -89,8 +89,10 @@ pub struct Merger {
     logged_rank: u32,
     /// The log index of each gap between sources, and of each loss that ended a `next_rank`.
     gap_indexes: Vec<u32>,
-    /// The log index of a gap and the digest of the audio after it. Unlike anchors, all are restored.
-    gap_digests: Vec<(u32, u64)>,
+    /// The first audio after each gap, with the gap's log index. Unlike `anchors`, all are restored.
+    gap_anchors: Vec<Anchor>,
+    /// Each increase of `logged_rank`, and the log index of the last gap before it.
+    rank_gaps: Vec<(u32, u32)>,
     /// The frames before this index were logged by an earlier controller, and have no anchors.
     first_restored_index: u32,
     late_frame_count: usize,
@@ -121,7 +123,8 @@ impl Merger {
             feed_record_count: 0,
             logged_rank: 0,
             gap_indexes: Vec::new(),
-            gap_digests: Vec::new(),
+            gap_anchors: Vec::new(),
+            rank_gaps: Vec::new(),
             first_restored_index: 0,
             late_frame_count: 0,
             waits_start_at: Timestamp::ZERO,
@@ -232,7 +235,10 @@ impl Merger {
         if let Some(index) = self.find_input(source) {
             let input = &mut self.inputs[index];
             // A former owner that never fed the log may still have audio that the log has passed.
-            match (input.is_aligned() || source < self.logged_rank) && number > source {
+            let may_have_old_audio = input.is_aligned()
+                || source < self.logged_rank
+                || input.find_content_arrival().is_some();
+            match may_have_old_audio && number > source {
                 true => input.next_rank = Some(number),
                 false => input.rank = Some(number),
             }
@@ -499,6 +505,11 @@ impl Merger {
             if self.inputs[index].source == self.feed {
                 // The other owner may have had these frames, so they are not line loss.
                 self.start_leg(std::slice::from_ref(frame), Some(FRAME_DURATION), effects);
+            } else if let Some(&(_, gap_index)) =
+                (self.rank_gaps.iter()).find(|(logged_rank, _)| *logged_rank > rank)
+            {
+                // The frames of `rank` directly precede the audio of the next higher rank.
+                self.inputs[index].position = self.inputs[index].position.max(gap_index);
             }
         }
         self.inputs[index].next_sequence += 1;
@@ -622,7 +633,32 @@ impl Merger {
     }
 
     fn raise_logged_rank(&mut self, index: usize) {
-        self.logged_rank = self.logged_rank.max(self.inputs[index].rank.unwrap_or(0));
+        let rank = self.inputs[index].rank.unwrap_or(0);
+        if rank > self.logged_rank {
+            self.logged_rank = rank;
+            (self.rank_gaps).extend(self.gap_indexes.last().map(|gap_index| (rank, *gap_index)));
+        }
+    }
+
+    /// Returns the position of a copy after the loss that its pending frames start with. A gateway
+    /// limits the placeholders of one loss, so the loss also covers the logged audio after them.
+    fn find_loss_end(&self, input: &Input) -> u32 {
+        let lost_count = (input.pending.iter())
+            .take_while(|pending| pending.digest.is_none())
+            .filter(|pending| pending.frame.has_flag(CallerFrame::LOST))
+            .count() as u32;
+        if lost_count == 0 {
+            return input.position;
+        }
+        let next_gap_index = (self.gap_indexes.iter()).find(|index| **index >= input.position);
+        let end_index = next_gap_index.copied().unwrap_or(self.mark.frame_count);
+        (input.position + lost_count..end_index)
+            .find(|index| {
+                (self.anchors)
+                    .binary_search_by_key(index, |anchor| anchor.index)
+                    .is_err()
+            })
+            .unwrap_or(end_index)
     }
 
     /// Resolves pending frames that the log has passed.
@@ -634,6 +670,8 @@ impl Merger {
                 .iter()
                 .find(|index| **index >= input.position);
             self.inputs[index].position = gap_index.copied().unwrap_or(self.mark.frame_count);
+        } else if input.is_redundant && self.is_closed {
+            self.inputs[index].position = self.find_loss_end(input);
         }
         self.log_late_frames(index, self.inputs[index].pending.len(), effects);
         let input = &mut self.inputs[index];
@@ -657,19 +695,19 @@ impl Merger {
         self.log_late_run(index, frame_count, effects);
     }
 
-    /// Searches the first `frame_count` pending frames of a copy for the audio after a gap that
+    /// Searches the first `frame_count` pending frames of `input` for the audio after a gap that
     /// precedes the anchors. Returns the offset of that frame and the log index of the gap.
     fn find_gap_end(&self, input: &Input, frame_count: usize) -> Option<(usize, u32)> {
-        if !input.is_redundant || !input.is_aligned() {
+        if !input.is_aligned() {
             return None;
         }
-        (self.gap_digests.iter())
-            .filter(|(index, _)| (input.position..self.first_restored_index).contains(index))
-            .find_map(|&(gap_index, digest)| {
+        (self.gap_anchors.iter())
+            .filter(|anchor| (input.position..self.first_restored_index).contains(&anchor.index))
+            .find_map(|anchor| {
                 let mut frames = input.pending.range(..frame_count);
                 Some((
-                    frames.position(|frame| frame.digest == Some(digest))?,
-                    gap_index,
+                    frames.position(|frame| anchor.matches_frame(input, frame.digest))?,
+                    anchor.index,
                 ))
             })
     }
@@ -775,7 +813,14 @@ impl Merger {
     }
 
     fn record_gap(&mut self, first_audio_digest: Option<u64>) {
-        (self.gap_digests).extend(first_audio_digest.map(|digest| (self.mark.frame_count, digest)));
+        let is_redundant =
+            (self.find_input(self.feed)).is_some_and(|index| self.inputs[index].is_redundant);
+        (self.gap_anchors).extend(first_audio_digest.map(|digest| Anchor {
+            digest,
+            index: self.mark.frame_count,
+            keypad: 0,
+            is_redundant,
+        }));
         self.gap_indexes.push(self.mark.frame_count);
         for input in &mut self.inputs {
             // After a takeover, the duplicates that a source has delivered are not known.

@@ -12,7 +12,7 @@ const SUCCESSOR: u32 = 2;
 struct Harness {
     merger: Merger,
     now: Timestamp,
-    sequences: [u32; 4],
+    sequences: [u32; 5],
     records: Vec<Record>,
     log: String,
     late: Vec<(u32, String)>,
@@ -35,7 +35,7 @@ impl Harness {
         let mut harness = Self {
             merger: Merger::new(now, true),
             now,
-            sequences: [0; 4],
+            sequences: [0; 5],
             records: Vec::new(),
             log: String::new(),
             late: Vec::new(),
@@ -389,4 +389,59 @@ fn backlog_of_a_returning_owner_that_never_fed_is_late() {
     harness.deliver(SUCCESSOR, "_d");
     harness.wait(300);
     harness.assert_log("a|_c|_d", &[(1, "b")]);
+}
+
+#[test]
+fn pending_audio_of_a_returning_owner_precedes_the_intermediate_owner() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "a");
+    harness.add_source(SUCCESSOR);
+    harness.merger.set_owner(SUCCESSOR, SUCCESSOR);
+    harness.deliver(SUCCESSOR, "b");
+    harness.merger.set_owner(0, 3);
+    harness.merger.set_owner(SUCCESSOR, 4);
+    harness.deliver(0, "_c");
+    harness.deliver(SUCCESSOR, "_d");
+    harness.wait(300);
+    harness.assert_log("a|_c|_d", &[(1, "b")]);
+}
+
+#[test]
+fn late_frames_of_a_returning_owner_follow_the_intermediate_owner() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "a");
+    harness.replace_owner();
+    harness.merger.set_owner(0, 3);
+    harness.deliver(SUCCESSOR, "bc");
+    harness.add_source(4);
+    harness.merger.set_owner(4, 4);
+    harness.deliver(4, "e");
+    harness.wait(300);
+    harness.deliver(0, "__d");
+    harness.assert_log("a|bc|e", &[(3, "d")]);
+}
+
+#[test]
+fn backlog_of_an_owner_is_split_at_the_audio_of_a_copy_after_a_takeover() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "cd");
+    harness.wait(300);
+    harness.replace_owner();
+    harness.deliver(SUCCESSOR, "fg");
+    harness.wait(300);
+    harness.restore_merger();
+    harness.deliver(0, "bcde");
+    harness.assert_log("a|cd|fg", &[(1, "b"), (3, "cde")]);
+}
+
+#[test]
+fn audio_of_a_copy_after_a_truncated_loss_follows_the_closed_log() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "abcde");
+    harness.deliver(COPY, "a");
+    harness.merger.close_line();
+    harness.deliver(COPY, "__");
+    harness.deliver(COPY, "fg");
+    harness.assert_log("abcde", &[(5, "fg")]);
 }
