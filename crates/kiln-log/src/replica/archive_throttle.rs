@@ -105,7 +105,7 @@ impl ArchiveThrottle {
         }
     }
 
-    fn has_slow_sync_within(&self, duration: Duration, now: Timestamp) -> bool {
+    pub fn has_slow_sync_within(&self, duration: Duration, now: Timestamp) -> bool {
         self.slow_sync_at.is_some_and(|time| now < time + duration)
     }
 }

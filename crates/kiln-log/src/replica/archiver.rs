@@ -35,6 +35,9 @@ const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
 /// How long a closed call is left to each healthy replica of a lower rank.
 const CLOSED_CALL_DELAY: Duration = Duration::from_secs(5);
 const MAX_LOADED_FRAMES_PER_CALL: u32 = 3000;
+/// For this long after a slow sync, this multiple of `max_resident_ms` stays in memory.
+const SLOW_DISK_DURATION: Duration = Duration::from_secs(20);
+const SLOW_DISK_RESIDENT_FACTOR: u32 = 5;
 
 pub(super) enum ArchiveJob {
     Pack(Vec<CallId>),
@@ -106,6 +109,17 @@ impl Archiver {
 
     pub fn is_uploading_backlog(&self) -> bool {
         self.has_backlog && !self.is_failing
+    }
+
+    /// Returns how many of a call's frames may wait in memory. Frames that wait only because the disk
+    /// is slow stay longer than `configured_count`, since reading them back would slow it further.
+    pub fn compute_max_resident_count(&self, configured_count: u32, now: Timestamp) -> u32 {
+        let is_disk_slow = self.throttle.has_slow_sync_within(SLOW_DISK_DURATION, now);
+        if is_disk_slow && !self.is_failing && !self.has_backlog {
+            configured_count * SLOW_DISK_RESIDENT_FACTOR
+        } else {
+            configured_count
+        }
     }
 
     pub fn try_submit_lookup(&mut self, request: Request, job: ArchiveJob) -> Option<u64> {
@@ -307,5 +321,24 @@ impl Archiver {
 
     fn count_jobs(&self, predicate: impl Fn(&ArchiveJob) -> bool) -> usize {
         self.jobs.values().filter(|job| predicate(job)).count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_disk_delays_eviction_unless_the_archive_fails() {
+        let (mut archiver, now) = (Archiver::default(), Timestamp::from_millis(1000));
+        assert_eq!(archiver.compute_max_resident_count(200, now), 200);
+        archiver.throttle.record_sync_delay(true, now);
+        assert_eq!(archiver.compute_max_resident_count(200, now), 1000);
+        assert_eq!(
+            archiver.compute_max_resident_count(200, now + SLOW_DISK_DURATION),
+            200
+        );
+        archiver.is_failing = true;
+        assert_eq!(archiver.compute_max_resident_count(200, now), 200);
     }
 }

@@ -102,7 +102,8 @@ impl Replica {
             .archiver
             .archive_due_calls(&mut self.calls, &conditions, now);
         let requested_calls = self.loader.list_requested_calls();
-        let max_resident_count = self.settings.get_max_resident_frame_count();
+        let max_resident_count = (self.archiver)
+            .compute_max_resident_count(self.settings.get_max_resident_frame_count(), now);
         for (call_id, call) in &mut self.calls.awake {
             if !requested_calls.contains(call_id) {
                 call.evict_backlog(max_resident_count, &mut self.disk, now);
