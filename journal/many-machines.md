@@ -117,3 +117,14 @@ kiln bench --cluster FILE --workload WORKLOAD --calls 40000 --transport sip --sh
 an outage of 0.57 s at p50 and 1.1 s at p99. A full-length run had 1.4 s, but was invalid: one
 generator's machine dropped 1,812 packets, and its check reported 1,799 `frames_lost`. Without gateways,
 over `ingest`, 13,608 calls changed controller in 752 ms at p99.
+
+## Release 0.2.0
+
+[Performance](../docs/performance.md#separate-machines) has the two 40,000-call runs of `9af3e6c`. The storm was the
+second run on one cluster, with `--delete-audio`. Its `frames_lost` examples name two packs that did not exist at the check, so
+their calls could be read only up to those packs. Two explanations remain: a benchmark deleted a pack that a shard had not
+read, or a replica lost an upload. Repeat the run without `--delete-audio`, on a fresh cluster, to tell them apart.
+
+Two runs of `consent` with 4,000 SIP calls paid 98.3% and 98.7%, and reported six payouts whose amount the caller "had not
+heard", and one lost frame. The network lost 10,000-17,000 agent packets a run. In the three histories that were read, the caller heard
+the amount apart from a lost packet, and approved. The checker was left unchanged.

@@ -26,3 +26,6 @@ One run each.
 
 The second row misses its goal of 0.5%. No call moved, so the link monitor did not judge those links slow: it needs a
 delay throughout a second, and loss delays only some messages. That is the likely cause, and it was not traced.
+
+At `de1b053` the second row had 3.2% stutter. A 5 Mbit/s cap gave a p90 of 992 ms, and 20% loss at one controller
+dropped 57 calls. Neither was traced.
