@@ -300,3 +300,25 @@ fn stalled_calls_resume_soon_after_an_outage_of_their_log_group_alone() {
     harness.advance_ms(400);
     assert!(harness.logs.iter().all(|log| log.frames.len() == 1000));
 }
+
+#[test]
+fn source_delivers_its_frames_soon_after_a_long_block_of_the_uplink() {
+    let settings = kiln_client::ClientSettings {
+        resume_timeout: RESUME_TIMEOUT * 6,
+        ..Default::default()
+    };
+    let mut harness = Harness::with_settings(1, 10, settings);
+    harness.open_calls(1);
+    let ClientEvent::Opened { credentials, .. } = harness.events[0].clone() else {
+        panic!("expected Opened, found {:?}", harness.events[0]);
+    };
+    harness.controllers[0].uplink_blocked_at = Some(harness.now);
+    harness.advance_ms(1000);
+    let source = (harness.client).attach_source(harness.now, credentials, Default::default());
+    // 10.5 s, which exceeds `RESUME_TIMEOUT`. The downlink reports a quorum throughout.
+    let frame_count = 525;
+    harness.send_audio(&[source], frame_count);
+    harness.controllers[0].uplink_blocked_at = None;
+    harness.advance_ms(400);
+    assert_eq!(harness.logs[0].frames.len(), frame_count);
+}
