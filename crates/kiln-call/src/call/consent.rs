@@ -152,11 +152,7 @@ impl Call {
         let deadline = (self.consents.transcript_deadline)
             .get_or_insert(context.now + LAST_TRANSCRIPT_TIMEOUT);
         if self.wakeup.has_passed(*deadline, context.now) {
-            let first_frames = self
-                .recognizer
-                .iter_pending()
-                .map(|utterance| utterance.first_frame);
-            let frames = first_frames.fold(frame_count, u32::min)..frame_count;
+            let frames = self.recognizer.find_pending_start(frame_count)..frame_count;
             self.log_missing_audio(frames, MissingCause::Untranscribed, context);
             self.recognizer.abort_all(context);
         }
@@ -175,9 +171,8 @@ impl Call {
             to_frame_count(context.settings.action_hold_ms),
             if is_complete {
                 // Background sound may never stop, so only its transcripts so far are awaited.
-                (self.recognizer.iter_pending())
-                    .map(|utterance| utterance.first_frame)
-                    .fold(self.line.verified_frame_count, u32::min)
+                self.recognizer
+                    .find_pending_start(self.line.verified_frame_count)
             } else {
                 0
             },

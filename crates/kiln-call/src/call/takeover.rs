@@ -52,11 +52,7 @@ impl Call {
             last_frame.saturating_sub(MAX_UNVERIFIED_REPLAY_FRAMES),
             last_frame,
         );
-        self.recognizer
-            .iter_pending()
-            .fold(last_frame, |start, utterance| {
-                start.min(utterance.first_frame)
-            })
+        self.recognizer.find_pending_start(last_frame)
     }
 
     /// Returns a frame from which a new owner can replay, given only the control `records`. It is

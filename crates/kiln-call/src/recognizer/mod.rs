@@ -132,6 +132,13 @@ impl Recognizer {
         self.ended.iter().chain(&self.current)
     }
 
+    /// Returns the first frame of any unlogged utterance, or `max_frame` if that is earlier.
+    pub fn find_pending_start(&self, max_frame: u32) -> u32 {
+        self.iter_pending()
+            .map(|utterance| utterance.first_frame)
+            .fold(max_frame, u32::min)
+    }
+
     fn iter_pending_mut(&mut self) -> impl Iterator<Item = &mut Utterance> {
         self.ended.iter_mut().chain(&mut self.current)
     }
