@@ -1,18 +1,38 @@
 #!/usr/bin/env bash
-# Plays `peak` over SIP between network namespaces, with packet loss or a bandwidth cap. Needs root,
-# iproute2, nftables, and release builds of kiln and kiln-memory-store.
+# Plays `peak` over SIP between network namespaces, with CUBIC, an MTU of 1,500 and one fault from
+# second 35 to 85 of 90. Each zone has two gateways, two controllers, two log replicas and one host
+# of workers. Needs root, iproute2, nftables, and release builds of kiln and kiln-memory-store.
 #
-#   LOSS_PERCENT=1 benches/run_namespaces.sh 300 report.json     loss between all zones
-#   WORKER_MBIT=5 benches/run_namespaces.sh 300 report.json      a cap on zone 0's workers
+#   benches/run_namespaces.sh CALLS OUTPUT_DIRECTORY FAULT [OPTIONS OF `kiln bench`]
+#
+# FAULT is one of:
+#   none
+#   all-zones=PERCENT     loss between all zones
+#   two-zones=PERCENT     loss between zones 0 and 1
+#   controller=PERCENT    loss of what one controller sends
+#   workers=MBIT_S        a cap on the link of zone 0's workers
 set -euo pipefail
-call_count=$1 report_path=$(realpath "$2")
+call_count=$1 output_directory=$(realpath "$2") fault=${3%=*} fault_value=${3#*=}
 root=$(realpath "$(dirname "$0")/..")
 binaries=${BINARIES:-$root/target/release}
 directory=$(mktemp --directory)
 prefix=kiln-$$
+fault_start_s=35 fault_end_s=85
 # The address is 10.0.ZONE.HOST. Zone 3 has the carrier, the archive and the claims system.
-servers=(10.0.{0,1,2}.1) workers=(10.0.{0,1,2}.2) carrier=10.0.3.1
-hosts=("${servers[@]}" "${workers[@]}" "$carrier")
+gateways=(10.0.{0,1,2}.1 10.0.{0,1,2}.2) controllers=(10.0.{0,1,2}.3 10.0.{0,1,2}.4)
+logs=(10.0.{0,1,2}.5 10.0.{0,1,2}.6) workers=(10.0.{0,1,2}.7) carrier=10.0.3.1
+hosts=("${gateways[@]}" "${controllers[@]}" "${logs[@]}" "${workers[@]}" "$carrier")
+
+case $fault in
+none | workers) ;;
+all-zones) lossy_paths=({0-1,0-2,1-0,1-2,2-0,2-1}) ;;
+two-zones) lossy_paths=(0-1 1-0) ;;
+controller) loss_matches=("ip saddr ${controllers[0]}") ;;
+*) echo "unknown FAULT: $3" >&2 && exit 2 ;;
+esac
+for path in "${lossy_paths[@]}"; do
+    loss_matches+=("ip saddr 10.0.${path%-*}.0/24 ip daddr 10.0.${path#*-}.0/24")
+done
 
 run_in() { ip netns exec "$prefix-$1" "${@:2}"; }
 
@@ -21,14 +41,32 @@ run_step() {
     for host in "${hosts[@]}"; do
         run_in "$host" python3 "$root/benches/run_cluster.py" "$1" --host "$host" \
             --calls $((call_count * 3 / 2)) --tls "$directory/tls" --directory "$directory/$host" \
-            --binaries "$binaries" --gateways "${servers[@]}" --controllers "${servers[@]}" \
-            --logs "${servers[@]}" --workers "${workers[@]}" --stores $carrier --generators $carrier \
+            --binaries "$binaries" --gateways "${gateways[@]}" --controllers "${controllers[@]}" \
+            --logs "${logs[@]}" --workers "${workers[@]}" --stores $carrier --generators $carrier \
             -- "${@:2}" >/dev/null &
         process_ids+=($!)
     done
     for process_id in "${process_ids[@]}"; do wait "$process_id" || status=$?; done
     return $status
 }
+
+# The argument is `add` or `delete`.
+change_fault() {
+    if [ "$fault" = workers ]; then
+        local shaper=(root tbf rate "${fault_value}mbit" burst 32kb latency 200ms)
+        run_in "${workers[0]}" tc qdisc "$1" dev eth0 "${shaper[@]}"
+        run_in switch tc qdisc "$1" dev "v${workers[0]}" "${shaper[@]}"
+        return
+    fi
+    local rules=
+    for match in "${loss_matches[@]}"; do rules+="$match numgen random mod 100 < $fault_value drop;"; done
+    local body="{ chain input { type filter hook input priority 0; $rules }; }"
+    [ "$1" = add ] || body=
+    # The receiver drops the packet, because TCP would notice a drop on its own host.
+    for host in "${hosts[@]}"; do run_in "$host" nft "$1 table ip loss $body"; done
+}
+
+sleep_until() { sleep $((start_time + $1 - $(date +%s))); }
 
 clean_up() {
     run_step stop || true
@@ -49,17 +87,20 @@ for host in "${hosts[@]}"; do
     run_in "$host" ip route change 10.0.0.0/16 dev eth0 congctl cubic
 done
 
+mkdir -p "$output_directory"
 "$binaries/kiln" cluster certificates "$directory/tls"
 run_step start
-for host in "${servers[@]}" "${workers[@]}"; do
-    run_in "$host" nft "table ip loss { chain input { type filter hook input priority 0;
-        ip saddr != { ${host%.*}.0/24, $carrier, 127.0.0.0/8 } numgen random mod 100 < ${LOSS_PERCENT:-0} drop; }; }"
-done
-if [ -n "${WORKER_MBIT:-}" ]; then
-    shaper=(root tbf rate "${WORKER_MBIT}mbit" burst 32kb latency 200ms)
-    run_in "${workers[0]}" tc qdisc add dev eth0 "${shaper[@]}"
-    run_in switch tc qdisc add dev "v${workers[0]}" "${shaper[@]}"
-fi
-run_step load --calls "$call_count" --transport sip --start-at $(($(date +%s) + 3)) \
-    --measurements "$directory/part.json" "${@:3}" || true
-"$binaries/kiln" bench --merge "$directory/part.json" --report "$report_path"
+start_time=$(($(date +%s) + 5))
+run_step load --calls "$call_count" --transport sip --duration-scale 0.75 --start-at $start_time \
+    --fault-window $fault_start_s-$fault_end_s --measurements "$directory/part.json" "${@:4}" &
+load_process_id=$!
+sleep_until $fault_start_s
+change_fault add
+sleep_until $((fault_end_s - 10))
+run_in $carrier "$binaries/kiln" cluster status --config "$directory/$carrier/cluster.toml" \
+    >"$output_directory/status.txt" 2>&1 &
+sleep_until $fault_end_s
+change_fault delete
+wait $load_process_id || true
+find "$directory" -name '*.log' -exec cp --target-directory "$output_directory" {} +
+"$binaries/kiln" bench --merge "$directory/part.json" --report "$output_directory/report.json"

@@ -37,6 +37,7 @@ const REFUSALS: &[&str] = &[
     "I don't approve.",
 ];
 const GOODBYES: &[&str] = &["Thank you, goodbye.", "No, that's all, thanks."];
+const CONFIRMATIONS: &[&str] = &["Yes, that's right.", "That is correct."];
 const CORRECTION: &str = "Sorry, my policy number is";
 /// Each voice and the scale of its phoneme lengths.
 const VOICES: [(Voice, f32); 3] = [
@@ -141,6 +142,7 @@ fn synthesize_sentences(
     let mut synthesizer = Synthesizer::load(store, voice)?;
     synthesizer.length_scale = length_scale;
     let texts = [
+        CONFIRMATIONS,
         LOSSES,
         REQUESTS,
         APPROVALS,
@@ -181,6 +183,7 @@ fn build_caller(
     let voice = voices.choose(rng).expect("there are voices");
     let answers = if caller.refuses { REFUSALS } else { APPROVALS };
     for (kind, texts) in [
+        (TurnKind::Confirmation, CONFIRMATIONS),
         (TurnKind::Loss, LOSSES),
         (TurnKind::Request, REQUESTS),
         (TurnKind::Answer, answers),

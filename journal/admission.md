@@ -142,3 +142,86 @@ The rows are not comparable with the earlier ones.
 
 Gateways stutter even at their minimum of 64 calls each, so admission alone does not protect them. The likely cause is the
 cost of refusing up to 1,000 INVITEs a second on the same core. Cheaper refusals are the next thing to try.
+
+## One estimator, from traces
+The rules above had become three CPU estimators, a ringing rule in the gateway and a rate in the log writer, and they still
+missed in both directions. This time each loop's samples were traced, beside a real-time thread on every core that
+reported stalls of the host. All runs are on 8-core AMD EPYC virtual machines, whose speed varied by up to twice
+within an hour. One run a figure.
+
+First each starved role got a slow ramp with no limit, to find where calls suffer:
+
+| Role and CPU | Harm starts at | Used share of that CPU | Mean pass |
+|---|---|---|---|
+| Gateways, 0.8 | 950 calls | 0.88 | 4 ms |
+| Controllers, 0.4 | 1,300 | 0.88 | 4 ms |
+| Workers, 0.2 | 1,300 | 0.9 | 7-15 ms |
+
+A loop's busy share was useless: 0.37, 0.57 and 0.09 at those points. Its mean pass was the same for gateways and
+controllers, and `1 - 3 ms / pass` was nearly proportional to the workers' calls (0.20 at 560, 0.31 at 1,080, 0.39 at 1,240).
+So every resource now reports a saturation to one `LimitEstimator`.
+
+| Tried | Result |
+|---|---|
+| No discount for new calls, because CPU use looked concave | Wrong. 25,000 offered: p90 6,050 ms, 332 dropped. The workers' load starts at 9 s |
+| A limit that rises as fast as it falls | In that run a quiet moment took the calls from 8,886 to 11,118 |
+| New calls count half, everywhere | 25,000 offered: p90 644 ms, none dropped. But starved controllers carried 436 calls of about 1,300 |
+| The discount depends on the other roles' share of the cores, and ends near the rating (kept) | p90 648 ms; starved controllers 1,354 |
+| The median of 12 samples | It missed a replica's upload bursts. Starved replicas took 1,625 calls and dropped them. The mean, with a target of 0.7 instead of 0.8, dropped none |
+| Unpinned, niced or `SCHED_IDLE` workers, at 8,000 calls | All stuttered in 23-92% of turns. The cores were simply full |
+| Gateways up to 0.88 of their cores | 5-6% stutter. Calls that start together cost an eighth more after a minute |
+
+The old code gave p90 1,090 ms with 25,000 offered, but there the generator shared the cores, as in the first row.
+
+## Stutter that was not overload
+One stall of 40 ms in one of six gateways is already about 0.5% of a run's turns. The host's stalls explained none of these:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Refusing | Three times the rating is 3,000 INVITEs a second. They took 0.36 of 0.8 cores, three quarters of it in the parser; 533 calls stuttered in 15% of turns | A scan of the header lines, 0.17 cores; reading in batches, about 0.08 |
+| The descriptor table | Opening the 256th and 512th socket blocked a process with threads for 25 and 38 ms | It grows at start |
+| Heap growth | A huge page took 6-9 ms to fault in, and starved controllers stalled for 50-230 ms only while their memory grew: 9% stutter | Faulting in the rated calls' memory at start, 4.4%; then pauses between the reserve's faults |
+
+A fixed bound of 20 ms on a pass was not built. A loop must read all its input before it runs timeouts, or the agent
+could start over speech that is still in a socket. The work that comes in bursts is bounded by count instead: takeovers,
+adoptions and a gateway's commands.
+
+## Disk bandwidth
+With group commit a disk is always busy, so the signal is the sync delay: `delay = fixed / (1 - utilization)`. That fails on
+a throttled disk. With a cap of 150 MiB/s, enough for about 2,800 calls, and 4,000 offered:
+
+| Signal | Calls | Result |
+|---|---|---|
+| Sync delay alone | 3,387 | 1.2 ms at 2,680 calls, then 400 ms for the rest of the run; at least 77 dropped |
+| With padding for a third more calls | 2,672 | p90 638 ms, worst window 686 ms, none dropped |
+
+A test at start was rejected: it would write hundreds of megabytes for every test cluster, while thousands of workers start,
+and a low reading would refuse calls for good. A setting would leave the default unsafe. Padding costs nothing in a
+steady state, and never exceeds the rated load.
+
+## Disk space
+`full-disks` cannot be passed. Its 500 calls write 6.8 MB/s to each replica and almost none ends within the 70 s, so they need
+476 MB of the 419 that are free. Without the agent's audio they would need 330 MB, and 285 are usable. Transferring calls early
+to make the space last for another 60 s would save a fifth of them (calculated), and end calls needlessly in every shorter
+outage. `low-disk-space` has the same disks with a working archive, and dropped none of 1,000 calls.
+
+With a quota that fills in 5 minutes, a third of it was padding from sealing the segments every minute. And when the
+archive returned, calls were refused for the claims system, apparently because the waiting payouts of callers who had left
+counted as its load.
+
+## Starved roles with the one estimator
+One run a row. The last column is a steady load of 1.25 times the calls, with the estimator's limits turned off.
+
+| Role and CPU | Mean calls | p90 ms | Stutter | Dropped | A quarter more calls |
+|---|---|---|---|---|---|
+| Gateways, 0.5 | 713 | 639 | 0% | 0 | 4.1% stutter, before gateways faulted in their heap at start |
+| Controllers, 0.3 | 951 | 648 | 0% | 0 | 3.5% stutter |
+| Workers, 0.2 | 1,386 | 647 | 0.52% | 0 | 683 ms and 0.03%, so admission stops too early |
+| Replicas, 0.3, planned at 0.86 | 655 | Infinite | 1.6% | 1,669 | |
+| The same at 0.75, with steal | 327 | 635 | 0% | 0 | |
+| The same at 0.75, with steal only after admission | 1,007 | Infinite | 0% | 1,532 of 1,608 | |
+| The same at 0.65 (kept), on a faster, busy machine | 1,855 | 713 | 1.1% | 0 | |
+
+A replica's CPU time barely rises with its calls, so it predicts their limit poorly, and a replica that runs out collapses.
+1,800 Twilio calls offered to three gateways on one core stuttered in 2.0% of turns with 1,287 admitted. With the
+gateways' heap faulted in, on a slower machine, it was 0.56% with 1,003.

@@ -48,3 +48,33 @@ the extents. A closed call's list of extents is therefore now evicted too. That 
 ## Limits
 A restart replays the whole backlog before it serves: 2 s for 800 MB. All records are in memory until the first
 eviction after it. Reading a backlog from a cold disk has not been timed.
+
+## The drain and the remaining growth
+A later full run refused 3.4% of calls, reached 792 MB and stuttered in its drain. These runs had eight cores, one run a row.
+
+**Reading.** Each replica loaded its whole journal into the page cache and made one `pread` for each run. New
+cache pages are slow in a virtual machine. The journal is now read once, directly, in spans of about 2 s of all
+calls, and evicted blocks are not merged across spans. That made the rule which slowed a busy replica's drain unnecessary.
+
+| 2,000 calls, 100 s outage | Read threads, cores | Acknowledgement p99 ms | Replica, MB |
+|---|---|---|---|
+| Page cache (54a6eee) | 1.25 | 128 | 331 |
+| Direct (acf0e94) | 0.05, at half the rate | 84 | 602 |
+| Late calls no longer delay the next span, and one mapping for each load | 0.17 | 84 | 611 |
+| Messages freed during a drain (2e19b2f), 220 s outage | 0.10 | 85 | 452 |
+
+The mapping was a wrong guess that the allocator held the extra 300 MB, and was removed. The memory was live: each
+uploaded part reset the timer that copies frames out of shared messages, so open turns kept every message.
+
+**Growth.** A count of live bytes showed 1,301 open logs for 1,000 callers: a call whose payout waits for the archive
+stays open, with about 60 kB in memory. Such calls are now evicted after 15 s without an entry.
+
+| 10-minute outage, one journal on tmpfs | MB at 240 s | At 640 s | In the drain | p90 ms | Refused |
+|---|---|---|---|---|---|
+| 1,000 calls, before | 222 | 301 | 388 | 634 | 76 for claims, 763 by the log on a nearly full disk |
+| 800 calls, after (885fb75) | 188 | 195 | 260 | 636 | 56 for claims |
+
+Neither dropped a call or stuttered. The claims refusals came when the waiting payouts went out together, and admission
+has changed since. A closed call still costs about 1 kB. The full 2,000 calls did not fit these machines' disks.
+
+Sealing the active segments every minute also grew an idle journal without end. A seal now waits until no older segment is live.

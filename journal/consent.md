@@ -94,3 +94,9 @@ added, which says nothing about unseen ones. A miss costs one more request.
 
 On `weak-lines`, unpaid approvals were mostly those that the run ended, and repeated opening turns pushed many
 there. With fewer [repeats](turn-policy.md), 4,000 calls went from 950 of 1,033 paid to 1,299 of 1,350.
+
+## Withdrawn, then parked
+
+One independent run reported this pair of statuses, and reruns of its seed did not. A unit test produces it: the claim has
+an old refusal, and the caller is speaking when the sequence is read, so the refusal might follow the answer. No answer
+can approve before the terms have played, so a read before then now counts as preceding it.

@@ -55,3 +55,39 @@ dropped calls; most runs were invalid because the generator was late, and the se
 The last column showed another amplifier: after a takeover or a catch-up, checkpoints fell back to
 repeating frames, at up to 52 bytes a frame. They now wait for the next part. That change, the deferral
 after 3 s and 32 MiB batches (16517e2) have not been run at full scale, so the goal is not shown there.
+
+## With the agent's audio
+The device of these virtual machines wrote 3.7 GB/s over used blocks and 2.4 GB/s to new ones, and read 5.0 GB/s, on one idle host.
+A small durable object costs 7 writes and 2 flushes, and twice that with a new directory. 40,000 calls need 2.0 GB/s of
+writes, 0.5 GB/s of the checker's reads and about 10,000 small writes a second, which is about all of it. Another
+host saturated at 2.0 GB/s in all, with 28,000 calls.
+
+| 40,000 calls on 32 cores | Commit | Result |
+|---|---|---|
+| All on tmpfs, 80 s | ee24483 | Valid, p90 650 ms, none dropped, 1,926 refused, log 4.5 cores |
+| On the disk, two runs | ee24483 | Admission stopped at 33,000-35,000. After about 45 and 70 s the disk fell to 0.5 GB/s; 22,210 and 270 dropped |
+| On the disk | 3477ab3 | Reached the full rate, fell after about 40 s and timed out |
+| Only the journals on the disk | 3477ab3 | Fell after about 30 s; 44,693 dropped, and 3 violations whose kind was not recorded |
+
+So the disk is the limit, and the goal is missed on it. What starts the fall is unknown: plain writers overwrote 7 GB at
+1.9 GB/s for 70 s on an 8-core machine. Once uploads lag, the journals take new blocks, which keeps the disk slow.
+
+| Change | Effect |
+|---|---|
+| One-byte headers for agent frames, and no frame in most checkpoints | 272 to 265 journal bytes a frame |
+| LZ4 over the checkpoints of many calls | About 8 to 3 bytes a frame, in outage runs of different lengths. Real transcripts may compress less |
+| Recent frames stay in their messages (0f53eb4), with the first change | 1.08 to 1.01 log cores at 9,000 calls, without link-time optimization. Memory rose by 22%, and the pack threads' time doubled |
+| A pack reuses the spare closest to its size | Discards fell from about 9 to 4 MB/s at 9,000 calls |
+| No sync for a deleted segment, one less for a sequence entry | Not measured alone |
+| Packs through the page cache, to save the checker's reads | Rejected: a new page costs 4.7 ms of CPU a MB |
+| Agent audio on fewer replicas | Rejected unbuilt: at most 13% of the bytes, and one lost disk would lose audio |
+
+**Deferral, again.** It was deleted first, because deferred frames must be read back. That was wrong for a disk of fixed
+bandwidth. At 6,000 calls, writes were capped 17% below the need for the last 70-80 s:
+
+| Rule | Worst 10 s p90 ms | Longest acknowledgement, s | Dropped | Journals, GB |
+|---|---|---|---|---|
+| No deferral | 7,446 | 8.7 | 3 | 1.6 |
+| After 1.5 s of slow syncs, upload only while the journal is current (chosen) | 1,374 | 1.5 | 0 | 15 |
+
+S3 is never deferred, since it does not use the disk. This rule has not run at 40,000 calls.

@@ -59,4 +59,27 @@ or partitioned controller is therefore not met reliably when one process holds m
 Calls now [return to a restarted controller](link-monitor.md). One fault a run at 2,000 calls gave a p99 of 479 ms
 for a pause (on a slower machine), 389 for a paused machine, 401 for a one-way partition and 404 for 150 ms of added
 latency, where acknowledgements take nearly that long before any call moves. In a profile of the busiest 250 ms of a
-takeover, the kernel's zeroing of new pages was 45% of the controllers' time. A resident reserve is still not built.
+takeover, the kernel's zeroing of new pages was 45% of the controllers' time.
+
+## By fault and phase
+A temporary trace in the client split each wait. In `controller-faults` at 2,000 calls on eight cores, p99 was 576 ms:
+
+| Fault | Until the `Resume`, ms | From there to the acknowledgement, ms |
+|---|---|---|
+| Kill | Up to 85 | 150-245 |
+| Pause or partition | 145-245: the timeout and the age of the oldest frame | 100-350 for about 750 calls; 40 for one |
+| 150 ms of latency | Up to 390, which every acknowledgement takes | 40 |
+
+Page faults and first touches were about 40% of the controllers' samples in a burst. Restoring a call takes 0.12 ms at
+an age of 90 s, and the rest of each pass about twice as long.
+
+| Option | p99 ms, one figure for each run | Kept |
+|---|---|---|
+| A resident heap reserve in controllers, the longest wait resumed first, and acknowledgements accepted from the controller just left. Not measured apart, and built without LTO | 454, 551 | Yes |
+| The same with LTO and 3,072 records a pass | 519; 466 with a reserve in the generator | Yes |
+| And a reserve in the log replicas, which fault on the replies to reads | 409, 500 under `perf`, 390 with 96 MiB; 427, 373 with 36 MiB | 36 MiB. A replica's peak grows by about 50 MiB |
+| 8,192 or 16,384 records a pass, with that reserve | 421; 419 | No: an acknowledgement needs about three passes |
+| Decoding records on a thread pool | 552, on a build that also sent all calls to one controller. The first fault was no quicker | No |
+
+At 3dcb020, on fresh seeds, `controller-faults` gave 411, 389 and 389 ms, and `node-faults` 346 ms twice. The worst case is a
+paused machine, after which one survivor has room for two thirds of the calls. The cost still grows with a call's age.

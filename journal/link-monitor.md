@@ -51,6 +51,42 @@ At 1,500 SIP calls, one run each: `slow-workers` had a p90 of 667 ms and 0.02% s
 
 A slowdown of under 60 ms that hedges hide is not detected.
 
+## Saturated links and `asr` streams
+Without a fault, p90 in the same window is 667 ms, so a second or two of one zone's turns decides the goal. All of the
+miss was at the start of the fault and at relapses: in between, the stages' latencies equalled a healthy cluster's. An `asr`
+stream stayed on its slow worker for the whole utterance. Its replay went to an idle worker behind the same link, which
+was found slow a second later: 880 replays in 6 s, which kept the link full for over 10 s. Once avoided, the link was quick,
+so it got all of its load back.
+
+| Change, each on top of the last; one run each | 5 Mbit/s cap, p90 ms | `slow-workers` |
+|---|---|---|
+| `54a6eee` | 1,070 | 730 |
+| A slow link stays avoided until it completes work, its load returns gradually, and its `asr` streams move | 864 | 693 |
+| One late message ranks a worker last, and its zone's idle workers are probed | 714 | |
+| Late messages count as failures, an avoided worker's successes do not count, and a fault is remembered for 25 s | 692 | 668, on another seed |
+
+The third row drained the link so quickly that it was never late for a second, so it relapsed every 10 s.
+
+A regression followed from the longer avoidance. A controller that had been late for 6 s was excluded for 10 s more, so
+the next failover sent every call to one other (p99 550-600 ms instead of 409). Lateness that outlasts the load now adds no
+avoidance, and earlier faults count only while most peers are healthy. Separately, calls stayed mute on two late
+controllers because the third was at its limit. They now move regardless of room.
+
+## What the mechanism costs
+Over SIP on eight cores, against a build in which no peer is ever `Slow`. One pair of runs each, near `968acef`.
+
+| Run | With | Without |
+|---|---|---|
+| `peak`, 2,000 calls: p90 ms; refused | 636.9; 0 | 637.4; 0 |
+| The storm, 2,000 calls: p90 ms; refused | 666.6; 0 | 662.0; 0 |
+| Every worker 250 ms late: p90 ms; stutter; refused | 1,518; 2.0%; 119 | 1,505; 1.75%; 132 |
+| No zone reaches the claims system: answer p90 ms; refused | 15,868; 47 | 15,876; 50 |
+
+Other runs of that build found two faults. With a shortened ramp, calls rang past their first lease. That counted against
+their controllers, and calls moved during replies (up to 0.5% stutter). An expired lease now counts only with a backlog of
+unacknowledged frames. And a `tool` request gave no result if the late threshold had risen since it was sent, so a worker
+without the claims system was found after 30 s instead of within 5 s. Answer p90 hid this, but p99 was 15.8 s.
+
 ## Retries and command order
 The scheduler used to resend a request until its first response, and the call after it, without any limit. One
 caller's words killed every `reasoning` worker for 45 s. Now every failure goes to the call, and the scheduler only

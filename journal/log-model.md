@@ -35,3 +35,9 @@ only the simulator and the log's seeded tests cover them.
 The search found nothing in the protocol, but reading the code for it did. If a replaced machine's
 old process was still running, it merged its successor's incarnation id, so its votes counted again.
 A replica that learns of a new id for its own slot now starts a new incarnation.
+
+## With clean stops
+
+One restart now has 5,357,272 states, and no violation. With two, a breadth-first search exhausted 32 GB at
+93 million states, so the search is now depth first. That found no violation in 1,377,600,577 states,
+and took about 40 minutes on 8 cores.

@@ -63,3 +63,47 @@ healthy until hundreds of re-INVITEs arrive at once, and then the emptied one is
 move can prevent that. A gateway now accepts 16 invitations in each iteration of its event loop, and none
 while iterations are slow. One run of 704c0fd then had 291 moves and lost no frame. 554 callers hung up,
 because the busiest gateway had CPU for their audio only.
+
+A later run lost 7,381 frames, and seed 1771 lost 1,968 and 2,560 in two repeats. The guess was a close that overtook
+the audio. The dumps showed two other causes:
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| Iterations grew without bound, so calls had no frame for 15 s and closed as `Lost` | One gateway's took 1, 10 and 14 s. Page faults were 30% of the gateways' samples, because a backlog grows the heap | [A resident reserve](failover-time.md#by-fault-and-phase) |
+| The gateway ended such a call's source before its apology | The logs that were read ended 3 to 22 s before the BYE | The source lasts until the hang-up |
+
+With both, the same seed lost no frame, and dropped 602 calls instead of 1,020. The two were not measured apart. An
+iteration still reads every socket, so a gateway was silent for over 3 s and lost 338 calls to one that then starved
+too. It now sends its full batches while it reads. At 3dcb020, which also has cheaper packet I/O, four runs lost no
+frame. Two had no move, and 0 and 1 dropped calls. Seeds 6102 and 6103 had 423 and 392 moves and dropped 464 and
+140 calls. They are undiagnosed.
+
+Shedding silence used the flag that stops a former owner's RTP. After one iteration of over 40 ms, it also dropped agent
+frames that had passed the fence and counted as heard. Shedding now only defers the next silent packet.
+
+## The drain's leg outage
+
+`leg_outage_ms` is the time from a fault's start to a call's move. A draining gateway serves each call until its caller
+is listening, for up to 15 s, so the p99 of 15 s is that wait. Dead air in the turns with a move had a p99 of 3.9 s,
+against 2.8 s in the steady period, and no frame was lost (2,000 SIP calls, seed 22).
+
+## A new copy's backlog
+
+In a valid Twilio run of `gateway-faults` at 800 calls, 2.1% of turns in fault windows were asked again. A copy that
+attached with over a second of audio preceded the 50 anchors, so its first frames were logged as late although they
+were duplicates. They are now dropped at the first match, and the same seed asks for no repeat.
+
+## Size
+
+These are the lines without tests, and the `Duration` constants, of the files whose job is failover or liveness. The
+merger is left out. The aim of less code than da03fc8 is missed: logged sources and owners need more than leg claims did.
+
+| Crate | Files | da03fc8 | 54a6eee | bd38f55 |
+|---|---|---|---|---|
+| Client | Attempts, connections, health, placement, legs or sources, lease | 924 | 870 | 850 |
+| Controller | Clients, handover, hang-ups, legs or sources, takeover | 1,105 | 1,273 | 1,303 |
+| Gateway | Apology, failure, handover or source, isolation, invitations, adoption | 864 | 758 | 775 |
+| Media | Paths and effects | | 1,163 | 1,227 |
+| Liveness | Monitor, placement, results | | 572 | 665 |
+| All | | 2,893 | 4,636 | 4,820 |
+| Constants | | 57 | 56 | 54 |

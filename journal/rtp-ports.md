@@ -31,7 +31,7 @@ is bounded, and a local cluster has a larger range.
 
 At about 1,000 calls, a gateway spent 50% of its time in `sendto`, 16% in `recvmmsg` and 6% in `epoll_wait`. No function of its
 own took over 2.4%, and the tone detector took 1.5%. So user code bounds any gain at about a quarter. More needs a packet ring
-instead of sockets, which needs privileges and a real interface, and was not built.
+instead of sockets, which needs privileges. [One was built later](density.md).
 
 These ran in simultaneous pairs, in a debug build on a busy machine:
 

@@ -55,3 +55,22 @@ step, what a writer regards as durable with what the replicas hold.
 
 The weakest detection is the client's stamp. `stale_audio` fired in 2 of 600 seeds in A and B, and in none
 of C's 400; `talk_overs` catches it instead.
+
+## Rare failures on carrier calls
+
+Every change reshuffles the seeds, so 10,000 passing seeds say little about a rate near 1 in 10,000.
+`--stress-gateways` finds the same kinds over ten times as often.
+
+| Commit | Default seeds | Failed |
+|---|---|---|
+| 54a6eee | 13,500 | 11 |
+| ead3cd8 | 20,100 | 5 |
+| 646c257 | 24,200 | 4 |
+| The last build, with one merger change that was not kept | 36,000 | 10, none below 13,453 |
+
+Six of the last ten are positions of late frames. The merger infers them from audio digests and arrival times, and each
+added rule fixed a few seeds, while the stress rate stayed near 1 in 200. The carrier's RTP numbering would give the
+positions directly. A rule for outstanding moves was reverted, because it misplaced delayed successors.
+
+The stress seeds also found two wrong payouts: "I would like to settle the claim" approved an offer, and a claim
+was paid on the wrong policy. Both are fixed.

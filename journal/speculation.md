@@ -53,3 +53,10 @@ the two runs.
 
 Not tried: padding the audio with invented silence to get the final 200 ms sooner. It would be fast
 only because the simulated `asr` cannot tell, and it defeats the profile's `final_context_ms`.
+
+## Hedging speculation
+
+A hedge used to wait until the final transcript had promoted its request. With 30 words a second it is
+due about 130 ms before that. Without the rule, p50 on that profile fell from 574 to 566 ms and p90 from
+697 to 686 ms on one seed. A slightly faster turn policy was in the same build and explains most of the
+latter. Dead work stayed at 1.4%, and went from 2.2 to 2.3% in the storm.

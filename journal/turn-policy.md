@@ -145,3 +145,59 @@ Ten-minute archive outages dropped a few calls, and the archive was not the caus
 (`measure_policy --archive-outage`), all three were "somebody ... forced the back door", cut off at the
 pause: the agent took the first word for a request for a person, and resumed the transfer after the
 rest. It now judges both parts together, and asks if they are no request.
+
+# Third version: margin on every line
+
+`noisy-lines` missed its p90, and most other goals sat on their limits. Each late turn was first
+classified from its log and the caller's timeline, in virtual time with 4,000 calls.
+
+| Percent of turns | `peak`, over 660 ms | `noisy-lines`, over 750 | `weak-lines`, over 1,100 | Slow generation, over 700 |
+|---|---|---|---|---|
+| A doubtful score | 4.5 | 4.6 | 2.3 | 4.6 |
+| A good score that words or earlier pauses overruled | 1.9 | 2.0 | 0.7 | 1.9 |
+| A wait with a gap, or after a key | 0 | 0.7 | 3.1 | 0 |
+| A noise | 0.3 | 3.7 | 1.3 | 0.3 |
+| Loss or jitter | 0.1 | 0.5 | 1.0 | 0.1 |
+| The pipeline | 2.6 | 0.7 | 0.1 | 4.1 |
+
+A run's cut-off rate has a sampling error of 0.035 points, which hides most changes. So the constants
+were searched (CMA-ES) in an offline model: the pauses of such runs, integrated over the distributions
+of scores and pause lengths, with eot-bench's fitting half as a constraint. It predicts differences well
+and levels badly, so its limits were anchored to real runs.
+
+| Change | Effect by itself | Kept |
+|---|---|---|
+| Refit the old constants only | Every goal within about one sampling error of its limit (model) | |
+| Pauses per word as evidence | About 0.45 sampling errors more margin on all goals (model) | Yes |
+| A lower lateness cost for callers with long pauses | About 0.1 more (model) | Yes |
+| A lognormal survival curve, a finer calibration, a dead zone in the pause scale | 0.15 more at best (model) | No |
+| More patterns of the last three words | 0.3 more, but eot-bench does not support them all (model) | No |
+| Lateness costs 15% more for each noise a minute | With the refit, `noisy-lines` p90 865 to 756 ms | No: a call's estimate of 10 a minute ranges from 2 to 8 |
+| Lateness costs 2.6 times as much above two noises a minute | 756 to 732 ms, cut-offs 0.38 to 0.39% | Yes |
+| Noisy lines get the 4.8 s longest wait, not 4.1 s | Cut-offs 0.04 points lower (model) | Yes |
+| A gap caps a doubtful wait only if it follows the last sound | `weak-lines` cut-off events in long waits with a gap: 57 to 19 | Yes |
+| An early start costs as much as a cut-off on a line with gaps | `weak-lines` overlaps over SIP 2.29 to 2.0%, p50 578 to 640 ms | Yes |
+| Ask `asr` for a brief sound's final without 200 ms of silence | An estimated 2 points fewer late turns in `noisy-lines` | Not built: only the simulated `asr` is sure to need no context for a noise |
+
+The word lists also gained the missing quantifiers, negated auxiliaries and prepositions. That was
+prompted by reading the benchmark's cut-offs, of which about 4% ended in one.
+
+## Payouts on weak lines
+
+Nearly every unpaid caller first approved in the run's last 20 s, lost 400 ms in the terms or the hold,
+and had no time for a second request. The rules are unchanged. A request that a loss in its terms has
+voided now starts again before its question, which cut refused key presses from 175 to 74 a run. A loss
+that may hide the key repeats the request after 1.5 s. Four sentences that such lines repeat are
+shorter. Together these raised the paid share from about 95% to 96.5%; one run's error is 0.55 points.
+
+## Wrong turns
+
+- **A longest wait of 6.5 s** took 0.03 points off `slow-callers` cut-offs, and made hurried callers hang
+  up. Their early barge-ins had counted as long pauses. It now needs five uninterrupted long pauses,
+  and applies only where a turn cannot end.
+- **A lower cost of early starts at high scores** interrupted 5.64% of the held-out eot-bench turns
+  (5.11% of the fitting half), and was reverted for that reason. The held-out half was evaluated three
+  more times (5.20, 5.64 and 5.29%), so it is no longer independent.
+- **One SIP run started 3,949 ms after "and".** The gateway had filled 160 ms of jitter with silence
+  before the final transcript, so the word's time was estimated from a shifted clock. The pause is now
+  timed from its first frame's arrival.

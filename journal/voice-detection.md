@@ -44,3 +44,15 @@ to 75%, and in rain from 96% to 100%. It runs only on the frames that start a so
 - **16-bit integer filters** took 470 ns a frame against 160 ns for floats. Decimation then gave 115-135 ns.
 - **Pouring water** has bursts as loud as speech, and no threshold that was tried separated them. It
   needs the verdict of a neural detector in the `asr` worker.
+
+## The tail of a sound
+
+Most failures in recorded noise ended late: 240 ms of weak frames, and then the 120 ms that is assumed to
+be masked. Both now share the 240 ms, except on a line with echo. It was tuned on ESC-50's folds 1 and 2.
+These are the whole utterances with folds 3 to 5, for Asterisk's prompts / spoken digits, at 400 calls.
+
+| Variant | Echo | Engines | Rain | Washing machines | Vacuum cleaners | Water |
+|---|---|---|---|---|---|---|
+| Before | 96.3 / 98.7 | 91.8 / 89.8 | 94.8 / 92.1 | 93.8 / 90.9 | 90.6 / 86.8 | 59.2 / 59.9 |
+| Only frames that may be echo are exempt | 94.8 / 98.7 | 94.1 / 95.2 | 96.5 / 97.3 | 93.1 / 95.8 | 91.5 / 94.8 | 58.4 / 71.6 |
+| **Lines with echo are exempt** | 96.3 / 98.7 | 93.2 / 94.5 | 96.2 / 96.2 | 93.8 / 94.2 | 91.2 / 91.7 | 58.0 / 65.4 |

@@ -53,10 +53,10 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The journal of {{ $labels.instance }} is running out of space" }
       - alert: KilnNodeAvoided
-        expr: max by (subject) (kiln_problem{kind="node_avoided"})
+        expr: max by (subject, reason) (kiln_problem{kind="node_avoided"})
         for: 2m
         labels: { severity: ticket }
-        annotations: { summary: "Calls avoid {{ $labels.subject }}; `kiln cluster status` has the reason" }
+        annotations: { summary: "Calls avoid {{ $labels.subject }}, because {{ $labels.reason }}" }
       - alert: KilnProblemReported
         expr: max by (kind, subject) (kiln_problem{kind!="node_avoided"})
         for: 1m

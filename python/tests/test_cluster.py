@@ -171,4 +171,6 @@ def test_language_model_pays_once_although_the_controllers_are_killed(tmp_path):
                     owner = re.findall(r"controller-\w+-\d+", detail)[-1]
                     cluster.send_signal(owner, signal.SIGKILL)
             wait_until(lambda: "already been requested" in read_transcript())
-            assert cluster.count_payments() == 1 and "9000" not in read_transcript()
+            assert cluster.count_payments() == 1
+            # The random call ID may contain the digits of the model's invented amount.
+            assert "9000" not in read_transcript().replace(call_id, "")

@@ -148,7 +148,7 @@ class Caller:
 
     def choose_intent(self) -> str:
         text = " ".join(self.heard_words)
-        if text.endswith("still there?"):
+        if text.endswith(("still there?", "that right?")):
             return "presence"
         if "reference" in text:
             return self.rng.choice(["goodbye", "payout", "question"])

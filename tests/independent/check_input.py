@@ -88,7 +88,8 @@ def is_redirect_exempt(call: Call, history: History, stream: MediaStream) -> boo
     ):
         return True
     # Twilio speaks the apology, after the stream has closed.
-    outage_us = history.measure_outage_us(closed_us - OUTAGE_EFFECT_US, closed_us)
+    end_us = closed_us + GATEWAY_IN_FLIGHT_US
+    outage_us = history.measure_outage_us(closed_us - OUTAGE_EFFECT_US, end_us)
     return outage_us >= MIN_FATAL_OUTAGE_US or has_slow_links(history, stream.gateway, closed_us)
 
 

@@ -14,10 +14,10 @@ from history import TRANSPORTS, Call, History
 from scripted_audio import REPLY
 
 REPLY_TIMEOUT_US = 10_000_000
-# A call may be lost up to 10 s after its last acknowledgement, and then hears an apology.
+# An outage excuses a dropped call only if it alone kept the caller waiting for the reply timeout.
+MIN_FATAL_OUTAGE_US = REPLY_TIMEOUT_US
+# That wait, and the apology that follows it.
 OUTAGE_EFFECT_US = 20_000_000
-# Of those 10 s, failover after the outage may take 2 s.
-MIN_FATAL_OUTAGE_US = 8_000_000
 MAX_UNANSWERED_SHARE = 0.001
 
 

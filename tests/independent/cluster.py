@@ -19,6 +19,7 @@ from pathlib import Path
 from history import Address, Json
 from proxy import Delay, Route, Rule, run_proxy
 from tls import list_accepted_credentials
+from twilio_api import ACCOUNT_SID, API_PORT, AUTH_TOKEN
 from volatile_disk import VolatileDisk
 
 ZONES = range(3)
@@ -126,6 +127,12 @@ class Cluster:
         # The callers start together and use a tool in most turns, unlike the default's traffic.
         lines += ["[claims]", f"max_in_flight = {capacity}"]
         lines += ["[claims_server]", f"max_in_flight = {capacity}", "error_probability = 0.05"]
+        token_path = self.directory / "twilio-token"
+        token_path.touch(0o600)
+        token_path.write_text(AUTH_TOKEN)
+        lines += ["[gateway.twilio]", f'account_sid = "{ACCOUNT_SID}"']
+        lines.append(f'auth_token_file = "{token_path}"')
+        lines.append(f'api_url = "http://{get_loopback_host(len(ZONES))}:{API_PORT}"')
         lines.append("[advertise]")
         for node in self.get_nodes(*MEMBER_PORT_OFFSETS):
             lines.append(f'{node.name} = "{node.host}:{node.port + PROXY_PORT_OFFSET}"')

@@ -18,6 +18,7 @@ from scripted_audio import FRAME_US
 from sip_client import SipLine
 from sip_dialog import SipEndpoint
 from tls import create_context
+from twilio_api import TwilioApi
 from twilio_client import TwilioLine
 
 CALLER_NUMBER_PREFIX = "+4470"
@@ -104,6 +105,7 @@ class CallerGroup:
             (host, port + SIP_PORT_OFFSET): name for (host, port), name in gateways.items()
         }
         self.sip_endpoint = SipEndpoint(carrier_host)
+        self.twilio_api = TwilioApi(carrier_host)
         self.tls_directory = tls_directory
         self.line_faults = line_faults
         self.callback_errors: list[BaseException] = []
@@ -127,6 +129,7 @@ class CallerGroup:
     async def run_callers(self) -> None:
         asyncio.get_running_loop().set_exception_handler(self.handle_loop_error)
         await self.sip_endpoint.bind_socket()
+        api_server = await self.twilio_api.start_server()
         tls = create_context(self.tls_directory)
         connector = aiohttp.TCPConnector(limit=0, force_close=True)
         async with (
@@ -141,6 +144,7 @@ class CallerGroup:
             await asyncio.gather(*(self.run_caller(plan, session) for plan in self.plans))
             for task in tasks:
                 task.cancel()
+        await api_server.cleanup()
 
     def create_line(
         self, plan: CallerPlan, caller: Caller, session: aiohttp.ClientSession, rng: random.Random
@@ -149,7 +153,9 @@ class CallerGroup:
             case "ingest":
                 return IngestLine(caller, self.connections, rng, plan.slow_links_start_us)
             case "twilio":
-                return TwilioLine(caller, self.twilio_gateways, session, self.clock, rng)
+                return TwilioLine(
+                    caller, self.twilio_gateways, session, self.twilio_api, self.clock, rng
+                )
             case "sip":
                 # Drawn from a copy, so that `rng` gives the same values with any `line_faults`.
                 fault_rng = random.Random(copy.copy(rng).random())

@@ -159,9 +159,9 @@ def stop_committing_words(history: History, call: Call) -> None:
         step["words"].clear()
 
 
-@expect_violation("dropped", "dropped after 1000 ms")
+@expect_violation("dropped", "dropped after 9900 ms")
 def lose_call_in_short_outage(history: History, call: Call) -> None:
-    start_us = call.ended_us - 1_000_000
+    start_us = call.ended_us - 9_900_000
     history.faults = [Fault("kill", ("log-z0-0", "log-z1-0"), start_us, call.ended_us)]
     call.outcome = "lost"
 

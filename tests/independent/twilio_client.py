@@ -13,6 +13,7 @@ import aiohttp
 from caller import Caller
 from carrier_links import is_partitioned
 from history import Json, MediaStream, PollClock, SentFrame, read_clock_us
+from twilio_api import TwilioApi, sign_request
 
 REQUEST_TIMEOUT_S = 2
 RING_TIMEOUT_S = 7
@@ -37,11 +38,13 @@ class TwilioLine:
     caller: Caller
     gateways: dict[str, str]
     session: aiohttp.ClientSession
+    api: TwilioApi
     clock: PollClock
     rng: random.Random
 
     def __post_init__(self) -> None:
         self.call = self.caller.call
+        self.call_sid = self.api.create_call_sid()
         self.twiml = ElementTree.Element("Response")
         self.socket: aiohttp.ClientWebSocketResponse | None = None
         self.gateway_host = ""
@@ -71,9 +74,11 @@ class TwilioLine:
             addresses.rotate()
             if is_partitioned(addresses[0].partition(":")[0]):
                 continue
-            url, form = urljoin(f"http://{addresses[0]}", path), {"From": self.call.caller_number}
+            url = urlsplit(urljoin("http://balancer", path))._replace(netloc=addresses[0]).geturl()
+            form = {"From": self.call.caller_number, "CallSid": self.call_sid}
+            headers = sign_request(url, form)
             with contextlib.suppress(aiohttp.ClientError):
-                async with self.session.post(url, data=form) as response:
+                async with self.session.post(url, data=form, headers=headers) as response:
                     if response.status == 200:
                         self.twiml = ElementTree.fromstring(await response.text())
                     return response.status == 200
@@ -90,8 +95,14 @@ class TwilioLine:
         with contextlib.suppress(*NETWORK_ERRORS):
             async with asyncio.timeout(REQUEST_TIMEOUT_S):
                 # Twilio documents no timeout, so some streams outlast a paused gateway.
-                socket = await self.session.ws_connect(url, heartbeat=self.rng.choice([1, 5]))
-            start = {"streamSid": STREAM_SID, "customParameters": parameters}
+                socket = await self.session.ws_connect(
+                    url, heartbeat=self.rng.choice([1, 5]), headers=sign_request(url, {})
+                )
+            start = {
+                "streamSid": STREAM_SID,
+                "callSid": self.call_sid,
+                "customParameters": parameters,
+            }
             await send_event(socket, "start", start)
             self.socket, self.gateway_host = socket, urlsplit(url).hostname or ""
             self.queue = asyncio.Queue()
@@ -112,13 +123,33 @@ class TwilioLine:
         self.queue.put_nowait(None)
 
     async def maintain_call(self) -> None:
+        """Run the call's TwiML, and each document with which the REST API replaces it."""
+        async with asyncio.TaskGroup() as group:
+            while True:
+                document = group.create_task(self.run_document())
+                redirect = group.create_task(self.api.redirects[self.call_sid].get())
+                await asyncio.wait([document, redirect], return_when=asyncio.FIRST_COMPLETED)
+                if document.done() or self.call.outcome:
+                    redirect.cancel()
+                    return
+                document.cancel()
+                await asyncio.wait([document])
+                if self.socket is not None:
+                    await send_event(self.socket, "stop", {})
+                    group.create_task(self.socket.close())
+                self.socket, self.twiml = None, ElementTree.fromstring(redirect.result())
+                await self.connect_stream()
+
+    async def run_document(self) -> None:
         """Follow the redirect each time a stream closes, until the call ends."""
         closed_us = read_clock_us()
         while True:
             if self.socket is not None:
                 sender = asyncio.create_task(self.send_media(self.socket))
-                await self.receive_media(self.socket)
-                sender.cancel()
+                try:
+                    await self.receive_media(self.socket)
+                finally:
+                    sender.cancel()
                 await self.socket.close()
                 self.socket = None
                 closed_us = read_clock_us()

@@ -16,6 +16,7 @@ MAX_TURN_COUNT = 16
 POLICY_WORDS = "four eight two one nine three zero seven seven five"
 ANSWERS = {
     "policy number?": f"My policy number is {POLICY_WORDS}.",
+    "Is that right?": "Yes, that is right.",
     "What happened?": "A pipe burst and flooded my kitchen.",
     "anything else?": "I would like to settle the claim.",
     "approve?": "Yes, I approve.",

@@ -48,6 +48,7 @@ struct State {
     permit_count: usize,
     used_count: usize,
     background_count: usize,
+    payout_count: usize,
     queues: [VecDeque<oneshot::Sender<Permit>>; Priority::ALL.len()],
 }
 
@@ -62,7 +63,12 @@ impl State {
     fn pop_waiter(&mut self) -> Option<(oneshot::Sender<Permit>, Priority)> {
         // A few background requests may use the reserve, so that a steady load cannot starve them.
         let is_background_starved = self.background_count < self.permit_count.div_ceil(8);
-        for priority in Priority::ALL {
+        // Nor may a backlog of payouts, as after an outage, starve the lookups that callers wait for.
+        let mut priorities = Priority::ALL;
+        if 2 * self.payout_count >= self.permit_count {
+            priorities.swap(Priority::Payout as usize, Priority::Lookup as usize);
+        }
+        for priority in priorities {
             let reserved_count = match priority.is_background() {
                 false => 0,
                 true if is_background_starved => usize::from(self.permit_count > 1),
@@ -77,6 +83,7 @@ impl State {
             {
                 self.used_count += 1;
                 self.background_count += usize::from(priority.is_background());
+                self.payout_count += usize::from(priority == Priority::Payout);
                 return Some((waiter, priority));
             }
         }
@@ -119,6 +126,7 @@ impl Drop for Permit {
         let mut state = lock_mutex(&self.limiter.0);
         state.used_count -= 1;
         state.background_count -= usize::from(self.priority.is_background());
+        state.payout_count -= usize::from(self.priority == Priority::Payout);
         drop(state);
         self.limiter.grant_permits();
     }
@@ -172,5 +180,15 @@ mod tests {
             assert!(!waiter.is_empty());
             assert_eq!(count_granted(&waiters), 0);
         }
+    }
+
+    #[test]
+    fn backlog_of_payouts_leaves_half_the_permits_to_waiting_lookups() {
+        let limiter = Limiter::new(4);
+        let mut payouts = Vec::from_iter((0..20).map(|_| limiter.acquire_permit(Payout)));
+        let mut lookups = [(); 3].map(|()| limiter.acquire_permit(Lookup));
+        payouts.drain(..3);
+        let permits = lookups.each_mut().map(|lookup| lookup.try_recv());
+        assert_eq!(permits.each_ref().map(Result::is_ok), [true, true, false]);
     }
 }

@@ -97,16 +97,21 @@ pub(crate) fn encode_status(status: &NodeStatus) -> String {
     let problems: BTreeSet<_> = status
         .problems
         .iter()
-        .map(|problem| (&problem.kind, &problem.subject))
+        .map(|problem| {
+            // The details of other kinds are unbounded, so they cannot be labels.
+            let reason =
+                (problem.kind == "node_avoided").then(|| format!(",reason={:?}", problem.detail));
+            (&problem.kind, &problem.subject, reason.unwrap_or_default())
+        })
         .collect();
-    for (kind, subject) in problems {
+    for (kind, subject, reason) in problems {
         // A worker chooses its own name.
         let subject = subject.replace(['\\', '"', '\n'], "_");
         families.add_sample(
             "gauge",
             "problem",
             "",
-            &format!("kind=\"{kind}\",subject=\"{subject}\""),
+            &format!("kind=\"{kind}\",subject=\"{subject}\"{reason}"),
             1,
         );
     }
@@ -150,8 +155,14 @@ mod tests {
         for milliseconds in [1, 690, 60_000] {
             histogram.record(Duration::from_millis(milliseconds));
         }
+        status.problems.push(kiln_protocol::node::Problem {
+            kind: "node_avoided".into(),
+            subject: "tts-0".into(),
+            detail: "its link loses packets".into(),
+        });
         let text = encode_status(&status);
         for expected in [
+            "kiln_problem{kind=\"node_avoided\",subject=\"tts-0\",reason=\"its link loses packets\"} 1\n",
             "# TYPE kiln_requests_total counter\nkiln_requests_total{stage=\"asr\"} 2\nkiln_requests_total{stage=\"tts\"} 3\n",
             "kiln_latency_seconds_bucket{stage=\"tts\",le=\"0.7\"} 2\n",
             "kiln_latency_seconds_bucket{stage=\"tts\",le=\"+Inf\"} 3\n",

@@ -30,6 +30,7 @@ const VERDICTS = {
   echo: "The answer may be an echo of the request.",
   untranscribed_speech: "Some of the caller's speech has no transcript.",
   missing_audio: "Some of the caller's audio is missing.",
+  unheard_terms: "The carrier lost some of the agent's audio, so the caller may have missed the terms.",
 };
 
 export async function renderActions({ parameters, signal, reloadPage }) {

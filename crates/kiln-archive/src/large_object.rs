@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
 use std::time::SystemTime;
 
 use bytes::{Buf, Bytes};
@@ -20,11 +21,13 @@ const MAX_STAGED_FILE_COUNT: usize = 128;
 
 impl Archive {
     /// Stores an object without delaying the syncs of journals on the same disk. See
-    /// [`write_bulk_file`] for `write_content`. On S3 it never replaces an object, because a
+    /// [`write_bulk_file`] for `write_content`, which writes `byte_count` bytes.
+    /// On S3 it never replaces an object, because a
     /// request that timed out can be applied after an erasure.
     pub(crate) fn put_large_object(
         &self,
         path: &Path,
+        byte_count: usize,
         write_content: impl FnOnce(&mut dyn Write) -> io::Result<Bytes>,
     ) -> Result<(), Error> {
         let Some(directory) = self.get_directory() else {
@@ -39,10 +42,8 @@ impl Archive {
         let staged =
             TempPath::try_from_path(staging_directory.join(self.generate_id().to_string()))?;
         // Only one process succeeds in renaming a spare.
-        let _is_recycled = fs::read_dir(staging_directory)?.flatten().any(|entry| {
-            entry.path().extension() == Some(SPARE_EXTENSION.as_ref())
-                && fs::rename(entry.path(), &staged).is_ok()
-        });
+        let _is_recycled = list_spares(&staging_directory, byte_count)?
+            .any(|spare| fs::rename(spare, &staged).is_ok());
         let mut options = File::options();
         options.write(true).create(true).mode(0o600);
         write_bulk_file(&options.open(&staged)?, write_content)?;
@@ -106,6 +107,25 @@ impl Archive {
         }
         Ok(())
     }
+}
+
+/// Returns the recycled files, closest to `byte_count` first, so that few blocks are freed or allocated.
+fn list_spares(
+    directory: &std::path::Path,
+    byte_count: usize,
+) -> io::Result<impl Iterator<Item = PathBuf>> {
+    let paths = fs::read_dir(directory)?.flatten().map(|entry| entry.path());
+    let mut spares: Vec<_> = paths
+        .filter(|path| path.extension() == Some(SPARE_EXTENSION.as_ref()))
+        .filter_map(|path| {
+            Some((
+                path.metadata().ok()?.len().abs_diff(byte_count as u64),
+                path,
+            ))
+        })
+        .collect();
+    spares.sort_unstable();
+    Ok(spares.into_iter().map(|(_, path)| path))
 }
 
 /// Never creates `root`, which may have been moved or unmounted.

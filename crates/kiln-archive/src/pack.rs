@@ -171,9 +171,11 @@ impl Archive {
                 .map(|part| build_entry(pack_id, part))
                 .collect(),
         };
-        self.put_large_object(&pack_id.to_path(PACKS), |writer| {
-            // The fields that are set here have a fixed width, so the index keeps its length.
-            let mut offset = HEADER_BYTES + index.encoded_len();
+        // The fields that are set below have a fixed width, so the index keeps its length.
+        let mut offset = HEADER_BYTES + index.encoded_len();
+        let blocks = parts.iter().flat_map(|part| &part.blocks);
+        let byte_count = offset + blocks.map(Bytes::len).sum::<usize>();
+        self.put_large_object(&pack_id.to_path(PACKS), byte_count, |writer| {
             writer.write_all(&vec![0; offset])?;
             for (IndexEntry { part, .. }, content) in index.entries.iter_mut().zip(parts) {
                 part.offset = u32::try_from(offset).expect("pack exceeds 4 GiB");
@@ -262,7 +264,7 @@ impl Archive {
             match result {
                 Err(error) if error.is_data_loss() => {}
                 result => EncodedFrames::iter_groups(&result?)
-                    .for_each(|group| frames.extend_from_slice(group.decode_frames(|_| {}))),
+                    .for_each(|group| frames.extend(group.decode_frames(|_| {}))),
             }
         }
         Ok(frames)
@@ -338,7 +340,7 @@ fn decode_part(
     let mut content = slice_verified(path, content, 0..part.byte_count as usize, part.checksum)?;
     frames.clear();
     while let Some(group) = EncodedFrames::parse(&mut content) {
-        group.decode_frames(|frame| frames.push(*frame));
+        let _sent_frames = group.decode_frames(|frame| frames.push(*frame));
     }
     if frames.len() != part.frame_count as usize {
         return Err(build_corrupt_error(path, "frame_count mismatch"));

@@ -14,23 +14,34 @@ impl Archive {
     pub fn read_sequence(&self, business_key: &str) -> Result<Vec<Entry>, Error> {
         let mut entries = Vec::new();
         self.read_new_entries(business_key, &mut entries)?;
-        Ok(entries)
+        self.sync_entries(business_key, entries)
     }
 
     /// Stores the entry of `append` unless it is stored or forbidden, and returns the sequence.
     /// [`check_append`] on that sequence gives the outcome.
     pub fn append_to_sequence(&self, append: &Append) -> Result<Vec<Entry>, Error> {
-        let mut entries = self.read_sequence(&append.business_key)?;
+        let mut entries = Vec::new();
+        self.read_new_entries(&append.business_key, &mut entries)?;
         // Each failed attempt means that another append succeeded.
         while check_append(&entries, append) == Ok(Admission::Store) {
             let path = build_entry_path(&append.business_key, entries.len());
             if self.put_if_absent(&path, encode_envelope(&append.entry).into())? {
+                // The write has synced the directory, and with it the earlier entries.
                 entries.push(append.entry.clone());
+                return Ok(entries);
             } else if self.read_new_entries(&append.business_key, &mut entries)? == 0 {
                 return Err(Error::Unavailable(format!(
                     "{path} exists but cannot be read yet"
                 )));
             }
+        }
+        self.sync_entries(&append.business_key, entries)
+    }
+
+    /// Makes `entries` durable, in case their writer has not yet done so.
+    fn sync_entries(&self, business_key: &str, entries: Vec<Entry>) -> Result<Vec<Entry>, Error> {
+        if !entries.is_empty() {
+            self.sync_parent_directory(&build_entry_path(business_key, 0))?;
         }
         Ok(entries)
     }
@@ -47,9 +58,6 @@ impl Archive {
         let indexes = names.filter_map(|name| name.parse::<usize>().ok());
         for index in known_count..indexes.max().map_or(0, |last| last + 1) {
             entries.push(self.read_message(&build_entry_path(business_key, index))?);
-        }
-        if entries.len() > known_count {
-            self.sync_parent_directory(&build_entry_path(business_key, 0))?;
         }
         Ok(entries.len() - known_count)
     }

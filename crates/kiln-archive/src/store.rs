@@ -223,7 +223,7 @@ impl Archive {
                 .open(directory.join(crate::identity::MARKER_PATH))?;
             lock.lock()?;
             let content = update(self.get_object(path)?)?;
-            return self.put_large_object(path, |writer| {
+            return self.put_large_object(path, content.len(), |writer| {
                 writer.write_all(&content).map(|()| Bytes::new())
             });
         }

@@ -15,6 +15,7 @@ fn main() -> anyhow::Result<()> {
     )?;
     let lexicon = Lexicon::from(&kiln_agent::spoken::build_english_word_lists());
     let (mut previous_turn_id, mut statistics) = (String::new(), PauseStatistics::default());
+    let mut previous_word_count = 0;
     for line in std::io::stdin().lines() {
         let line = line?;
         let fields: Vec<&str> = line.split('\t').collect();
@@ -22,7 +23,11 @@ fn main() -> anyhow::Result<()> {
             fields.as_array().context("expected 4 fields")?;
         if turn_id != previous_turn_id {
             (previous_turn_id, statistics) = (turn_id.into(), PauseStatistics::default());
+            previous_word_count = 0;
         }
+        let word_count = transcript.split_whitespace().count();
+        statistics.add_words(word_count.saturating_sub(previous_word_count));
+        previous_word_count = word_count;
         let pause = Pause {
             transcript,
             score: Some(score.parse()?),

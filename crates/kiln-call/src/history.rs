@@ -31,6 +31,8 @@ pub(crate) struct History {
     pub open_step: Option<Box<StepCommitted>>,
     /// The last step is open or was abandoned, so the next one takes over its input.
     lacks_plan: bool,
+    /// The last step's reply ends with a request for consent.
+    is_last_step_request: bool,
     /// Labels the audio of every step of the last turn.
     pub transcript_hash: u32,
     state: String,
@@ -185,14 +187,18 @@ impl History {
         };
         self.speech_end_frame = self.speech_end_frame.max(utterance.end_frame);
         if !utterance.is_backchannel {
-            let follows_pause = self.iter_turn_utterances().next().is_some()
-                || self.find_continued_turn(utterance.played).is_some();
-            if follows_pause && !utterance.is_keypad {
-                let pause_frames = first_word.first_frame.saturating_sub(self.word_end_frame);
-                self.pauses.add_pause(
-                    pause_frames.saturating_mul(FRAME_MS),
-                    self.is_last_word_digit,
-                );
+            let pause_frames = first_word.first_frame.saturating_sub(self.word_end_frame);
+            let pause_ms = pause_frames.saturating_mul(FRAME_MS);
+            if !utterance.is_keypad {
+                if self.iter_turn_utterances().next().is_some() {
+                    self.pauses.add_pause(pause_ms, self.is_last_word_digit);
+                } else if self.find_continued_turn(utterance.played).is_some() {
+                    self.pauses
+                        .add_interrupted_pause(pause_ms, self.is_last_word_digit);
+                }
+            }
+            if !utterance.is_keypad && !utterance.ends_in_digit() {
+                self.pauses.add_words(utterance.words.len());
             }
             self.word_end_frame = self.word_end_frame.max(last_word.end_frame);
             self.last_word.clone_from(&last_word.text);
@@ -233,6 +239,15 @@ impl History {
             self.replies.clear();
             self.utterances.clear();
             self.gaps.retain(|gap| gap.end >= self.word_end_frame);
+        }
+        let is_request =
+            (commit.consent).is_some_and(|step| step.kind() == ConsentStepKind::Request);
+        if std::mem::replace(&mut self.is_last_step_request, is_request)
+            && is_request
+            && let Some(reply) = self.replies.last_mut()
+        {
+            // A repeated request replaces the unplayed rest of the previous one.
+            reply.word_count = reply.requested_word_count;
         }
         self.last_step = StepId {
             turn: commit.turn,

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use kiln_protocol::frame::{CallerFrame, SILENCE, parse_packed};
 use kiln_protocol::record::record::Kind;
-use kiln_protocol::record::{LateTranscript, PlayoutPosition, Record, Word};
+use kiln_protocol::record::{LateTranscript, Record, SourceAligned, SourceStarted, Word};
 use kiln_protocol::worker::Transcript;
-use kiln_protocol::{Audio, Epoch, Timestamp};
+use kiln_protocol::{Audio, Timestamp};
 
 use crate::recognizer::Recognizer;
 use crate::request::Requester;
@@ -24,6 +24,8 @@ const MAX_REQUEST_FRAME_COUNT: u32 = to_frame_count(20_000);
 /// A word at a change of source is partly late, so the recognizer also gets this much on each side.
 const CONTEXT_FRAME_COUNT: u32 = to_frame_count(500);
 const MAX_CONTEXT_FRAME_COUNT: usize = 8 * CONTEXT_FRAME_COUNT as usize;
+/// A gateway retains its frames for less than this.
+const MAX_CONTEXT_AGE_FRAMES: u32 = to_frame_count(70_000);
 
 #[derive(Debug, Default)]
 pub(crate) struct LateSpeech {
@@ -33,34 +35,22 @@ pub(crate) struct LateSpeech {
     context: BTreeMap<u32, Audio>,
     /// The log index of a change of source whose context is still incomplete.
     leg_start: Option<u32>,
+    /// The end of the last transcribed audio, after the source and sequence number that continue it.
+    tail: Option<((u32, u32), Vec<Audio>)>,
+    /// The sources that have not ended, and whether each may have frames of one of `open_gaps`.
+    sources: BTreeMap<u32, bool>,
+    /// The log indexes of the gaps between sources whose context a new owner may need.
+    open_gaps: Vec<u32>,
     /// The request, and its source, position and sequence numbers.
     request: Option<(RequestId, u32, u32, Range<u32>)>,
     /// When the next request starts.
     due_at: Option<Timestamp>,
     attempt_count: u32,
-    /// The frame count when the agent last asked the caller to repeat something.
-    pub repeat_frame: u32,
-    /// The last turn with a long gap and its frame count. It asks again, unless it has a further step.
-    gap_turn: Option<(u32, u32)>,
-    /// The text and the end of the last fixed prompt, until the caller speaks.
-    last_prompt: Option<(String, (Epoch, u32))>,
 }
 
 impl LateSpeech {
     pub fn is_idle(&self) -> bool {
         self.frames.is_empty()
-    }
-
-    /// Returns whether the agent has asked the caller to repeat something since log index `position`.
-    pub fn has_asked_again(&self, position: u32) -> bool {
-        self.repeat_frame >= position
-            || (self.gap_turn).is_some_and(|(_, frame_count)| frame_count >= position)
-    }
-
-    /// Returns whether the last fixed prompt was `text`, and `played` is before its end.
-    pub fn is_prompt_unheard(&self, text: &str, played: PlayoutPosition) -> bool {
-        (self.last_prompt.as_ref())
-            .is_some_and(|(last, end)| last == text && (played.epoch, played.frame_count) < *end)
     }
 
     pub fn apply_record(&mut self, record: &Record) {
@@ -73,33 +63,76 @@ impl LateSpeech {
                         .map(|frame| ((late.source, frame.sequence), (late.position, *frame))),
                 );
             }
-            Some(Kind::LateTranscript(late)) => (self.frames).retain(|key, _| {
-                !((late.source, 0)..(late.source, late.end_sequence)).contains(key)
-            }),
-            Some(Kind::SegmentStarted(prompt)) if prompt.is_fixed_prompt => {
-                let end_index =
-                    prompt.first_frame_index + prompt.word_frame_counts.iter().sum::<u32>();
-                self.last_prompt = Some((prompt.text.clone(), (prompt.epoch, end_index)));
+            Some(Kind::LateTranscript(late)) => {
+                let end = (late.source, late.end_sequence);
+                let frames = self.frames.extract_if((late.source, 0)..end, |_, _| true);
+                let mut audio: Vec<_> = frames.map(|(_, (_, frame))| frame.audio).collect();
+                // Otherwise the utterance has ended, and would end the next request too.
+                let is_in_word = late.words.iter().any(|word| word.end_frame == end.1);
+                let frame_count = CONTEXT_FRAME_COUNT * u32::from(is_in_word);
+                let tail = audio.split_off(audio.len().saturating_sub(frame_count as usize));
+                self.tail = Some((end, tail));
             }
-            Some(Kind::UtteranceFinalized(utterance))
-                if !utterance.is_backchannel && !utterance.words.is_empty() =>
-            {
-                self.last_prompt = None
+            Some(
+                Kind::SourceStarted(SourceStarted { source, .. })
+                | Kind::SourceAligned(SourceAligned { source, .. }),
+            ) => {
+                self.sources.insert(*source, false);
             }
-            Some(Kind::LegStarted(_)) => self.leg_start = Some(record.frame_count),
-            Some(Kind::StepCommitted(step)) if step.input.has_gap && !step.input.is_gap_short() => {
-                if let Some((_, frame_count)) =
-                    self.gap_turn.replace((step.turn, record.frame_count))
-                {
-                    self.repeat_frame = self.repeat_frame.max(frame_count);
+            Some(Kind::SourceEnded(ended)) => drop(self.sources.remove(&ended.source)),
+            Some(Kind::LegStarted(started)) => {
+                self.leg_start = Some(record.frame_count);
+                if !started.is_continuous() {
+                    self.open_gaps.push(record.frame_count);
+                    self.sources
+                        .values_mut()
+                        .for_each(|has_frames| *has_frames = true);
                 }
+                self.sources.insert(started.leg, false);
             }
-            // The agent acted on the words around the gap, and now reports the result.
-            Some(Kind::StepCommitted(step)) if step.step > 0 => {
-                self.gap_turn.take_if(|(turn, _)| *turn == step.turn);
-            }
-            _ => {}
+            _ => return,
         }
+        if self.is_idle() && !self.sources.values().any(|has_frames| *has_frames) {
+            self.open_gaps.clear();
+        }
+    }
+
+    /// Iterates over the log indexes around each gap that late frames may yet fill.
+    fn iter_open_contexts(&self, frame_count: u32) -> impl Iterator<Item = Range<u32>> {
+        (self.open_gaps.iter())
+            .filter(move |index| *index + MAX_CONTEXT_AGE_FRAMES >= frame_count)
+            .map(|index| compute_context_range(*index))
+    }
+
+    /// Returns the first frame that [`Self::restore_context`] needs of a log of `frame_count` frames.
+    pub fn get_replay_start(&self, frame_count: u32) -> u32 {
+        self.iter_open_contexts(frame_count)
+            .find_map(|indexes| self.context.range(indexes).next())
+            .map_or(frame_count, |(index, _)| *index)
+    }
+
+    /// Returns a lower bound on [`Self::get_replay_start`], given only the `records`.
+    pub fn find_replay_start(records: &[Record]) -> u32 {
+        let mut late_speech = Self::default();
+        records
+            .iter()
+            .for_each(|record| late_speech.apply_record(record));
+        let frame_count = records.last().map_or(0, |record| record.frame_count);
+        let mut contexts = late_speech.iter_open_contexts(frame_count);
+        contexts.next().map_or(u32::MAX, |indexes| indexes.start)
+    }
+
+    /// Takes the context from the logged `frames`, which start at index `first_frame`.
+    pub fn restore_context(&mut self, first_frame: u32, frames: &[CallerFrame]) {
+        let contexts = self.iter_open_contexts(first_frame + frames.len() as u32);
+        self.context = (contexts.flatten())
+            .filter_map(|index| {
+                Some((
+                    index,
+                    frames.get(index.checked_sub(first_frame)? as usize)?.audio,
+                ))
+            })
+            .collect();
     }
 
     /// Keeps the speech around the last change of source, in a log of `frame_count` frames.
@@ -110,7 +143,7 @@ impl LateSpeech {
         wakeup: &mut Wakeup,
     ) {
         let Some(start) = self.leg_start else { return };
-        let indexes = start.saturating_sub(CONTEXT_FRAME_COUNT)..start + CONTEXT_FRAME_COUNT;
+        let indexes = compute_context_range(start);
         for utterance in recognizer.iter_pending() {
             let frames = (0..utterance.end_frame)
                 .rev()
@@ -156,7 +189,20 @@ impl LateSpeech {
         let earlier_audio = self
             .context
             .range(position.saturating_sub(CONTEXT_FRAME_COUNT)..position);
-        let mut audio: Vec<Audio> = earlier_audio.map(|(_, audio)| *audio).collect();
+        let mut audio: Vec<Audio> = match &self.tail {
+            Some(((other, end), tail))
+                if *other == source && (*end..end + CONTEXT_FRAME_COUNT).contains(&first_frame) =>
+            {
+                let lost_count = (first_frame - end) as usize;
+                let padding = std::iter::repeat_n(SILENCE, lost_count);
+                tail.iter()
+                    .copied()
+                    .chain(padding)
+                    .skip(lost_count)
+                    .collect()
+            }
+            _ => earlier_audio.map(|(_, audio)| *audio).collect(),
+        };
         let earlier_count = audio.len() as u32;
         let late_frames = self
             .frames
@@ -197,10 +243,6 @@ impl LateSpeech {
             .request
             .take_if(|request| request.0 == id && transcript.is_final)?;
         (self.due_at, self.attempt_count) = (None, 0);
-        // The utterance may have ended in the earlier context, which the next request omits.
-        self.context.retain(|index, _| {
-            !(position.saturating_sub(CONTEXT_FRAME_COUNT)..position).contains(index)
-        });
         let convert_index = |index: u32| {
             index
                 .saturating_sub(CONTEXT_FRAME_COUNT)
@@ -233,30 +275,6 @@ impl LateSpeech {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use kiln_protocol::record::StepCommitted;
-
-    use super::*;
-
-    #[test]
-    fn turn_with_a_gap_asks_again_unless_it_reports_a_result() {
-        for (result_turn, expected) in [(7, false), (8, true)] {
-            let mut late_speech = LateSpeech::default();
-            for (turn, step) in [(7, 0), (result_turn, 1)] {
-                let mut commit = StepCommitted {
-                    turn,
-                    step,
-                    ..Default::default()
-                };
-                commit.input.has_gap = step == 0;
-                late_speech.apply_record(&Record {
-                    frame_count: 100 + step,
-                    kind: Some(Kind::StepCommitted(commit)),
-                    ..Default::default()
-                });
-            }
-            assert_eq!(late_speech.has_asked_again(90), expected);
-        }
-    }
+fn compute_context_range(gap_index: u32) -> Range<u32> {
+    gap_index.saturating_sub(CONTEXT_FRAME_COUNT)..gap_index + CONTEXT_FRAME_COUNT
 }

@@ -29,6 +29,7 @@ mod playout;
 pub mod policy;
 mod prompts;
 mod recognizer;
+mod repeat_request;
 mod request;
 mod settings;
 mod timing;

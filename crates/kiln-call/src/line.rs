@@ -33,6 +33,8 @@ pub(crate) struct Line {
     pub gaps: EventRate,
     /// Noises that were taken for the caller.
     pub noises: EventRate,
+    /// The log index of the last gap between sources, and a lower bound on its milliseconds.
+    pub leg_gap: (u32, u32),
 }
 
 impl Line {
@@ -47,6 +49,7 @@ impl Line {
             stall_end_frame: frame_count,
             gaps: EventRate::new(frame_count),
             noises: EventRate::new(frame_count),
+            leg_gap: (0, 0),
         };
         line.reset_clock(now);
         line
@@ -90,6 +93,11 @@ impl Line {
     pub fn get_open_gap(&self) -> Option<Range<u32>> {
         (self.lost_run_length >= MIN_GAP_FRAMES)
             .then(|| self.frame_count - self.lost_run_length..self.frame_count)
+    }
+
+    /// Returns the milliseconds without frames that have followed a sound that ended at `end_frame`.
+    pub fn get_unlogged_ms(&self, end_frame: u32) -> u32 {
+        self.leg_gap.1 * u32::from(self.leg_gap.0 >= end_frame)
     }
 
     /// Notes that the newest frame arrived at `now`. The minimum over arrivals removes jitter.

@@ -64,7 +64,7 @@ impl Default for Settings {
             synthesis_lead_ms: 450,
             first_clause_words: 5,
             utterance_silence_ms: 200,
-            detector_window_ms: 640,
+            detector_window_ms: 1_000,
             final_timeout_ms: 240,
             stage_timeout_ms: 10_000,
             filler_delay_ms: 1_600,

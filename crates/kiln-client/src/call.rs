@@ -76,6 +76,8 @@ pub(crate) struct Call {
     pub source_kind: SourceKind,
     pub source_key: u64,
     pub pending_move: Move,
+    /// The stream that the call left last.
+    pub detached_route: Option<Route>,
     /// Connections that failed since the last backoff.
     pub tried_connections: SmallVec<[usize; 2]>,
     pub resume_counter: u32,
@@ -96,6 +98,7 @@ impl Call {
             is_closing: false,
             is_playout_stopped: false,
             pending_move: Move::None,
+            detached_route: None,
             fence: PlayoutFence::default(),
             waiting_since: now,
             stalled_since: now,

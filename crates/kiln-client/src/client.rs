@@ -21,7 +21,6 @@ use slab::Slab;
 
 use crate::call::{Call, Identity, Route, State};
 use crate::connection::Connection;
-use crate::group_outages::GroupOutages;
 use crate::playout_buffer::{PlayoutBuffer, QueuedFrame};
 use crate::retention::Retention;
 use crate::{CallHandle, CallOutcome, ClientEvent, ClientMetrics, ClientSettings, RESUME_TIMEOUT};
@@ -59,10 +58,11 @@ pub struct Client<Id> {
     gateway_report: Option<GatewayReport>,
     /// The log groups in which some live controller has a quorum.
     quorum_group_mask: u64,
-    group_outages: GroupOutages,
     /// How many more stalled calls may leave live controllers.
     trial_allowance: usize,
     last_trial_at: Timestamp,
+    /// When the backlogs that have been started would end at their rate limit.
+    backlog_ends_at: Timestamp,
 }
 
 impl<Id: Copy + Eq> Client<Id> {
@@ -87,9 +87,9 @@ impl<Id: Copy + Eq> Client<Id> {
             next_report_at: Timestamp::ZERO,
             gateway_report: None,
             quorum_group_mask: 0,
-            group_outages: GroupOutages::default(),
             trial_allowance: 0,
             last_trial_at: Timestamp::ZERO,
+            backlog_ends_at: Timestamp::ZERO,
         }
     }
 
@@ -329,6 +329,12 @@ impl<Id: Copy + Eq> Client<Id> {
                 && (now - call.stalled_since >= RESUME_TIMEOUT
                     || call.unacknowledged_frames.len() >= MAX_RETAINED_FRAME_COUNT / 4)
         })
+    }
+
+    /// Returns whether a call retains frames that no controller is acknowledging in time.
+    pub fn has_backlog(&self, now: Timestamp) -> bool {
+        (self.calls.iter())
+            .any(|(_, call)| !call.unacknowledged_frames.is_empty() && !call.lease.is_valid(now))
     }
 
     /// The number of calls whose `Ended` event has not been polled.

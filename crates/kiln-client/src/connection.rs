@@ -1,6 +1,6 @@
 //! One connection to a controller: its streams, its pending batch and its latest report.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -25,6 +25,8 @@ pub(crate) struct Connection<Id> {
     pub zone: u32,
     /// The call on each stream. A detached or released stream has none.
     pub streams: Slab<Option<CallHandle>>,
+    /// The former call of each detached stream, whose acknowledgements still count.
+    pub detached_calls: BTreeMap<u32, CallHandle>,
     pub last_received_at: Timestamp,
     /// The controller's last report, less the opens sent since.
     pub free_call_count: u32,
@@ -55,6 +57,7 @@ impl<Id> Connection<Id> {
             id,
             zone,
             streams: Slab::new(),
+            detached_calls: BTreeMap::new(),
             last_received_at: now,
             free_call_count: u32::MAX,
             is_draining: false,
@@ -87,6 +90,7 @@ impl<Id> Connection<Id> {
     /// Frees `stream` after the controller's last message on it. Returns the call that used it.
     pub fn release_stream(&mut self, stream: u32) -> Option<CallHandle> {
         let call = self.streams.get_mut(stream as usize)?.take();
+        self.detached_calls.remove(&stream);
         self.released_streams.push(stream);
         call
     }

@@ -73,6 +73,11 @@ impl ClientDriver {
                 payload,
             } => {
                 let is_valid = Downlink::decode(payload).is_ok_and(|downlink| {
+                    if let Some(received) = downlink.packet_counts
+                        && let Some(sent) = node.take_packet_counts(connection)
+                    {
+                        self.client.record_packets(connection, [sent, received]);
+                    }
                     self.client
                         .handle_downlink(now, connection, &downlink)
                         .is_ok()

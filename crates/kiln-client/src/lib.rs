@@ -11,11 +11,9 @@ mod connection;
 mod driver;
 mod event;
 mod fence;
-mod group_outages;
 mod lease;
 mod playout_buffer;
 mod retention;
-
 mod settings;
 
 pub use client::Client;

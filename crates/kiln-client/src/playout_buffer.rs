@@ -6,7 +6,7 @@ use std::time::Duration;
 use kiln_protocol::frame::AgentFrame;
 use kiln_protocol::{Epoch, FRAME_DURATION, Timestamp};
 
-use crate::CallHandle;
+use crate::{CallHandle, MAX_STAMP_AGE};
 
 /// No frame is held beyond this age of its own stamp, because a reply's last stamp is not renewed.
 const MAX_BUFFERED_AGE: Duration = Duration::from_millis(68);
@@ -77,6 +77,11 @@ impl PlayoutBuffer {
             frame: *frame,
             run_serial: run.serial,
         });
+    }
+
+    /// Returns whether a frame of `call` is queued, or played so recently that no gap is audible yet.
+    pub fn is_playing(&self, now: Timestamp, call: CallHandle) -> bool {
+        (self.runs.get(call.index())).is_some_and(|run| now < run.last_due_at + MAX_STAMP_AGE)
     }
 
     /// Discards the queued frames of `call`.

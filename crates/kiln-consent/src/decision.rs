@@ -57,6 +57,8 @@ pub enum Defect {
     UntranscribedSpeech,
     /// Enough of the caller's audio is missing to hide a word.
     MissingAudio,
+    /// The carrier lost enough of the agent's audio to hide a word of the terms.
+    UnheardTerms,
 }
 
 /// Decides whether `evidence` shows consent.
@@ -191,6 +193,12 @@ fn find_audio_defect(evidence: &Evidence, answer: &Turn) -> Option<Defect> {
     {
         return Some(Defect::UntranscribedSpeech);
     }
+    if iter_missing(MissingCause::Playout, terms_frame)
+        .next()
+        .is_some()
+    {
+        return Some(Defect::UnheardTerms);
+    }
     // A line that loses much of the caller's audio has probably lost some of the terms too.
     let is_audio_missing = iter_missing(MissingCause::Platform, request_frame)
         .next()
@@ -199,6 +207,20 @@ fn find_audio_defect(evidence: &Evidence, answer: &Turn) -> Option<Defect> {
         || exceeds_loss_limit(iter_lost(terms_frame), MAX_LOST_FRAMES_WITH_KEY)
         || (answer.keys.is_empty() && exceeds_loss_limit(iter_lost(first_frame), MAX_LOST_FRAMES));
     is_audio_missing.then_some(Defect::MissingAudio)
+}
+
+/// Returns whether the question is playing although line loss has already voided any approval.
+pub fn is_question_void(evidence: &Evidence) -> bool {
+    evidence.request.as_ref().is_some_and(|request| {
+        let first_frame = request.terms_start_frame;
+        let losses = (evidence.missing.iter())
+            .filter(|(cause, frames)| *cause == MissingCause::Line && frames.end >= first_frame)
+            .map(|(_, frames)| frames.start.max(first_frame)..frames.end);
+        request.terms_end_frame.is_some()
+            && request.end_frame.is_none()
+            && evidence.turns.is_empty()
+            && exceeds_loss_limit(losses, MAX_LOST_FRAMES_WITH_KEY)
+    })
 }
 
 /// Returns whether `losses`, which may overlap, cover over `max_frame_count` frames of any second.
@@ -214,4 +236,26 @@ pub fn exceeds_loss_limit(
         });
         mask.count_ones() > max_frame_count
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_loss_in_the_terms_voids_an_answer_that_precedes_the_repetition() {
+        for (lost_frames, expected) in [
+            (80..100, Verdict::Holding { end_frame: None }),
+            (100..120, Verdict::Unclear(Defect::MissingAudio)),
+        ] {
+            let mut evidence = Evidence::for_hold(ActionId::default(), &Default::default(), 300);
+            evidence.request = Some(Request {
+                terms_start_frame: 100,
+                terms_end_frame: Some(200),
+                ..Default::default()
+            });
+            evidence.missing.push((MissingCause::Line, lost_frames));
+            assert_eq!(decide(&evidence, 0, 0), expected);
+        }
+    }
 }

@@ -134,6 +134,11 @@ impl Evidence {
         self.turns.last().filter(|_| self.is_turn_open)
     }
 
+    /// Returns whether the terms have played, before which no answer can approve.
+    pub fn has_played_terms(&self) -> bool {
+        (self.request.as_ref()).is_none_or(|request| request.terms_end_frame.is_some())
+    }
+
     /// Returns whether the caller was invited to approve with the key.
     pub fn invites_key(&self) -> bool {
         self.request

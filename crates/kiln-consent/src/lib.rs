@@ -19,7 +19,9 @@ pub mod pattern;
 mod script;
 pub mod sequence;
 
-pub use decision::{Defect, MAX_LOST_FRAMES, Verdict, decide, decide_text, exceeds_loss_limit};
+pub use decision::{
+    Defect, MAX_LOST_FRAMES, Verdict, decide, decide_text, exceeds_loss_limit, is_question_void,
+};
 pub use evidence::{Evidence, Turn};
 pub use grammar::{Grammar, GrammarError, PhraseClass};
 pub use script::{RenderedRequest, Script, ScriptError, Template, fill_placeholders};

@@ -33,17 +33,32 @@ pub(crate) type Offsets = u128;
 /// The words of an [`Input`] past this count are ignored.
 pub const MAX_WORD_COUNT: usize = Offsets::BITS as usize - 2;
 
-/// A Bloom filter of words, with one bit for each.
+/// A Bloom filter of words, with one bit for each. An input also has the bit of [`Self::ALWAYS`].
 #[derive(Clone, Copy, Debug, Default)]
 struct WordFilter([u64; 4]);
 
 impl WordFilter {
+    /// Intersects every input.
+    const ALWAYS: Self = Self([1, 0, 0, 0]);
+
+    /// Returns the array index and the mask of a word's bit, which is never that of [`Self::ALWAYS`].
+    fn locate_bit(hash: u64) -> (usize, u64) {
+        let bit_index = (hash as u8).max(1);
+        (usize::from(bit_index / 64), 1 << (bit_index % 64))
+    }
+
     fn new(word_hashes: &[u64]) -> Self {
         let mut filter = Self::default();
         for hash in word_hashes {
-            filter.0[(hash >> 6) as usize % 4] |= 1 << (hash % 64);
+            let (index, mask) = Self::locate_bit(*hash);
+            filter.0[index] |= mask;
         }
         filter
+    }
+
+    fn may_contain(&self, hash: u64) -> bool {
+        let (index, mask) = Self::locate_bit(hash);
+        self.0[index] & mask != 0
     }
 
     fn merge_with(self, other: Self) -> Self {
@@ -55,6 +70,9 @@ impl WordFilter {
     }
 
     fn count_bits(&self) -> u32 {
+        if self.intersects(&Self::ALWAYS) {
+            return u32::MAX;
+        }
         self.0.iter().map(|bits| bits.count_ones()).sum()
     }
 }
@@ -75,7 +93,7 @@ impl Input {
             .map(|word| xxh3_64(word.as_bytes()))
             .collect();
         Self {
-            filter: WordFilter::new(&word_hashes),
+            filter: WordFilter::new(&word_hashes).merge_with(WordFilter::ALWAYS),
             word_hashes,
             number_offsets: 0,
         }
@@ -87,38 +105,41 @@ impl Input {
 }
 
 /// A rule of a grammar, or a part of one.
-#[derive(Debug)]
+// A worker matches with cold caches, so each node has its children, one cache line each, in one array.
+#[derive(Clone, Debug)]
 pub struct Pattern {
     node: Node,
     /// Every match contains one of these words, which rules out most patterns at once.
-    required_words: Option<WordFilter>,
+    required_words: WordFilter,
     node_count: u32,
     depth: u8,
     loop_depth: u8,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Node {
+    /// The hash of the word.
+    Word(u64),
     /// The sorted hashes of the accepted words.
-    Word(Vec<u64>),
+    WordSet(Arc<[u64]>),
     AnyWord,
     AnyWords,
     NumberInTerms,
     Start,
     End,
-    Sequence(Vec<Arc<Pattern>>),
-    Choice(Vec<Arc<Pattern>>),
+    Sequence(Arc<[Pattern]>),
+    Choice(Arc<[Pattern]>),
     Repetition(Arc<Pattern>),
     NotBefore(Arc<Pattern>),
     NotAfter(Arc<Pattern>),
 }
 
 impl Pattern {
-    fn new(node: Node) -> Result<Arc<Self>, String> {
+    fn new(node: Node) -> Result<Self, String> {
         let children = match &node {
             Node::Sequence(children) | Node::Choice(children) => &children[..],
             Node::Repetition(child) | Node::NotBefore(child) | Node::NotAfter(child) => {
-                std::slice::from_ref(child)
+                std::slice::from_ref(&**child)
             }
             _ => &[],
         };
@@ -141,22 +162,23 @@ impl Pattern {
                 "it expands to over {MAX_NODE_COUNT} elements, {MAX_DEPTH} levels or {MAX_LOOP_DEPTH} levels of `{{}}` and `~`"
             ));
         }
-        let mut filters = children.iter().map(|child| child.required_words);
+        let filters = children.iter().map(|child| child.required_words);
         let required_words = match &node {
-            Node::Word(hashes) => Some(WordFilter::new(hashes)),
-            Node::Sequence(_) => filters.flatten().min_by_key(WordFilter::count_bits),
-            Node::Choice(_) => filters.try_fold(WordFilter::default(), |all, filter| {
-                Some(all.merge_with(filter?))
-            }),
-            _ => None,
+            Node::Word(hash) => WordFilter::new(&[*hash]),
+            Node::WordSet(hashes) => WordFilter::new(hashes),
+            Node::Sequence(_) => filters
+                .min_by_key(WordFilter::count_bits)
+                .unwrap_or(WordFilter::ALWAYS),
+            Node::Choice(_) => filters.fold(WordFilter::default(), WordFilter::merge_with),
+            _ => WordFilter::ALWAYS,
         };
-        Ok(Arc::new(Self {
+        Ok(Self {
             node,
             required_words,
             node_count: node_count as u32,
             depth,
             loop_depth,
-        }))
+        })
     }
 
     /// Returns whether the pattern matches anywhere in `input`.
@@ -179,24 +201,28 @@ impl Pattern {
     /// Returns the end offsets of the matches that begin at any of `starts`.
     #[inline]
     pub(crate) fn find_ends(&self, input: &Input, starts: Offsets) -> Offsets {
-        let may_match = starts != 0
-            && self
-                .required_words
-                .as_ref()
-                .is_none_or(|words| words.intersects(&input.filter));
-        if may_match {
+        if starts != 0 && self.may_match(input) {
             self.match_node(input, starts)
         } else {
             0
         }
     }
 
+    #[inline]
+    fn may_match(&self, input: &Input) -> bool {
+        self.required_words.intersects(&input.filter)
+    }
+
     fn match_node(&self, input: &Input, starts: Offsets) -> Offsets {
         let end: Offsets = 1 << input.word_hashes.len();
         match &self.node {
-            Node::Word(hashes) => {
+            Node::Word(hash) => {
+                filter_offsets(starts & !end, |offset| input.word_hashes[offset] == *hash) << 1
+            }
+            Node::WordSet(hashes) => {
                 filter_offsets(starts & !end, |offset| {
-                    hashes.binary_search(&input.word_hashes[offset]).is_ok()
+                    let hash = input.word_hashes[offset];
+                    self.required_words.may_contain(hash) && hashes.binary_search(&hash).is_ok()
                 }) << 1
             }
             Node::AnyWord => (starts & !end) << 1,
@@ -204,6 +230,7 @@ impl Pattern {
             Node::AnyWords => (end << 1) - (1 << starts.trailing_zeros()),
             Node::Start => starts & 1,
             Node::End => starts & end,
+            Node::Sequence(parts) if !parts.iter().all(|part| part.may_match(input)) => 0,
             Node::Sequence(parts) => parts
                 .iter()
                 .fold(starts, |ends, part| part.find_ends(input, ends)),
@@ -275,7 +302,7 @@ pub fn parse_rules(text: &str, split_words: WordSplitter) -> Result<Rules<'_>, G
             0,
         )
         .map_err(|cause| build_error(name, cause))?;
-        if rules.insert(name, pattern).is_some() {
+        if rules.insert(name, Arc::new(pattern)).is_some() {
             return Err(build_error(name, "it is defined twice".into()));
         }
     }
@@ -288,10 +315,10 @@ fn parse_choice<'a>(
     closer: Option<&str>,
     context: (&Rules, WordSplitter),
     depth: usize,
-) -> Result<Arc<Pattern>, String> {
+) -> Result<Pattern, String> {
     let (mut options, mut word_hashes) = (Vec::new(), Vec::new());
     if closer == Some("]") {
-        options.push(Pattern::new(Node::Sequence(Vec::new()))?);
+        options.push(Pattern::new(Node::Sequence(Arc::default()))?);
     }
     loop {
         let mut parts = Vec::new();
@@ -303,7 +330,8 @@ fn parse_choice<'a>(
         }
         let option = build_sequence(parts)?;
         match &option.node {
-            Node::Word(hashes) => word_hashes.extend(hashes),
+            Node::Word(hash) => word_hashes.push(*hash),
+            Node::WordSet(hashes) => word_hashes.extend_from_slice(hashes),
             _ => options.push(option),
         }
         match tokens.next() {
@@ -314,11 +342,11 @@ fn parse_choice<'a>(
     }
     if !word_hashes.is_empty() {
         word_hashes.sort_unstable();
-        options.push(Pattern::new(Node::Word(word_hashes))?);
+        options.push(Pattern::new(Node::WordSet(word_hashes.into()))?);
     }
     match &options[..] {
         [option] => Ok(option.clone()),
-        _ => Pattern::new(Node::Choice(options)),
+        _ => Pattern::new(Node::Choice(options.into())),
     }
 }
 
@@ -327,7 +355,7 @@ fn parse_element<'a>(
     tokens: &mut Peekable<impl Iterator<Item = &'a str>>,
     context @ (rules, split_words): (&Rules, WordSplitter),
     depth: usize,
-) -> Result<Option<Arc<Pattern>>, String> {
+) -> Result<Option<Pattern>, String> {
     if depth > MAX_DEPTH {
         return Err(format!("brackets nest over {MAX_DEPTH} levels"));
     }
@@ -340,19 +368,16 @@ fn parse_element<'a>(
     match (token, reference) {
         ("(", _) => parse_choice(tokens, Some(")"), context, depth + 1),
         ("[", _) => parse_choice(tokens, Some("]"), context, depth + 1),
-        ("{", _) => Pattern::new(Node::Repetition(parse_choice(
-            tokens,
-            Some("}"),
-            context,
-            depth + 1,
-        )?)),
+        ("{", _) => Pattern::new(Node::Repetition(
+            parse_choice(tokens, Some("}"), context, depth + 1)?.into(),
+        )),
         ("~" | "!", _) => {
             let operand = parse_element(tokens, context, depth + 1)?
                 .ok_or(format!("{token} has no operand"))?;
             Pattern::new(if token == "~" {
-                Node::NotBefore(operand)
+                Node::NotBefore(operand.into())
             } else {
-                Node::NotAfter(operand)
+                Node::NotAfter(operand.into())
             })
         }
         ("_", _) => Pattern::new(Node::AnyWord),
@@ -362,27 +387,27 @@ fn parse_element<'a>(
         ("$", _) => Pattern::new(Node::End),
         (_, Some(name)) => rules
             .get(name)
-            .cloned()
+            .map(|rule| Pattern::clone(rule))
             .ok_or_else(|| format!("{token} is not defined before it")),
         _ => parse_words(token, split_words),
     }
     .map(Some)
 }
 
-fn parse_words(token: &str, split_words: WordSplitter) -> Result<Arc<Pattern>, String> {
+fn parse_words(token: &str, split_words: WordSplitter) -> Result<Pattern, String> {
     let words = split_words(token);
     if words.is_empty() {
         return Err(format!("{token:?} is not a word"));
     }
     let parts = words
         .iter()
-        .map(|word| Pattern::new(Node::Word(vec![xxh3_64(word.as_bytes())])));
+        .map(|word| Pattern::new(Node::Word(xxh3_64(word.as_bytes()))));
     build_sequence(parts.collect::<Result<_, _>>()?)
 }
 
-fn build_sequence(parts: Vec<Arc<Pattern>>) -> Result<Arc<Pattern>, String> {
+fn build_sequence(parts: Vec<Pattern>) -> Result<Pattern, String> {
     match &parts[..] {
         [part] => Ok(part.clone()),
-        _ => Pattern::new(Node::Sequence(parts)),
+        _ => Pattern::new(Node::Sequence(parts.into())),
     }
 }

@@ -52,7 +52,7 @@ define_templates! {
     /// Answers a refusal or a courtesy while the outcome is pending.
     Acknowledgement = "acknowledgement", "One moment, please.";
     /// Precedes a request that is repeated after its announcement.
-    Interrupted = "interrupted", "That has not gone through yet.";
+    Interrupted = "interrupted", "That's not done yet.";
     /// The tool applied the action.
     Succeeded = "succeeded", "That is done.";
     /// The tool definitely did not apply the action.

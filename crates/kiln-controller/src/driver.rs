@@ -9,7 +9,7 @@ use kiln_net::{CpuSampler, Event, Node, read_clock, read_unix_ms};
 use kiln_protocol::Timestamp;
 use kiln_protocol::node::Service;
 
-use crate::{AdmissionSettings, Controller, CpuSample, Output, Settings};
+use crate::{AdmissionSettings, Controller, Output, Settings};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -41,12 +41,9 @@ pub fn run(
         let now = read_clock();
         loop_meter.record_wait(node.take_wait_duration());
         controller.set_unix_ms(read_unix_ms());
-        if let Some(utilization) = loop_meter.poll_utilization(now, kiln_net::read_thread_times) {
-            loop_utilization = utilization;
-            controller.record_cpu_sample(CpuSample {
-                loop_utilization,
-                machine: cpu_sampler.poll_sample(now),
-            });
+        if let Some(sample) = loop_meter.finish_pass(now, kiln_net::read_thread_cpu_time) {
+            loop_utilization = sample.utilization;
+            controller.record_cpu_sample(sample, cpu_sampler.poll_sample(now));
         }
         if node.is_draining() {
             controller.start_draining(now);
@@ -96,6 +93,7 @@ pub fn run(
             if let Some(admission) = reloads.try_iter().last() {
                 controller.set_admission_settings(admission);
             }
+            controller.report_packet_counts(|connection| node.take_packet_counts(connection));
             let mut status = controller.build_status(now);
             status
                 .gauges

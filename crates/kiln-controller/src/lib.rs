@@ -24,7 +24,6 @@ mod prompts;
 mod scheduler;
 mod settings;
 
-pub use admission::CpuSample;
 pub use controller::Controller;
 pub use driver::run;
 pub use error::SettingsError;

@@ -2,28 +2,24 @@
 
 use std::time::Duration;
 
-use kiln_liveness::{
-    CoreLimit, LOOP_TARGET_UTILIZATION, LimitEstimator, Load, MachineSample, TARGET_UTILIZATION,
-};
+use kiln_liveness::{CpuLimit, CpuPlan, Load};
 use kiln_protocol::Timestamp;
 
 use crate::Settings;
 
-/// A gateway that has recently been half busy lets only this share of its calls ring. It cannot
-/// refuse them later, and their load would appear all at once.
-const MAX_RINGING_SHARE: f64 = 0.05;
-/// That and a busy loop refuse nothing below this number of calls.
-const MIN_LOADED_CALL_COUNT: usize = 100;
-/// The lowest limit by CPU time. Several gateways may share one core.
-const MIN_CORE_LIMIT: u32 = 64;
+/// A single pass of 40 ms is heard as stutter.
+const CPU_PLAN: CpuPlan = CpuPlan {
+    pass_duration: Duration::from_millis(5),
+    core_utilization: 0.8,
+    // The refusals that start once the gateway is full.
+    reserved_core_count: 0.015,
+};
+/// A measured limit appears at a load of 0.5. By this load, equally busy gateways all have one.
+const MIN_MEASURED_LOAD: f64 = 0.6;
 
 pub(crate) struct Admission {
-    /// The latest sample of the event loop.
-    pub utilization: f64,
-    active_call_count: usize,
-    estimator: LimitEstimator,
-    cores: CoreLimit,
-    configured_limit: f64,
+    pub cpu: CpuLimit,
+    configured_limit: u32,
     max_calls_per_second: u32,
     rate_window_start: Timestamp,
     rate_window_call_count: u32,
@@ -32,60 +28,40 @@ pub(crate) struct Admission {
 impl Admission {
     pub fn new(settings: &Settings) -> Self {
         Self {
-            utilization: 0.0,
-            active_call_count: 0,
-            estimator: LimitEstimator::default(),
-            cores: CoreLimit::default(),
-            configured_limit: settings.max_calls as f64,
+            cpu: CpuLimit::new(CPU_PLAN),
+            configured_limit: settings.max_calls as u32,
             max_calls_per_second: settings.max_calls_per_second,
             rate_window_start: Timestamp::ZERO,
             rate_window_call_count: 0,
         }
     }
 
-    /// Records the event loop's `utilization` while `call_count` calls had media.
-    pub fn record_loop_sample(&mut self, call_count: usize, utilization: f64) {
-        (self.utilization, self.active_call_count) = (utilization, call_count);
-        self.estimator
-            .record_loop_sample(call_count as f64, utilization, self.configured_limit);
-    }
-
-    /// Records a `sample` of the same interval as the latest one of the event loop.
-    pub fn record_machine_sample(&mut self, sample: MachineSample) {
-        self.cores.record_sample(self.active_call_count, sample);
-    }
-
     pub fn compute_load(&self, call_count: usize) -> Load {
-        let core_limit = self
-            .cores
-            .compute_limit(LOOP_TARGET_UTILIZATION)
-            .max(MIN_CORE_LIMIT);
         Load {
             call_count: call_count as u32,
-            limit: core_limit.min(self.estimator.compute_limit(self.configured_limit)),
+            limit: self.configured_limit.min(self.cpu.get_limit()),
         }
+    }
+
+    /// Returns the load by which new calls are spread. It leaves out the noisy limits of shared
+    /// cores, by which every gateway that a carrier tries could pass a call on.
+    pub fn compute_balancing_load(&self, call_count: usize) -> f64 {
+        let [configured_load, measured_load] = [self.configured_limit, self.cpu.get_thread_limit()]
+            .map(|limit| call_count as f64 / f64::from(limit));
+        configured_load.max(measured_load * f64::from(measured_load >= MIN_MEASURED_LOAD))
     }
 
     /// Returns the load by which controllers move calls. A move interrupts its call, so a busy
     /// gateway shows no headroom, and only a saturated one shows an excess.
     pub fn report_load(&self, call_count: usize) -> Load {
         let mut load = self.compute_load(call_count);
-        if self.estimator.is_loop_busy() {
+        if self.cpu.is_loop_busy() {
             load.limit = load.limit.min(load.call_count);
         }
-        if !self.estimator.is_loop_saturated() {
+        if !self.cpu.is_loop_saturated() {
             load.limit = load.limit.max(load.call_count);
         }
         load
-    }
-
-    /// Returns whether another call could overload the gateway before its limit has followed.
-    pub fn is_growing_too_fast(&self, call_count: usize) -> bool {
-        let is_saturating = self.utilization > TARGET_UTILIZATION;
-        let has_many_ringing =
-            call_count as f64 > self.active_call_count as f64 * (1.0 + MAX_RINGING_SHARE);
-        call_count >= MIN_LOADED_CALL_COUNT
-            && (is_saturating || (has_many_ringing && !self.estimator.has_been_quiet()))
     }
 
     /// Counts a new call, and returns whether it is within `max_calls_per_second`.
@@ -100,33 +76,45 @@ impl Admission {
 
 #[cfg(test)]
 mod tests {
+    use kiln_liveness::{LoopSample, MachineSample};
+
     use super::*;
+
+    fn build_loop_sample(utilization: f64) -> LoopSample {
+        LoopSample {
+            utilization,
+            run_share: utilization,
+            ..Default::default()
+        }
+    }
 
     #[test]
     fn calls_do_not_creep_past_the_limit_when_the_utilization_dips() {
         let (mut admission, mut call_count) = (Admission::new(&Settings::default()), 0);
         for noise in [1.0, 0.6, 1.1, 1.0, 0.7, 1.2].repeat(100) {
-            admission.record_loop_sample(call_count, noise * call_count as f64 / 1000.0);
+            let sample = build_loop_sample(noise * call_count as f64 / 1000.0);
+            admission.cpu.record_sample(call_count, sample, None);
             call_count += admission
                 .compute_load(call_count)
                 .compute_headroom()
                 .min(20) as usize;
         }
-        assert!((690..=760).contains(&call_count), "{call_count}");
+        assert!((950..=975).contains(&call_count), "{call_count}");
     }
 
     #[test]
     fn calls_move_only_from_a_saturated_gateway_and_to_one_that_is_not_busy() {
         let mut admission = Admission::new(&Settings::default());
         for (sample_count, utilization, call_count, expected_limit) in [
-            (1, 0.2, 500, 10_000),
+            (1, 0.2, 500, 4_000),
             (1, 1.0, 500, 500),
             (7, 1.0, 500, 500),
-            (4, 1.0, 500, 350),
+            (4, 1.0, 500, 450),
             (12, 1.0, 50, 50),
             (1, 0.2, 500, 500),
         ] {
-            (0..sample_count).for_each(|_| admission.record_loop_sample(call_count, utilization));
+            let sample = build_loop_sample(utilization);
+            (0..sample_count).for_each(|_| admission.cpu.record_sample(call_count, sample, None));
             assert!(
                 admission
                     .report_load(call_count)
@@ -139,30 +127,18 @@ mod tests {
     }
 
     #[test]
-    fn surge_rings_only_at_a_gateway_that_has_been_quiet() {
-        let mut admission = Admission::new(&Settings::default());
-        for (utilization, call_count, expected) in [
-            (0.3, 400, false),
-            (1.0, 200, true),
-            (0.3, 205, false),
-            (0.3, 220, true),
-        ] {
-            admission.record_loop_sample(200, utilization);
-            assert_eq!(admission.is_growing_too_fast(call_count), expected);
-        }
-    }
-
-    #[test]
     fn nearly_full_core_stops_admission_before_the_event_loop_shows_it() {
         let mut admission = Admission::new(&Settings::default());
         for _ in 0..20 {
-            admission.record_loop_sample(115, 0.33);
-            admission.record_machine_sample(MachineSample {
+            let machine = MachineSample {
                 core_count: 1,
                 idle_core_count: 0.12,
                 process_core_count: 0.11,
                 node_count: 6,
-            });
+            };
+            admission
+                .cpu
+                .record_sample(115, build_loop_sample(0.33), Some(machine));
         }
         assert_eq!(admission.compute_load(115).compute_headroom(), 0);
         assert_eq!(admission.report_load(115).limit, 115);

@@ -78,8 +78,8 @@ enum Phase {
     Closing(CloseReason),
     /// The media path is gone. The call is left open once its frames are acknowledged.
     Disconnected,
-    /// The call cannot continue, and the local prompt is playing. Frames are still sent.
-    Apologizing(Apology),
+    /// The ingest client has ended the call, so `handle` may name another one. The apology remains.
+    Released,
     Finished,
 }
 
@@ -89,9 +89,9 @@ pub(crate) struct Call {
     pub timeline: Timeline,
     pub credentials: Option<CallCredentials>,
     pub handle: CallHandle,
-    /// The ingest client has ended the call, so `handle` may name another one.
-    is_handle_released: bool,
     phase: Phase,
+    /// Present while no controller serves the call. Frames are still sent.
+    apology: Option<Apology>,
     /// Absent once the signalling task has been told of the end.
     events: Option<mpsc::Sender<LegEvent>>,
     role: Role,
@@ -130,8 +130,8 @@ impl Call {
                 }
             },
             handle,
-            is_handle_released: false,
             phase: Phase::Active,
+            apology: None,
             events: Some(events),
             role: Role::from_source(source),
             is_returning: false,
@@ -150,22 +150,25 @@ impl Call {
         self.phase == Phase::Finished
     }
 
-    fn is_apologizing(&self) -> bool {
-        matches!(self.phase, Phase::Apologizing(_))
-    }
-
     /// Returns whether the ingest client still accepts frames and a close for the call.
-    fn is_logging(&self) -> bool {
-        self.is_open() || (self.is_apologizing() && !self.is_handle_released)
-    }
-
     pub fn is_open(&self) -> bool {
         matches!(self.phase, Phase::Active | Phase::Transferring(_))
     }
 
-    /// Returns whether the agent's audio still reaches the caller.
+    /// Returns whether the agent's audio reaches the caller.
     fn can_play(&self) -> bool {
-        self.is_open() && !matches!(&self.media, Media::Twilio(stream) if stream.is_closing())
+        let is_muted = match &self.media {
+            Media::Rtp(session, _) => session.is_on_hold() || self.is_returning,
+            Media::Twilio(stream) => stream.is_closing(),
+            Media::None => false,
+        };
+        self.is_open() && self.apology.is_none() && !is_muted
+    }
+
+    fn update_playout(&self, context: &mut Context) {
+        if self.is_open() {
+            (context.driver.client).set_playout_stopped(self.handle, !self.can_play());
+        }
     }
 
     pub fn handle_client_event(
@@ -175,11 +178,9 @@ impl Call {
         event: ClientEvent,
     ) {
         match event {
-            // The next leg repeats the last 500 ms, which include this frame.
-            ClientEvent::AgentFrame { .. } if !self.can_play() => {
-                context.driver.client.set_playout_stopped(self.handle, true)
-            }
-            ClientEvent::AudioCancelled { .. } if self.is_apologizing() => {}
+            ClientEvent::AudioCancelled { .. } if self.apology.is_some() => {}
+            // The next stream repeats the last 500 ms, which include this frame.
+            ClientEvent::AgentFrame { .. } if !self.can_play() => self.update_playout(context),
             ClientEvent::AgentFrame { audio, .. } => self.media.play_frame(now, &audio),
             ClientEvent::AudioCancelled { .. } => self.media.clear_audio(now),
             ClientEvent::Acknowledged { frame_count, .. } => {
@@ -243,15 +244,13 @@ impl Call {
                 self.phase = Phase::Closing(CloseReason::CallerHungUp);
                 context.driver.client.report_stream_stop(now, self.handle);
             }
-            MediaEnd::HungUp => self.close(now, context, CloseReason::CallerHungUp),
+            MediaEnd::HungUp => {}
             MediaEnd::Failed => self.close(now, context, CloseReason::Lost),
-            MediaEnd::Disconnected if self.is_open() => self.end_source(now, context),
-            MediaEnd::Disconnected => {}
+            MediaEnd::Disconnected => self.end_source(now, context),
         }
     }
 
     pub fn update_hold(&mut self, now: Timestamp, context: &mut Context) {
-        let can_play = self.can_play();
         let Media::Rtp(session, _) = &mut self.media else {
             return self.timeline.set_hold(now, self.is_ringing_transfer_target);
         };
@@ -259,22 +258,14 @@ impl Call {
         let is_held_by_caller = session.is_on_hold() && !session.is_move_pending();
         let is_on_hold = is_held_by_caller || self.is_ringing_transfer_target;
         session.set_hold(now, is_on_hold, &mut self.timeline);
-        // Otherwise the handle may have been released, and name another call.
-        if can_play {
-            let is_stopped = session.is_on_hold() || self.is_returning;
-            (context.driver.client).set_playout_stopped(self.handle, is_stopped);
-        }
+        self.update_playout(context);
     }
 
     fn close(&mut self, now: Timestamp, context: &mut Context, reason: CloseReason) {
-        if !self.is_logging() {
+        if !self.is_open() {
             return;
         }
-        let reason = if self.is_apologizing() {
-            CloseReason::PlatformFailure
-        } else {
-            reason
-        };
+        let reason = (self.apology).map_or(reason, |_| CloseReason::PlatformFailure);
         if let (CloseReason::CallerHungUp, Media::Rtp(session, _)) = (reason, &mut self.media) {
             session.handle_hang_up(now, &mut self.timeline);
         }
@@ -285,14 +276,17 @@ impl Call {
 
     pub fn handle_timeout(&mut self, now: Timestamp, context: &mut Context) {
         self.timeline.handle_timeout(now);
-        let is_sending = (self.is_open() || self.is_apologizing())
-            && self.role.serves_caller()
-            && now >= context.sheds_output_until;
+        let is_connected = self.is_open() || self.phase == Phase::Released;
         if let Media::Rtp(session, _) = &mut self.media {
-            session.set_sending(is_sending);
+            session.set_sending(is_connected && self.role.serves_caller());
+            if now < context.sheds_output_until {
+                session.defer_silence(context.sheds_output_until);
+            }
         }
         let result = self.media.handle_timeout(now, &mut self.timeline);
-        self.advance_apology(now, context);
+        if self.apology.is_some() {
+            self.advance_apology(now, context);
+        }
         self.handle_media_result(now, context, result);
         if let Some((ending, _)) = self.ending.take_if(|(_, due_at)| now >= *due_at) {
             self.complete_ending(now, context, ending);
@@ -301,20 +295,18 @@ impl Call {
 
     #[inline]
     pub fn poll_timeout(&self) -> Timestamp {
-        let deadline = self
-            .media
-            .poll_timeout()
+        (self.media.poll_timeout())
             .min(self.timeline.poll_timeout())
-            .min(self.ending.map_or(Timestamp::MAX, |(_, due_at)| due_at));
-        match self.phase {
-            Phase::Apologizing(apology) => deadline.min(apology.due_at),
-            _ => deadline,
-        }
+            .min(self.ending.map_or(Timestamp::MAX, |(_, due_at)| due_at))
+            .min(
+                self.apology
+                    .map_or(Timestamp::MAX, |apology| apology.due_at),
+            )
     }
 
     #[inline]
     fn send_frames(&mut self, now: Timestamp, context: &mut Context) {
-        let is_logging = self.is_logging();
+        let is_open = self.is_open();
         // A frame is logged with the playout position, so it must not predate the last agent frame.
         let received_at = now.max(context.latest_time);
         for mut frame in self.timeline.drain_frames() {
@@ -323,7 +315,7 @@ impl Call {
             } else if frame.flags & CallerFrame::LOST == 0 {
                 self.caller_silence = self.caller_silence.saturating_add(FRAME_DURATION);
             }
-            if !is_logging {
+            if !is_open {
                 continue;
             }
             if frame.flags & (CallerFrame::SUPPRESSED | CallerFrame::ON_HOLD) == 0
@@ -351,9 +343,8 @@ impl Call {
     }
 
     fn handle_ended(&mut self, now: Timestamp, context: &mut Context, outcome: CallOutcome) {
-        self.is_handle_released = true;
         let has_media = !matches!(self.media, Media::None);
-        let outcome = match (outcome, self.phase) {
+        let outcome = match (outcome, std::mem::replace(&mut self.phase, Phase::Released)) {
             (CallOutcome::Refused, _) => {
                 context.metrics.refused_count += 1;
                 LegOutcome::Refused
@@ -364,7 +355,7 @@ impl Call {
             }
             (_, Phase::Closing(CloseReason::PlatformFailure)) => LegOutcome::Aborted,
             (_, Phase::Closing(_)) => LegOutcome::Completed,
-            (_, Phase::Apologizing(_)) => return,
+            _ if self.apology.is_some() => return,
             _ if self.has_started && !self.role.serves_caller() => LegOutcome::Moved,
             _ if has_media && self.has_started => return self.start_apology(now, context),
             (CallOutcome::Lost, _) => LegOutcome::Failed,

@@ -41,6 +41,7 @@ pub(crate) fn get_silence_weight(media: &Media) -> u32 {
         {
             1
         }
+        Media::Twilio(stream) if !stream.is_continuous() => 1,
         Media::Rtp(..) | Media::Twilio(_) => CONTINUOUS_STREAM_WEIGHT,
         Media::None => 0,
     }

@@ -24,6 +24,8 @@ use crate::{Listeners, Settings};
 
 /// The minimum duration of an iteration, so that a wake-up handles many packets.
 const TICK: Duration = Duration::from_millis(4);
+/// Keeps an iteration under 20 ms when thousands of calls start or end at once.
+const MAX_COMMANDS_PER_ITERATION: usize = 128;
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Driver {
@@ -47,6 +49,16 @@ impl Driver {
         let rtp_ip = (listeners.sip).map_or(Ipv4Addr::LOCALHOST.into(), |address| address.ip());
         let mut ports = PortPool::new(rtp_ip, &settings.sip);
         if listeners.sip.is_some() {
+            if settings.sip.packet_ring
+                && let Err(error) = ports.enable_ring()
+            {
+                tracing::info!("sip.packet_ring is unavailable, so RTP takes more CPU: {error:#}");
+            }
+            if settings.sip.raw_socket
+                && let Err(error) = ports.enable_raw_socket()
+            {
+                tracing::info!("sip.raw_socket is unavailable, so RTP takes more CPU: {error}");
+            }
             ports.open_spare_ports(read_clock(), node.registry());
         }
         Self {
@@ -69,7 +81,10 @@ impl Driver {
                 self.node
                     .poll(next_status_at.min(self.gateway.ingest().poll_timeout()))?;
             }
-            commands.extend(std::iter::from_fn(|| self.commands.try_recv().ok()));
+            commands.extend(
+                std::iter::from_fn(|| self.commands.try_recv().ok())
+                    .take(MAX_COMMANDS_PER_ITERATION),
+            );
             let polled_at = read_clock();
             self.node.poll(polled_at)?;
             let now = read_clock();
@@ -81,7 +96,8 @@ impl Driver {
             }
             self.gateway.start_iteration(polled_at, &read_clock);
             self.signalling.link.set_cut_off(self.gateway.is_cut_off());
-            self.input.read_sockets(now, &mut self.gateway);
+            self.input
+                .read_sockets(now, &mut self.gateway, &mut self.node);
             for (leg_id, command) in commands.drain(..) {
                 self.input.release_ports(now, &mut self.gateway);
                 self.handle_command(now, leg_id, command);
@@ -104,22 +120,17 @@ impl Driver {
                     .set_capacity(self.gateway.has_capacity());
                 self.node.publish_status(self.gateway.build_status());
                 let needs_probe = self.gateway.needs_outage_probe();
-                if self
-                    .outage_probe
-                    .poll_outage(now, &mut self.node, needs_probe)
-                {
+                if self.outage_probe.poll_outage(&mut self.node, needs_probe) {
                     self.gateway.record_connectivity(now);
                 }
             }
             self.gateway.ingest().flush(&mut self.node, polled_at);
             let ended_at = read_clock();
             loop_meter.record_wait(self.node.take_wait_duration());
-            if let Some(utilization) =
-                loop_meter.poll_utilization(ended_at, kiln_net::read_thread_times)
-            {
+            if let Some(sample) = loop_meter.finish_pass(ended_at, kiln_net::read_thread_cpu_time) {
                 cpu_sampler.set_members(self.node.member(), self.node.members());
                 self.gateway
-                    .record_cpu_sample(utilization, cpu_sampler.poll_sample(ended_at));
+                    .record_cpu_sample(sample, cpu_sampler.poll_sample(ended_at));
             }
             if self.commands.is_empty() && self.input.ready_sockets.is_empty() {
                 let sleep_duration = now + TICK - ended_at;
@@ -160,7 +171,8 @@ impl Driver {
                 let result = stream.register(self.node.registry(), Token(index));
                 self.gateway.attach_stream(now, index, stream, result);
                 self.input.ready_sockets.push((Token(index), true));
-                self.input.read_sockets(now, &mut self.gateway);
+                self.input
+                    .read_sockets(now, &mut self.gateway, &mut self.node);
             }
             (Command::ConfigureRtp(parameters, reply), Some(index)) => {
                 let remote = parameters.remote.as_ref();

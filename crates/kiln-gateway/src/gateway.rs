@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kiln_client::{ClientDriver, ClientEvent, ClientSettings, Invitation};
-use kiln_liveness::{LinkState, MachineSample};
+use kiln_liveness::{LinkState, LoopSample, MachineSample};
 use kiln_protocol::ingest::{GatewayReport, Open, SourceKind};
 use kiln_protocol::node::NodeStatus;
 use kiln_protocol::{Audio, Timestamp, prefetch_bytes};
@@ -13,6 +13,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 use slab::Slab;
+use smallvec::SmallVec;
 use tokio::sync::mpsc;
 
 use crate::Settings;
@@ -34,6 +35,8 @@ const TIMER_INTERVAL: Duration = Duration::from_millis(10);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// At this time a draining gateway exits, and its remaining calls fail over as after a crash.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
+/// It stays up to this much longer to deliver a backlog, which no other node has.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Serves many carrier calls. It owns no socket, clock or thread: a call writes to the [`RtpPort`] or
 /// [`StreamSocket`] that the driver gave it, so that nothing comes between the fence and the write.
@@ -120,11 +123,7 @@ impl Gateway {
         self.handle_client_events(read_clock);
         if now >= self.next_timer_at {
             self.next_timer_at = now + TIMER_INTERVAL;
-            for index in 0..self.deadlines.len() {
-                if self.deadlines[index] <= now {
-                    self.update_call(index, |call, context| call.handle_timeout(now, context));
-                }
-            }
+            self.update_due_calls(now, |call, context| call.handle_timeout(now, context));
         }
         if now >= self.next_check_at {
             self.next_check_at = now + CHECK_INTERVAL;
@@ -271,17 +270,13 @@ impl Gateway {
         self.isolation.record_connectivity(clock);
     }
 
-    /// Records the event loop's `utilization` and the cores' load, every 250 ms. They limit new calls.
-    pub fn record_cpu_sample(&mut self, utilization: f64, machine: Option<MachineSample>) {
+    /// Records the load of the event loop and of the cores, every 250 ms. They limit new calls.
+    pub fn record_cpu_sample(&mut self, event_loop: LoopSample, machine: Option<MachineSample>) {
         let calls = self
             .calls
             .iter()
             .filter(|(_, call)| !matches!(call.media, Media::None));
-        self.admission
-            .record_loop_sample(calls.count(), utilization);
-        if let Some(sample) = machine {
-            self.admission.record_machine_sample(sample);
-        }
+        (self.admission.cpu).record_sample(calls.count(), event_loop, machine);
     }
 
     /// Refuses new calls, and has the controllers move the others. Idempotent.
@@ -291,7 +286,11 @@ impl Gateway {
 
     /// Returns whether a drain has finished, so that the process may exit.
     pub fn is_drained(&self, now: Timestamp) -> bool {
-        (self.drain_deadline).is_some_and(|deadline| self.calls.is_empty() || now >= deadline)
+        (self.drain_deadline).is_some_and(|deadline| {
+            self.calls.is_empty()
+                || now >= deadline + BACKLOG_TIMEOUT
+                || now >= deadline && !self.context.driver.client.has_backlog(now)
+        })
     }
 
     /// The number of calls, each source counted apart.
@@ -327,7 +326,10 @@ impl Gateway {
                 LACKS_CONTROLLER_GAUGE,
                 self.isolation.lacks_controller.into(),
             ),
-            ("gateway_utilization", self.admission.utilization),
+            (
+                "gateway_utilization",
+                self.admission.cpu.get_loop_utilization(),
+            ),
         ];
         (status.gauges).extend(gauges.map(|(name, value)| (name.to_owned(), value)));
         self.context.metrics.write_status(&mut status);
@@ -350,9 +352,7 @@ impl Gateway {
     }
 
     fn is_busier_than_peers(&self) -> bool {
-        self.admission
-            .compute_load(self.calls.len())
-            .compute_ratio()
+        self.admission.compute_balancing_load(self.calls.len())
             > self.context.driver.client.get_max_gateway_load()
     }
 
@@ -363,10 +363,7 @@ impl Gateway {
         if !client.has_capacity() && client.count_live_controllers() > 0 {
             return Some(LegOutcome::Refused);
         }
-        (!self.has_room()
-            || self.is_busier_than_peers()
-            || self.admission.is_growing_too_fast(self.calls.len()))
-        .then_some(LegOutcome::GatewayFull)
+        (!self.has_room() || self.is_busier_than_peers()).then_some(LegOutcome::GatewayFull)
     }
 
     /// Counts a new call that was refused with `outcome`.
@@ -509,15 +506,28 @@ impl Gateway {
         let ends_copies =
             report.is_draining && self.calls.iter().all(|(_, call)| call.is_redundant());
         let is_partitioned = self.isolation.is_partitioned();
-        for index in 0..self.deadlines.len() {
-            self.update_call(index, |call, context| {
-                if ends_copies {
-                    call.release_copy(now);
-                } else if is_partitioned && !call.is_redundant() {
-                    call.redirect_stream(now);
-                }
-                call.check_stall(now, context);
-            });
+        self.update_due_calls(Timestamp::MAX, |call, context| {
+            if ends_copies {
+                call.release_copy(now);
+            } else if is_partitioned && !call.is_redundant() {
+                call.redirect_stream(now);
+            }
+            call.check_stall(now, context);
+        });
+    }
+
+    /// Applies `update` to each call whose next timeout is at `time` or earlier.
+    fn update_due_calls(&mut self, time: Timestamp, update: impl Fn(&mut Call, &mut Context)) {
+        let mut indexes = 0..self.deadlines.len();
+        while !indexes.is_empty() {
+            let batch: SmallVec<[usize; PREFETCH_BATCH_SIZE]> = (indexes.by_ref())
+                .filter(|index| self.deadlines[*index] <= time)
+                .take(PREFETCH_BATCH_SIZE)
+                .collect();
+            self.prefetch_calls(batch.iter().copied());
+            for index in batch {
+                self.update_call(index, &update);
+            }
         }
     }
 

@@ -61,7 +61,10 @@ impl Media {
                 (&raw const **stream).cast::<u8>(),
                 size_of::<TwilioStream>(),
             ),
-            Self::Rtp(session, _) => prefetch_bytes(&**session, size_of::<RtpSession>()),
+            Self::Rtp(session, port) => {
+                prefetch_bytes(&**session, size_of::<RtpSession>());
+                prefetch_bytes(Rc::as_ptr(port).cast::<u8>(), size_of_val(&**port));
+            }
         }
     }
 

@@ -8,6 +8,8 @@ pub(crate) struct Metrics {
     pub admitted_count: u64,
     pub refused_count: u64,
     pub adopted_count: u64,
+    /// Calls whose apology became due. A call that a controller serves again in time continues.
+    pub stalled_count: u64,
     /// Calls that ended with the local apology.
     pub failed_count: u64,
     pub caller_frame_count: u64,
@@ -24,6 +26,7 @@ impl Metrics {
             ("carrier_calls_admitted", self.admitted_count),
             ("carrier_calls_refused", self.refused_count),
             ("carrier_calls_adopted", self.adopted_count),
+            ("carrier_calls_stalled", self.stalled_count),
             ("carrier_calls_failed", self.failed_count),
             ("carrier_frames", self.caller_frame_count),
             ("carrier_frames_lost", self.lost_frame_count),

@@ -24,6 +24,7 @@ pub struct Listeners {
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// The number of calls at which one gateway refuses new ones. It still adopts calls.
+    /// It also passes new calls on while it has a tenth of this number more than the median gateway.
     pub max_calls: usize,
     /// The number of new calls in one second above which one gateway refuses them.
     pub max_calls_per_second: u32,
@@ -40,7 +41,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            max_calls: 10_000,
+            max_calls: 4_000,
             max_calls_per_second: 1000,
             max_connections: 4096,
             apology_file: None,
@@ -95,6 +96,10 @@ pub struct SipSettings {
     /// Sends no RTP while the agent is silent, which saves gateway CPU (`journal/rtp-ports.md`). It is
     /// off because some carriers then stop sending or hang up. Turn it on for one that is known not to.
     pub suppress_silence: bool,
+    /// Receives RTP through one ring instead of each call's socket, if the gateway has `CAP_BPF`.
+    pub packet_ring: bool,
+    /// Sends RTP through one raw socket instead of each call's socket, if the gateway has `CAP_NET_RAW`.
+    pub raw_socket: bool,
     /// Refuses calls that do not offer SRTP.
     pub require_srtp: bool,
     /// The SIP URI that transfers refer to.
@@ -127,6 +132,8 @@ impl Default for SipSettings {
             rtp_ports: [10_000, 19_999],
             share_rtp_ports: false,
             suppress_silence: false,
+            packet_ring: true,
+            raw_socket: true,
             require_srtp: false,
             transfer_to: None,
             tls: None,

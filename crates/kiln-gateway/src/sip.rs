@@ -9,6 +9,7 @@ mod framing;
 mod hosts;
 mod info;
 mod limits;
+mod overload;
 mod recording;
 mod sdp;
 mod server;

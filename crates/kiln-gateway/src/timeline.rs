@@ -1,4 +1,4 @@
-//! Turns a carrier's audio, of any packet size, into consecutive 20 ms frames with honest gaps.
+//! Turns a carrier's audio, of any packet size, into consecutive 20 ms frames and flags the missing ones `LOST`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -100,6 +100,11 @@ impl Timeline {
     /// Marks the next frame as the start of a silence that the sender announced, not of a stall.
     pub fn announce_silence(&mut self) {
         self.has_unconfirmed_silence = true;
+    }
+
+    /// Records on the next frame that the carrier has lost some of the agent's audio.
+    pub fn report_playout_loss(&mut self) {
+        self.pending_flags |= CallerFrame::PLAYOUT_LOSS;
     }
 
     /// Attaches a key press to the next frame that has none. If the `overdue` audio before the press

@@ -6,15 +6,14 @@
 //! `docs/scheduling.md` describes the behaviour.
 
 mod capacity;
-mod cores;
+mod cpu;
 mod monitor;
 mod placement;
 mod results;
 
 pub use capacity::{
-    ESTIMATE_INTERVAL, LOOP_TARGET_UTILIZATION, LimitEstimator, LoopMeter, MIN_CPU_LIMIT,
-    TARGET_UTILIZATION, ThreadTimes,
+    DelayMeter, ESTIMATE_INTERVAL, LimitEstimator, MIN_NODE_LIMIT, compute_batch_utilization,
 };
-pub use cores::{CoreLimit, MachineSample};
+pub use cpu::{CpuLimit, CpuPlan, LoopMeter, LoopSample, MachineSample};
 pub use monitor::{AvoidanceReason, Heartbeat, LinkMonitor, LinkState, MAX_LINK_DELAY};
 pub use placement::{Candidate, LOAD_MARGIN, Load, Purpose, place_call};

@@ -5,7 +5,9 @@ use std::time::Duration;
 use kiln_protocol::Timestamp;
 use kiln_protocol::node::Problem;
 
-use crate::results::{ResultHistory, compute_baseline};
+use crate::results::{
+    PACKET_KIND_INDEX, RESULT_KINDS, ResultHistory, WORK_KIND_INDEX, compute_baseline,
+};
 
 /// The longest round trip of a healthy link. With batching, audio then still passes the 80 ms fence.
 pub const MAX_LINK_DELAY: Duration = Duration::from_millis(60);
@@ -29,7 +31,7 @@ const REPORT_DELAY: Duration = Duration::from_secs(10);
 pub enum LinkState {
     /// It answers in time.
     Healthy,
-    /// It answers late, or fails work that its peers complete.
+    /// It answers late, loses packets, or fails work that its peers complete.
     Slow,
     /// It has been silent for half the timeout, or for longer in a grace period.
     Suspect,
@@ -44,6 +46,8 @@ pub enum AvoidanceReason {
     Down,
     /// Its messages are late.
     Slow,
+    /// Its link loses more packets than those of its peers.
+    Lossy,
     /// It fails or delays work that its peers complete.
     Failing,
 }
@@ -66,11 +70,10 @@ struct Link {
     late_since: Option<Timestamp>,
     /// The last time that the link was unhealthy, or late for longer than the silence timeout.
     unhealthy_at: Timestamp,
-    /// The last time that the link had been healthy for `STABLE_DURATION`.
-    stable_at: Timestamp,
+    added_at: Timestamp,
     /// Until this time, the peer has recently been silent or late by itself, outside a grace period.
     erratic_until: Timestamp,
-    results: ResultHistory,
+    results: [ResultHistory; RESULT_KINDS.len()],
 }
 
 impl Link {
@@ -88,7 +91,7 @@ impl Link {
         } else if self.is_late_for(SLOW_TIMEOUT, clock) {
             Some(AvoidanceReason::Slow)
         } else {
-            (self.results.is_failing(clock)).then_some(AvoidanceReason::Failing)
+            (self.results.iter()).find_map(|history| history.get_avoidance_reason(clock))
         }
     }
 }
@@ -109,8 +112,8 @@ pub struct LinkMonitor {
     /// The last time at which a grace period had a cause.
     grace_started_at: Timestamp,
     grace_until: Timestamp,
-    /// The failure rate of a typical peer.
-    baseline_failure_rate: f64,
+    /// The failure rates of a typical peer.
+    baselines: [f64; RESULT_KINDS.len()],
     has_new_results: bool,
 }
 
@@ -126,7 +129,7 @@ impl LinkMonitor {
             unreported_pause: Duration::ZERO,
             grace_started_at: Timestamp::ZERO,
             grace_until: Timestamp::ZERO,
-            baseline_failure_rate: 0.0,
+            baselines: Default::default(),
             has_new_results: false,
         }
     }
@@ -152,7 +155,7 @@ impl LinkMonitor {
         }
         self.links[index] = Some(Link {
             unhealthy_at: self.clock,
-            stable_at: self.clock,
+            added_at: self.clock,
             ..Link::default()
         });
     }
@@ -201,10 +204,20 @@ impl LinkMonitor {
 
     /// Records whether the peer at `index` failed or delayed one unit of work.
     pub fn record_result(&mut self, index: usize, is_failure: bool) {
-        let (clock, baseline) = (self.clock, self.baseline_failure_rate);
+        self.record_results(index, WORK_KIND_INDEX, (is_failure.into(), 1));
+    }
+
+    /// Records that the link to the peer at `index` lost `lost_count` of `sent_count` packets.
+    pub fn record_packets(&mut self, index: usize, lost_count: u32, sent_count: u32) {
+        self.record_results(index, PACKET_KIND_INDEX, (lost_count, sent_count));
+    }
+
+    fn record_results(&mut self, index: usize, kind_index: usize, counts: (u32, u32)) {
+        let (clock, baseline) = (self.clock, self.baselines[kind_index]);
         // After a stall all work is late, whoever did it.
         if !self.is_in_grace_period() {
-            (self.get_link_mut(index).results).record_result(is_failure, baseline, clock);
+            let history = &mut self.get_link_mut(index).results[kind_index];
+            history.record_results(counts, &RESULT_KINDS[kind_index], baseline, clock);
             self.has_new_results = true;
         }
     }
@@ -212,9 +225,13 @@ impl LinkMonitor {
     /// Applies the timeouts. Returns how long this process has been paused since the last call.
     pub fn update_links(&mut self, now: Timestamp) -> Duration {
         let clock = self.read_clock(now);
-        let suspect_count = (0..self.links.len())
-            .filter(|index| self.get_state(*index) == LinkState::Suspect)
-            .count();
+        let [healthy_count, suspect_count] =
+            [LinkState::Healthy, LinkState::Suspect].map(|state| {
+                (0..self.links.len())
+                    .filter(|index| self.get_state(*index) == state)
+                    .count()
+            });
+        let lacks_healthy_peers = 2 * healthy_count < self.links.iter().flatten().count();
         if 2 * suspect_count > self.count_live_peers() {
             self.start_grace_period();
         }
@@ -228,6 +245,7 @@ impl LinkMonitor {
         } else {
             self.silence_timeout
         };
+        let has_stable_peer = (0..self.links.len()).any(|index| self.is_stable(index));
         for link in self.links.iter_mut().flatten() {
             let silence = link.measure_silence(clock);
             link.is_up &= silence < timeout;
@@ -243,14 +261,25 @@ impl LinkMonitor {
                 || link.get_avoidance_reason(clock).is_some()
             {
                 link.unhealthy_at = clock;
-            } else if clock - link.unhealthy_at >= STABLE_DURATION && !link.results.is_recovering {
-                link.stable_at = clock;
+            }
+            // A saturated link is quick again as soon as it is avoided, so only work can clear it.
+            // One that stays late without its load is not saturated.
+            if has_stable_peer
+                && link.is_up
+                && link.is_late_for(SLOW_TIMEOUT, clock)
+                && !link.is_late_for(SLOW_TIMEOUT * 2, clock)
+            {
+                link.results[WORK_KIND_INDEX].start_avoidance(AvoidanceReason::Slow, clock);
+            }
+            if lacks_healthy_peers {
+                link.results[WORK_KIND_INDEX].shorten_avoidance();
             }
         }
         if std::mem::take(&mut self.has_new_results) {
-            let live_links = self.links.iter().flatten().filter(|link| link.is_up);
-            self.baseline_failure_rate =
-                compute_baseline(live_links.map(|link| &link.results), clock);
+            self.baselines = std::array::from_fn(|kind_index| {
+                let live_links = self.links.iter().flatten().filter(|link| link.is_up);
+                compute_baseline(live_links.map(|link| &link.results[kind_index]), clock)
+            });
         }
         std::mem::take(&mut self.unreported_pause)
     }
@@ -275,17 +304,17 @@ impl LinkMonitor {
     /// Describes the peer at `index` if it is `Down`, or has been avoided for 10 s.
     pub fn build_problem(&self, index: usize, peer_name: &str) -> Option<Problem> {
         let link = self.find_link(index)?;
-        let reason = link
-            .get_avoidance_reason(self.clock)
-            .filter(|reason| *reason != AvoidanceReason::Failing)
-            .or(link
-                .results
-                .has_failed_repeatedly(self.clock)
-                .then_some(AvoidanceReason::Failing));
-        let detail = match reason? {
+        let reason = match link.is_up {
+            false => AvoidanceReason::Down,
+            true if link.is_late_for(REPORT_DELAY, self.clock) => AvoidanceReason::Slow,
+            true => (link.results.iter())
+                .find_map(|history| history.find_lasting_fault(REPORT_DELAY, self.clock))?,
+        };
+        let detail = match reason {
             AvoidanceReason::Down if link.heard_at.is_some() => "it is connected but silent",
-            _ if self.clock - link.stable_at < REPORT_DELAY => return None,
+            AvoidanceReason::Down if self.clock - link.added_at < REPORT_DELAY => return None,
             AvoidanceReason::Down => "it has never answered",
+            AvoidanceReason::Lossy => "its link loses packets",
             AvoidanceReason::Slow => {
                 "its messages are over 60 ms late, or it reports that it cannot serve calls"
             }
@@ -298,10 +327,12 @@ impl LinkMonitor {
         })
     }
 
-    /// Returns whether the peer at `index` was failing, and has not completed enough work since.
-    pub fn is_recovering(&self, index: usize) -> bool {
-        self.find_link(index)
-            .is_some_and(|link| link.results.is_recovering)
+    /// Returns the share of its capacity that the peer at `index` is trusted with. After a fault it
+    /// is 0 until the peer completes work, and then rises to 1 in about the time of its avoidance.
+    pub fn compute_trusted_share(&self, index: usize) -> f64 {
+        (self.find_link(index)).map_or(0.0, |link| {
+            link.results[WORK_KIND_INDEX].compute_share(self.clock)
+        })
     }
 
     /// Returns whether the peer at `index` may get calls that could stay where they are.

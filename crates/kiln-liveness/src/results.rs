@@ -1,26 +1,45 @@
-//! Detects a peer that fails work which its peers complete, by a CUSUM test. The test compares
-//! peers with each other, so it needs no knowledge of a model's timing or a carrier's behaviour.
+//! Detects a peer that fails where its peers succeed, by a CUSUM test. The test compares peers
+//! with each other, so it needs no knowledge of a model's timing or a carrier's behaviour.
 
 use std::time::Duration;
 
 use kiln_protocol::Timestamp;
 
-/// The failure rate of a broken peer, which the test distinguishes from the baseline.
-const BROKEN_FAILURE_RATE: f64 = 0.8;
-/// Healthy peers are assumed to fail at least this often.
-const MIN_BASELINE: f64 = 0.05;
-/// From this baseline, the peers' common dependency is at fault and failures count against none.
-const MAX_BASELINE: f64 = 0.5;
-/// The log-likelihood ratio at which a peer is avoided: three failures in a row at `MIN_BASELINE`.
-const SCORE_THRESHOLD: f64 = 8.0;
-/// The weight of one result in a peer's failure rate.
-const RESULT_WEIGHT: f64 = 0.2;
-/// A failing peer is tried again after this time, which doubles while it keeps failing.
-const MIN_AVOIDANCE: Duration = Duration::from_secs(2);
-const MAX_AVOIDANCE: Duration = Duration::from_secs(16);
+use crate::AvoidanceReason;
 
-/// A peer that fails again this soon after its avoidance had not recovered, but only lost its load.
-const RELAPSE_PERIOD: Duration = Duration::from_secs(5);
+/// A kind of result, and the failure rates that the test tells apart.
+pub(crate) struct ResultKind {
+    reason: AvoidanceReason,
+    /// Healthy peers are assumed to fail at least this often.
+    healthy_rate: f64,
+    broken_rate: f64,
+}
+
+pub(crate) const WORK_KIND_INDEX: usize = 0;
+pub(crate) const PACKET_KIND_INDEX: usize = 1;
+/// The test detects three failed units of work in a row, and 10% loss in about 100 packets.
+pub(crate) const RESULT_KINDS: [ResultKind; 2] = [
+    ResultKind {
+        reason: AvoidanceReason::Failing,
+        healthy_rate: 0.05,
+        broken_rate: 0.8,
+    },
+    ResultKind {
+        reason: AvoidanceReason::Lossy,
+        healthy_rate: 0.02,
+        broken_rate: 0.1,
+    },
+];
+
+/// From a baseline of this share of `broken_rate`, the cause is common and failures count against no peer.
+const MAX_BASELINE_SHARE: f64 = 0.625;
+/// The log-likelihood ratio at which a peer is avoided.
+const SCORE_THRESHOLD: f64 = 8.0;
+/// The weight of one sample in a peer's failure rate.
+const SAMPLE_WEIGHT: f64 = 0.2;
+/// A peer is avoided for twice as long as its fault has lasted, within these limits.
+const MIN_AVOIDANCE: Duration = Duration::from_secs(2);
+const MAX_AVOIDANCE: Duration = Duration::from_secs(20);
 /// A peer without a result in this time is assumed to be healthy, so that it is tried.
 const RESULT_LIFETIME: Duration = Duration::from_secs(25);
 
@@ -29,47 +48,95 @@ pub(crate) struct ResultHistory {
     failure_rate: f64,
     score: f64,
     last_result_at: Timestamp,
-    /// The peer was avoided, and its score has not returned to 0 since.
-    pub is_recovering: bool,
-    avoidance_duration: Duration,
+    fault: Option<Fault>,
+}
+
+/// A failure within `RESULT_LIFETIME` of the avoidance continues it: the peer had only lost its load.
+struct Fault {
+    reason: AvoidanceReason,
+    started_at: Timestamp,
+    /// From `started_at` to the last time that the peer was found to fail.
+    duration: Duration,
     avoided_until: Timestamp,
+    /// When the score returned to 0.
+    recovered_at: Option<Timestamp>,
 }
 
 impl ResultHistory {
-    pub fn record_result(&mut self, is_failure: bool, baseline: f64, clock: Timestamp) {
-        self.failure_rate += (f64::from(is_failure) - self.failure_rate) * RESULT_WEIGHT;
+    pub fn record_results(
+        &mut self,
+        (failure_count, total_count): (u32, u32),
+        kind: &ResultKind,
+        baseline: f64,
+        clock: Timestamp,
+    ) {
+        let rate = (f64::from(failure_count) / f64::from(total_count.max(1))).min(1.0);
+        self.failure_rate += (rate - self.failure_rate) * SAMPLE_WEIGHT;
         self.last_result_at = clock;
-        let baseline = baseline.max(MIN_BASELINE);
-        let likelihood_ratio = match is_failure {
-            _ if baseline >= MAX_BASELINE => 0.0,
-            true => BROKEN_FAILURE_RATE / baseline,
-            false => (1.0 - BROKEN_FAILURE_RATE) / (1.0 - baseline),
+        let baseline = baseline.max(kind.healthy_rate);
+        self.score = if baseline < kind.broken_rate * MAX_BASELINE_SHARE {
+            let mean_score = rate * (kind.broken_rate / baseline).ln()
+                + (1.0 - rate) * ((1.0 - kind.broken_rate) / (1.0 - baseline)).ln();
+            (self.score + mean_score * f64::from(total_count)).max(0.0)
+        } else {
+            0.0
         };
-        self.score = (self.score + likelihood_ratio.ln()).clamp(0.0, SCORE_THRESHOLD);
-        if self.score == 0.0 {
-            (self.is_recovering, self.avoided_until) = (false, self.avoided_until.min(clock));
-        } else if self.score == SCORE_THRESHOLD && !self.is_failing(clock) {
-            let is_relapse = self.is_recovering || clock - self.avoided_until < RELAPSE_PERIOD;
-            self.avoidance_duration = if is_relapse {
-                (self.avoidance_duration * 2).clamp(MIN_AVOIDANCE, MAX_AVOIDANCE)
-            } else {
-                MIN_AVOIDANCE
-            };
-            self.is_recovering = true;
-            self.avoided_until = clock + self.avoidance_duration;
+        if self.score >= SCORE_THRESHOLD {
+            self.start_avoidance(kind.reason, clock);
+        } else if let Some(fault) = self.fault.as_mut().filter(|_| self.score == 0.0) {
+            fault.recovered_at.get_or_insert(clock);
         }
     }
 
-    /// Returns whether the peer has failed its last two probes. It stays true during the next one.
-    pub fn has_failed_repeatedly(&self, clock: Timestamp) -> bool {
-        self.score == SCORE_THRESHOLD
-            && self.avoidance_duration >= MIN_AVOIDANCE * 4
-            && clock - self.last_result_at < RESULT_LIFETIME
+    pub fn start_avoidance(&mut self, reason: AvoidanceReason, clock: Timestamp) {
+        let fault =
+            (self.fault.as_ref()).filter(|fault| clock - fault.avoided_until < RESULT_LIFETIME);
+        let started_at = fault.map_or(clock, |fault| fault.started_at);
+        let duration = clock - started_at;
+        (self.score, self.last_result_at) = (SCORE_THRESHOLD, clock);
+        self.fault = Some(Fault {
+            reason,
+            started_at,
+            duration,
+            avoided_until: clock + compute_avoidance(duration),
+            recovered_at: None,
+        });
     }
 
-    pub fn is_failing(&self, clock: Timestamp) -> bool {
-        clock < self.avoided_until
+    /// Drops the part of the avoidance that rests only on the peer's earlier failures.
+    pub fn shorten_avoidance(&mut self) {
+        if let Some(fault) = &mut self.fault {
+            fault.avoided_until = fault.started_at + fault.duration + MIN_AVOIDANCE;
+        }
     }
+
+    pub fn get_avoidance_reason(&self, clock: Timestamp) -> Option<AvoidanceReason> {
+        let fault = self.fault.as_ref()?;
+        (fault.recovered_at.is_none() && clock < fault.avoided_until).then_some(fault.reason)
+    }
+
+    /// Returns the share of its capacity that the peer is trusted with: a slow start after a fault.
+    pub fn compute_share(&self, clock: Timestamp) -> f64 {
+        self.fault.as_ref().map_or(1.0, |fault| {
+            let elapsed = clock - fault.recovered_at.unwrap_or(clock);
+            (elapsed.div_duration_f64(compute_avoidance(fault.duration))).min(1.0)
+        })
+    }
+
+    /// Returns the reason of a fault that has lasted for `duration`, also while the peer is probed.
+    pub fn find_lasting_fault(
+        &self,
+        duration: Duration,
+        clock: Timestamp,
+    ) -> Option<AvoidanceReason> {
+        let fault =
+            (self.fault.as_ref()).filter(|_| clock - self.last_result_at < RESULT_LIFETIME)?;
+        (fault.recovered_at.is_none() && fault.duration >= duration).then_some(fault.reason)
+    }
+}
+
+fn compute_avoidance(fault_duration: Duration) -> Duration {
+    (fault_duration * 2).clamp(MIN_AVOIDANCE, MAX_AVOIDANCE)
 }
 
 /// Returns the lower median of the peers' failure rates.
@@ -82,12 +149,7 @@ pub(crate) fn compute_baseline<'a>(
             history.failure_rate * f64::from(clock - history.last_result_at < RESULT_LIFETIME)
         })
         .collect();
-    match rates.len().checked_sub(1) {
-        Some(last_index) => {
-            *rates
-                .select_nth_unstable_by(last_index / 2, f64::total_cmp)
-                .1
-        }
-        None => 0.0,
-    }
+    rates.sort_unstable_by(f64::total_cmp);
+    let median_index = rates.len().saturating_sub(1) / 2;
+    rates.get(median_index).copied().unwrap_or(0.0)
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use kiln_archive::{Archive, ArchiveWorker};
-use kiln_liveness::LoopMeter;
+use kiln_liveness::{DelayMeter, LoopMeter};
 use kiln_net::{CpuSampler, Event, Node, read_clock};
 use kiln_protocol::node::{Histogram, Member, NodeStatus, Problem, Service};
 use kiln_protocol::{ConnectionId, Timestamp};
@@ -123,6 +123,7 @@ pub fn run(
         handle.wake();
         thread.unpark();
     };
+    let is_remote = archive.s3.is_some();
     let archive = Archive::open(archive)?;
     let stream = format!("{}-{}", id.group, id.slot);
     let worker = ArchiveWorker::spawn(archive.clone(), stream, wake.clone())?;
@@ -130,7 +131,7 @@ pub fn run(
     let journals = JournalPair::open(&settings.store, wake, |kind, location, blob| {
         replay.apply_blob(kind, location, blob)
     })?;
-    let replica = Replica::new(
+    let mut replica = Replica::new(
         id,
         settings.replica,
         rand::random(),
@@ -138,6 +139,7 @@ pub fn run(
         replay,
         read_clock(),
     );
+    replica.set_remote_archive(is_remote);
     tracing::info!(replica = %id, call_count = replica.call_count(), "replayed the journal");
     let peer_slots = (0..REPLICA_COUNT as u8).filter(|&slot| slot != id.slot);
     let driver = Driver {
@@ -159,6 +161,7 @@ pub fn run(
         reported_problems: Vec::new(),
         timed_append: None,
         sync_durations: Histogram::default(),
+        sync_meter: DelayMeter::default(),
         loop_meter: LoopMeter::new(read_clock()),
         cpu_sampler: CpuSampler::default(),
     };
@@ -231,6 +234,7 @@ struct Driver {
     /// The append whose sync is being timed.
     timed_append: Option<(Position, Timestamp)>,
     sync_durations: Histogram,
+    sync_meter: DelayMeter,
     loop_meter: LoopMeter,
     cpu_sampler: CpuSampler,
 }
@@ -256,14 +260,17 @@ impl Driver {
             self.pacing.finish_pass(position > previous_position, now);
             self.time_syncs(now);
             self.dial_peers(now);
-            if let Some(utilization) = self
+            if let Some(event_loop) = self
                 .loop_meter
-                .poll_utilization(now, kiln_net::read_thread_times)
+                .finish_pass(now, kiln_net::read_thread_cpu_time)
             {
                 self.cpu_sampler
                     .set_members(self.node.member(), self.node.members());
                 let machine = self.cpu_sampler.poll_sample(now);
-                self.replica.record_cpu_sample(utilization, machine, now);
+                let pending_delay = self.timed_append.map(|(_, appended_at)| now - appended_at);
+                let sync_delay =
+                    (self.sync_meter.take_mean()).max(pending_delay.unwrap_or_default());
+                (self.replica).record_load_sample(event_loop, machine, sync_delay, now);
             }
             if now >= self.status_deadline {
                 self.status_deadline = now + STATUS_INTERVAL;
@@ -402,6 +409,7 @@ impl Driver {
             .take_if(|(position, _)| *position <= journal.synced_position())
         {
             self.sync_durations.record(now - appended_at);
+            self.sync_meter.record_delay(now - appended_at);
         }
         if journal.appended_position() > journal.synced_position() {
             self.timed_append
@@ -499,6 +507,12 @@ impl Driver {
             ("unsynced_bytes", usage.backlog_bytes),
             ("disk_full", usage.is_disk_full.into()),
         ];
+        let call_limits = (self.replica.list_call_limits()).map(|(name, limit)| {
+            (
+                format!("log_call_limit{{resource=\"{name}\"}}"),
+                limit.into(),
+            )
+        });
         NodeStatus {
             is_ready: self.replica.is_ready()
                 && self.membership.has_joined()
@@ -514,7 +528,9 @@ impl Driver {
                 .into(),
             gauges: gauges
                 .map(|(name, value)| (format!("log_{name}"), value as f64))
-                .into(),
+                .into_iter()
+                .chain(call_limits)
+                .collect(),
             ..Default::default()
         }
     }

@@ -31,14 +31,6 @@ impl Extents {
         self.end_address = address + length as u64;
     }
 
-    /// Returns the list and empties `self`, which keeps its capacity.
-    pub fn take(&mut self) -> Self {
-        let taken = self.clone();
-        self.encoded.clear();
-        self.end_address = 0;
-        taken
-    }
-
     pub fn append(&mut self, other: &Self) {
         self.encoded
             .reserve_exact(other.encoded.len() + size_of::<u128>());
@@ -47,9 +39,8 @@ impl Extents {
             .for_each(|(address, length)| self.push(address, length));
     }
 
-    #[inline]
-    pub fn prefetch_end(&self) {
-        kiln_protocol::prefetch_bytes(self.encoded.as_ptr_range().end, 1);
+    pub fn get_first_address(&self) -> u64 {
+        self.iter_ranges().next().map_or(0, |(address, _)| address)
     }
 
     /// Iterates over the address and the length of each range.
@@ -140,4 +131,9 @@ pub(crate) trait Backing {
     /// Returns whether `extents` will stay readable. If it never will be, it may be replaced by the
     /// extents of a new copy of `bytes`.
     fn secure(&mut self, extents: &mut Option<Extents>, bytes: &[u8]) -> bool;
+
+    /// Evicted blocks are not merged across multiples of this address.
+    fn get_span_bytes(&self) -> u64 {
+        u64::MAX
+    }
 }

@@ -3,6 +3,7 @@
 mod block_index;
 
 use std::collections::VecDeque;
+use std::num::NonZeroU64;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -14,25 +15,34 @@ use zerocopy::IntoBytes;
 use self::block_index::IndexState;
 use crate::extent::{Backing, Extents};
 
-/// Twelve runs of four frames. A larger group gets a block of its own size.
-const BLOCK_BYTES: usize = 8 << 10;
+/// Compaction ends a block once it has this many frames.
+const BLOCK_FRAMES: u32 = 32;
 const MAX_GROUP_FRAME_COUNT: usize = 16;
 /// Evicted blocks are merged until they have this many frames.
 pub(crate) const EVICTED_BLOCK_FRAMES: u32 = 256;
 
-/// Consecutive frames, encoded as they were received. Full blocks are shared with the archive
-/// thread without a copy.
+/// Consecutive frames, encoded as they were received.
+///
+/// The newest ones stay in the messages that carried them, and most are archived from there without
+/// a copy. A message holds runs of many calls, so frames that stay longer are *compacted* into blocks.
 #[derive(Clone, Default)]
 pub(crate) struct FrameBuffer {
     range: Range<u32>,
-    open_block: Vec<u8>,
-    open_block_start: u32,
-    /// The journal's copies of the groups in `open_block`, as far as it has them.
-    open_extents: Extents,
-    full_blocks: VecDeque<Block>,
+    blocks: VecDeque<Block>,
+    /// The frames from `shared_start` on.
+    shared_groups: VecDeque<SharedGroup>,
+    shared_start: u32,
     /// No frame from here on has ever been evicted.
     evicted_end: u32,
     index_state: IndexState,
+}
+
+#[derive(Clone)]
+struct SharedGroup {
+    bytes: Bytes,
+    end_frame: u32,
+    /// The journal's copy, if it has one.
+    address: Option<NonZeroU64>,
 }
 
 #[derive(Clone)]
@@ -45,28 +55,22 @@ struct Block {
 
 #[derive(Clone)]
 enum Content {
-    Resident {
-        byte_count: u32,
-        /// Padded to its capacity, so that `Bytes` allocates no reference count until it is shared.
-        padded_bytes: Bytes,
-    },
+    Resident(Bytes),
     Evicted {
         checksum: u32,
     },
-    /// The only block. Its extents hold the list of the evicted blocks that it replaces.
+    /// Always the first block. Its extents hold the list of the evicted blocks that it replaces.
     EvictedIndex {
         checksum: u32,
+        /// Where the first frames are.
+        first_address: u64,
     },
 }
 
 impl Block {
-    /// Returns the encoded frames and their owner.
-    fn get_bytes(&self) -> Option<(&[u8], &Bytes)> {
+    fn get_bytes(&self) -> Option<&Bytes> {
         match &self.content {
-            Content::Resident {
-                byte_count,
-                padded_bytes,
-            } => Some((&padded_bytes[..*byte_count as usize], padded_bytes)),
+            Content::Resident(bytes) => Some(bytes),
             Content::Evicted { .. } | Content::EvictedIndex { .. } => None,
         }
     }
@@ -76,7 +80,7 @@ impl FrameBuffer {
     pub fn starting_at(first_frame: u32) -> Self {
         Self {
             range: first_frame..first_frame,
-            open_block_start: first_frame,
+            shared_start: first_frame,
             ..Self::default()
         }
     }
@@ -90,11 +94,13 @@ impl FrameBuffer {
         self.range.end
     }
 
-    /// Appends all but the first `skipped_count` frames of `group`, which the journal has at `address`.
+    /// Appends all but the first `skipped_count` frames of `group`, which is part of `message`, and
+    /// which the journal has at `address`.
     #[inline]
     pub fn push_group(
         &mut self,
         group: EncodedFrames<'_>,
+        message: &Bytes,
         skipped_count: u32,
         address: Option<u64>,
     ) {
@@ -102,10 +108,11 @@ impl FrameBuffer {
             return;
         }
         if skipped_count == 0 {
-            self.push_encoded(group.as_bytes(), group.frame_count());
-            if let Some(address) = address {
-                self.open_extents.push(address, group.as_bytes().len());
-            }
+            self.push_encoded(
+                message.slice_ref(group.as_bytes()),
+                group.frame_count(),
+                address,
+            );
         } else {
             let start = self.range.end;
             let (frames, sent_frames) = decode_range(
@@ -119,86 +126,104 @@ impl FrameBuffer {
 
     /// Appends `frames`, and those of `sent_frames` that are stored with them.
     pub fn extend(&mut self, frames: &[CallerFrame], sent_frames: &[SentFrame]) {
-        let mut encoded = Vec::new();
         for group in frames.chunks(MAX_GROUP_FRAME_COUNT) {
-            encoded.clear();
+            let mut encoded = Vec::new();
             let range = self.range.end..self.range.end + group.len() as u32;
             encode_frames(group, slice_sent_frames(sent_frames, range), &mut encoded);
-            self.push_encoded(&encoded, group.len() as u32);
+            self.push_encoded(encoded.into(), group.len() as u32, None);
         }
     }
 
     #[inline]
-    fn push_encoded(&mut self, encoded: &[u8], frame_count: u32) {
-        if self.open_block.len() + encoded.len() > self.open_block.capacity() {
-            self.close_block();
-            self.open_block
-                .reserve_exact(BLOCK_BYTES.max(encoded.len()));
-        }
-        self.open_block.extend_from_slice(encoded);
+    fn push_encoded(&mut self, bytes: Bytes, frame_count: u32, address: Option<u64>) {
         self.range.end += frame_count;
+        self.shared_groups.push_back(SharedGroup {
+            bytes,
+            end_frame: self.range.end,
+            address: address.and_then(NonZeroU64::new),
+        });
     }
 
-    fn close_block(&mut self) {
-        let (mut block, extents) = (
-            std::mem::take(&mut self.open_block),
-            self.open_extents.take(),
-        );
-        if !block.is_empty() {
-            let byte_count = block.len();
-            let journal_byte_count: usize = extents.iter_ranges().map(|(_, length)| length).sum();
-            block.resize(block.capacity(), 0);
-            self.full_blocks.push_back(Block {
-                range: self.open_block_start..self.range.end,
-                content: Content::Resident {
-                    byte_count: byte_count as u32,
-                    padded_bytes: block.into(),
-                },
-                extents: (journal_byte_count == byte_count).then_some(extents),
-            });
-            self.open_block_start = self.range.end;
+    /// Copies the groups that end at or before `frame` out of their messages.
+    pub fn compact_groups_before(&mut self, frame: u32) {
+        while self.shared_start < frame {
+            let is_included = |end_frame: &mut u32, group: &SharedGroup| {
+                let start = std::mem::replace(end_frame, group.end_frame);
+                (start < self.shared_start + BLOCK_FRAMES && group.end_frame <= frame).then_some(())
+            };
+            let group_count = self
+                .shared_groups
+                .iter()
+                .scan(self.shared_start, is_included)
+                .count();
+            if group_count == 0 {
+                return;
+            }
+            self.compact_groups(group_count);
         }
+    }
+
+    fn compact_groups(&mut self, group_count: usize) {
+        let groups = self.shared_groups.range(..group_count);
+        let mut bytes = Vec::with_capacity(groups.map(|group| group.bytes.len()).sum());
+        let (start, mut extents) = (self.shared_start, Some(Extents::default()));
+        for group in self.shared_groups.drain(..group_count) {
+            bytes.extend_from_slice(&group.bytes);
+            match (&mut extents, group.address) {
+                (Some(extents), Some(address)) => extents.push(address.get(), group.bytes.len()),
+                _ => extents = None,
+            }
+            self.shared_start = group.end_frame;
+        }
+        self.blocks.push_back(Block {
+            range: start..self.shared_start,
+            content: Content::Resident(bytes.into()),
+            extents,
+        });
+    }
+
+    /// Compacts all groups, and frees the spare capacity.
+    pub fn shrink_to_fit(&mut self) {
+        self.compact_groups_before(self.range.end);
+        self.shared_groups.shrink_to_fit();
+        self.blocks.shrink_to_fit();
     }
 
     /// Evicts the blocks whose last frames are in `range`, as far as `backing` allows.
     pub fn evict_blocks(&mut self, range: Range<u32>, backing: &mut impl Backing) {
-        if range.end == self.range.end {
-            self.close_block();
+        if range.end == self.range.end || range.end >= self.shared_start + BLOCK_FRAMES {
+            self.compact_groups_before(range.end);
         }
         let mut index = self
-            .full_blocks
+            .blocks
             .partition_point(|block| block.range.end <= range.start);
         while let Some(block) = self
-            .full_blocks
+            .blocks
             .get_mut(index)
             .filter(|block| block.range.end <= range.end)
         {
             index += 1;
-            let Content::Resident {
-                byte_count,
-                padded_bytes,
-            } = &block.content
-            else {
+            let Content::Resident(bytes) = &block.content else {
                 continue;
             };
-            if !backing.secure(&mut block.extents, &padded_bytes[..*byte_count as usize]) {
+            if !backing.secure(&mut block.extents, bytes) {
                 continue;
             }
             self.evicted_end = self.evicted_end.max(block.range.end);
-            index -= usize::from(self.evict_block(index - 1));
+            index -= usize::from(self.evict_block(index - 1, backing.get_span_bytes()));
         }
         if range.end == self.range.end {
-            self.full_blocks.shrink_to_fit();
+            self.shrink_to_fit();
         }
     }
 
     /// Returns whether the block was merged into its predecessor.
-    fn evict_block(&mut self, index: usize) -> bool {
+    fn evict_block(&mut self, index: usize, span_bytes: u64) -> bool {
         let block = self
-            .full_blocks
+            .blocks
             .remove(index)
             .expect("`index` is within the buffer");
-        let ((bytes, _), extents) = block
+        let (bytes, extents) = block
             .get_bytes()
             .zip(block.extents.as_ref())
             .expect("the block is resident and secured");
@@ -206,10 +231,10 @@ impl FrameBuffer {
             range,
             content: Content::Evicted { checksum },
             extents: Some(merged_extents),
-        }) = index
-            .checked_sub(1)
-            .map(|index| &mut self.full_blocks[index])
+        }) = index.checked_sub(1).map(|index| &mut self.blocks[index])
             && range.len() < EVICTED_BLOCK_FRAMES as usize
+            && merged_extents.get_first_address() / span_bytes
+                == extents.get_first_address() / span_bytes
         {
             (range.end, *checksum) = (block.range.end, compute_crc32c(*checksum, bytes));
             merged_extents.append(extents);
@@ -218,7 +243,7 @@ impl FrameBuffer {
         let content = Content::Evicted {
             checksum: compute_crc32c(0, bytes),
         };
-        self.full_blocks.insert(index, Block { content, ..block });
+        self.blocks.insert(index, Block { content, ..block });
         false
     }
 
@@ -234,10 +259,10 @@ impl FrameBuffer {
         } else {
             range.end.min(self.evicted_end)
         };
-        (self.full_blocks.iter())
+        (self.blocks.iter())
             .take_while(move |block| end > 0 && block.range.start < end)
             .filter_map(move |block| match block.content {
-                Content::Evicted { checksum } | Content::EvictedIndex { checksum }
+                Content::Evicted { checksum } | Content::EvictedIndex { checksum, .. }
                     if range.start < block.range.end =>
                 {
                     Some((block.range.start, checksum, block.extents.as_ref()?))
@@ -246,8 +271,23 @@ impl FrameBuffer {
             })
     }
 
+    /// Iterates over the frames and the first address of each evicted block that ends after `frame`.
+    pub fn locate_evicted_blocks(&self, frame: u32) -> impl Iterator<Item = (Range<u32>, u64)> {
+        let index = self
+            .blocks
+            .partition_point(|block| block.range.end <= frame);
+        self.blocks.range(index..).filter_map(|block| {
+            let address = match block.content {
+                Content::Resident(_) => return None,
+                Content::Evicted { .. } => block.extents.as_ref()?.get_first_address(),
+                Content::EvictedIndex { first_address, .. } => first_address,
+            };
+            Some((block.range.clone(), address))
+        })
+    }
+
     pub fn has_resident_block_after(&self, frame: u32) -> bool {
-        let mut blocks = self.full_blocks.iter();
+        let mut blocks = self.blocks.iter();
         blocks.any(|block| block.range.end > frame && block.get_bytes().is_some())
     }
 
@@ -260,76 +300,73 @@ impl FrameBuffer {
     /// Makes the evicted block that starts at `first_frame` resident, or expands an evicted index.
     pub fn restore_block(&mut self, first_frame: u32, bytes: Bytes) {
         let index = self
-            .full_blocks
+            .blocks
             .partition_point(|block| block.range.start < first_frame);
-        if let Content::EvictedIndex { .. } = self.full_blocks[index].content {
+        if let Content::EvictedIndex { .. } = self.blocks[index].content {
             return self.restore_index(&bytes);
         }
-        self.full_blocks[index].content = Content::Resident {
-            byte_count: bytes.len() as u32,
-            padded_bytes: bytes,
-        };
+        self.blocks[index].content = Content::Resident(bytes);
     }
 
-    /// Starts to load the memory that `group` will be written to.
+    /// Starts to load the memory that the next group will be written to.
     #[inline]
-    pub fn prefetch_end(&self, group: &EncodedFrames<'_>) {
-        let free_bytes = self.open_block.capacity() - self.open_block.len();
-        let byte_count = group.as_bytes().len().min(free_bytes);
-        kiln_protocol::prefetch_bytes(self.open_block.as_ptr_range().end, byte_count);
-        self.open_extents.prefetch_end();
+    pub fn prefetch_end(&self) {
+        if let Some(group) = self.shared_groups.back() {
+            let next = std::ptr::from_ref(group).wrapping_add(1);
+            kiln_protocol::prefetch_bytes(next, size_of::<SharedGroup>());
+        }
     }
 
     /// Drops the frames from `end` on. `end` must be within the buffer, and at least `evicted_end`.
     pub fn truncate(&mut self, end: u32) {
-        if end == self.range.end {
-            return;
+        while self.range.end > end {
+            let (start, bytes) = if let Some(group) = self.shared_groups.pop_back() {
+                let previous = self.shared_groups.back();
+                (
+                    previous.map_or(self.shared_start, |group| group.end_frame),
+                    group.bytes,
+                )
+            } else {
+                let block = self.blocks.pop_back().expect("`end` is within the buffer");
+                self.shared_start = block.range.start;
+                let bytes = block.get_bytes().expect("`end` is at least `evicted_end`");
+                (block.range.start, bytes.clone())
+            };
+            self.range.end = start;
+            let (frames, sent_frames) = decode_range(&bytes, start, &(0..end));
+            self.extend(&frames, &sent_frames);
         }
-        while let Some(block) = self.full_blocks.pop_back_if(|block| block.range.end > end) {
-            self.open_block_start = block.range.start;
-            self.open_block = block
-                .get_bytes()
-                .expect("`end` is at least `evicted_end`")
-                .0
-                .to_vec();
-        }
-        let (frames, sent_frames) =
-            decode_range(&self.open_block, self.open_block_start, &(0..end));
-        self.open_block.clear();
-        self.open_extents.take();
-        self.range.end = self.open_block_start;
-        self.extend(&frames, &sent_frames);
     }
 
-    /// Drops the full blocks that end at or before `frame`.
-    pub fn drop_blocks_before(&mut self, frame: u32) {
-        while let Some(block) = self
-            .full_blocks
-            .pop_front_if(|block| block.range.end <= frame)
-        {
+    /// Drops the blocks and groups that end at or before `frame`.
+    pub fn drop_frames_before(&mut self, frame: u32) {
+        while let Some(block) = self.blocks.pop_front_if(|block| block.range.end <= frame) {
             self.range.start = block.range.end;
         }
+        while let Some(group) = self
+            .shared_groups
+            .pop_front_if(|group| group.end_frame <= frame)
+        {
+            (self.range.start, self.shared_start) = (group.end_frame, group.end_frame);
+        }
     }
 
-    /// Returns the encoded frames of `range`, which must be resident, in blocks.
+    /// Returns the encoded frames of `range`, which must be resident, in pieces.
     pub fn share_range(&self, range: Range<u32>) -> Vec<Bytes> {
-        let blocks = self
-            .iter_blocks(&range)
-            .map(|(block_range, block, shared)| match shared {
-                Some(shared)
-                    if range.start <= block_range.start && block_range.end <= range.end =>
-                {
-                    shared.slice(..block.len())
-                }
-                _ => slice_block(block, block_range.start, &range),
-            });
-        blocks.collect()
+        let share_piece = |(piece_range, bytes): (Range<u32>, &Bytes)| {
+            if range.start <= piece_range.start && piece_range.end <= range.end {
+                bytes.clone()
+            } else {
+                slice_block(bytes, piece_range.start, &range)
+            }
+        };
+        self.iter_pieces(&range).map(share_piece).collect()
     }
 
     /// Returns the frames of `range`, which must be resident, as an array of [`CallerFrame`].
     pub fn copy_range(&self, range: Range<u32>) -> Bytes {
         let mut packed_frames = Vec::with_capacity(range.len() * size_of::<CallerFrame>());
-        for (block_range, block, _) in self.iter_blocks(&range) {
+        for (block_range, block) in self.iter_pieces(&range) {
             packed_frames.extend(decode_range(block, block_range.start, &range).0.as_bytes());
         }
         packed_frames.into()
@@ -338,27 +375,26 @@ impl FrameBuffer {
     /// Like [`Self::copy_range`], for the array of [`SentFrame`] that is stored with those frames.
     pub fn copy_sent_frames(&self, range: Range<u32>) -> Bytes {
         let mut packed_frames = Vec::new();
-        for (block_range, block, _) in self.iter_blocks(&range) {
+        for (block_range, block) in self.iter_pieces(&range) {
             packed_frames.extend(decode_range(block, block_range.start, &range).1.as_bytes());
         }
         packed_frames.into()
     }
 
-    /// Iterates over the blocks that overlap `range`. The last item of a full block is its owner.
-    fn iter_blocks(
-        &self,
-        range: &Range<u32>,
-    ) -> impl Iterator<Item = (Range<u32>, &[u8], Option<&Bytes>)> {
-        let overlaps = |other: &Range<u32>| other.start.max(range.start) < other.end.min(range.end);
-        let open_range = self.open_block_start..self.range.end;
-        let open_block = overlaps(&open_range).then_some((open_range, &self.open_block[..], None));
-        (self.full_blocks.iter())
-            .filter(move |block| overlaps(&block.range))
-            .map(|block| {
-                let (bytes, owner) = block.get_bytes().expect("`range` is resident");
-                (block.range.clone(), bytes, Some(owner))
-            })
-            .chain(open_block)
+    /// Iterates over the blocks and groups that overlap `range`.
+    fn iter_pieces(&self, range: &Range<u32>) -> impl Iterator<Item = (Range<u32>, &Bytes)> {
+        let blocks = (self.blocks.iter()).map(|block| (block.range.clone(), block.get_bytes()));
+        let groups = self
+            .shared_groups
+            .iter()
+            .scan(self.shared_start, |end, group| {
+                let start = std::mem::replace(end, group.end_frame);
+                Some((start..group.end_frame, Some(&group.bytes)))
+            });
+        (blocks.chain(groups))
+            .take_while(|(piece_range, _)| piece_range.start.max(range.start) < range.end)
+            .filter(|(piece_range, _)| range.start < piece_range.end)
+            .map(|(piece_range, bytes)| (piece_range, bytes.expect("`range` is resident")))
     }
 }
 
@@ -388,7 +424,7 @@ fn decode_range(
                 frames.push(*frame);
             }
         });
-        sent_frames.extend_from_slice(slice_sent_frames(attached_frames, range.clone()));
+        sent_frames.extend(attached_frames.filter(|frame| range.contains(&{ frame.caller_index })));
     }
     (frames, sent_frames)
 }
@@ -439,18 +475,33 @@ mod tests {
     }
 
     #[test]
+    fn message_is_shared_until_its_group_is_compacted() {
+        let (mut buffer, mut encoded) = (FrameBuffer::default(), Vec::new());
+        encode_frames(&[CallerFrame::new_zeroed(); 4], &[], &mut encoded);
+        let message = Bytes::from(encoded);
+        let group = EncodedFrames::parse(&mut &message[..]).unwrap();
+        buffer.push_group(group, &message, 0, None);
+        buffer.compact_groups_before(3);
+        assert!(!message.is_unique());
+        buffer.compact_groups_before(4);
+        assert!(message.is_unique());
+        assert_eq!(buffer.share_range(0..4), [message]);
+    }
+
+    #[test]
     fn random_operations_match_a_flat_vector() {
         let mut rng = StdRng::seed_from_u64(1);
         let mut buffer = FrameBuffer::default();
         let (mut expected, mut journal) = (Vec::new(), Vec::new());
         for _ in 0..2000 {
             let frame = rng.random_range(buffer.start()..=buffer.end());
-            match rng.random_range(0..7) {
+            match rng.random_range(0..8) {
                 0 if frame >= buffer.evicted_end() => {
                     buffer.truncate(frame);
                     expected.truncate(frame as usize);
                 }
-                1 => buffer.drop_blocks_before(frame),
+                1 => buffer.drop_frames_before(frame),
+                3 => buffer.compact_groups_before(frame),
                 2 => buffer.evict_blocks(buffer.start()..frame, &mut journal),
                 _ => {
                     let mut frames = vec![CallerFrame::new_zeroed(); rng.random_range(0..70)];
@@ -460,8 +511,9 @@ mod tests {
                     let start = buffer.end().saturating_sub(skipped_count);
                     let sent_frames = build_sent_frames(start..start + frames.len() as u32);
                     encode_frames(&frames, &sent_frames, &mut encoded);
+                    let encoded = Bytes::from(encoded);
                     let group = EncodedFrames::parse(&mut &encoded[..]).unwrap();
-                    buffer.push_group(group, skipped_count, Some(journal.len() as u64));
+                    buffer.push_group(group, &encoded, skipped_count, Some(journal.len() as u64));
                     journal.extend(&encoded);
                     expected.extend(frames.into_iter().skip(skipped_count as usize));
                 }

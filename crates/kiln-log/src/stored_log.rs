@@ -42,7 +42,7 @@ pub(crate) struct StoredLog {
     pub replay_start: u32,
     is_closed: bool,
     pub frames: FrameBuffer,
-    /// Empty while the records are evicted, which only those of a closed call are.
+    /// The records after the first `evicted_record_count`, which are committed.
     pub records: Vec<LoggedRecord>,
     evicted_record_count: u32,
     record_spill: Option<Box<RecordSpill>>,
@@ -117,10 +117,15 @@ impl StoredLog {
         self.archived_frame_count
     }
 
-    /// Appends the part of `run` that is new. Repeating a run changes nothing. The journal's copy of
-    /// `run` ends at `end_address`.
+    /// Appends the part of `run` that is new. Repeating a run changes nothing. `run` is part of
+    /// `message`, and the journal's copy ends at `end_address`.
     #[inline]
-    pub fn apply_run(&mut self, run: &Run<'_>, end_address: u64) -> Result<(), Rejection> {
+    pub fn apply_run(
+        &mut self,
+        run: &Run<'_>,
+        message: &Bytes,
+        end_address: u64,
+    ) -> Result<(), Rejection> {
         if run.term < self.promised_term {
             return Err(Rejection::Fenced);
         }
@@ -135,7 +140,8 @@ impl StoredLog {
             _ if run.term != self.last_term => return Err(Rejection::Gap),
             Payload::Frames(group) => {
                 let address = end_address - group.as_bytes().len() as u64;
-                self.frames.push_group(group, held_count, Some(address))
+                self.frames
+                    .push_group(group, message, held_count, Some(address))
             }
             Payload::Record { body, is_close } if held_count == 0 => {
                 let body = Bytes::copy_from_slice(body);
@@ -194,7 +200,8 @@ impl StoredLog {
     pub fn drop_archived_frames(&mut self) {
         let first_frame = self.find_first_retained_frame();
         self.frames
-            .drop_blocks_before(first_frame.min(self.find_resident_replay_start()));
+            .drop_frames_before(first_frame.min(self.find_resident_replay_start()));
+        self.frames.compact_groups_before(first_frame);
     }
 
     /// Returns the frames that [`Self::build_state`] includes for `first_index`, or more of them
@@ -205,7 +212,7 @@ impl StoredLog {
                 self.split_entry_count(first_index.min(self.entry_count()))
                     .frame_count
             }
-            record_count => first_index.saturating_sub(record_count),
+            _ => first_index.saturating_sub(self.record_count()),
         };
         frame_count
             .saturating_sub(1)
@@ -308,28 +315,24 @@ impl StoredLog {
         }
     }
 
-    /// One archived frame is retained, because a takeover needs the last frame at once.
+    /// The last committed frame is retained even if it is archived, because a takeover needs it at once.
     fn find_first_retained_frame(&self) -> u32 {
-        let droppable_count = self
-            .archived_frame_count()
-            .min(self.committed_length().frame_count);
-        droppable_count.saturating_sub(1).max(self.frames.start())
+        let last_frame = self.committed_length().frame_count.saturating_sub(1);
+        last_frame
+            .min(self.archived_frame_count)
+            .max(self.frames.start())
     }
 
     /// Counts the frames and the records among the first `entry_count` entries. It searches from
-    /// the end, because callers ask about recent entries.
+    /// the end, because callers ask about recent entries. Those must include all evicted records.
     fn split_entry_count(&self, entry_count: u32) -> LogLength {
-        if self.has_evicted_records() {
-            assert_eq!(entry_count, self.entry_count(), "the records are evicted");
-            return LogLength {
-                frame_count: self.frames.end(),
-                record_count: self.evicted_record_count,
-            };
-        }
-        let mut records = self.records.iter().zip(0..self.records.len() as u32);
+        let mut records = self
+            .records
+            .iter()
+            .zip(self.evicted_record_count..self.record_count());
         let last_included =
             records.rfind(|(record, index)| record.frame_count + index < entry_count);
-        let record_count = last_included.map_or(0, |(_, index)| index + 1);
+        let record_count = last_included.map_or(self.evicted_record_count, |(_, index)| index + 1);
         LogLength {
             frame_count: entry_count - record_count,
             record_count,
@@ -352,7 +355,8 @@ impl StoredLog {
             return Err(Rejection::Gap);
         }
         self.is_closed &= run.first_index == self.entry_count();
-        self.records.truncate(length.record_count as usize);
+        self.records
+            .truncate((length.record_count - self.evicted_record_count) as usize);
         self.frames.truncate(length.frame_count);
         self.last_term = run.term;
         self.promised_term = run.term;
@@ -391,17 +395,26 @@ impl StoredLog {
         while let Some(group) = EncodedFrames::parse(&mut groups) {
             let address =
                 end_address.map(|end| end - (group.as_bytes().len() + groups.len()) as u64);
-            self.frames
-                .push_group(group, self.frames.end() - first_frame, address);
+            self.frames.push_group(
+                group,
+                &state.frame_groups,
+                self.frames.end() - first_frame,
+                address,
+            );
             first_frame += group.frame_count();
         }
-        self.records.truncate(suffix.first_record as usize);
-        // Copied, so that a record does not keep the whole message allocated.
+        let first_record = suffix.first_record.max(self.evicted_record_count);
         self.records
-            .extend(suffix.records.iter().map(|record| LoggedRecord {
-                frame_count: record.frame_count,
-                body: Bytes::copy_from_slice(&record.body),
-            }));
+            .truncate((first_record - self.evicted_record_count) as usize);
+        let new_records = suffix
+            .records
+            .iter()
+            .skip((first_record - suffix.first_record) as usize);
+        // Copied, so that a record does not keep the whole message allocated.
+        self.records.extend(new_records.map(|record| LoggedRecord {
+            frame_count: record.frame_count,
+            body: Bytes::copy_from_slice(&record.body),
+        }));
         self.is_closed = suffix.is_closed;
         self.last_term = last_term;
         self.committed_count = self.committed_count.min(self.entry_count());

@@ -5,6 +5,7 @@
 //! whose frames stay pending while the log stands still becomes the feed.
 
 mod input;
+mod late;
 mod restore;
 #[cfg(test)]
 mod tests;
@@ -14,10 +15,9 @@ use std::time::Duration;
 
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::record::Kind;
-use kiln_protocol::record::{LateFrames, LegStarted, SourceAligned, SourceStarted};
+use kiln_protocol::record::{LegStarted, SourceAligned, SourceStarted};
 use kiln_protocol::{Epoch, FRAME_DURATION, Timestamp};
 use smallvec::{SmallVec, smallvec};
-use zerocopy::IntoBytes;
 
 use self::input::{Alignment, Input, PendingFrame, compute_digest};
 use crate::{Effect, LogMark};
@@ -32,8 +32,6 @@ const OVERLAP_FRAME_COUNT: u32 = 50;
 const MAX_DRIFT_FRAME_COUNT: u32 = OVERLAP_FRAME_COUNT / 2;
 /// The most frames that a client retains, and so the most that can be pending or be compared.
 const MAX_BACKLOG_FRAME_COUNT: usize = 3500;
-/// Records stay in the replicas' memory, so only two minutes of a call's late audio are kept.
-const MAX_LATE_FRAME_COUNT: usize = 6000;
 
 /// A frame does not follow the previous one of its source.
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -57,6 +55,14 @@ impl Anchor {
     fn matches_frame(&self, input: &Input, digest: Option<u64>) -> bool {
         Some(self.digest) == digest && (self.is_redundant || input.is_redundant)
     }
+}
+
+/// A gap between sources, or a loss that ended a `next_rank`.
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+struct Gap {
+    index: u32,
+    /// An estimate.
+    frame_count: u32,
 }
 
 /// The input side of a call's media paths.
@@ -87,9 +93,8 @@ pub struct Merger {
     feed_record_count: u32,
     /// The highest rank whose audio is in the log. The audio of lower ranks is older.
     logged_rank: u32,
-    /// The log index of each gap between sources, and of each loss that ended a `next_rank`.
-    gap_indexes: Vec<u32>,
-    /// The first audio after each gap, with the gap's log index. Unlike `anchors`, all are restored.
+    gaps: Vec<Gap>,
+    /// The audio on both sides of each gap, with the log indexes next to it. Unlike `anchors`, all are restored.
     gap_anchors: Vec<Anchor>,
     /// Each increase of `logged_rank`, and the log index of the last gap before it.
     rank_gaps: Vec<(u32, u32)>,
@@ -101,6 +106,9 @@ pub struct Merger {
 }
 
 impl Merger {
+    /// The length of the fields that each frame touches.
+    pub const HOT_BYTES: usize = std::mem::offset_of!(Self, feed_record_count);
+
     /// Starts an empty log that source 0 feeds. `accepts_redundancy` enables redundant sources.
     pub fn new(now: Timestamp, accepts_redundancy: bool) -> Self {
         let mut input = Input::new(0, false, 0, 0);
@@ -122,12 +130,20 @@ impl Merger {
             owner: 0,
             feed_record_count: 0,
             logged_rank: 0,
-            gap_indexes: Vec::new(),
+            gaps: Vec::new(),
             gap_anchors: Vec::new(),
             rank_gaps: Vec::new(),
             first_restored_index: 0,
             late_frame_count: 0,
             waits_start_at: Timestamp::ZERO,
+        }
+    }
+
+    /// Starts to load the anchors that the next frame adds and removes.
+    #[inline]
+    pub fn prefetch_anchors(&self) {
+        for anchor in self.anchors.front().into_iter().chain(self.anchors.back()) {
+            kiln_protocol::prefetch_bytes(anchor, 2 * size_of::<Anchor>());
         }
     }
 
@@ -176,13 +192,20 @@ impl Merger {
     pub fn add_source(&mut self, started: &SourceStarted) {
         let backlog_count = started.age_ms() / FRAME_DURATION.as_millis() as u32;
         let position = self.mark.frame_count.saturating_sub(backlog_count);
-        let cursor = position.saturating_sub(OVERLAP_FRAME_COUNT);
-        self.inputs.push(Input::new(
-            started.source,
-            started.is_redundant,
-            cursor,
-            position,
-        ));
+        let mut cursor = position.saturating_sub(OVERLAP_FRAME_COUNT);
+        if self.anchors.len() >= OVERLAP_FRAME_COUNT as usize {
+            // Earlier anchors are gone, so the start of a longer backlog cannot be compared.
+            cursor = cursor.max(self.anchors[0].index);
+        }
+        let mut input = Input::new(started.source, started.is_redundant, cursor, position);
+        // The pending frames of a primary source precede this one's too.
+        let primaries = self.inputs.iter().filter(|other| !other.is_redundant);
+        let pending_count = primaries.map(|other| other.pending.len() as u32).max();
+        input.start = (
+            backlog_count,
+            self.mark.frame_count + pending_count.unwrap_or(0),
+        );
+        self.inputs.push(input);
     }
 
     /// Returns whether `source` has frames that are neither logged nor known to be duplicates.
@@ -190,17 +213,18 @@ impl Merger {
         (self.find_input(source)).is_some_and(|index| !self.inputs[index].pending.is_empty())
     }
 
-    /// Records that `source` has reported its last frame. If it had none, it never had the carrier's audio.
+    /// Records that `source` has reported its last frame. A returning owner takes its next rank once
+    /// no other source can have audio that follows the owner's earlier audio.
     pub fn complete_source(&mut self, source: u32) {
-        let is_only_rival = (self.inputs.iter()).all(|input| {
-            input.is_redundant
-                || input.source <= self.owner
-                || input.source == source && input.next_sequence == 0
-        });
-        if let Some(index) = self
-            .find_input(self.owner)
-            .filter(|_| is_only_rival && source > self.owner)
-        {
+        let mut rivals =
+            (self.inputs.iter()).filter(|input| !input.is_redundant && input.source != self.owner);
+        let is_only_rival = match source > self.owner {
+            true => rivals.all(|input| {
+                input.source < self.owner || input.source == source && input.next_sequence == 0
+            }),
+            false => self.feed == self.owner && rivals.map(|input| input.source).eq([source]),
+        };
+        if let Some(index) = self.find_input(self.owner).filter(|_| is_only_rival) {
             let input = &mut self.inputs[index];
             input.rank = input.next_rank.take().or(input.rank);
         }
@@ -234,6 +258,9 @@ impl Merger {
         self.owner = source;
         if let Some(index) = self.find_input(source) {
             let input = &mut self.inputs[index];
+            if input.next_sequence == 0 && number == source {
+                input.start.1 = input.start.1.max(self.mark.frame_count);
+            }
             // A former owner that never fed the log may still have audio that the log has passed.
             let may_have_old_audio = input.is_aligned()
                 || source < self.logged_rank
@@ -263,15 +290,16 @@ impl Merger {
         })
     }
 
-    /// Records that an earlier controller acknowledged `frame_count` frames of `source`.
+    /// Records that an earlier controller acknowledged `frame_count` frames of `source`. A fenced one
+    /// may still acknowledge duplicates between two attachments to this one.
     pub fn skip_acknowledged_frames(&mut self, source: u32, frame_count: u32) {
         if let Some(index) = self.find_input(source)
-            && !std::mem::replace(&mut self.inputs[index].is_sequence_known, true)
+            && (!std::mem::replace(&mut self.inputs[index].is_sequence_known, true)
+                || source != self.feed && frame_count > self.inputs[index].next_sequence)
         {
             let input = &mut self.inputs[index];
             let skipped_count = frame_count.saturating_sub(input.next_sequence);
-            input.next_sequence += skipped_count;
-            input.acknowledged_count = input.next_sequence;
+            input.skip_frames(skipped_count);
             let first_anchor = self.anchors.front().map_or(0, |anchor| anchor.index);
             if let Some(offset) = input.logged_offset
                 && let Ok(position) = u32::try_from(i64::from(input.next_sequence) + offset)
@@ -282,11 +310,10 @@ impl Merger {
                     input.position = input.position.max(position.min(self.mark.frame_count));
                 }
             } else if input.is_aligned()
-                && let Some(gap_index) =
-                    (self.gap_indexes.iter()).find(|index| **index >= input.position)
+                && let Some(gap) = self.gaps.iter().find(|gap| gap.index >= input.position)
             {
                 // The skipped frames were duplicates, which leave no record.
-                input.position = input.position.saturating_add(skipped_count).min(*gap_index);
+                input.position = input.position.saturating_add(skipped_count).min(gap.index);
             }
         }
     }
@@ -400,13 +427,13 @@ impl Merger {
             || !input.is_redundant && input.rank.is_some_and(|rank| rank < self.logged_rank)
     }
 
-    /// Returns whether `input` is a copy that started after the last logged frame and has stopped.
+    /// Returns whether `input` is a copy that has stopped, and whose frames may follow the last logged one.
     /// Any number of the frames that the feed has yet to deliver may precede its own.
     fn is_position_unknown(&self, input: &Input) -> bool {
         input.is_redundant
             && !input.is_delivering
             && input.alignment == Alignment::Unknown
-            && input.position >= self.mark.frame_count
+            && input.position + input.pending.len() as u32 > self.mark.frame_count
             && self.find_input(self.feed).is_some()
     }
 
@@ -430,7 +457,8 @@ impl Merger {
             false => other.is_redundant || other.is_delivering && !self.is_superseded(other),
         };
         let mut others = (self.inputs.iter()).filter(|other| other.source != input.source);
-        if !others.any(may_have_earlier_frames) && (is_continuous || !input.is_redundant) {
+        let may_match = input.is_redundant || input.is_former_feed();
+        if !others.any(may_have_earlier_frames) && (is_continuous || !may_match) {
             return Timestamp::ZERO;
         }
         // Sources make fillers by their own timers, so a surplus of them shows no lag.
@@ -475,6 +503,7 @@ impl Merger {
             }
             // Only a copy that reaches the present has no frames from before the log's last ones.
             true => has_stalled && input.is_delivering,
+            false if self.is_overtaken_by_copy(input) && input.has_backlog(now) => false,
             false => {
                 has_stalled
                     || input.source == self.owner
@@ -482,6 +511,16 @@ impl Merger {
                         .any(|feed| feed.source == self.feed && feed.is_delivering)
             }
         }
+    }
+
+    /// Returns whether the log has audio of a copy that started after the stream of primary `input`.
+    fn is_overtaken_by_copy(&self, input: &Input) -> bool {
+        input.is_former_feed()
+            || self
+                .anchors
+                .back()
+                .is_some_and(|anchor| anchor.is_redundant)
+                && self.find_next_gap(input.estimate_position()).is_some()
     }
 
     /// Drops `frame` if it is a duplicate, and makes it pending otherwise.
@@ -505,11 +544,8 @@ impl Merger {
             if self.inputs[index].source == self.feed {
                 // The other owner may have had these frames, so they are not line loss.
                 self.start_leg(std::slice::from_ref(frame), Some(FRAME_DURATION), effects);
-            } else if let Some(&(_, gap_index)) =
-                (self.rank_gaps.iter()).find(|(logged_rank, _)| *logged_rank > rank)
-            {
-                // The frames of `rank` directly precede the audio of the next higher rank.
-                self.inputs[index].position = self.inputs[index].position.max(gap_index);
+            } else {
+                self.inputs[index].min_late_position = self.find_return_position(rank);
             }
         }
         self.inputs[index].next_sequence += 1;
@@ -541,11 +577,42 @@ impl Merger {
             // A loss stands for any logged frame, but silence only for silence.
             let is_logged = frame.has_flag(CallerFrame::LOST)
                 || anchors.all(|anchor| anchor.index != input.position);
-            self.inputs[index].position += u32::from(is_logged);
+            self.inputs[index].has_unlogged_loss |= input.position >= self.content_end
+                && frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS);
+            if is_logged {
+                self.skip_filler(index);
+            }
         } else {
             self.push_pending_frame(now, index, frame, digest);
         }
         self.prefer_if_owner(index, original.is_some());
+    }
+
+    /// Advances an input by one filler, which stands for a frame of the gap at its position, if any.
+    fn skip_filler(&mut self, index: usize) {
+        let input = &mut self.inputs[index];
+        let gap = self.gaps.iter().find(|gap| gap.index == input.position);
+        match gap.is_some_and(|gap| input.gap_filler_count < gap.frame_count) {
+            true => input.gap_filler_count += 1,
+            false => (input.position, input.gap_filler_count) = (input.position + 1, 0),
+        }
+    }
+
+    /// Returns the log index of the first gap at or after `position`.
+    fn find_next_gap(&self, position: u32) -> Option<u32> {
+        self.gaps
+            .iter()
+            .map(|gap| gap.index)
+            .find(|index| *index >= position)
+    }
+
+    fn get_last_gap(&self) -> Option<u32> {
+        self.gaps.last().map(|gap| gap.index)
+    }
+
+    /// Returns whether the log ends in silence. A feed that has logged no filler is delayed or has a loss.
+    fn is_in_silence(&self, now: Timestamp) -> bool {
+        self.content_end < self.mark.frame_count && now - self.content_at >= FEED_TIMEOUT
     }
 
     /// Returns whether `input` is the owner, and both it and a redundant feed have only fillers.
@@ -553,7 +620,7 @@ impl Merger {
     fn is_owner_in_common_silence(&self, now: Timestamp, input: &Input) -> bool {
         input.source == self.owner
             && !self.is_continuous(input)
-            && now - self.content_at >= FEED_TIMEOUT
+            && self.is_in_silence(now)
             && input.find_content_arrival().is_none()
             && (self.inputs.iter())
                 .any(|feed| feed.source == self.feed && feed.is_redundant && feed.is_delivering)
@@ -598,11 +665,18 @@ impl Merger {
         let has_new_key = !input.is_redundant && keypad != 0 && keypad != anchor.keypad;
         if !input.is_aligned() {
             let skipped_indexes = anchor.index.saturating_sub(skipped_count as u32)..=anchor.index;
-            let gap_index = self
-                .gap_indexes
+            let gap = self
+                .gaps
                 .iter()
-                .rfind(|index| skipped_indexes.contains(index));
-            input.position = gap_index.copied().unwrap_or(anchor.index);
+                .rfind(|gap| skipped_indexes.contains(&gap.index));
+            input.position = gap.map_or(anchor.index, |gap| gap.index);
+            input.start.1 = input.start.1.min(anchor.index);
+            // The skipped frames were compared with all that the log has there, so they are new.
+            let first_index = input.cursor.max(self.first_restored_index);
+            if anchor.index > 0 && anchor.index.saturating_sub(skipped_count as u32) >= first_index
+            {
+                input.alignment = Alignment::Aligned;
+            }
         }
         input.position = input.position.min(anchor.index);
         self.log_late_frames(index, skipped_count + usize::from(has_new_key), effects);
@@ -613,14 +687,16 @@ impl Merger {
     }
 
     fn align_input(&mut self, index: usize, log_index: u32, effects: &mut Vec<Effect>) {
+        let follows_gaps = Some(log_index) > self.get_last_gap();
         let input = &mut self.inputs[index];
         (input.cursor, input.position) = (log_index, log_index);
+        input.has_unlogged_loss = false;
         input.alignment = Alignment::Aligned;
         let offset = input.compute_offset();
         if (input.logged_offset)
             .is_none_or(|logged| logged.abs_diff(offset) > MAX_DRIFT_FRAME_COUNT.into())
         {
-            input.logged_offset = (Some(&log_index) > self.gap_indexes.last()).then_some(offset);
+            input.logged_offset = follows_gaps.then_some(offset);
             if let Some(offset) = input.logged_offset {
                 let aligned = SourceAligned {
                     source: input.source,
@@ -636,127 +712,14 @@ impl Merger {
         let rank = self.inputs[index].rank.unwrap_or(0);
         if rank > self.logged_rank {
             self.logged_rank = rank;
-            (self.rank_gaps).extend(self.gap_indexes.last().map(|gap_index| (rank, *gap_index)));
-        }
-    }
-
-    /// Returns the position of a copy after the loss that its pending frames start with. A gateway
-    /// limits the placeholders of one loss, so the loss also covers the logged audio after them.
-    fn find_loss_end(&self, input: &Input) -> u32 {
-        let lost_count = (input.pending.iter())
-            .take_while(|pending| pending.digest.is_none())
-            .filter(|pending| pending.frame.has_flag(CallerFrame::LOST))
-            .count() as u32;
-        if lost_count == 0 {
-            return input.position;
-        }
-        let next_gap_index = (self.gap_indexes.iter()).find(|index| **index >= input.position);
-        let end_index = next_gap_index.copied().unwrap_or(self.mark.frame_count);
-        (input.position + lost_count..end_index)
-            .find(|index| {
-                (self.anchors)
-                    .binary_search_by_key(index, |anchor| anchor.index)
-                    .is_err()
-            })
-            .unwrap_or(end_index)
-    }
-
-    /// Resolves pending frames that the log has passed.
-    fn expire_pending_frames(&mut self, index: usize, effects: &mut Vec<Effect>) {
-        let input = &self.inputs[index];
-        if !input.is_aligned() {
-            let gap_index = self
-                .gap_indexes
-                .iter()
-                .find(|index| **index >= input.position);
-            self.inputs[index].position = gap_index.copied().unwrap_or(self.mark.frame_count);
-        } else if input.is_redundant && self.is_closed {
-            self.inputs[index].position = self.find_loss_end(input);
-        }
-        self.log_late_frames(index, self.inputs[index].pending.len(), effects);
-        let input = &mut self.inputs[index];
-        let is_behind_gap = input.is_aligned() && input.logged_offset.is_none();
-        if input.is_redundant && !self.is_closed && !is_behind_gap {
-            input.alignment = Alignment::Mismatched;
-            let overlap_start = self.mark.frame_count.saturating_sub(OVERLAP_FRAME_COUNT);
-            input.cursor = input.cursor.max(overlap_start);
-        }
-    }
-
-    /// Moves the first `frame_count` pending frames to records, one for each gap that they span.
-    fn log_late_frames(&mut self, index: usize, mut frame_count: usize, effects: &mut Vec<Effect>) {
-        while let Some((run_length, gap_index)) =
-            self.find_gap_end(&self.inputs[index], frame_count)
-        {
-            self.log_late_run(index, run_length, effects);
-            self.inputs[index].position = gap_index + 1;
-            frame_count -= run_length;
-        }
-        self.log_late_run(index, frame_count, effects);
-    }
-
-    /// Searches the first `frame_count` pending frames of `input` for the audio after a gap that
-    /// precedes the anchors. Returns the offset of that frame and the log index of the gap.
-    fn find_gap_end(&self, input: &Input, frame_count: usize) -> Option<(usize, u32)> {
-        if !input.is_aligned() {
-            return None;
-        }
-        (self.gap_anchors.iter())
-            .filter(|anchor| (input.position..self.first_restored_index).contains(&anchor.index))
-            .find_map(|anchor| {
-                let mut frames = input.pending.range(..frame_count);
-                Some((
-                    frames.position(|frame| anchor.matches_frame(input, frame.digest))?,
-                    anchor.index,
-                ))
-            })
-    }
-
-    /// Moves the first `frame_count` pending frames to one record.
-    fn log_late_run(&mut self, index: usize, frame_count: usize, effects: &mut Vec<Effect>) {
-        let input = &mut self.inputs[index];
-        // The log may have these frames of a copy in another encoding, or before its anchors.
-        let next_gap_index = self
-            .gap_indexes
-            .iter()
-            .copied()
-            .find(|index| *index >= input.position);
-        let is_unrelated = input.is_redundant
-            && match input.alignment {
-                Alignment::Unknown => {
-                    next_gap_index != Some(input.position)
-                        && (input.is_delivering || input.position < self.mark.frame_count)
-                }
-                Alignment::Aligned => false,
-                Alignment::Mismatched => true,
-            };
-        if input.is_aligned() && input.position < self.first_restored_index {
-            // Up to the next gap, these are probably duplicates that have no anchor.
-            let end_index = next_gap_index.unwrap_or(self.first_restored_index);
-            input.position = end_index.min(input.position + frame_count as u32);
-        }
-        let frames: Vec<CallerFrame> = (input.pending.drain(..frame_count))
-            .filter(|pending| match pending.digest {
-                Some(_) => !is_unrelated,
-                None => pending.frame.flags == 0 && !input.is_redundant,
-            })
-            .map(|pending| pending.frame)
-            .take(MAX_LATE_FRAME_COUNT.saturating_sub(self.late_frame_count))
-            .collect();
-        if !frames.is_empty() {
-            self.late_frame_count += frames.len();
-            let late = LateFrames {
-                source: input.source,
-                position: input.position,
-                frames: frames.as_bytes().to_vec().into(),
-            };
-            self.append_record(Kind::LateFrames(late), effects);
+            (self.rank_gaps).extend(self.get_last_gap().map(|gap_index| (rank, gap_index)));
         }
     }
 
     /// Appends the pending frames of an input, which becomes the feed.
     fn feed_log(&mut self, now: Timestamp, index: usize, effects: &mut Vec<Effect>) {
         let is_continuous = self.is_continuous(&self.inputs[index]);
+        let follows_copy = self.is_feed_redundant();
         if is_continuous {
             self.repair_losses(index);
         }
@@ -767,11 +730,18 @@ impl Merger {
         {
             input.pending.pop_front();
         }
+        if input.is_redundant && !input.is_aligned() && input.find_content_arrival().is_some() {
+            // The gap stands for these fillers, which may predate the end of the log.
+            while (input.pending.pop_front_if(|frame| frame.digest.is_none())).is_some() {}
+        }
         let mut frames: Vec<_> = input
             .pending
             .drain(..)
             .map(|pending| pending.frame)
             .collect();
+        if std::mem::take(&mut input.has_unlogged_loss) && input.is_redundant {
+            frames[0].flags |= CallerFrame::REVEALS_LOSS;
+        }
         for frame in frames.iter_mut().filter(|_| input.is_redundant) {
             (frame.played_epoch, frame.played_frame_count) = self.played;
         }
@@ -781,7 +751,8 @@ impl Merger {
             let gap = (now - self.appended_at).saturating_sub(FRAME_DURATION * frames.len() as u32);
             // An owner in between may have had the frames that a returning owner lacks.
             let is_returning = input.rank > Some(input.source);
-            let has_gap = !is_continuous || is_returning && frames[0].has_flag(CallerFrame::LOST);
+            let has_gap = !is_continuous
+                || is_returning && (!follows_copy || frames[0].has_flag(CallerFrame::LOST));
             self.start_leg(&frames, has_gap.then_some(gap), effects);
         }
         self.raise_logged_rank(index);
@@ -804,24 +775,39 @@ impl Merger {
             gap_ms: gap.map_or(0, |gap| gap.as_millis() as u32),
             first_sequence: Some(frames[0].sequence),
             first_audio_digest,
+            last_audio_digest: gap.and(self.anchors.back()).map(|anchor| anchor.digest),
             is_continuous: Some(gap.is_none()),
         };
-        self.feed_record_count = self.append_record(Kind::LegStarted(started), effects);
         if gap.is_some() {
-            self.record_gap(first_audio_digest);
+            self.record_gap(&started);
         }
+        self.feed_record_count = self.append_record(Kind::LegStarted(started), effects);
     }
 
-    fn record_gap(&mut self, first_audio_digest: Option<u64>) {
-        let is_redundant =
-            (self.find_input(self.feed)).is_some_and(|index| self.inputs[index].is_redundant);
-        (self.gap_anchors).extend(first_audio_digest.map(|digest| Anchor {
+    fn is_feed_redundant(&self) -> bool {
+        (self.find_input(self.feed)).is_some_and(|index| self.inputs[index].is_redundant)
+    }
+
+    fn record_gap(&mut self, started: &LegStarted) {
+        let is_redundant = self.is_feed_redundant();
+        let last_audio = (started.last_audio_digest).zip(self.mark.frame_count.checked_sub(1));
+        self.gap_anchors
+            .extend(last_audio.map(|(digest, index)| Anchor {
+                digest,
+                index,
+                keypad: 0,
+                is_redundant: true,
+            }));
+        (self.gap_anchors).extend(started.first_audio_digest.map(|digest| Anchor {
             digest,
             index: self.mark.frame_count,
             keypad: 0,
             is_redundant,
         }));
-        self.gap_indexes.push(self.mark.frame_count);
+        self.gaps.push(Gap {
+            index: self.mark.frame_count,
+            frame_count: started.gap_ms / FRAME_DURATION.as_millis() as u32,
+        });
         for input in &mut self.inputs {
             // After a takeover, the duplicates that a source has delivered are not known.
             if input.logged_offset.take().is_some() && !input.is_sequence_known {
@@ -933,7 +919,9 @@ impl Merger {
             && (anchor.is_none() || oldest.frame.has_flag(CallerFrame::LOST))
             && (input.is_aligned() || input.is_redundant)
         {
+            let is_loss = (oldest.frame).has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS);
             let input = &mut self.inputs[index];
+            input.has_unlogged_loss |= is_loss && anchor.is_none();
             input.pending.pop_front();
             input.position += u32::from(input.position == log_index);
         }

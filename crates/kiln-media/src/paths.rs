@@ -1,34 +1,25 @@
-//! The lifetimes of a call's sources.
+//! A call's sources and its owner, and the order in which their decisions are made.
 //!
 //! An input only updates state. [`MediaPaths::advance`] then compares the state with what should be
 //! logged and announced, so the order of inputs needs no special cases.
 
+mod lifetime;
 mod owner;
+mod roles;
 mod source;
 
 use std::time::Duration;
 
 use kiln_protocol::frame::{CallerFrame, FrameAck};
-use kiln_protocol::ingest::controller_control::Kind as Control;
-use kiln_protocol::ingest::{
-    RefusalReason, Refused, Released, SourceKind, SourceRole, SourceState,
-};
+use kiln_protocol::ingest::SourceKind;
 use kiln_protocol::record::record::Kind;
-use kiln_protocol::record::{CloseReason, Record, SourceEnded, SourceStarted};
+use kiln_protocol::record::{CloseReason, Record, SourceStarted};
 use kiln_protocol::{FRAME_DURATION, Timestamp};
 
-use self::owner::{Condition, Ownership, REDIRECT_TIMEOUT};
+use self::owner::{Ownership, REDIRECT_TIMEOUT};
 pub use self::source::Attachment;
 use self::source::{Phase, Source};
 use crate::{Effect, LogMark, Merger, Route, SequenceError};
-
-/// How long the log waits for an unreachable gateway's frames: a 60 s partition, and a reconnection.
-const SOURCE_TIMEOUT: Duration = Duration::from_secs(65);
-/// How often an unreachable source's gateway is checked for a restart.
-const RESTART_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_OPEN_SOURCE_COUNT: usize = 16;
-/// A frame has 16 bits for its source, and the highest range of CSeq numbers is kept for a BYE.
-const MAX_NUMBER: u32 = 60_000;
 
 /// What a controller knows of a source's gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -48,6 +39,11 @@ pub enum GatewayHealth {
 pub trait Gateways {
     /// Returns the health of the client of `route`.
     fn get_health(&self, route: Route) -> GatewayHealth;
+
+    /// Returns whether the gateway that had `source` is heard, or `None` if it is not connected.
+    fn is_live(&self, _source: &SourceStarted) -> Option<bool> {
+        None
+    }
 
     /// Returns whether another process has replaced the one that had `source`.
     fn has_restarted(&self, source: &SourceStarted) -> bool;
@@ -172,6 +168,17 @@ impl MediaPaths {
         }
     }
 
+    /// Counts the log's `idle_duration` before the takeover against the owner's lease. An owner whose
+    /// gateway satisfies `is_live` keeps the whole wait, in which it can attach without a move.
+    pub fn shorten_lease_wait(&mut self, idle_duration: Duration, is_live: impl Fn(&str) -> bool) {
+        let is_live_owner = |source: &Source| {
+            source.get_number() == self.ownership.source && is_live(&source.identity.gateway)
+        };
+        if !self.sources.iter().any(is_live_owner) {
+            self.ownership.shorten_lease_wait(idle_duration);
+        }
+    }
+
     /// See [`Merger::restore_frames`].
     pub fn restore_frames(
         &mut self,
@@ -239,104 +246,6 @@ impl MediaPaths {
                     && source.get_number() > self.ownership.source
                     && !source.has_ended()
             })
-    }
-
-    /// Attaches a source, which is logged first if it is new. [`Effect::Accept`] follows.
-    pub fn attach_source(
-        &mut self,
-        now: Timestamp,
-        attachment: &Attachment,
-        gateways: &impl Gateways,
-        effects: &mut Vec<Effect>,
-    ) -> Result<(), RefusalReason> {
-        let index =
-            match (self.sources.iter()).position(|source| source.matches_attachment(attachment)) {
-                Some(index) => index,
-                None => self.start_source(now, attachment, gateways, effects)?,
-            };
-        let source = &mut self.sources[index];
-        if attachment.resume_counter < source.resume_counter {
-            return Err(RefusalReason::Superseded);
-        }
-        if !source.is_gateway() && matches!(self.line, Line::Closed(_)) {
-            return Err(RefusalReason::CallClosed);
-        }
-        if let Some(route) = source.route.replace(attachment.route) {
-            effects.push(Effect::Release(
-                route,
-                Control::Released(Released { is_closed: false }),
-            ));
-        }
-        if !source.identity.is_redundant && attachment.kind == SourceKind::Stream {
-            source.kind = SourceKind::Stream;
-        }
-        (source.resume_counter, source.played) = (attachment.resume_counter, attachment.played);
-        (source.is_accepted, source.announced) = (false, None);
-        (self.merger).skip_acknowledged_frames(source.get_number(), attachment.acknowledged_count);
-        if source.get_number() == self.ownership.source {
-            self.ownership.record_attachment();
-        }
-        Ok(())
-    }
-
-    fn start_source(
-        &mut self,
-        now: Timestamp,
-        attachment: &Attachment,
-        gateways: &impl Gateways,
-        effects: &mut Vec<Effect>,
-    ) -> Result<usize, RefusalReason> {
-        if attachment.source >= Some(self.next_number) {
-            // A later controller has logged the source.
-            return Err(RefusalReason::NotHosted);
-        }
-        let is_invitation_stale = attachment.kind == SourceKind::Invited
-            && (self.ownership.candidate.is_some()
-                || self.ownership.assess_owner(now, &self.sources, gateways) == Condition::Serving);
-        match self.line {
-            Line::Closed(_) => return Err(RefusalReason::CallClosed),
-            Line::Closing => return Err(RefusalReason::Unavailable),
-            Line::Open => {}
-        }
-        if attachment.source.is_some() || is_invitation_stale || self.next_number > MAX_NUMBER {
-            return Err(RefusalReason::Superseded);
-        }
-        // Copies must leave room for an owner.
-        let limit = MAX_OPEN_SOURCE_COUNT >> u32::from(attachment.kind == SourceKind::Redundant);
-        if self.sources.len() >= limit {
-            return Err(RefusalReason::Unavailable);
-        }
-        let mut source = Source::new(attachment.build_record(self.next_number));
-        self.next_number += 1;
-        (self.merger).add_source(&source.identity);
-        source.start_record_count =
-            (self.merger).append_record(Kind::SourceStarted(source.identity.clone()), effects);
-        self.sources.push(source);
-        Ok(self.sources.len() - 1)
-    }
-
-    /// Records that the routes which satisfy `is_lost` no longer exist.
-    pub fn detach_routes(&mut self, is_lost: impl Fn(Route) -> bool) {
-        for source in &mut self.sources {
-            source.route.take_if(|route| is_lost(*route));
-        }
-        self.feed_route.take_if(|route| is_lost(*route));
-    }
-
-    /// Ends the source on `route` after `frame_count` frames. With a `reason`, the call ends too
-    /// unless the carrier has left that source.
-    pub fn end_source(&mut self, route: Route, frame_count: u32, reason: Option<CloseReason>) {
-        // A carrier also rejects a re-INVITE as unknown while a slow gateway has yet to answer the call.
-        let is_unanswered = self.merger.get_mark().frame_count == 0
-            && self.get_feed_route().is_some_and(|other| other != route);
-        let reason = reason.filter(|reason| *reason != CloseReason::Lost || !is_unanswered);
-        let source = (self.sources.iter_mut()).find(|source| source.route == Some(route));
-        if let Some(source) = source.filter(|source| !source.has_ended()) {
-            source.phase = Phase::Ending {
-                frame_count,
-                reason,
-            };
-        }
     }
 
     /// Records that the call has logged the line's close, which is durable if `reason` is given.
@@ -440,7 +349,7 @@ impl MediaPaths {
             if due_at <= now {
                 due_at = self.ownership.invite_gateway(
                     now,
-                    condition,
+                    gateways,
                     &self.sources,
                     &mut self.merger,
                     self.durable.record_count,
@@ -467,193 +376,12 @@ impl MediaPaths {
             sources,
             ..
         } = self;
-        let condition = ownership.assess_owner(now, sources, gateways);
-        ownership.update_candidate(condition, sources, merger, gateways);
+        ownership.update_candidate(now, sources, merger, gateways);
         ownership.candidate.take_if(|_| self.line != Line::Open);
         merger.set_candidate(ownership.candidate);
         if let Some(source) = ownership.candidate {
             self.deadline =
                 ownership.promote_candidate(now, source, &mut self.next_number, merger, effects);
-        }
-    }
-
-    /// Merges the pending frames, and ends the sources that are complete or have failed for good.
-    fn advance_sources(
-        &mut self,
-        now: Timestamp,
-        gateways: &impl Gateways,
-        effects: &mut Vec<Effect>,
-    ) {
-        let mut finished_indexes = Vec::new();
-        for (index, source) in self
-            .sources
-            .iter_mut()
-            .enumerate()
-            .filter(|(_, source)| !source.has_ended())
-        {
-            let number = source.get_number();
-            let is_reachable = (source.route)
-                .is_some_and(|route| gateways.get_health(route) != GatewayHealth::Down);
-            let is_overdue =
-                !is_reachable || self.line != Line::Open || source.phase != Phase::Open;
-            source.overdue_since = is_overdue.then(|| source.overdue_since.unwrap_or(now));
-            let is_complete = matches!(source.phase, Phase::Ending { frame_count, .. }
-                if frame_count <= self.merger.count_frames(number).0);
-            let has_failed = (source.overdue_since)
-                .is_some_and(|time| now - time >= SOURCE_TIMEOUT)
-                || !is_reachable && gateways.has_restarted(&source.identity);
-            self.merger
-                .set_delivering(number, is_reachable && !is_complete);
-            finished_indexes.extend((is_complete || has_failed).then_some((index, is_complete)));
-            if is_overdue {
-                self.deadline = self.deadline.min(now + RESTART_CHECK_INTERVAL);
-            }
-        }
-        self.merger.advance(now, effects);
-        for (index, is_complete) in finished_indexes {
-            let source = &self.sources[index];
-            let number = source.get_number();
-            if self.merger.has_pending_frames(number) {
-                continue;
-            }
-            if let Phase::Ending {
-                reason: Some(reason),
-                ..
-            } = source.phase
-                && self.can_close_line(now, source, reason, gateways)
-            {
-                effects.push(Effect::CloseLine(reason));
-                self.close_line(None);
-            }
-            if is_complete {
-                self.merger.complete_source(number);
-            }
-            let mut record_count = 0;
-            if self.sources[index].is_gateway() || self.line == Line::Open {
-                let ended = SourceEnded {
-                    source: number,
-                    is_complete,
-                };
-                record_count = self.merger.append_record(Kind::SourceEnded(ended), effects);
-            }
-            self.sources[index].phase = Phase::Ended { record_count };
-        }
-    }
-
-    /// Only the carrier or the owner ends a call. A gateway that the carrier has left sees a stopped
-    /// stream or a timeout, which is not the call's end.
-    fn can_close_line(
-        &self,
-        now: Timestamp,
-        source: &Source,
-        reason: CloseReason,
-        gateways: &impl Gateways,
-    ) -> bool {
-        let has_successor = (self.sources.iter()).any(|other| {
-            self.is_newer_stream(other)
-                && other.get_number() > source.get_number()
-                && !other.has_ended()
-        });
-        let is_entitled = match reason {
-            _ if source.get_number() == self.ownership.source => true,
-            CloseReason::Lost | CloseReason::PlatformFailure => {
-                self.is_newer_stream(source)
-                    && self.ownership.assess_owner(now, &self.sources, gateways)
-                        == Condition::Failed
-            }
-            _ => source.kind != SourceKind::Redundant && !self.is_retired(source),
-        };
-        self.line == Line::Open && is_entitled && !has_successor
-    }
-
-    /// Answers, updates and releases the sources, as far as the records behind that are durable.
-    fn announce_states(&mut self, gateways: &impl Gateways, effects: &mut Vec<Effect>) {
-        let durable_count = self.durable.record_count;
-        let is_closed = matches!(self.line, Line::Closed(_));
-        self.sources.retain(|source| {
-            let is_released = is_closed && !source.is_gateway()
-                || self.line != Line::Closing
-                    && matches!(source.phase, Phase::Ended { record_count } if record_count <= durable_count);
-            let terminal = match is_closed {
-                true => Control::Released(Released { is_closed }),
-                false => Control::Refused(Refused { reason: RefusalReason::Superseded.into(), ..Default::default() }),
-            };
-            effects.extend((source.route.filter(|_| is_released)).map(|route| Effect::Release(route, terminal)));
-            if is_released {
-                self.merger.remove_source(source.get_number());
-            }
-            !is_released
-        });
-        for index in 0..self.sources.len() {
-            let mut state = self.compute_state(&self.sources[index]);
-            state.has_copy = (state.owner_number.is_some()
-                && self.has_copy(&self.sources[index], gateways))
-            .then_some(true);
-            let source = &mut self.sources[index];
-            let Some(route) = source
-                .route
-                .filter(|_| source.start_record_count <= durable_count)
-            else {
-                continue;
-            };
-            if source.has_ended() {
-                continue;
-            }
-            if !std::mem::replace(&mut source.is_accepted, true) {
-                let source = source.get_number();
-                let (_, next_sequence) = self.merger.count_frames(source);
-                effects.push(Effect::Accept {
-                    route,
-                    source,
-                    next_sequence,
-                });
-            }
-            if self.ownership.record_count <= durable_count
-                && source.announced.as_ref() != Some(&state)
-            {
-                source.announced = Some(state.clone());
-                effects.push(Effect::Announce(route, state));
-            }
-        }
-    }
-
-    fn compute_state(&self, source: &Source) -> SourceState {
-        let mut state = SourceState::default();
-        if source.get_number() == self.ownership.source {
-            state.set_role(SourceRole::Owner);
-            state.owner_number = Some(self.ownership.number);
-        } else if self.is_retired(source) {
-            state.set_role(SourceRole::Retired);
-        }
-        if let Line::Closed(reason) = self.line {
-            state.set_close_reason(reason);
-        }
-        state
-    }
-
-    /// Returns whether a healthy gateway other than that of `owner` has a redundant source.
-    fn has_copy(&self, owner: &Source, gateways: &impl Gateways) -> bool {
-        let owner_index = owner.route.map(|route| route.client_index);
-        let copies = (self.sources.iter())
-            .filter(|copy| copy.kind == SourceKind::Redundant && !copy.has_ended());
-        copies.filter_map(|copy| copy.route).any(|route| {
-            Some(route.client_index) != owner_index
-                && gateways.get_health(route) == GatewayHealth::Healthy
-        })
-    }
-
-    /// Returns whether the carrier has left `source` for the owner, or will never move to it.
-    fn is_retired(&self, source: &Source) -> bool {
-        let (number, ownership) = (source.get_number(), &self.ownership);
-        match source.kind {
-            SourceKind::Redundant => false,
-            SourceKind::Invited if number > ownership.number => ownership.candidate != Some(number),
-            // The frames of a returning owner do not show that the carrier has moved back to it.
-            _ if ownership.number > ownership.source => false,
-            _ => {
-                number < self.played_source
-                    || number < ownership.source && self.merger.count_frames(ownership.source).0 > 0
-            }
         }
     }
 

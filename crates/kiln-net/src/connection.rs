@@ -6,6 +6,7 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kiln_protocol::ingest::PacketCounts;
 use kiln_protocol::node::{ClusterId, Hello, HelloReply, Service, hello_reply};
 use kiln_protocol::{ConnectionId, Message};
 use mio::unix::SourceFd;
@@ -16,6 +17,7 @@ use crate::Event;
 use crate::handshake::negotiate_version;
 use crate::inbox::Inbox;
 use crate::outbox::Outbox;
+use crate::socket::read_packet_totals;
 
 const MAX_HELLO_BYTES: usize = 1024;
 /// A connection yields to the others after reading this much.
@@ -42,6 +44,8 @@ pub(crate) struct Connection {
     pub(crate) is_flush_scheduled: bool,
     /// The peer has closed, so a short read does not mean that the socket has nothing more to report.
     pub(crate) is_read_closed: bool,
+    /// The sum of what `take_packet_counts` has returned, modulo 2³².
+    packet_totals: PacketCounts,
 }
 
 /// Turns a connection's plaintext into events.
@@ -136,11 +140,25 @@ impl Connection {
             has_write_interest: false,
             is_flush_scheduled: false,
             is_read_closed: false,
+            packet_totals: PacketCounts::default(),
         }
     }
 
     pub(crate) fn is_established(&self) -> bool {
         !self.receiver.is_connecting && self.receiver.service.is_some()
+    }
+
+    pub(crate) fn take_packet_counts(&mut self) -> Option<PacketCounts> {
+        let totals = read_packet_totals(self.stream.as_ref()?)?;
+        let take_increase = |previous: &mut u32, total: u32| {
+            let increase = (total.wrapping_sub(*previous) as i32).max(0) as u32;
+            *previous = previous.wrapping_add(increase);
+            increase
+        };
+        Some(PacketCounts {
+            sent_count: take_increase(&mut self.packet_totals.sent_count, totals.sent_count),
+            lost_count: take_increase(&mut self.packet_totals.lost_count, totals.lost_count),
+        })
     }
 
     pub(crate) fn attach_stream(

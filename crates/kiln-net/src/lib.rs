@@ -56,14 +56,9 @@ pub fn read_clock() -> Timestamp {
     Timestamp::from_micros(read_micros(ClockId::Monotonic))
 }
 
-/// Reads this thread's total time on a core and its total wait for one, if the kernel counts them.
-pub fn read_thread_times() -> Option<(std::time::Duration, std::time::Duration)> {
-    let text = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
-    let mut durations = text
-        .split(' ')
-        .map_while(|field| field.parse().ok())
-        .map(std::time::Duration::from_nanos);
-    durations.next().zip(durations.next())
+/// Reads this thread's user plus system CPU time. It costs a system call.
+pub fn read_thread_cpu_time() -> std::time::Duration {
+    std::time::Duration::from_micros(read_micros(ClockId::ThreadCPUTime))
 }
 
 /// Reads this process's user plus system CPU time, in microseconds. It costs a system call.

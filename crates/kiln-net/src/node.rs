@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use kiln_protocol::ingest::PacketCounts;
 use kiln_protocol::node::{Member, MemberList, NodeStatus, Service};
 use kiln_protocol::{ConnectionId, Message, Timestamp};
 use signal_hook::consts::{SIGTERM, SIGUSR1, SIGUSR2};
@@ -181,6 +182,11 @@ impl Node {
     pub fn send_parts(&mut self, connection: ConnectionId, parts: &[Bytes]) {
         self.transport
             .enqueue_message(connection, |outbox| outbox.push_parts(parts));
+    }
+
+    /// Returns the packets that `connection` has sent and lost since the last call, if it uses TCP.
+    pub fn take_packet_counts(&mut self, connection: ConnectionId) -> Option<PacketCounts> {
+        (self.transport.get_connection_mut(connection)?).take_packet_counts()
     }
 
     /// Closes `connection`. No further event names it.

@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::Duration;
 
+use kiln_protocol::ingest::PacketCounts;
 use socket2::{Domain, SockAddr, Socket, TcpKeepalive, Type};
 
 const LISTEN_BACKLOG: i32 = 4096;
@@ -123,6 +124,30 @@ pub fn read_drop_count(socket: &impl AsRawFd) -> io::Result<u32> {
         0 => Ok(counters[libc::SK_MEMINFO_DROPS as usize]),
         _ => Err(io::Error::last_os_error()),
     }
+}
+
+/// Returns the data segments that a TCP `stream` has sent and lost, modulo 2³². A retransmission
+/// counts as a loss until the peer reports it as a duplicate.
+#[allow(unsafe_code)]
+pub(crate) fn read_packet_totals(stream: &Socket) -> Option<PacketCounts> {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: `tcp_info` holds only integers, and the kernel writes at most `length` bytes to it.
+    let (result, info) = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let (fd, pointer) = (stream.as_raw_fd(), (&raw mut info).cast());
+        let result = libc::getsockopt(
+            fd,
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            pointer,
+            &raw mut length,
+        );
+        (result, info)
+    };
+    (result == 0).then(|| PacketCounts {
+        sent_count: info.tcpi_data_segs_out,
+        lost_count: info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups),
+    })
 }
 
 fn create_unix_socket() -> io::Result<Socket> {

@@ -232,6 +232,10 @@ impl Transport {
             .filter(|connection| connection.receiver.id == id)
     }
 
+    pub(crate) fn get_connection_mut(&mut self, id: ConnectionId) -> Option<&mut Connection> {
+        find_connection(&mut self.connections, id)
+    }
+
     pub(crate) fn close(&mut self, id: ConnectionId) {
         if let Some(connection) = find_connection(&mut self.connections, id) {
             // A last message is sent if the socket has room for it.

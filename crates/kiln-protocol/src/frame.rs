@@ -69,6 +69,8 @@ impl CallerFrame {
     pub const ON_HOLD: u8 = 16;
     /// With `LOST` or `REVEALS_LOSS`: the client itself may have dropped the packets.
     pub const CLIENT_LOSS: u8 = 32;
+    /// The carrier has reported a recent loss of the agent's audio that could hide a word.
+    pub const PLAYOUT_LOSS: u8 = 64;
 
     /// Returns whether any of `flags` is set.
     #[inline]
@@ -96,8 +98,14 @@ pub struct SentFrame {
 /// Returns the part of `frames`, which are in order, whose `caller_index` is in `range`.
 #[inline]
 pub fn slice_sent_frames(frames: &[SentFrame], range: std::ops::Range<u32>) -> &[SentFrame] {
-    let frames = &frames[frames.partition_point(|frame| frame.caller_index < range.start)..];
-    &frames[..frames.partition_point(|frame| frame.caller_index < range.end)]
+    // A search misses the cache at each step, and the range nearly always includes both ends.
+    let count_before = |frames: &[SentFrame], index| match frames {
+        [first, ..] if first.caller_index >= index => 0,
+        [.., last] if last.caller_index < index => frames.len(),
+        _ => frames.partition_point(|frame| frame.caller_index < index),
+    };
+    let frames = &frames[count_before(frames, range.start)..];
+    &frames[..count_before(frames, range.end)]
 }
 
 /// A caller frame on an ingest connection.

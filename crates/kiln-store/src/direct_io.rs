@@ -29,6 +29,22 @@ pub(crate) fn enable_direct_io(_file: &File) -> io::Result<()> {
     Ok(())
 }
 
+/// Calls `visit` with `range` of a file of whole pages. `range` has at most [`CHUNK_BYTES`].
+pub(crate) fn read_unaligned(
+    file: &File,
+    range: Range<usize>,
+    visit: &mut dyn FnMut(&[u8]),
+) -> io::Result<()> {
+    let start = range.start / PAGE_BYTES * PAGE_BYTES;
+    CHUNK.with_borrow_mut(|chunk| {
+        chunk.resize(HUGE_PAGE_BYTES);
+        let pages = &mut chunk[..range.end.next_multiple_of(PAGE_BYTES) - start];
+        file.read_exact_at(pages, start as u64)?;
+        visit(&pages[range.start - start..][..range.len()]);
+        Ok(())
+    })
+}
+
 /// Replaces the content of `file` and syncs it, without delaying journals on the same disk. A
 /// buffered write would put the whole file in the device's queue at its sync.
 ///

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::aligned_buffer::{AlignedBuffer, PAGE_BYTES};
-use crate::direct_io::{CHUNK_BYTES, enable_direct_io};
+use crate::direct_io::{CHUNK_BYTES, enable_direct_io, read_unaligned};
 use crate::segments::Device;
 use crate::{IoMode, Location, Settings};
 
@@ -80,16 +80,6 @@ impl FileDevice {
             .saturating_add(allocated_bytes)
             .saturating_sub(RESERVED_BYTES)
             .max(segment_bytes))
-    }
-
-    /// Loads a segment into the page cache.
-    pub fn prefetch_segment(&self, segment: u32) -> io::Result<()> {
-        let file = File::open(&self.get_file(segment)?.path)?;
-        io::copy(
-            &mut io::BufReader::with_capacity(CHUNK_BYTES, file),
-            &mut io::sink(),
-        )
-        .map(drop)
     }
 
     fn open_existing_files(&self) -> io::Result<()> {
@@ -211,14 +201,9 @@ impl Device for FileDevice {
         Ok(Bytes::from_owner(buffer).slice(..length))
     }
 
-    /// Uses the page cache, because neighbouring bytes are usually read next.
-    fn read_locations(&self, locations: &[Location], output: &mut Vec<u8>) -> io::Result<()> {
-        let file = File::open(&self.get_file(locations[0].segment)?.path)?;
-        locations.iter().try_for_each(|location| {
-            let start = output.len();
-            output.resize(start + location.length as usize, 0);
-            file.read_exact_at(&mut output[start..], location.offset.into())
-        })
+    fn read_location(&self, location: Location, visit: &mut dyn FnMut(&[u8])) -> io::Result<()> {
+        let range = location.offset as usize..location.end().offset as usize;
+        read_unaligned(&self.get_file(location.segment)?.file, range, visit)
     }
 
     fn delete_segment(&self, segment: u32) -> io::Result<()> {
@@ -227,7 +212,6 @@ impl Device for FileDevice {
         };
         let spare_path = file.path.with_extension(SPARE_EXTENSION);
         fs::rename(&file.path, &spare_path)?;
-        self.directory.sync_all()?;
         self.spares.lock().push_back((spare_path, Instant::now()));
         Ok(())
     }

@@ -13,7 +13,6 @@ use crate::aligned_buffer::AlignedBuffer;
 use crate::file_device::FileDevice;
 use crate::format::Batch;
 use crate::journal::{Completion, MAX_BATCH_BYTES, Queues, ReadJob};
-use crate::read::Prefetcher;
 use crate::scan::scan_device;
 use crate::segments::Segments;
 use crate::{Journal, Location, OpenError, ScanReport, Settings};
@@ -137,12 +136,7 @@ impl Executor {
     }
 
     fn run_reads(&self, jobs: Receiver<ReadJob>, device: &FileDevice) {
-        let mut prefetcher = Prefetcher::default();
         for job in jobs {
-            for segment in prefetcher.select_segments(&job.reads) {
-                // The reads report any error.
-                let _ = device.prefetch_segment(segment);
-            }
             if !self.send_completion(job.execute(device)) {
                 return;
             }

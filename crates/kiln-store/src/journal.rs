@@ -11,6 +11,7 @@ use bytes::Bytes;
 use crate::aligned_buffer::AlignedBuffer;
 use crate::file_device::RESERVED_BYTES;
 use crate::format::{BATCH_HEADER_BYTES, BLOB_HEADER_BYTES, Batch};
+use crate::read::execute_reads;
 use crate::segments::{Device, Segments};
 use crate::settings::Limits;
 use crate::{Location, Position, ScatteredRead};
@@ -68,10 +69,7 @@ pub(crate) struct ReadJob {
 
 impl ReadJob {
     pub fn execute(self, device: &dyn Device) -> Completion {
-        Completion::Read(
-            self.id,
-            self.reads.iter().map(|read| read.execute(device)).collect(),
-        )
+        Completion::Read(self.id, execute_reads(&self.reads, device))
     }
 }
 
@@ -224,7 +222,7 @@ impl Journal {
 
     /// Runs `read` on the calling thread.
     pub fn read_blocking(&self, read: &ScatteredRead) -> io::Result<Bytes> {
-        read.execute(&*self.device)
+        execute_reads(std::slice::from_ref(read), &*self.device).remove(0)
     }
 
     /// Directs later appends to a new segment, unless the active one is empty.

@@ -293,16 +293,14 @@ impl Device for MemoryDevice {
         ))
     }
 
-    fn read_locations(&self, locations: &[Location], output: &mut Vec<u8>) -> io::Result<()> {
+    fn read_location(&self, location: Location, visit: &mut dyn FnMut(&[u8])) -> io::Result<()> {
         let disk = self.content.lock();
-        for location in locations {
-            let content = disk
-                .0
-                .get(&location.segment)
-                .ok_or(io::ErrorKind::NotFound)?;
-            let range = location.offset as usize..location.end().offset as usize;
-            output.extend(content.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
-        }
+        let content = disk
+            .0
+            .get(&location.segment)
+            .ok_or(io::ErrorKind::NotFound)?;
+        let range = location.offset as usize..location.end().offset as usize;
+        visit(content.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
     }
 

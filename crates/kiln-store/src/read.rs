@@ -1,17 +1,15 @@
 //! Reading synced bytes back while the journal is open.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use bytes::Bytes;
 
+use crate::direct_io::CHUNK_BYTES;
 use crate::segments::Device;
 use crate::{Location, compute_crc32c};
 
-/// With this many locations in one segment, one sequential read of it is cheaper than seeks.
-const MIN_PREFETCHED_LOCATIONS: usize = 256;
-/// The number of prefetched segments that are assumed to be in the page cache still.
-const CACHED_SEGMENT_COUNT: usize = 128;
+/// Reading this many unneeded bytes costs a disk about as much as another request.
+const MAX_GAP_BYTES: u32 = 64 << 10;
 
 /// Parts of synced blobs, to be concatenated.
 #[derive(Clone, Debug)]
@@ -22,53 +20,90 @@ pub struct ScatteredRead {
     pub checksum: u32,
 }
 
-impl ScatteredRead {
-    pub(crate) fn execute(&self, device: &dyn Device) -> io::Result<Bytes> {
-        let byte_count = self
-            .locations
-            .iter()
-            .map(|location| location.length as usize)
-            .sum();
-        let mut output = Vec::with_capacity(byte_count);
-        for locations in self
-            .locations
-            .chunk_by(|first, second| first.segment == second.segment)
-        {
-            device.read_locations(locations, &mut output)?;
+/// Bytes to copy into the output of one read.
+struct Piece {
+    location: Location,
+    read_index: u32,
+    output_offset: u32,
+}
+
+/// Runs `reads` in one pass over the device, in requests of at most [`CHUNK_BYTES`].
+pub(crate) fn execute_reads(
+    reads: &[ScatteredRead],
+    device: &dyn Device,
+) -> Vec<io::Result<Bytes>> {
+    let (mut pieces, mut outputs) = (Vec::new(), Vec::new());
+    for (read, read_index) in reads.iter().zip(0..) {
+        let mut output_offset = 0;
+        for location in read.locations.iter().flat_map(split_location) {
+            pieces.push(Piece {
+                location,
+                read_index,
+                output_offset,
+            });
+            output_offset += location.length;
         }
-        if compute_crc32c(0, &output) != self.checksum {
-            let message = format!(
-                "journal data from {:?} on fails its checksum",
-                self.locations.first()
-            );
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-        }
-        Ok(output.into())
+        outputs.push(Ok(vec![0; output_offset as usize]));
     }
-}
-
-/// Loads the segments that many reads touch into the page cache.
-#[derive(Default)]
-pub(crate) struct Prefetcher {
-    cached_segments: VecDeque<u32>,
-}
-
-impl Prefetcher {
-    /// Returns the segments to load before `reads`.
-    pub fn select_segments(&mut self, reads: &[ScatteredRead]) -> Vec<u32> {
-        let mut counts = BTreeMap::<u32, usize>::new();
-        for location in reads.iter().flat_map(|read| &read.locations) {
-            *counts.entry(location.segment).or_default() += 1;
-        }
-        counts.retain(|segment, count| {
-            *count >= MIN_PREFETCHED_LOCATIONS && !self.cached_segments.contains(segment)
+    pieces.sort_unstable_by_key(|piece| piece.location);
+    let mut remaining = &pieces[..];
+    while let Some((request, pieces)) = take_request(&mut remaining) {
+        let result = device.read_location(request, &mut |bytes| {
+            for piece in pieces {
+                let Location { offset, length, .. } = piece.location;
+                let source = &bytes[(offset - request.offset) as usize..][..length as usize];
+                if let Ok(output) = &mut outputs[piece.read_index as usize] {
+                    output[piece.output_offset as usize..][..source.len()].copy_from_slice(source);
+                }
+            }
         });
-        self.cached_segments.extend(counts.keys());
-        let excess_count = self
-            .cached_segments
-            .len()
-            .saturating_sub(CACHED_SEGMENT_COUNT);
-        self.cached_segments.drain(..excess_count);
-        counts.into_keys().collect()
+        if let Err(error) = result {
+            for piece in pieces {
+                outputs[piece.read_index as usize] =
+                    Err(io::Error::new(error.kind(), error.to_string()));
+            }
+        }
     }
+    (reads.iter().zip(outputs))
+        .map(|(read, output)| verify_output(read, output?))
+        .collect()
+}
+
+fn split_location(location: &Location) -> impl Iterator<Item = Location> {
+    let end = location.end().offset;
+    (location.offset..end)
+        .step_by(CHUNK_BYTES)
+        .map(move |offset| Location {
+            offset,
+            length: (end - offset).min(CHUNK_BYTES as u32),
+            ..*location
+        })
+}
+
+/// Removes the first of the sorted `pieces` and its neighbours, and returns them with their bounds.
+fn take_request<'a>(pieces: &mut &'a [Piece]) -> Option<(Location, &'a [Piece])> {
+    let mut request = pieces.first()?.location;
+    let mut piece_count = 0;
+    for Piece { location, .. } in *pieces {
+        if location.segment != request.segment
+            || location.offset > request.end().offset + MAX_GAP_BYTES
+            || location.end().offset > request.offset + CHUNK_BYTES as u32
+        {
+            break;
+        }
+        request.length = request.length.max(location.end().offset - request.offset);
+        piece_count += 1;
+    }
+    Some((request, pieces.split_off(..piece_count)?))
+}
+
+fn verify_output(read: &ScatteredRead, output: Vec<u8>) -> io::Result<Bytes> {
+    if compute_crc32c(0, &output) != read.checksum {
+        let message = format!(
+            "journal data from {:?} on fails its checksum",
+            read.locations.first()
+        );
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    Ok(output.into())
 }

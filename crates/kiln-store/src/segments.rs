@@ -20,9 +20,9 @@ pub(crate) trait Device: Send + Sync {
     fn write_synced(&self, segment: u32, offset: u32, bytes: &[u8]) -> io::Result<()>;
     /// Reads all of `segment`.
     fn read_segment(&self, segment: u32) -> io::Result<Bytes>;
-    /// Appends the bytes at `locations`, which are all in one segment, to `output`.
-    fn read_locations(&self, locations: &[Location], output: &mut Vec<u8>) -> io::Result<()>;
-    /// Durably deletes `segment`.
+    /// Calls `visit` with the bytes at `location`, of which there are at most 1 MiB.
+    fn read_location(&self, location: Location, visit: &mut dyn FnMut(&[u8])) -> io::Result<()>;
+    /// Deletes `segment`, durably by the end of the next `create_segment`.
     fn delete_segment(&self, segment: u32) -> io::Result<()>;
 }
 

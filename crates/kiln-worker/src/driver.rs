@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use kiln_liveness::LoopMeter;
+use kiln_liveness::{LoopMeter, LoopSample};
 use kiln_net::{Event, Node, read_clock, read_cpu_us};
 use kiln_protocol::node::NodeStatus;
 use kiln_protocol::worker::{AgentDescription, ToWorker};
@@ -84,7 +84,8 @@ pub fn run(settings: Settings, mut node: Node, model: impl Model) -> io::Result<
             loop_meter = LoopMeter::new(now);
         }
         loop_utilization = loop_meter
-            .poll_utilization(now, || None)
+            .finish_pass(now, Duration::default)
+            .map(LoopSample::compute_pass_utilization)
             .or(loop_utilization);
         while let Some((connection, mut message)) = worker.poll_transmit() {
             if now >= next_cpu_sample_at {

@@ -2,18 +2,34 @@
 //! share of every role's CPU time in a virtual machine. See `journal/heap.md`.
 //!
 //! Workers use the system allocator instead of mimalloc, because huge pages would multiply their memory.
+//! Those with speech models switch with [`enable_huge_pages`].
 
 #![allow(unsafe_code)]
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
-use libmimalloc_sys::{mi_option_purge_delay, mi_option_set_default};
+use libmimalloc_sys::{mi_any_heap_contains, mi_option_purge_delay, mi_option_set_default};
 use mimalloc::MiMalloc;
 use rustix::fs::{Mode, OFlags};
 
 /// How long free memory stays resident, so that periodic work does not fault it in again.
 const PURGE_DELAY_MS: std::ffi::c_long = 2500;
+
+const MAX_PREFAULT_BYTES: usize = 256 << 20;
+const MAX_RESERVE_BYTES: usize = 96 << 20;
+/// A replica needs only the replies to a burst of takeovers.
+const MAX_LOG_RESERVE_BYTES: usize = 36 << 20;
+/// A larger replica's reserve is not refilled, so that it adds nothing to the peak of an archive outage.
+const MAX_LOG_REFILL_RESIDENT_BYTES: usize = 400 << 20;
+/// mimalloc keeps blocks of these sizes in separate regions.
+const RESERVE_BLOCK_BYTES: [usize; 3] = [4 << 10, 32 << 10, 1 << 20];
+const RESERVE_INTERVAL: Duration = Duration::from_secs(2);
+/// A run of slow faults would stall an event loop on the same core, so a refill pauses between them.
+const SLOW_FAULT_DURATION: Duration = Duration::from_millis(3);
+const REFILL_PAUSE: Duration = Duration::from_millis(200);
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
@@ -27,22 +43,83 @@ static IS_WORKER: LazyLock<bool> = LazyLock::new(|| {
     buffer[..length].split(|byte| *byte == 0).nth(1) == Some(b"worker")
 });
 
+static HAS_SWITCHED: AtomicBool = AtomicBool::new(false);
+
 struct Allocator;
 
-/// Configures the allocator before the process starts a second thread.
-pub(crate) fn configure_heap() {
-    // SAFETY: the process has one thread so far.
-    unsafe { mi_option_set_default(mi_option_purge_delay, PURGE_DELAY_MS) };
+/// Makes a worker's later allocations with mimalloc. Huge pages more than halve recognition time.
+pub(crate) fn enable_huge_pages() {
+    HAS_SWITCHED.store(true, Ordering::Relaxed);
 }
 
-/// Calls a method of this process's allocator.
+/// Configures the allocator before the process starts a second thread.
+///
+/// In the roles on the audio path, free memory stays resident and a thread faults in more ahead of its use.
+/// A takeover or a backlog grows the heap at once, and each new huge page can stall an event loop for 10 ms.
+pub(crate) fn configure_heap() {
+    let command = std::env::args_os().nth(1).unwrap_or_default();
+    let limits = match command.to_str() {
+        Some("controller" | "gateway") => Some((MAX_RESERVE_BYTES, usize::MAX)),
+        Some("log") => Some((MAX_LOG_RESERVE_BYTES, MAX_LOG_REFILL_RESIDENT_BYTES)),
+        _ => None,
+    };
+    let purge_delay_ms = limits.map_or(PURGE_DELAY_MS, |_| -1);
+    // SAFETY: the process has one thread so far.
+    unsafe { mi_option_set_default(mi_option_purge_delay, purge_delay_ms) };
+    if let Some((max_bytes, max_resident_bytes)) = limits {
+        std::thread::spawn(move || {
+            while refill_reserve(max_bytes, max_resident_bytes).is_some() {
+                std::thread::sleep(RESERVE_INTERVAL);
+            }
+        });
+    }
+}
+
+/// Touches and frees a third of the heap's resident size.
+fn refill_reserve(max_bytes: usize, max_resident_bytes: usize) -> Option<()> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let mut fields = status.split_once("RssAnon:")?.1.split_whitespace();
+    let resident_bytes = fields.next()?.parse::<usize>().ok()? << 10;
+    let max_bytes = max_bytes.min(max_resident_bytes.saturating_sub(resident_bytes));
+    touch_memory((resident_bytes / 3).min(max_bytes), REFILL_PAUSE);
+    Some(())
+}
+
+/// Faults in `byte_count` bytes in the background, so that a surge of calls does not spend CPU time on that.
+pub(crate) fn prefault_heap(byte_count: usize) {
+    std::thread::spawn(move || touch_memory(byte_count.min(MAX_PREFAULT_BYTES), Duration::ZERO));
+}
+
+/// Sleeps for `pause` after each slow fault.
+fn touch_memory(byte_count: usize, pause: Duration) {
+    let region_bytes = byte_count / RESERVE_BLOCK_BYTES.len();
+    let sizes = (RESERVE_BLOCK_BYTES.into_iter())
+        .flat_map(|size| std::iter::repeat_n(size, region_bytes / size));
+    std::hint::black_box(Vec::from_iter(sizes.map(|size| {
+        let (started_at, mut block) = (Instant::now(), Vec::with_capacity(size));
+        block.push(1u8);
+        if started_at.elapsed() >= SLOW_FAULT_DURATION {
+            std::thread::sleep(pause);
+        }
+        block
+    })));
+}
+
+/// Calls a method of the allocator that made `$block`, or else of the one for new blocks.
 macro_rules! call_backend {
-    ($method:ident $arguments:tt) => {
-        if *IS_WORKER { System.$method $arguments } else { MiMalloc.$method $arguments }
+    ($method:ident $arguments:tt $(, $block:ident)?) => {
+        if !*IS_WORKER
+            || (HAS_SWITCHED.load(Ordering::Relaxed) $(&& mi_any_heap_contains($block.cast()))?)
+        {
+            MiMalloc.$method $arguments
+        } else {
+            System.$method $arguments
+        }
     };
 }
 
-// SAFETY: `IS_WORKER` never changes, so each block returns to the allocator that made it.
+// SAFETY: `IS_WORKER` never changes and `HAS_SWITCHED` is never cleared, so each block returns to the
+// allocator that made it.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
@@ -56,12 +133,12 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe { call_backend!(dealloc(block, layout)) }
+        unsafe { call_backend!(dealloc(block, layout), block) }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        unsafe { call_backend!(realloc(block, layout, new_size)) }
+        unsafe { call_backend!(realloc(block, layout, new_size), block) }
     }
 }
 

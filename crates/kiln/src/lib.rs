@@ -95,7 +95,13 @@ impl Application<'_> {
     pub fn run(self) -> ExitCode {
         let command = CommandLine::parse().command;
         heap::configure_heap();
-        process::set_up_process()
+        let log_filter = match command {
+            // The warnings of simulated nodes would hide the failed seeds.
+            #[cfg(feature = "simulator")]
+            Command::Simulate(_) => "off",
+            _ => "warn,kiln=info",
+        };
+        process::set_up_process(log_filter)
             .and_then(|()| run_command(command, self))
             .unwrap_or_else(|error| {
                 eprintln!("error: {error:#}");
@@ -122,10 +128,14 @@ fn run_command(command: Command, application: Application) -> Result<ExitCode> {
         Command::Calls(arguments) => return commands::calls::run(arguments),
         Command::Actions(arguments) => return commands::actions::run(arguments),
         #[cfg(feature = "benchmark")]
-        Command::Bench(arguments) => return commands::bench::run(arguments),
+        Command::Bench(arguments) => {
+            process::grow_descriptor_table()?;
+            return commands::bench::run(arguments);
+        }
         #[cfg(feature = "simulator")]
         Command::Simulate(arguments) => return commands::simulate::run(arguments),
         Command::Gateway(arguments) => {
+            process::grow_descriptor_table()?;
             nodes::gateway::run(&arguments.load_context("gateway", None)?)
         }
         Command::Controller(arguments) => nodes::controller::run(

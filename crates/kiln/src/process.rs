@@ -10,8 +10,10 @@ use tracing_subscriber::prelude::*;
 
 /// How late a simulated model's timer may fire. See `journal/worker-wake-ups.md`.
 const BATCH_TIMER_SLACK_NS: u64 = 2_000_000;
+/// More than the sockets of a gateway with 10,000 SIP calls. The table takes 256 KiB.
+const DESCRIPTOR_TABLE_SIZE: u64 = 1 << 15;
 
-pub(crate) fn set_up_process() -> Result<()> {
+pub(crate) fn set_up_process(default_log_filter: &str) -> Result<()> {
     if let Ok(supervisor_pid) = std::env::var("KILN_SUPERVISOR_PID") {
         // No node outlives its supervisor, even if that is killed.
         rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
@@ -48,7 +50,7 @@ pub(crate) fn set_up_process() -> Result<()> {
 
     let filter: Targets = std::env::var("KILN_LOG")
         .as_deref()
-        .unwrap_or("warn,kiln=info")
+        .unwrap_or(default_log_filter)
         .parse()
         .context("KILN_LOG")?;
     // The SIP library logs whole messages, which hold callers' numbers.
@@ -70,4 +72,13 @@ pub(crate) fn set_batch_scheduling() {
     let _ = rustix::thread::set_current_timer_slack(NonZeroU64::new(BATCH_TIMER_SLACK_NS));
     // SAFETY: the kernel only reads the parameter.
     unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
+}
+
+/// Grows the descriptor table now. Once a process has threads, each doubling of the table blocks the
+/// thread that opens a socket for an RCU grace period of up to 50 ms, which callers hear as stutter.
+pub(crate) fn grow_descriptor_table() -> Result<()> {
+    let limit = rustix::process::getrlimit(Resource::Nofile).current;
+    let size = limit.unwrap_or(u64::MAX).min(DESCRIPTOR_TABLE_SIZE);
+    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), size as i32 - 1)?;
+    Ok(())
 }

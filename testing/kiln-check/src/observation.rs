@@ -411,7 +411,24 @@ impl HeardRun {
     }
 
     pub(crate) fn ends_word(&self) -> bool {
-        u32::from(self.first.position) + self.frame_count >= u32::from(self.first.frame_count)
+        self.count_remaining_frames() == 0
+    }
+
+    /// Counts the frames of the word that follow this run.
+    pub(crate) fn count_remaining_frames(&self) -> u32 {
+        u32::from(self.first.frame_count)
+            .saturating_sub(u32::from(self.first.position) + self.frame_count)
+    }
+
+    /// Returns whether `next` is a later part of the same playout of the same word.
+    pub(crate) fn precedes_in_word(&self, next: &Self) -> bool {
+        next.first.position > self.first.position
+            && self.first
+                == AgentWordFrame {
+                    position: self.first.position,
+                    frame_index: self.first.frame_index,
+                    ..next.first
+                }
     }
 
     /// Returns whether `frame` is the next frame of the same word.

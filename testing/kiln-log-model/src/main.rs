@@ -19,7 +19,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let checker = model
         .checker()
         .threads(std::thread::available_parallelism()?.get())
-        .spawn_bfs()
+        // The queue of a breadth-first search exceeds 32 GB with two restarts.
+        .spawn_dfs()
         .report(&mut stateright::report::WriteReporter::new(
             &mut std::io::stderr(),
         ))

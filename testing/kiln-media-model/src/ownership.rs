@@ -137,6 +137,8 @@ impl Rules {
                 (state.log, state.unsynced_record_count) = (state.durable_log.clone(), 0);
                 let (records, frames) = (state.log.list_records(), state.log.list_frames());
                 let mut paths = MediaPaths::restore(now, &records, frames.len() as u32);
+                let [first, second] = state.gateways.map(|gateway| gateway.lease_started_at);
+                paths.shorten_lease_wait(now - first.max(second), |_| false);
                 paths.restore_frames(now, now, &records, &frames);
                 state.controllers.push(paths);
             }

@@ -152,19 +152,27 @@ async fn put_object(
         byte_count: content.len(),
         modified: jiff::Timestamp::now(),
     };
-    {
+    let existing = {
         let mut objects = server.objects.lock();
-        let etag = objects.get(&path).map(|(current, _)| current.format_etag());
-        if must_be_absent && etag.is_some()
-            || expected_etag.is_some_and(|expected| etag.is_none_or(|etag| *expected != etag))
-        {
+        let current = objects.get(&path).map(|(current, _)| *current);
+        if expected_etag.is_some_and(|expected| {
+            current.is_none_or(|current| *expected != current.format_etag())
+        }) {
             return Err(StatusCode::PRECONDITION_FAILED);
         }
-        objects.insert(path.clone(), (metadata, content));
-    }
+        let existing = current.filter(|_| must_be_absent);
+        if existing.is_none() {
+            objects.insert(path.clone(), (metadata, content));
+        }
+        existing
+    };
+    // A conflict also confirms the object, and may answer the retry of a failed broadcast.
     server
-        .broadcast_update(&vec![(path, Some(metadata))])
+        .broadcast_update(&vec![(path, existing.or(Some(metadata)))])
         .await?;
+    if existing.is_some() {
+        return Err(StatusCode::PRECONDITION_FAILED);
+    }
     Ok([(header::ETAG, metadata.format_etag())].into_response())
 }
 

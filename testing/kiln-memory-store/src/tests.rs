@@ -1,9 +1,16 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use axum::extract::Request;
+use axum::http::StatusCode;
+use axum::middleware::{Next, from_fn};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::net::TcpListener;
 
-async fn start_two_servers() -> [AmazonS3; 2] {
+/// The second server fails its first `failure_count` requests.
+async fn start_two_servers(failure_count: usize) -> [AmazonS3; 2] {
     let listeners = [
         TcpListener::bind("127.0.0.1:0").await.unwrap(),
         TcpListener::bind("127.0.0.1:0").await.unwrap(),
@@ -12,10 +19,18 @@ async fn start_two_servers() -> [AmazonS3; 2] {
         .each_ref()
         .map(|listener| format!("http://{}", listener.local_addr().unwrap()));
     for (index, listener) in listeners.into_iter().enumerate() {
-        tokio::spawn(crate::serve_objects(
-            listener,
-            crate::build_router(urls.to_vec(), index),
-        ));
+        let request_count = Arc::new(AtomicUsize::new(0));
+        let inject_failures = from_fn(move |request: Request, next: Next| {
+            let fails = index == 1 && request_count.fetch_add(1, Ordering::Relaxed) < failure_count;
+            async move {
+                match fails {
+                    true => Err(StatusCode::SERVICE_UNAVAILABLE),
+                    false => Ok(next.run(request).await),
+                }
+            }
+        });
+        let router = crate::build_router(urls.to_vec(), index).layer(inject_failures);
+        tokio::spawn(crate::serve_objects(listener, router));
     }
     urls.map(|url| {
         let builder = AmazonS3Builder::new()
@@ -32,7 +47,7 @@ async fn start_two_servers() -> [AmazonS3; 2] {
 
 #[tokio::test]
 async fn an_object_is_read_listed_and_deleted_through_another_server() {
-    let [first, second] = start_two_servers().await;
+    let [first, second] = start_two_servers(0).await;
     let path = Path::from("packs/1/a&b");
     first.put(&path, "0123456789".into()).await.unwrap();
 
@@ -58,7 +73,7 @@ async fn an_object_is_read_listed_and_deleted_through_another_server() {
 
 #[tokio::test]
 async fn only_one_of_two_conditional_writes_succeeds() {
-    let [first, second] = start_two_servers().await;
+    let [first, second] = start_two_servers(0).await;
     let path = Path::from("calls/1");
     let mut mode = PutMode::Create;
     for _ in 0..2 {
@@ -82,4 +97,18 @@ async fn only_one_of_two_conditional_writes_succeeds() {
         );
         mode = PutMode::Update(left.or(right).unwrap().into());
     }
+}
+
+#[tokio::test]
+async fn retried_write_repairs_a_lost_index_update() {
+    let [first, second] = start_two_servers(1).await;
+    let path = (0..)
+        .map(|index| Path::from(format!("packs/{index}")))
+        .find(|path| crc32c::crc32c(format!("calls/{path}").as_bytes()).is_multiple_of(2))
+        .unwrap();
+    let result = first
+        .put_opts(&path, "audio".into(), PutMode::Create.into())
+        .await;
+    assert!(matches!(result, Err(Error::AlreadyExists { .. })));
+    assert_eq!(second.head(&path).await.unwrap().size, 5);
 }

@@ -3,7 +3,7 @@
 # of `kiln simulate` catch it and how soon. Exits 1 if a bug is not caught.
 #
 # Usage: run.sh [SEED_COUNT [BUG_NAME...]]
-# Set SCRATCH_DIRECTORY to keep the copy and its build between runs.
+# Set SCRATCH_DIRECTORY to keep the copy and its build between runs, and STRESS_GATEWAYS for `--stress-gateways`.
 set -euo pipefail
 
 patch_directory=$(cd "$(dirname "$0")" && pwd)
@@ -27,7 +27,8 @@ export CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_INCREMENTAL=true CARG
 # Builds the copy, and writes "CHECK SEED" to failures.txt for each failed check.
 collect_failures() {
   cargo build --quiet --release --package kiln
-  "$CARGO_TARGET_DIR/release/kiln" simulate --seeds "$seed_count" >output.txt 2>panics.txt || (($? == 1))
+  "$CARGO_TARGET_DIR/release/kiln" simulate --seeds "$seed_count" ${STRESS_GATEWAYS:+--stress-gateways} \
+    >output.txt 2>panics.txt || (($? == 1))
   sed -nE 's/^seed ([0-9]+) .* failed ([a-z_]+): .*/\2 \1/p' output.txt | sort -k1,1 -k2n >failures.txt
 }
 

@@ -1,6 +1,6 @@
 //! Checks of the log's internal promises.
 //!
-//! A bug in the log seldom reaches a caller, because her client resends unacknowledged frames and
+//! A bug in the log seldom reaches a caller, because the client resends unacknowledged frames and
 //! the third replica usually has a copy. These checks fail at the first broken step instead.
 
 use std::collections::BTreeMap;
@@ -38,6 +38,33 @@ pub(crate) struct LogInvariant {
 }
 
 impl LogInvariant {
+    /// Traces the records that became durable in the step in which their controller dropped the call.
+    pub fn trace_last_records(&self, call_id: CallId, record_count: u32, outcome: &mut Outcome) {
+        let Some(history) = self.calls.get(&call_id) else {
+            return;
+        };
+        let Some((&term, last)) = history.terms.last_key_value() else {
+            return;
+        };
+        let time = outcome
+            .trace
+            .iter()
+            .map(|entry| entry.time)
+            .max()
+            .unwrap_or_default();
+        outcome.trace.extend(
+            (history.traced_record_count..record_count).map(|record_index| crate::TraceEntry {
+                time,
+                node: last.owner,
+                event: TraceEvent::RecordDurable {
+                    call_id,
+                    term,
+                    record_index,
+                },
+            }),
+        );
+    }
+
     /// Checks the state after a step of node `kind`.
     pub(crate) fn check_step(
         &mut self,

@@ -111,6 +111,18 @@ impl Scenario {
 
     /// Derives random callers, settings and faults from `seed`.
     pub fn from_seed(seed: u64) -> Self {
+        Self::draw_scenario(seed, false)
+    }
+
+    /// The same with a carrier, eight calls and, if faults overlap, twice as many of gateways.
+    pub fn with_gateway_stress(seed: u64) -> Self {
+        Self {
+            call_count: 8,
+            ..Self::draw_scenario(seed, true)
+        }
+    }
+
+    fn draw_scenario(seed: u64, has_gateway_stress: bool) -> Self {
         let mut rng = SimulationRng::seed_from_u64(!seed);
         let (class, period_s) = match rng.random_range(0..10) {
             0..2 => (ScenarioClass::SingleZone, 50),
@@ -138,7 +150,7 @@ impl Scenario {
         if class == ScenarioClass::Overlapping && rng.random() {
             scenario.degrade_dependencies(&mut rng);
         }
-        if rng.random() {
+        if rng.random() || has_gateway_stress {
             scenario.protocol = if rng.random() {
                 Protocol::Sip
             } else {
@@ -148,6 +160,9 @@ impl Scenario {
             scenario.reinvite_delay_probability = 0.25;
             scenario.reinvite_rejection_probability = 0.1;
             add_gateway_faults(&mut rng, class, scenario.fault_period, &mut scenario.faults);
+            if has_gateway_stress {
+                add_gateway_faults(&mut rng, class, scenario.fault_period, &mut scenario.faults);
+            }
             if scenario.has_redundant_media && class != ScenarioClass::SingleZone {
                 // The checker takes a frame as delivered to both gateways, so it would not excuse the
                 // death of one while the other is cut from the carrier.

@@ -201,7 +201,6 @@ impl<'a> World<'a> {
             .clock
             .convert_to_local(*true_time);
         let start = match scenario.class {
-            ScenarioClass::SingleZone if scenario.has_redundant_media => return,
             ScenarioClass::SingleZone => now,
             // Another fault may have delayed the acknowledgements.
             _ => now - scenario.fault_period,

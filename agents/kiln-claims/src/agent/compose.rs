@@ -8,6 +8,7 @@ use kiln_agent::spoken::spell_digits;
 use kiln_agent::{AnswerKind, Ending, Reply};
 
 use super::payout::build_payout;
+use super::read_back::ReadBack;
 use super::state::{Confirmation, Notice, Payout, Phase, push_unique};
 use super::{Closing, Step};
 use crate::language::loss::summarize_loss;
@@ -18,6 +19,7 @@ use crate::language::number::POLICY_DIGITS;
 const MAX_QUESTION_COUNT: u32 = 8;
 /// Ends a reply when no request is in progress.
 const IDLE_QUESTION: &str = "Is there anything else?";
+const LOSS_QUESTION: &str = "What happened?";
 /// A result plays only after its acknowledgement, so each word here delays the answer.
 const ACKNOWLEDGEMENT: &str = "One moment.";
 pub(super) const TRANSFER_ANNOUNCEMENT: &str =
@@ -42,6 +44,14 @@ impl Step<'_> {
                 .retain(|notice| *notice != Notice::PayoutOutcome);
         }
         self.count_question();
+        if self.state.has_policy() && self.state.read_back == ReadBack::Accepted {
+            self.state.dictations = Default::default();
+        }
+        if self.state.needs_read_back()
+            && matches!(self.closing, Closing::NextQuestion | Closing::RepeatRequest)
+        {
+            self.add_notice(Notice::PolicyVerified);
+        }
         if matches!(self.closing, Closing::End(_)) {
             self.send_details();
         }
@@ -72,7 +82,9 @@ impl Step<'_> {
             (_, AnswerKind::Digits) => reply.expect_digits(POLICY_DIGITS as u32),
             (_, kind) => reply.expect_answer(kind),
         };
-        reply = (self.build_detail_notes().into_iter()).fold(reply, Reply::with_closing_action);
+        if self.state.read_back == ReadBack::Accepted {
+            reply = (self.build_detail_notes().into_iter()).fold(reply, Reply::with_closing_action);
+        }
         reply = self.actions.into_iter().fold(reply, Reply::with_action);
         match payout {
             Some((action, consent)) if self.cancels_payout => {
@@ -145,6 +157,12 @@ impl Step<'_> {
                 "You can also use the keypad. What is your policy number?",
                 Digits,
             ),
+            (.., None) if state.needs_read_back() => {
+                match state.description.is_empty() && state.read_back != ReadBack::Doubted {
+                    true => (LOSS_QUESTION, Description),
+                    false => ("Is that right?", YesNo),
+                }
+            }
             (Closing::RepeatRequest, Phase::AwaitingDescription, None) => {
                 ("Could you say that again?", Description)
             }
@@ -173,7 +191,7 @@ impl Step<'_> {
                 (confirmation.get_question(), Open)
             }
             (.., Some(confirmation)) => (confirmation.get_question(), YesNo),
-            (_, Phase::AwaitingDescription, _) => ("What happened?", Description),
+            (_, Phase::AwaitingDescription, _) => (LOSS_QUESTION, Description),
             (_, Phase::ClaimOpen(claim), _)
                 if claim.is_existing && self.notices.contains(&Notice::ClaimOpened) =>
             {

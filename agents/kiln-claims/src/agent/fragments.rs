@@ -39,12 +39,11 @@ impl Step<'_> {
         if is_applied {
             return;
         }
-        self.state.has_missed_words = true;
-        if self.state.partial_digits.is_empty() {
-            self.ask_to_repeat("I am sorry, the line broke up while you were speaking.");
-        } else {
-            self.ask_to_repeat("Sorry, the line broke up.");
+        if self.is_unclear_policy_correction(utterance) {
+            self.state.phase = Phase::AwaitingPolicy;
         }
+        self.state.has_missed_words = true;
+        self.ask_to_repeat("Sorry, the line broke up.");
     }
 
     /// Looks up a complete policy number, or keeps the digits before the first lost one. Other
@@ -53,7 +52,7 @@ impl Step<'_> {
         if self.state.phase != Phase::AwaitingPolicy || utterance.matches(Rule::ContactContext) {
             return false;
         } else if number.value.len() == POLICY_DIGITS {
-            self.look_up_policy(&number.value);
+            self.apply_policy_number(utterance, &number.value);
             return true;
         }
         let words = &utterance.words[number.range.start..];

@@ -3,6 +3,7 @@
 use kiln_agent::{Action, HeardHistory};
 
 use super::numbers::CARD_DIGITS;
+use super::read_back::ReadBack;
 use super::state::{Confirmation, Notice, Payout, Phase};
 use super::{Closing, Step, build_action};
 use crate::api::{NewClaim, Note, NoteKind, Operation};
@@ -114,6 +115,10 @@ impl Step<'_> {
             _ if names_property && !self.state.description.is_empty() => {
                 return self.extend_description(utterance);
             }
+            Phase::AwaitingDescription if !self.state.description.is_empty() => {
+                self.note_detail(utterance);
+                return self.remark.clear();
+            }
             _ if !names_property && utterance.matches(Rule::ClaimRequest) => {
                 return self.remark = "Of course, I can help you to make a claim.".into();
             }
@@ -156,6 +161,7 @@ impl Step<'_> {
         let state = &mut *self.state;
         if state.phase == Phase::AwaitingDescription
             && !state.description.is_empty()
+            && state.read_back == ReadBack::Accepted
             && self.closing == Closing::NextQuestion
         {
             let new_claim = NewClaim {
@@ -229,17 +235,18 @@ impl Step<'_> {
             }
             Payout::Offered => "",
             _ if self.state.is_awaiting_result() => "",
-            _ if self.input.has_gap => {
-                "The line is poor, but I am adding what I heard to your claim."
-            }
+            _ if self.input.has_gap => "I am adding what I heard to your claim.",
             _ => "Thank you, I am adding those details to your claim.",
         }
         .into();
     }
 
+    /// Sends the details, unless the policy may be a misheard one.
     pub(super) fn send_details(&mut self) {
-        self.actions.extend(self.build_detail_notes());
-        self.state.unsent_details.clear();
+        if self.state.read_back == ReadBack::Accepted {
+            self.actions.extend(self.build_detail_notes());
+            self.state.unsent_details.clear();
+        }
     }
 
     pub(super) fn build_detail_notes(&self) -> Vec<Action> {

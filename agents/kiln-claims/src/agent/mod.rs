@@ -4,11 +4,13 @@
 //! composes the reply from the new state ([`compose`]). The platform decides on consent.
 
 mod compose;
+mod dictations;
 mod endings;
 mod fragments;
 mod losses;
 mod numbers;
 mod payout;
+mod read_back;
 mod results;
 mod state;
 mod turn;

@@ -2,17 +2,25 @@
 
 use std::ops::RangeInclusive;
 
-use kiln_agent::spoken::{Match, spell_digits};
+use kiln_agent::Trigger;
+use kiln_agent::spoken::{Match, find_digit_runs, spell_digits};
 
+use super::read_back::ReadBack;
 use super::state::{Notice, Payout, Phase};
 use super::{Step, build_action};
 use crate::api::{NoteKind, Operation, PolicyQuery};
-use crate::language::number::{POLICY_DIGITS, find_policy_digits};
+use crate::language::loss::is_loss;
+use crate::language::number::{MIN_DICTATED_DIGITS, POLICY_DIGITS, find_policy_digits};
 use crate::language::{Rule, Utterance};
 
 /// From a national number without its zero to one with an international prefix.
 const PHONE_DIGITS: RangeInclusive<usize> = 10..=14;
 pub(super) const CARD_DIGITS: RangeInclusive<usize> = 15..=19;
+const OTHER_NUMBER_RULES: [Rule; 3] = [
+    Rule::ContactContext,
+    Rule::ReferenceContext,
+    Rule::AccountContext,
+];
 
 impl Step<'_> {
     pub(super) fn apply_number(&mut self, utterance: &Utterance, number: &Match<String>) {
@@ -33,8 +41,11 @@ impl Step<'_> {
             }
         };
         if is_policy && policy_digits.len() == POLICY_DIGITS {
-            self.look_up_policy(policy_digits);
-        } else if !is_policy
+            return self.apply_policy_number(utterance, policy_digits);
+        } else if self.repair_dictation(utterance) {
+            return;
+        }
+        if !is_policy
             && !names_reference
             && (utterance.matches(Rule::AccountContext) || CARD_DIGITS.contains(&digits.len()))
             && !names_phone
@@ -49,7 +60,12 @@ impl Step<'_> {
         } else if !is_policy && !names_phone && !is_bare {
             self.apply_detail(utterance);
         } else if digits.len() < POLICY_DIGITS && !digits.is_empty() {
+            if is_policy && self.is_unclear_policy_correction(utterance) {
+                self.state.phase = Phase::AwaitingPolicy;
+            }
             self.state.partial_digits = digits.into();
+        } else if is_policy && self.is_unclear_policy_correction(utterance) {
+            self.discard_policy();
         } else if is_policy {
             self.reject_turn("I am sorry, I did not get exactly ten digits.");
         } else if !PHONE_DIGITS.contains(&digits.len()) {
@@ -65,13 +81,69 @@ impl Step<'_> {
         }
     }
 
-    pub(super) fn look_up_policy(&mut self, number: &str) {
+    /// Applies a turn that may be a misheard dictation of the policy number: it has the wrong number of
+    /// digits, or other words among them. Returns whether that and the earlier dictations give a number.
+    pub(super) fn repair_dictation(&mut self, utterance: &Utterance) -> bool {
+        let state = &mut *self.state;
+        if state.phase != Phase::AwaitingPolicy && state.read_back == ReadBack::Accepted {
+            return false;
+        }
+        let runs = find_digit_runs(&utterance.words).into_iter();
+        let digits = String::from_iter(runs.map(|run| run.value));
+        if !(MIN_DICTATED_DIGITS..*CARD_DIGITS.start()).contains(&digits.len())
+            || OTHER_NUMBER_RULES
+                .into_iter()
+                .any(|rule| utterance.matches(rule))
+            || is_loss(utterance)
+        {
+            return false;
+        }
+        let Some(number) = state
+            .dictations
+            .add_dictation(&digits, Some(&state.policy_number))
+        else {
+            return false;
+        };
+        state.partial_digits.clear();
+        state.confirmation = None;
+        self.look_up_policy(&number);
+        self.state.read_back = ReadBack::Doubted;
+        true
+    }
+
+    pub(super) fn apply_policy_number(&mut self, utterance: &Utterance, heard: &str) {
+        let state = &mut *self.state;
+        let is_typed = self.input.trigger() == Trigger::Keypad
+            && self.input.transcript.replace(' ', "").contains(heard);
+        if is_typed {
+            state.dictations = Default::default();
+        }
+        let is_correction =
+            heard != state.policy_number || utterance.matches(Rule::CorrectionMarker);
+        let rejected = is_correction.then_some(state.policy_number.as_str());
+        let number = state
+            .dictations
+            .add_dictation(heard, rejected)
+            .unwrap_or(heard.into());
+        let is_new = self.look_up_policy(&number);
+        if is_typed {
+            self.state.read_back = ReadBack::Accepted;
+        } else if number != heard {
+            self.state.read_back = ReadBack::Doubted;
+        } else if is_new {
+            self.state.read_back = ReadBack::Pending;
+        }
+    }
+
+    /// Returns false, without a lookup, if `number` is already the call's policy.
+    fn look_up_policy(&mut self, number: &str) -> bool {
         self.state.last_number = number.into();
         if number == self.state.policy_number && self.state.phase != Phase::AwaitingPolicy {
             if self.state.get_claim().is_some() {
                 self.remark = "Thank you, that is the policy that I already have.".into();
             }
-            return self.add_notice(Notice::PolicyVerified);
+            self.add_notice(Notice::PolicyVerified);
+            return false;
         }
         self.send_details();
         let query = PolicyQuery {
@@ -87,5 +159,6 @@ impl Step<'_> {
         self.state.phase = Phase::VerifyingPolicy;
         self.state.payout = Payout::Idle;
         self.state.other_claims.clear();
+        true
     }
 }

@@ -17,7 +17,7 @@ impl Step<'_> {
                 .build_sentence(self.state)
                 .is_some_and(|sentence| !self.input.has_heard(&sentence));
             match notice {
-                // Talking over a read-back accepts it; the words are the caller's own.
+                // Each question has the read-back until the caller accepts it.
                 Notice::PolicyVerified => {}
                 Notice::Description => self.state.is_description_unheard = is_unheard,
                 _ if is_unheard => self.notices.push(notice),
@@ -72,6 +72,10 @@ impl Step<'_> {
             self.count_failure();
         } else {
             self.state.failure_count = 0;
+        }
+        // Numbers near someone else's policy are not tried.
+        if notice == Notice::PolicyNotHeld {
+            self.state.dictations = Default::default();
         }
         self.state.phase = phase;
         self.add_notice(notice);

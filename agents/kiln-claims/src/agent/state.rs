@@ -4,6 +4,8 @@ use kiln_agent::spoken::spell_digits;
 use serde::{Deserialize, Serialize};
 
 use super::INTRODUCTION;
+use super::dictations::Dictations;
+use super::read_back::ReadBack;
 use crate::api::{Claim, ClaimStatus, is_default};
 
 /// The dialogue state. It is sent with every attempt, so default values are omitted.
@@ -14,6 +16,10 @@ pub struct State {
     /// The policy that is being looked up or has been verified.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) policy_number: String,
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) read_back: ReadBack,
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) dictations: Dictations,
     /// The last complete number, to which a correction applies.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) last_number: String,
@@ -86,6 +92,10 @@ impl State {
 
     pub(super) fn has_policy(&self) -> bool {
         !matches!(self.phase, Phase::AwaitingPolicy | Phase::VerifyingPolicy)
+    }
+
+    pub(super) fn needs_read_back(&self) -> bool {
+        self.read_back != ReadBack::Accepted && self.phase == Phase::AwaitingDescription
     }
 
     pub(super) fn get_claim(&self) -> Option<&Claim> {

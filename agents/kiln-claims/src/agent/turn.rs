@@ -1,6 +1,5 @@
 //! Applies the caller's turn to the dialogue state.
 
-use kiln_agent::spoken::find_digit_runs;
 use kiln_agent::{Ending, HeardHistory, Trigger};
 
 use super::state::{Confirmation, Notice, Payout, Phase, Topic, push_unique};
@@ -10,8 +9,7 @@ use crate::language::loss::is_loss;
 use crate::language::number::find_dictation;
 use crate::language::{Rule, Utterance};
 
-const MIN_CORRECTION_DIGITS: usize = 3;
-const TOPIC_RULES: [(Rule, Topic); 3] = [
+pub(super) const TOPIC_RULES: [(Rule, Topic); 3] = [
     (Rule::Cover, Topic::Cover),
     (Rule::Status, Topic::Status),
     (Rule::Payout, Topic::Payout),
@@ -40,7 +38,21 @@ impl Step<'_> {
             .map(|_| self.state.description.clone());
         let utterance = Utterance::parse(text);
         let transfer_request = std::mem::take(&mut self.state.transfer_request);
-        self.apply_utterance(&utterance);
+        let is_accepted = self.accept_read_back(&utterance);
+        if (is_accepted || self.state.needs_read_back())
+            && self.state.confirmation.is_none()
+            && !self.input.has_gap
+            && utterance.matches(Rule::Affirmation)
+        {
+            self.remark = if is_accepted {
+                "Thank you."
+            } else {
+                "Let me read the whole number."
+            }
+            .into();
+        } else {
+            self.apply_utterance(&utterance);
+        }
         self.resume_interrupted_transfer(&transfer_request, &utterance);
         // "That is a different loss" refers only to the previous turn, or to an open question.
         if self.state.get_claim().is_some()
@@ -86,7 +98,9 @@ impl Step<'_> {
 
     /// Applies a turn without a number.
     fn apply_words(&mut self, utterance: &Utterance) {
-        if utterance.is_unintelligible() {
+        if self.repair_dictation(utterance) {
+            return;
+        } else if utterance.is_unintelligible() {
             self.state.partial_digits.clear();
             return self.reject_turn("I am sorry, I did not catch all of those words.");
         }
@@ -118,29 +132,6 @@ impl Step<'_> {
         } else {
             self.apply_detail(utterance);
         }
-    }
-
-    /// Returns whether the caller answers the read-back with another number that was not recognized.
-    /// The call must not continue on the policy that was read back.
-    pub(super) fn is_unclear_policy_correction(&self, utterance: &Utterance) -> bool {
-        let runs = find_digit_runs(&utterance.words);
-        let has_digits =
-            runs.iter().map(|run| run.value.len()).sum::<usize>() >= MIN_CORRECTION_DIGITS;
-        let names_number = utterance
-            .words
-            .windows(2)
-            .any(|pair| pair == ["policy", "number"]);
-        matches!(
-            self.state.phase,
-            Phase::VerifyingPolicy | Phase::AwaitingDescription
-        ) && self.state.other_claims.is_empty()
-            && (names_number || (has_digits && utterance.matches(Rule::CorrectionMarker)))
-            && !is_loss(utterance)
-    }
-
-    pub(super) fn discard_policy(&mut self) {
-        self.state.phase = Phase::AwaitingPolicy;
-        self.reject_turn("I am sorry, I did not get exactly ten digits.");
     }
 
     /// Applies the losses and the questions about a claim in `utterance`. Returns whether it has any.
@@ -202,7 +193,7 @@ impl Step<'_> {
             for notice in self.state.stated_notices.clone() {
                 self.add_notice(notice);
             }
-            "Of course, I will go over that once more."
+            "Of course."
         } else if utterance.matches(Rule::RecordingQuestion) || utterance.matches(Rule::IdentityQuestion) {
             "I am an automated assistant of Kinross Mutual, and this call is recorded. You can ask for a person at any time."
         } else if utterance.matches(Rule::Wait) && !self.state.is_awaiting_result() && self.notices.is_empty() {

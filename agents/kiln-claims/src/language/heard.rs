@@ -1,12 +1,14 @@
 //! Interprets the agent's words as a caller hears them, for simulated callers and the checker.
 
-use kiln_agent::spoken::split_words;
+use kiln_agent::spoken::{find_digit_runs, split_words};
 
 /// The question that ends a reply.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Question {
     /// "... policy number?"
     PolicyNumber,
+    /// "I found ... Is that right?"
+    PolicyConfirmation,
     /// "... what happened?"
     Loss,
     /// "... do you approve?"
@@ -35,6 +37,8 @@ pub enum PayoutStatement {
 pub struct HeardReply {
     /// The last question, unless the acknowledgement of a request follows it.
     pub question: Option<Question>,
+    /// The policy number that was read back last, if it was heard in full.
+    pub policy_number: Option<u64>,
     /// The offered amount in pounds, if it was heard in full.
     pub offer_amount: Option<u64>,
     /// The last statement about the payout.
@@ -49,7 +53,8 @@ pub struct HeardReply {
     pub is_call_ending: bool,
 }
 
-const QUESTIONS: [(&str, Question); 10] = [
+const QUESTIONS: [(&str, Question); 11] = [
+    ("is that right", Question::PolicyConfirmation),
     ("policy number", Question::PolicyNumber),
     ("what happened", Question::Loss),
     ("do you approve", Question::Approval),
@@ -70,6 +75,10 @@ const PAYOUT_STATEMENTS: [(&str, PayoutStatement); 3] = [
 /// Classifies agent words, complete or interrupted. Case and punctuation are ignored.
 pub fn classify_reply(text: &str) -> HeardReply {
     let words = split_words(text);
+    let policy_number = (words.iter().rposition(|word| word == "found"))
+        .and_then(|index| find_digit_runs(&words[index..]).into_iter().next())
+        .filter(|run| run.value.len() == super::number::POLICY_DIGITS)
+        .and_then(|run| run.value.parse().ok());
     let words: Vec<&str> = words.iter().map(String::as_str).collect();
     // Every acknowledgement and filler contains "moment", and no other sentence does.
     let acknowledgement_offset =
@@ -81,6 +90,7 @@ pub fn classify_reply(text: &str) -> HeardReply {
         && find_last_phrase(&words, &[("goodbye", ()), ("transferring you", ())]).is_some();
     let mut reply = HeardReply {
         question,
+        policy_number,
         payout: find_last_phrase(&words, &PAYOUT_STATEMENTS).map(|(_, statement)| statement),
         is_awaiting_result: acknowledgement_offset.is_some()
             && question.is_none()

@@ -10,7 +10,7 @@ use super::{Rule, Utterance};
 /// The length of a policy number.
 pub(crate) const POLICY_DIGITS: usize = 10;
 /// The shortest run of digits that is a dictation among other words, unlike "two rooms" or a year.
-const MIN_DICTATED_DIGITS: usize = 5;
+pub(crate) const MIN_DICTATED_DIGITS: usize = 5;
 
 /// Returns the dictated digits, of any length, and the span of their words.
 ///
@@ -49,6 +49,12 @@ pub(crate) fn find_dictation(
         if numbers.is_empty() || !is_padding(separator.clone()) {
             let earlier_digits = match partial_number {
                 _ if !is_padding(0..range.start) || !is_padding(last_run_end..words.len()) => "",
+                // "My policy number is" starts again.
+                _ if !names_last_digits
+                    && utterance.matches_in(Rule::PolicyContext, 0..range.start) =>
+                {
+                    ""
+                }
                 "" if is_correction => last_number,
                 _ => partial_number,
             };
@@ -183,6 +189,7 @@ mod tests {
             ("41555", "01234", Some("4155501234")),
             ("999", "4155501234", Some("4155501234")),
             ("999", "sorry four one", Some("41")),
+            ("4155501", "sorry my policy number is 01234", Some("01234")),
             ("", "it cost 1,250.50 pounds", None),
             ("", "two rooms flooded in 2026", None),
             ("41555", "one moment", None),

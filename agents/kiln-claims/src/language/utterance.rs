@@ -42,7 +42,8 @@ define_rules! {
     ReferenceContext = reference_context, CorrectionMarker = correction_marker,
     DictationPadding = dictation_padding, ClauseStart = clause_start, Question = question, NoteRequest = note_request, Wish = wish,
     NoClaimRequest = no_claim_request, ItemPayout = item_payout, Withdrawal = withdrawal,
-    SensitiveSubject = sensitive_subject,
+    SensitiveSubject = sensitive_subject, ReadBackAgreement = read_back_agreement,
+    ReadBackObjection = read_back_objection,
 }
 
 fn get_pattern(rule: Rule) -> &'static Pattern {

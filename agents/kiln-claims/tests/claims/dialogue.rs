@@ -138,7 +138,11 @@ fn requests_made_during_a_lookup_are_served_in_order() {
     for turn in [POLICY_WORDS, "a pipe burst", "can i have the payout"] {
         call.say_turn(turn);
     }
-    assert!(call.finish_action().is_awaiting_result);
+    assert_eq!(
+        call.finish_action().question,
+        Some(Question::PolicyConfirmation)
+    );
+    assert!(call.say_turn("yes").is_awaiting_result);
     assert_eq!(call.finish_action().question, Some(Question::Approval));
 }
 

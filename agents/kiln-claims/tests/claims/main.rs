@@ -5,5 +5,6 @@ mod dialogue;
 mod faulty_systems;
 mod intents;
 mod payout;
+mod read_back;
 mod repetition;
 mod server;

@@ -27,16 +27,17 @@ pub fn build_english_word_lists() -> WordLists {
         ),
         subordinators: split_list(
             "it's that's there's what's if although unless whether until than which whose nor \
-             into onto during between as very quite just",
+             into onto during between among toward towards upon via per as very quite just",
         ),
         auxiliaries: split_list(
             "is are was were am be been being has have had do does did will would can could \
              should may might must don't doesn't didn't can't isn't wasn't won't haven't not \
-             when where what who why how while so also some any his",
+             when where what who why how while so also some any his shall aren't weren't hasn't \
+             hadn't couldn't wouldn't shouldn't both each several many few another such",
         ),
         prepositions: split_list(
             "of to in on at for with from by about under through after before since without \
-             behind near across",
+             behind near across against along beside beneath beyond within",
         ),
         polar_answers: split_list("yes yeah yep no nope correct sure okay"),
         backchannels: split_list("mm-hmm mm-hm mhm mmhmm uh-huh mm hmm"),

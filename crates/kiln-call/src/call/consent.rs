@@ -57,6 +57,14 @@ impl Call {
         }
     }
 
+    /// Notes that the next frame reports a loss of the agent's audio.
+    #[cold]
+    pub(super) fn record_playout_loss(&mut self) {
+        let index = self.line.frame_count;
+        self.consents.losses.unlogged_playout_loss = Some(index..index);
+        self.wakeup.wake_at_frame(0);
+    }
+
     fn log_missing_audio(
         &mut self,
         frames: Range<u32>,
@@ -77,6 +85,9 @@ impl Call {
     fn log_losses(&mut self, end_frame: u32, context: &mut Context) {
         if let Some(frames) = self.consents.losses.unlogged_platform_loss.take() {
             self.log_missing_audio(frames, MissingCause::Platform, context);
+        }
+        if let Some(frames) = self.consents.losses.unlogged_playout_loss.take() {
+            self.log_missing_audio(frames, MissingCause::Playout, context);
         }
         while let Some(frames) = self.consents.losses.pop_unlogged_run(end_frame) {
             self.log_missing_audio(frames, MissingCause::Line, context);

@@ -3,9 +3,9 @@
 //! A reply from templates is an ordinary step that needs no `reasoning`, so it is committed, played,
 //! interrupted and restored like any other.
 
-use kiln_consent::{PhraseClass, Script, Template, Verdict};
+use kiln_consent::{PhraseClass, Script, Template, Verdict, is_question_void};
 use kiln_protocol::dialogue::{ActionResult, ActionStatus, StepInput};
-use kiln_protocol::record::{ConsentStep, ConsentStepKind, record::Kind};
+use kiln_protocol::record::{ConsentStep, ConsentStepKind, EpochCause, record::Kind};
 
 use super::Call;
 use super::turn::OpenTurn;
@@ -103,7 +103,7 @@ impl Call {
         }
     }
 
-    /// Asks again if the hold has failed while the caller said nothing.
+    /// Asks again if the request or the hold has failed while the caller said nothing.
     pub(super) fn advance_silent_hold(&mut self, context: &mut Context) {
         let consent = self
             .consents
@@ -113,6 +113,14 @@ impl Call {
             Some(Verdict::Unclear(_))
                 if consent.is_some_and(|consent| !consent.is_refused(false)) =>
             {
+                self.repeat_request(ConsentStepKind::Request, context)
+            }
+            Some(Verdict::Unanswered)
+                if consent.is_some_and(|consent| {
+                    !consent.is_refused(false) && is_question_void(&consent.evidence)
+                }) =>
+            {
+                self.raise_epoch(EpochCause::NextReply, context.now, context);
                 self.repeat_request(ConsentStepKind::Request, context)
             }
             Some(Verdict::Holding {

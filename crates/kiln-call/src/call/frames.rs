@@ -15,10 +15,13 @@ use crate::Context;
 use crate::history::TurnText;
 use crate::playout::LINE_DELAY_FRAMES;
 use crate::recognizer::{Recognizer, Utterance};
-use crate::timing::to_frame_count;
+use crate::timing::{to_duration, to_frame_count};
 
 /// An agent frame may leave this early with a caller frame, so steady playout needs no timer.
 const PLAYOUT_LEAD: Duration = Duration::from_millis(19);
+/// Jitter, and the silence with which a gateway fills it, make a frame arrive at most this long after
+/// its estimated time. A later one was in a backlog.
+const MAX_FRAME_CLOCK_ERROR: Duration = Duration::from_millis(500);
 /// The longest delay of an echo.
 const ECHO_FRAMES: u32 = to_frame_count(1_000);
 
@@ -97,6 +100,9 @@ impl Call {
         let was_on_hold = self.line.is_on_hold;
         if frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS) {
             self.record_loss(frame.flags);
+        }
+        if frame.has_flag(CallerFrame::PLAYOUT_LOSS) {
+            self.record_playout_loss();
         }
         let gap = self.line.push_frame(frame.flags);
         let has_audio =
@@ -260,9 +266,13 @@ impl Call {
             let is_backchannel = is_echo || utterance.is_backchannel(lexicon);
             self.train_detector(&utterance, repeats_playout);
             if let Some(word) = utterance.words.last().filter(|_| !is_backchannel) {
-                self.last_word_at = self
+                let estimate = self
                     .line
                     .estimate_time(word.end_frame.min(utterance.sound_end_frame));
+                self.last_word_at = utterance
+                    .pause_started_at
+                    .clamp(estimate, estimate + MAX_FRAME_CLOCK_ERROR)
+                    - to_duration(self.line.get_unlogged_ms(utterance.sound_end_frame));
                 self.silence.note_words();
             } else if utterance.is_prominent
                 && !utterance.overlaps_agent

@@ -1,15 +1,18 @@
 //! Follows the call's media paths: changes of source, and whether any source can play.
 
+use kiln_protocol::dialogue::StepInput;
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{PlayoutPosition, Record};
 use kiln_protocol::worker::Transcript;
 
-use super::{Call, Client, Phase};
+use super::{Call, Client};
 use crate::timing::to_frame_count;
-use crate::{Context, PromptKind, RequestId};
+use crate::{Context, RequestId};
 
 /// A failed gateway may have reported this much audio as played that never reached the carrier.
 const UNDELIVERED_FRAME_COUNT: u32 = to_frame_count(500);
+/// At most this much of a gap between sources counts as a pause, which may have begun inside it.
+const MAX_GAP_PAUSE_MS: u32 = 2_000;
 
 impl Call {
     /// Stops the conversation until [`Self::resume_playout`]. The caller's frames are still recognized.
@@ -69,34 +72,40 @@ impl Call {
             self.log_gap(self.line.get_unverified_start()..frame_count, context);
             self.silence.note_gap(frame_count);
         }
-        self.apply_record(&Record {
-            frame_count,
-            kind: Some(kind.clone()),
-            ..Default::default()
-        });
+        if let Kind::LegStarted(started) = kind {
+            // After a takeover, `gap_ms` rests on wall clocks.
+            let observed_ms = (context.now - self.last_frame_at).as_millis() as u32;
+            self.line.leg_gap = (
+                frame_count,
+                started.gap_ms.min(observed_ms).min(MAX_GAP_PAUSE_MS),
+            );
+        }
+        self.apply_record(
+            &Record {
+                frame_count,
+                kind: Some(kind.clone()),
+                ..Default::default()
+            },
+            context,
+        );
         self.advance_state(context);
     }
 
-    /// Logs the words of late frames, and asks the caller again unless the gap has already caused that.
     pub(super) fn log_late_transcript(
         &mut self,
         id: RequestId,
         transcript: &Transcript,
         context: &mut Context,
     ) {
-        let Some(late) = self.late_speech.handle_transcript(id, transcript) else {
-            return;
-        };
-        if !late
-            .words
-            .iter()
-            .all(|word| context.prompts.lexicon.is_backchannel(&word.text))
-            && self.phase == Phase::Talking
-            && !self.is_consent_pending()
-            && !self.late_speech.has_asked_again(late.position)
-        {
-            self.pending_prompt = Some(PromptKind::SayAgain);
+        if let Some(late) = self.late_speech.handle_transcript(id, transcript) {
+            self.append_record(Kind::LateTranscript(late), context);
         }
-        self.append_record(Kind::LateTranscript(late), context);
+    }
+
+    /// Adds a long gap to a turn's `input` while the caller has yet to be asked for late words.
+    pub(super) fn report_late_words(&self, input: &mut StepInput) {
+        if self.repeat_requests.is_due() {
+            (input.has_gap, input.is_gap_short) = (true, None);
+        }
     }
 }

@@ -36,6 +36,7 @@ use crate::late_speech::LateSpeech;
 use crate::line::Line;
 use crate::playout::Playout;
 use crate::recognizer::Recognizer;
+use crate::repeat_request::RepeatRequests;
 use crate::request::Requester;
 use crate::timing::{Backoff, Wakeup, to_duration};
 use crate::{Context, Output, PromptKind, Receipt, RequestId};
@@ -75,6 +76,7 @@ pub struct Call {
     score_frame: Option<u32>,
     silence: Silence,
     late_speech: LateSpeech,
+    repeat_requests: RepeatRequests,
     /// A prompt to queue once the client is streaming.
     pending_prompt: Option<PromptKind>,
 }
@@ -131,6 +133,7 @@ impl Call {
             score_frame: None,
             silence: Silence::default(),
             late_speech: LateSpeech::default(),
+            repeat_requests: RepeatRequests::default(),
             pending_prompt: None,
         }
     }
@@ -305,6 +308,7 @@ impl Call {
         let mut turn = self.assess_turn(context);
         if let Some(turn) = &mut turn {
             self.apply_consent_to_turn(turn, context);
+            self.report_late_words(&mut turn.input);
         }
         if self.phase == Phase::Talking {
             self.advance_attempt(turn.as_ref(), context);
@@ -334,13 +338,14 @@ impl Call {
             kind: Some(kind),
             ..Default::default()
         });
-        self.apply_record(&record);
+        self.apply_record(&record, context);
         context.outputs.push(Output::Append { record, receipt });
     }
 
-    fn apply_record(&mut self, record: &Record) {
+    fn apply_record(&mut self, record: &Record, context: &Context) {
         self.history.apply_record(record);
         self.late_speech.apply_record(record);
+        self.repeat_requests.apply_record(record, &context.prompts);
         if let Some(kind) = &record.kind {
             let released = self
                 .consents

@@ -18,6 +18,8 @@ const FILLERS_BEFORE_BACKOFF: u32 = 2;
 const UNRECOGNIZED_SOUND_WAIT_MS: u32 = 2_500;
 /// Silence after a gap before the caller is asked to repeat.
 const GAP_WAIT_MS: u32 = 800;
+/// Silence after a loss that may hide the approval key before the request is repeated.
+const LOST_KEY_WAIT: Duration = Duration::from_millis(1_500);
 /// The longest silence that a plan may allow.
 const MAX_REPROMPT_DELAY_MS: u32 = 600_000;
 /// A call whose open turn has a longer transcript is transferred. This bounds its memory.
@@ -159,6 +161,10 @@ impl Call {
         silent_since: Timestamp,
         context: &mut Context,
     ) -> Option<PromptKind> {
+        if self.repeat_requests.is_due() && !self.is_consent_pending() {
+            self.silence.missed_answer = None;
+            return Some(PromptKind::SayAgain);
+        }
         let planned_delay_ms = self
             .history
             .reprompt_delay_ms
@@ -171,6 +177,12 @@ impl Call {
         // A caller who asked for time makes noise while searching.
         if let Some(wait) = missed_answer.filter(|_| planned_delay_ms.is_none()) {
             due = due.min(self.estimate_wait_end(wait));
+        }
+        if self.is_consent_unanswered(context)
+            && let Some(end_frame) = self.consents.losses.find_hidden_key_end()
+            && self.line.estimate_time(end_frame) >= self.playout.next_due
+        {
+            due = due.min(self.line.estimate_time(end_frame) + LOST_KEY_WAIT);
         }
         if self.silence.has_said_goodbye(context) || !self.wakeup.has_passed(due, context.now) {
             return None;

@@ -95,9 +95,6 @@ impl Call {
     }
 
     pub(super) fn queue_prompt(&mut self, kind: PromptKind, context: &Context) {
-        if kind == PromptKind::SayAgain {
-            self.late_speech.repeat_frame = self.line.frame_count;
-        }
         let prompt = context.prompts.get_prompt(kind);
         if !prompt.audio.is_empty() {
             self.playout.insert_prompt(Clip::from_prompt(prompt));

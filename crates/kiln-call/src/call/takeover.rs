@@ -7,6 +7,7 @@ use kiln_protocol::record::{EpochCause, PlayoutPosition, Record, record::Kind};
 use kiln_protocol::{CallId, Timestamp};
 
 use super::{Call, Client, Phase};
+use crate::late_speech::LateSpeech;
 use crate::line::Line;
 use crate::timing::{to_duration, to_frame_count};
 use crate::{Context, Output, PromptKind, Receipt};
@@ -52,7 +53,10 @@ impl Call {
             last_frame.saturating_sub(MAX_UNVERIFIED_REPLAY_FRAMES),
             last_frame,
         );
-        self.recognizer.find_pending_start(last_frame)
+        let context_start = self.late_speech.get_replay_start(self.line.frame_count);
+        self.recognizer
+            .find_pending_start(last_frame)
+            .min(context_start)
     }
 
     /// Returns a frame from which a new owner can replay, given only the control `records`. It is
@@ -72,6 +76,7 @@ impl Call {
             .find_map(find_start)
             .unwrap_or(0)
             .saturating_sub(1)
+            .min(LateSpeech::find_replay_start(records))
     }
 
     /// Returns whether a change of owner now would be inaudible and would repeat no tool request.
@@ -97,7 +102,7 @@ impl Call {
             call.log_open_until = Timestamp::MAX;
         }
         for record in log.records {
-            call.apply_record(record);
+            call.apply_record(record, context);
             if let Some(receipt) = record.kind.as_ref().and_then(Receipt::for_record) {
                 call.apply_durable_record(receipt, context);
             }
@@ -106,6 +111,8 @@ impl Call {
         call.needs_takeover_epoch = true;
         call.line = Line::new(log.first_frame, context.now);
         call.recognizer.restore_detector(log.records);
+        call.late_speech
+            .restore_context(log.first_frame, log.frames);
         for frame in log.frames {
             call.push_frame(frame, context);
         }
@@ -125,8 +132,7 @@ impl Call {
         if std::mem::take(&mut self.needs_takeover_epoch) {
             self.raise_epoch(EpochCause::Takeover, context.now, context);
             // Otherwise the caller would never learn that some words were missed.
-            let text = &context.prompts.get_prompt(PromptKind::SayAgain).text;
-            if self.recognizer.is_idle() && self.late_speech.is_prompt_unheard(text, played) {
+            if self.recognizer.is_idle() && self.repeat_requests.is_prompt_unheard {
                 self.pending_prompt = Some(PromptKind::SayAgain);
             }
         }
@@ -138,7 +144,11 @@ impl Call {
         if let Phase::Ending { reason, .. } = self.phase {
             context.outputs.push(Output::EndCall(reason));
         }
-        if self.playout.clips.is_empty() && self.history.needs_greeting(self.playout.played) {
+        let has_open_turn = self.requester.turn > self.history.last_step.turn;
+        if !has_open_turn
+            && self.playout.clips.is_empty()
+            && self.history.needs_greeting(self.playout.played)
+        {
             self.pending_prompt = Some(PromptKind::Greeting);
         }
     }

@@ -99,7 +99,7 @@ pub(super) struct OpenTurn {
     pub is_score_assumed: bool,
     /// The caller is silent, and the transcript accounts for every sound.
     pub is_at_pause: bool,
-    /// The turn has probably ended, and only a short sound without words has followed.
+    /// Only a short sound without words has followed the transcript.
     pub may_be_noise: bool,
     pub wait: Wait,
     pub wait_reason: WaitReason,
@@ -122,7 +122,14 @@ impl Call {
             };
         }
         if turn.as_ref().is_some_and(|turn| turn.may_be_noise) {
-            self.wakeup.wake_at_frame(self.line.frame_count + 1);
+            // A new sound is an event, so without one only the length of a sound can change this.
+            let open_sounds =
+                (self.recognizer.iter_prominent()).filter(|sound| sound.progress == Progress::Open);
+            for sound in open_sounds {
+                let length = sound.sound_end_frame - sound.last_break.end;
+                let remaining_count = MAX_NOISE_FRAMES.saturating_sub(length);
+                (self.wakeup).wake_at_frame(self.line.frame_count + remaining_count + 1);
+            }
         }
         turn
     }
@@ -227,6 +234,8 @@ impl Call {
                     || gaps
                         .clone()
                         .any(|gap| may_hide_utterance(&gap) && gap.start <= last_part.frames.end)),
+            may_have_lost_ending: (gaps.clone())
+                .any(|gap| gap.end >= last_part.frames.end && may_hide_words(&gap)),
             statistics: self.history.pauses,
             gap_rate: self.line.gaps.estimate_rate(self.line.frame_count),
             noise_rate: self.line.noises.estimate_rate(self.line.frame_count),
@@ -283,12 +292,13 @@ impl Call {
             is_score_assumed: last_part.is_score_pending,
             is_at_pause,
             may_be_noise: !is_at_pause
-                && decision.confidence >= 0.5
                 && unrecognized.all(|sound| {
                     sound.recognized_end_frame >= sound.last_break.start
                         && sound.sound_end_frame - sound.last_break.end <= MAX_NOISE_FRAMES
                 }),
-            wait: wait.skip_gaps(trailing_gaps),
+            wait: wait
+                .shorten(self.line.get_unlogged_ms(sound_end_frame))
+                .skip_gaps(trailing_gaps),
             wait_reason: decision.reason,
             confidence: decision.confidence,
         })

@@ -9,6 +9,8 @@ use crate::timing::to_frame_count;
 
 /// A key is invited if this much of the line's past would have voided a spoken approval.
 const HISTORY_FRAMES: u32 = to_frame_count(30_000);
+/// A loss this long may hide every packet of a key press.
+const MIN_KEY_PRESS_FRAMES: u32 = to_frame_count(100);
 const MAX_RUNS: usize = 128;
 
 #[derive(Debug, Default)]
@@ -18,6 +20,8 @@ pub(crate) struct Losses {
     logged_end_frame: u32,
     /// The newest loss that a gateway may have caused.
     pub unlogged_platform_loss: Option<Range<u32>>,
+    /// The newest report that the carrier lost the agent's audio.
+    pub unlogged_playout_loss: Option<Range<u32>>,
 }
 
 impl Losses {
@@ -44,6 +48,13 @@ impl Losses {
             .iter()
             .filter(|run| run.end + HISTORY_FRAMES >= frame_count);
         exceeds_loss_limit(recent_runs.cloned(), MAX_LOST_FRAMES)
+    }
+
+    /// Returns the end of the last loss that may hide a key press.
+    pub fn find_hidden_key_end(&self) -> Option<u32> {
+        let mut runs = self.runs.iter();
+        runs.rfind(|run| run.len() as u32 >= MIN_KEY_PRESS_FRAMES)
+            .map(|run| run.end)
     }
 
     pub fn has_unlogged_run(&self) -> bool {

@@ -115,7 +115,8 @@ impl PendingConsent {
         Some(match append.entry.kind() {
             EntryKind::Request => {
                 // Once the answer has begun, an earlier entry may be a refusal that follows it.
-                let is_timely = !has_pending_sound && self.evidence.get_turns().is_empty();
+                let is_timely = !self.was_approved && !self.evidence.has_played_terms()
+                    || !has_pending_sound && self.evidence.get_turns().is_empty();
                 let has_refusal = entries[..index]
                     .iter()
                     .any(|entry| entry.kind() == EntryKind::Refusal);

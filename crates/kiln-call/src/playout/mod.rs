@@ -175,6 +175,8 @@ impl Playout {
             }
             self.clips.pop_front();
         }
+        // After a rewind, the client may report that it has played everything.
+        self.is_running &= self.find_next_frame().is_some();
     }
 
     /// Passes the next clip through the gate, if the clips before it are sent in full and it has

@@ -85,12 +85,12 @@ impl Lexicon {
         let mut classes = transcript.rsplit(' ').map(|word| self.classify_word(word));
         match (classes.next(), classes.next(), classes.next()) {
             (Some(Determiner | Connective), ..) => 0.0,
-            (Some(Subject | Subordinator), ..) => 0.08,
-            (Some(Auxiliary | Preposition), ..) => 0.1,
+            (Some(Subject | Subordinator | Auxiliary), ..) => 0.05,
+            (Some(Preposition), ..) => 0.3,
             // A clause that so far is only a noun phrase: "the train", "and my aunt".
             (_, Some(Determiner), None | Some(Connective)) => 0.05,
             // One word into a clause, or a subject and its verb: "but people", "we wrote".
-            (_, Some(Connective | Subject), _) => 0.35,
+            (_, Some(Connective | Subject), _) => 0.15,
             _ => 1.0,
         }
     }

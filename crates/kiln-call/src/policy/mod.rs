@@ -15,27 +15,32 @@ use serde::{Deserialize, Serialize};
 pub use self::lexicon::Lexicon;
 use self::lexicon::TrailingNumber;
 pub use self::pauses::PauseStatistics;
-use self::pauses::compute_survival;
+use self::pauses::{MAX_WAIT_MS, compute_survival};
 use crate::settings::{SettingsError, check_range};
 
 /// The wait inside a number, or after a word that cannot end a sentence or has no transcript. It
 /// covers the guaranteed 4 s.
 pub const PROTECTED_WAIT_MS: u32 = 4_100;
-/// The longest wait of a typical caller, and that of the slowest, on an intact line.
-const MAX_WAIT_MS: [f32; 2] = [4_800.0, 5_800.0];
-/// The longest unprotected wait in a turn with a gap, whose last words may be lost.
+/// The longest wait after words that can end a turn. Callers who have finished may hang up in a longer one.
+const MAX_DOUBTFUL_WAIT_MS: u32 = 5_200;
+/// The longest unprotected wait in a turn whose last words may be lost.
 const MAX_GAP_WAIT_MS: u32 = 2_400;
-/// The detector's odds are raised to this power, because its scores are overconfident.
-const CALIBRATION_EXPONENT: f32 = 0.8;
-/// The extra cost of a reply that misses the latency goal.
+/// The detector's odds are raised to these powers below and above 1. Its high scores are
+/// overconfident, because a caller may go on after a complete sentence.
+const CALIBRATION_EXPONENTS: [f32; 2] = [1.1, 0.62];
+/// The odds fall with the length times the frequency of the caller's pauses, to this power.
+const PAUSE_EXPONENT: f32 = 0.6;
+/// The extra cost of a reply that misses the latency goal, for a typical caller on a clean line.
 const LATENESS_COST_MS: f32 = 5_800.0;
+/// Multiplies that cost on a noisy line, where noises already delay many replies past the goal.
+const NOISY_LINE_LATENESS_FACTOR: f32 = 2.6;
 /// On a line with gaps, the further cost of missing the goal by over [`DEAD_AIR_MARGIN_MS`].
-const DEAD_AIR_COST_MS: f32 = 4_800.0;
+const DEAD_AIR_COST_MS: f32 = 6_400.0;
 const DEAD_AIR_MARGIN_MS: u32 = 400;
 /// A clean line has at most this many gaps or noises a minute.
 const MAX_CLEAN_RATE: f32 = 2.0;
 /// The score that stands in for a missing one.
-const NEUTRAL_SCORE: f32 = 0.3;
+const NEUTRAL_SCORE: f32 = 0.35;
 
 /// A named balance between latency and interruptions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +95,8 @@ pub struct Pause<'a> {
     pub may_have_split_word: bool,
     /// A gap before the last word may hide several, such as the restart of a number.
     pub may_have_lost_phrase: bool,
+    /// A gap follows the last sound, so the score may not be that of the turn's last word.
+    pub may_have_lost_ending: bool,
     /// Recent gaps per minute.
     pub gap_rate: f32,
     /// Recent noises per minute that were taken for the caller.
@@ -117,6 +124,7 @@ struct CostModel {
     /// Gaps and noises per minute.
     disturbance_rate: f32,
     has_recent_gaps: bool,
+    lateness_cost_ms: f32,
     interruption_cost_ms: u32,
 }
 
@@ -130,14 +138,18 @@ impl CostModel {
         // On a line that breaks up, a longer silence sounds like a dropped call.
         let is_dead_air = self.has_recent_gaps && wait_ms > self.goal_wait_ms + DEAD_AIR_MARGIN_MS;
         wait_ms as f32
-            + LATENESS_COST_MS * late_probability
+            + self.lateness_cost_ms * late_probability
             + DEAD_AIR_COST_MS * f32::from(is_dead_air)
     }
 
     /// Returns the cheapest wait if the turn has ended with these `odds`.
     fn choose_wait(&self, odds: f32, pause_scale: f32, max_wait_ms: u32) -> u32 {
         // At high odds, a caller who goes on has finished a sentence, and minds an early start less.
-        let severity = 0.1 + 0.9 / (1.0 + odds / 3.0);
+        // But a gap may hide the caller's next word, so that the agent talks over it.
+        let severity = match self.has_recent_gaps {
+            true => 1.0,
+            false => 0.06 + 0.94 / (1.0 + odds),
+        };
         let compute_cost = |wait_ms: u32| {
             let delay_cost = self.compute_delay_cost(wait_ms);
             self.interruption_cost_ms as f32 * severity * compute_survival(wait_ms, pause_scale)
@@ -172,8 +184,8 @@ impl TurnSettings {
 
     fn build_cost_model(&self) -> CostModel {
         let (min_wait_ms, goal_wait_ms, interruption_cost_ms) = match self.preset {
-            Preset::Fast => (300, 580, 8_000),
-            Preset::Balanced => (300, 630, 20_000),
+            Preset::Fast => (300, 580, 10_000),
+            Preset::Balanced => (300, 620, 22_000),
             Preset::Conservative => (1_000, 1_150, 60_000),
             Preset::SilenceTimer => (600, 600, 100),
         };
@@ -182,6 +194,7 @@ impl TurnSettings {
             goal_wait_ms,
             disturbance_rate: 0.0,
             has_recent_gaps: false,
+            lateness_cost_ms: LATENESS_COST_MS,
             interruption_cost_ms: self.interruption_cost_ms.unwrap_or(interruption_cost_ms),
         }
     }
@@ -224,8 +237,14 @@ impl TurnSettings {
         let pause_scale = pause
             .statistics
             .estimate_scale(number.digit_count > 0 && number_length == 0);
-        // Callers who pause for longer also pause more often.
-        let odds = estimate_odds(pause, lexicon, number, number_length) / pause_scale.powi(2);
+        // A caller who pauses for longer also minds a late reply less.
+        model.lateness_cost_ms /= pause_scale.powi(3);
+        let is_line_noisy = pause.noise_rate > MAX_CLEAN_RATE;
+        if is_line_noisy && !model.has_recent_gaps {
+            model.lateness_cost_ms *= NOISY_LINE_LATENESS_FACTOR;
+        }
+        let odds = estimate_odds(pause, lexicon, number, number_length)
+            / (pause_scale * pause.statistics.estimate_frequency()).powf(PAUSE_EXPONENT);
         let confidence = odds / (1.0 + odds);
         if self
             .min_confidence
@@ -233,22 +252,19 @@ impl TurnSettings {
         {
             model.min_wait_ms = model.min_wait_ms.max(2 * model.goal_wait_ms);
         }
-        let max_wait_ms = match pause.has_gap
-            || number.has_unknown_word
-            || model.disturbance_rate > MAX_CLEAN_RATE
-        {
-            // The caller also waits through gaps and noises, which do not count as silence.
+        let max_wait_ms = match pause.has_gap || number.has_unknown_word || model.has_recent_gaps {
+            // The caller also waits through gaps, which do not count as silence.
             true => PROTECTED_WAIT_MS,
-            // The longest wait and one noise outlast the silence after which a fast caller hangs up.
-            false if !pause.statistics.has_repeated_long_pauses() => MAX_WAIT_MS[0] as u32,
-            false => (MAX_WAIT_MS[0]
-                * pause_scale.max(pause.statistics.estimate_scale(number.digit_count > 0)))
-            .clamp(MAX_WAIT_MS[0], MAX_WAIT_MS[1]) as u32,
+            // Noises prolong a wait.
+            false if is_line_noisy => MAX_WAIT_MS[0],
+            false => pause.statistics.compute_max_wait_ms(number.digit_count > 0),
         };
         let wait_ms = match odds {
             0.0 => max_wait_ms.max(model.min_wait_ms),
-            _ if pause.has_gap => model.choose_wait(odds, pause_scale, MAX_GAP_WAIT_MS),
-            _ => model.choose_wait(odds, pause_scale, max_wait_ms),
+            _ if pause.may_have_lost_ending => {
+                model.choose_wait(odds, pause_scale, MAX_GAP_WAIT_MS)
+            }
+            _ => model.choose_wait(odds, pause_scale, max_wait_ms.min(MAX_DOUBTFUL_WAIT_MS)),
         };
         let reason = match pause.score {
             _ if pause.has_gap => WaitReason::Gap,
@@ -294,7 +310,7 @@ fn estimate_odds(
     let word_factor = if pause.may_have_split_word && pause.transcript.ends_with(UNKNOWN_WORD) {
         0.0
     } else if number.digit_count == 0 || number_length == 0 {
-        lexicon.weigh_ending(pause.transcript).powf(1.0)
+        lexicon.weigh_ending(pause.transcript)
     } else if !number.digit_count.is_multiple_of(number_length) || pause.may_have_lost_phrase {
         // Even a single digit may begin a number.
         0.0
@@ -306,11 +322,12 @@ fn estimate_odds(
     };
     let mut words = pause.transcript.split(' ');
     let dialogue_factor = match pause.expectation.kind() {
-        AnswerKind::YesNo if words.any(|word| lexicon.is_polar_answer(word)) => 3.0,
+        AnswerKind::YesNo if words.any(|word| lexicon.is_polar_answer(word)) => 2.5,
         AnswerKind::Digits if !words.any(|word| lexicon.is_number(word)) => 0.05,
-        AnswerKind::Description => 0.5,
+        AnswerKind::Description => 0.55,
         _ => 1.0,
     };
     let score = pause.score.unwrap_or(NEUTRAL_SCORE).clamp(0.001, 0.999);
-    (score / (1.0 - score)).powf(CALIBRATION_EXPONENT) * word_factor * dialogue_factor
+    let exponent = CALIBRATION_EXPONENTS[usize::from(score > 0.5)];
+    (score / (1.0 - score)).powf(exponent) * word_factor * dialogue_factor
 }

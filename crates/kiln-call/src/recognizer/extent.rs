@@ -4,7 +4,7 @@ use kiln_audio::detector::{Activity, Level, VoiceDetector};
 
 use crate::timing::to_frame_count;
 
-/// Weaker frames extend a sound by at most this many, so that background noise cannot prolong speech.
+/// Weak and masked frames extend a sound by at most this many, so that noise cannot prolong speech.
 const MAX_TAIL_FRAMES: u32 = to_frame_count(240);
 /// The weakest sounds of speech are 30 dB below its peaks.
 const SPEECH_RANGE: u8 = 60;
@@ -61,11 +61,34 @@ impl SoundExtent {
         let is_audible =
             activity == Activity::Sound || (activity == Activity::Faint && was_audible);
         if is_strong || (is_audible && is_in_range && self.frames_since_strong <= MAX_TAIL_FRAMES) {
-            self.masked_frame_count = MASKED_FRAMES;
+            // An echo may hide strong frames, so it does not use up the tail.
+            self.masked_frame_count = match detector.has_echo() {
+                true => MASKED_FRAMES,
+                false => MASKED_FRAMES.min((MAX_TAIL_FRAMES - self.frames_since_strong) as u8),
+            };
             return true;
         }
         let is_masked = follows_sound && is_in_range && self.masked_frame_count > 0;
         self.masked_frame_count -= u8::from(is_masked);
         is_masked
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn noise_after_speech_extends_it_by_at_most_the_tail() {
+        for (activity, expected) in [
+            (Activity::Silence, MASKED_FRAMES.into()),
+            (Activity::Faint, MAX_TAIL_FRAMES),
+            (Activity::Sound, MAX_TAIL_FRAMES),
+        ] {
+            let (mut extent, detector) = (SoundExtent::default(), VoiceDetector::default());
+            extent.push_frame(Activity::Prominent, &detector, false);
+            let tail = (0..50).take_while(|_| extent.push_frame(activity, &detector, true));
+            assert_eq!(tail.count() as u32, expected, "{activity:?}");
+        }
     }
 }

@@ -218,6 +218,9 @@ impl Recognizer {
         } else if frame.has_flag(CallerFrame::LOST) {
             utterance.lost_frames.push(utterance.end_frame - 1);
         } else if utterance.silent_frame_count > 0 || !may_be_stall(frame) {
+            if utterance.silent_frame_count == 0 {
+                utterance.pause_started_at = context.now;
+            }
             // A loss that is too short for a word, between silent frames, is silence too.
             let pause_length = utterance.end_frame - utterance.sound_end_frame;
             let is_pause = utterance.silent_frame_count > 0
@@ -386,8 +389,15 @@ impl Recognizer {
 
     /// Removes the oldest utterance if it is final. Transcripts are thus logged in spoken order.
     pub fn pop_final(&mut self) -> Option<Utterance> {
-        self.ended
-            .pop_front_if(|utterance| utterance.progress == Progress::Final)
+        let utterance =
+            (self.ended).pop_front_if(|utterance| utterance.progress == Progress::Final)?;
+        if utterance.words.is_empty() {
+            // Noises must not evict the score of the last word.
+            self.scores.retain(|pause| {
+                pause.first_frame != utterance.first_frame || pause.request.is_some()
+            });
+        }
+        Some(utterance)
     }
 
     pub fn replay_overdue(

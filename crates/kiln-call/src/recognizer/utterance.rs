@@ -53,6 +53,8 @@ pub(crate) struct Utterance {
     /// The index after the last frame that the live streams have.
     pub sent_end_frame: u32,
     pub lost_frames: Vec<u32>,
+    /// When the first silent frame after the last sound arrived.
+    pub pause_started_at: Timestamp,
     pub progress: Progress,
     /// What the caller had heard when the sound began.
     pub played: PlayoutPosition,
@@ -95,14 +97,13 @@ impl Utterance {
             silent_frame_count: 0,
             extent: SoundExtent::default(),
             last_break: first_frame..first_frame,
-
             is_prominent: false,
-
             frames_since_playout: u32::MAX,
             may_be_speech: false,
             stream_start_frame: first_frame,
             settled_word_count: 0,
             lost_frames: Vec::new(),
+            pause_started_at: Timestamp::ZERO,
             progress: Progress::Open,
             played,
             overlaps_agent,

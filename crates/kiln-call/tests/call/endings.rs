@@ -144,3 +144,22 @@ fn recording_that_repeats_for_ever_is_disconnected() {
         }
     }
 }
+
+#[test]
+fn silent_caller_is_prompted_after_a_stall_at_the_end_of_a_reply() {
+    for delay_ms in (0..400).step_by(20) {
+        for stall_ms in (200..400).step_by(20) {
+            let mut session = Session::open();
+            session.wait_for_words("policy");
+            session.send_silence(delay_ms);
+            session.host.is_uplink_stalled = true;
+            session.send_silence(stall_ms);
+            session.host.is_uplink_stalled = false;
+            session.wait_for_words("still there?");
+            assert!(
+                session.host.frames.len() < 700,
+                "{delay_ms} ms, {stall_ms} ms"
+            );
+        }
+    }
+}

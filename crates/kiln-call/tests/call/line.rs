@@ -7,6 +7,7 @@ use kiln_check::WordKind;
 use kiln_models::script::ScriptFrame::Silence;
 use kiln_protocol::dialogue::{ActionStatus, Trigger};
 use kiln_protocol::frame::{CallerFrame, SILENCE};
+use kiln_protocol::record::{LegStarted, record::Kind};
 
 use crate::host::stages::get_prompt_text;
 use crate::session::{POLICY_NUMBER, Session, assert_contains};
@@ -137,6 +138,31 @@ fn new_leg_does_not_restart_a_long_wait() {
     session.host.replace_gateway();
     assert!((1_100..1_400).contains(&session.wait_for_agent()));
     session.finish_call();
+}
+
+#[test]
+fn observed_time_between_two_legs_counts_toward_a_long_wait() {
+    for (observed_ms, gap_ms, expected_ms) in [
+        (1_500, 1_500, 2_500),
+        (0, 9_000, 4_000),
+        (3_000, 3_000, 2_000),
+    ] {
+        let mut session = Session::start_after_greeting();
+        session.say_words("four one five", 0.1, WordKind::InsideNumber);
+        session.skip_time(observed_ms);
+        let host = &mut session.host;
+        host.append_media_record(Kind::LegStarted(LegStarted {
+            gap_ms,
+            ..Default::default()
+        }));
+        host.call
+            .resume_playout(Default::default(), true, &mut host.context);
+        let latency_ms = session.wait_for_agent();
+        assert!(
+            (expected_ms..expected_ms + 300).contains(&latency_ms),
+            "{latency_ms}"
+        );
+    }
 }
 
 #[test]
@@ -395,15 +421,22 @@ fn turn_with_a_gap_is_used_only_if_the_gap_is_short_and_a_lost_word_is_harmless(
 
 #[test]
 fn log_that_outruns_the_clock_does_not_shorten_a_protected_pause() {
-    let mut session = Session::start_with_open_claim();
-    session.say_sentence("it ruined the");
-    let (start, host) = (session.get_time(), &mut session.host);
-    let played_count = host.played_frames.len();
-    for index in 1..300 {
-        let time = start + std::time::Duration::from_millis(16 * index + 4 * index.min(20));
-        host.submit_frame(time, SILENCE, 0, 0);
-        host.run_until(time);
+    // The frames gain on the clock slowly, and in the second also by 128 ms before the final transcript.
+    let schedules: [fn(u64) -> u64; 2] = [
+        |index| 16 * index + 4 * index.min(20),
+        |index| 16 * index.saturating_sub(8).max(1),
+    ];
+    for get_arrival_ms in schedules {
+        let mut session = Session::start_with_open_claim();
+        session.say_sentence("it ruined the");
+        let (start, host) = (session.get_time(), &mut session.host);
+        let played_count = host.played_frames.len();
+        for index in 1..300 {
+            let time = start + std::time::Duration::from_millis(get_arrival_ms(index));
+            host.submit_frame(time, SILENCE, 0, 0);
+            host.run_until(time);
+        }
+        let pause_ms = (host.played_frames[played_count].time - start).as_millis();
+        assert!((4_000..4_200).contains(&pause_ms), "{pause_ms}");
     }
-    let pause_ms = (host.played_frames[played_count].time - start).as_millis();
-    assert!((4_000..4_200).contains(&pause_ms), "{pause_ms}");
 }

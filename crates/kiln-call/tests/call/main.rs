@@ -4,6 +4,7 @@ mod barge_in;
 mod consent;
 mod endings;
 mod host;
+mod late_words;
 mod line;
 mod notes;
 mod payout;

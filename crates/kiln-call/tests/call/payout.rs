@@ -165,16 +165,23 @@ fn withdrawal_after_the_outcome_is_answered_and_noted() {
 
 #[test]
 fn gap_in_every_offer_ends_in_a_transfer() {
-    let mut session = Session::start_with_open_claim();
-    session.say_sentence("i would like the payout");
-    for _ in 0..kiln_consent::MAX_REQUEST_COUNT {
-        session.wait_for_words("offer is");
-        session.send_frames(Silence, CallerFrame::LOST, 600);
-        session.send_silence(4_000);
-        session.say_sentence("yes");
+    for says_yes in [false, true] {
+        let mut session = Session::start_with_open_claim();
+        session.say_sentence("i would like the payout");
+        for _ in 0..kiln_consent::MAX_REQUEST_COUNT {
+            session.wait_for_words("offer is");
+            session.send_frames(
+                Silence,
+                CallerFrame::LOST,
+                if says_yes { 2_000 } else { 600 },
+            );
+            if says_yes {
+                session.say_sentence("yes");
+            }
+        }
+        assert_contains(&session.listen_to_reply(), "transferring you");
+        assert_eq!(session.finish_call(), 0);
     }
-    assert_contains(&session.listen_to_reply(), "transferring you");
-    assert_eq!(session.finish_call(), 0);
 }
 
 #[test]

@@ -89,9 +89,17 @@ fn number_with_a_gap_is_complete_only_if_the_gap_is_short_and_the_score_agrees()
 
 #[test]
 fn slow_dictation_does_not_lengthen_later_waits_and_old_pauses_decay() {
-    let mut pause = build_pause("the floor is ruined");
+    let mut pause = Pause {
+        score: Some(0.6),
+        ..build_pause("the floor is ruined")
+    };
     let mut add_pauses = |count, duration_ms, follows_digit| {
-        (0..count).for_each(|_| pause.statistics.add_pause(duration_ms, follows_digit));
+        for _ in 0..count {
+            pause
+                .statistics
+                .add_words(if follows_digit { 0 } else { 16 });
+            pause.statistics.add_pause(duration_ms, follows_digit);
+        }
         decide_wait_ms(&pause, 10)
     };
     let initial_ms = add_pauses(0, 0, false);
@@ -101,11 +109,74 @@ fn slow_dictation_does_not_lengthen_later_waits_and_old_pauses_decay() {
 }
 
 #[test]
-fn longest_wait_grows_only_after_a_second_long_pause() {
+fn frequent_pauses_lengthen_a_doubtful_wait() {
+    let [frequent_ms, rare_ms] = [3, 30].map(|words_per_pause| {
+        let mut pause = Pause {
+            score: Some(0.5),
+            ..build_pause("the floor is ruined")
+        };
+        for _ in 0..8 {
+            pause.statistics.add_words(words_per_pause);
+            pause.statistics.add_pause(480, false);
+        }
+        decide_wait_ms(&pause, 10)
+    });
+    assert!(
+        frequent_ms > 1_500 && rare_ms < 640,
+        "{frequent_ms}, {rare_ms}"
+    );
+}
+
+#[test]
+fn gap_caps_a_doubtful_wait_only_if_it_may_hide_the_last_words() {
+    for (may_have_lost_ending, expected_ms) in [(true, 2_300..2_401), (false, 4_000..4_101)] {
+        let pause = Pause {
+            score: Some(0.01),
+            has_gap: true,
+            may_have_lost_ending,
+            ..build_pause("the <unk> is badly")
+        };
+        assert!(expected_ms.contains(&decide_wait_ms(&pause, 10)));
+    }
+}
+
+#[test]
+fn noisy_line_shortens_borderline_waits_but_not_protected_ones() {
+    for (transcript, score, expected_ms) in [
+        ("the floor is ruined", 0.38, 620),
+        ("it ruined the", 0.97, 4_800),
+    ] {
+        let clean = Pause {
+            score: Some(score),
+            ..build_pause(transcript)
+        };
+        assert!(decide_wait_ms(&clean, 10) > 1_500);
+        assert_eq!(
+            decide_wait_ms(
+                &Pause {
+                    noise_rate: 5.0,
+                    ..clean
+                },
+                10
+            ),
+            expected_ms
+        );
+    }
+}
+
+#[test]
+fn longest_wait_grows_with_each_long_pause_after_the_first() {
     let mut pause = build_pause("it came through the");
-    for expected_ms in [4_800, 5_800] {
+    (0..5).for_each(|_| pause.statistics.add_interrupted_pause(1_400, false));
+    for expected_ms in [4_800, 5_300, 5_800, 6_300, 6_500] {
         pause.statistics.add_pause(2_220, false);
         assert_eq!(decide_wait_ms(&pause, 10), expected_ms);
+        let doubtful = Pause {
+            transcript: "it came through",
+            score: Some(0.0),
+            ..pause
+        };
+        assert!(decide_wait_ms(&doubtful, 10) <= 5_200);
     }
 }
 
@@ -127,7 +198,7 @@ fn word_lists_come_from_the_agent() {
 #[test]
 fn line_with_gaps_shortens_doubtful_waits_but_not_protected_ones() {
     let doubtful = Pause {
-        score: Some(0.2),
+        score: Some(0.36),
         ..build_pause("the floor is ruined")
     };
     assert!(decide_wait_ms(&doubtful, 10) > 1_500);

@@ -31,6 +31,7 @@ pub struct Session {
     pub generate_background: Option<BackgroundSource>,
     pub observation: CallObservation,
     encoder: ScriptEncoder,
+    skipped_time: Duration,
 }
 
 /// The reference profile with each latency fixed at its median.
@@ -79,6 +80,7 @@ impl Session {
             generate_background: None,
             observation,
             encoder: ScriptEncoder::new(seed),
+            skipped_time: Duration::ZERO,
         }
     }
 
@@ -112,7 +114,7 @@ impl Session {
         session
     }
 
-    /// Ends with the last frame of her "yes".
+    /// Ends with the last frame of the caller's "yes".
     pub fn start_at_approval() -> Self {
         let mut session = Self::start_after_offer();
         session.approve_payout();
@@ -143,7 +145,8 @@ impl Session {
             (ScriptFrame::Silence, Some(generate)) => generate(&self.host),
             _ => self.encoder.encode_frame(&content),
         });
-        let time = START_TIME + FRAME_DURATION * (self.host.frames.len() as u32 + 1);
+        let time =
+            START_TIME + self.skipped_time + FRAME_DURATION * (self.host.frames.len() as u32 + 1);
         self.observation.record_caller_frame(time, audio.as_ref());
         if keypad != 0 {
             self.observation
@@ -160,6 +163,13 @@ impl Session {
 
     pub fn send_silence(&mut self, duration_ms: u32) {
         self.send_frames(ScriptFrame::Silence, 0, duration_ms);
+    }
+
+    /// Lets time pass without frames.
+    pub fn skip_time(&mut self, duration_ms: u64) {
+        let duration = Duration::from_millis(duration_ms);
+        self.skipped_time += duration;
+        self.host.run_until(self.get_time() + duration);
     }
 
     pub fn send_noise(&mut self) {

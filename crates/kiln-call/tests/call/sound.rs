@@ -208,3 +208,15 @@ fn noise_after_a_turn_keeps_its_prepared_reply() {
         session.finish_call();
     }
 }
+
+#[test]
+fn noises_directly_after_a_turn_do_not_hide_its_score() {
+    let mut session = Session::start_with_open_claim();
+    session.say_sentence("the floor is ruined");
+    for _ in 0..2 {
+        session.send_silence(100);
+        session.send_noise();
+    }
+    assert!(session.wait_for_agent() < 700);
+    session.finish_call();
+}

@@ -72,7 +72,7 @@ fn reply_is_unchanged_when_a_worker_dies_at_any_response() {
 #[test]
 fn audio_that_arrives_after_its_cancellation_is_not_played() {
     for pause_ms in (200..900).step_by(40) {
-        // Without a next epoch's audio (she is still in her sentence), and with it.
+        // Without a next epoch's audio (the caller is in mid-sentence), and with it.
         for (text, score) in [("and the", 0.002), ("goodbye", 0.98)] {
             let mut session = Session::start_with_open_claim();
             session.say_sentence("the floor is ruined");

@@ -177,3 +177,15 @@ fn request_to_repeat_is_not_played_again_once_the_caller_answers() {
     let reply = session.listen_to_reply();
     assert!(!reply.contains("I missed that"), "{reply}");
 }
+
+#[test]
+fn greeting_that_the_caller_interrupted_is_not_played_by_a_new_gateway() {
+    let mut session = Session::open();
+    session.send_silence(500);
+    session.say_words("four one five", 0.002, kiln_check::WordKind::InsideNumber);
+    let host = &mut session.host;
+    host.call
+        .resume_playout(Default::default(), true, &mut host.context);
+    let reply = session.take_turn("two six three seven eight nine zero");
+    assert!(!reply.contains("Hello"), "{reply}");
+}

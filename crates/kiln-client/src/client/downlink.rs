@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kiln_protocol::frame::{AgentFrame, FrameAck, PackedLengthError, parse_packed};
+use kiln_protocol::frame::{AgentFrame, FrameAck, PLAYOUT_LEASE, PackedLengthError, parse_packed};
 use kiln_protocol::ingest::controller_control::Kind;
 use kiln_protocol::ingest::{ControllerControl, Downlink, Opened, Resumed, client_control};
-use kiln_protocol::{CallId, Timestamp};
+use kiln_protocol::{CallId, FRAME_DURATION, Timestamp};
 
 use super::{Client, Output};
 use crate::call::{Identity, Move, Route, State};
@@ -55,10 +55,13 @@ impl<Id: Copy + Eq> Client<Id> {
                 .filter_map(|ack| connection.get_call(ack.stream));
             self.prefetch_calls(handles);
             for ack in batch {
-                if let Some(handle) = self.connections[connection_index].get_call(ack.stream)
-                    && matches!(self.calls[handle.index()].state, State::Attached(_))
-                {
-                    self.handle_ack(now, handle, ack.next_sequence);
+                match self.connections[connection_index].get_call(ack.stream) {
+                    Some(handle)
+                        if matches!(self.calls[handle.index()].state, State::Attached(_)) =>
+                    {
+                        self.handle_ack(now, handle, ack.next_sequence)
+                    }
+                    _ => self.handle_detached_ack(connection_index, ack),
                 }
             }
         }
@@ -86,6 +89,32 @@ impl<Id: Copy + Eq> Client<Id> {
             }));
         }
         Ok(())
+    }
+
+    /// Reports the acknowledgement of a slow controller that the call has just left. The frames are
+    /// kept, because the `Resume` has already told the next controller where they start.
+    fn handle_detached_ack(
+        &mut self,
+        connection_index: usize,
+        &FrameAck {
+            stream,
+            next_sequence,
+        }: &FrameAck,
+    ) {
+        if let Some(&handle) = self.connections[connection_index]
+            .detached_calls
+            .get(&stream)
+            && let Some(call) = self.calls.get(handle.index())
+            && matches!(call.state, State::Requested(_))
+            && call.detached_route
+                == Some(Route {
+                    connection_index,
+                    stream,
+                })
+        {
+            let frame_count = next_sequence.min(call.next_sequence);
+            (self.outputs).push_back(Output::Acknowledged(handle, frame_count));
+        }
     }
 
     /// Applies the fence to `frame`, which arrived on `route`. Returns whether it plays.
@@ -129,7 +158,9 @@ impl<Id: Copy + Eq> Client<Id> {
             Verdict::Drop => {}
             Verdict::Rewind(rewind) => {
                 self.metrics.rewind_count += 1;
-                if has_lease {
+                // A lease also expires while a call rings, which is not the controller's fault.
+                let backlog = FRAME_DURATION * call.unacknowledged_frames.len() as u32;
+                if has_lease || backlog >= PLAYOUT_LEASE / 2 {
                     connection.has_late_audio = Some(true);
                 }
                 connection.push_control(route.stream, client_control::Kind::Rewind(rewind));

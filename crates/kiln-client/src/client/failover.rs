@@ -1,15 +1,16 @@
 //! Attempts to open or resume a call, and the timeouts that start the next attempt.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use kiln_liveness::LinkState;
-use kiln_protocol::Timestamp;
 use kiln_protocol::ingest::{Detach, RefusalReason, client_control};
+use kiln_protocol::{FRAME_DURATION, Timestamp};
 use rand::Rng;
 
 use super::Client;
 use crate::call::{Move, Route, State};
-use crate::{CallHandle, CallOutcome, ClientEvent, RESUME_TIMEOUT};
+use crate::{CallHandle, CallOutcome, ClientEvent};
 
 /// The interval at which all calls' timeouts are checked. There is no timer per call.
 pub(super) const SCAN_INTERVAL: Duration = Duration::from_millis(10);
@@ -23,9 +24,10 @@ const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
 /// A trial that takes at most this long shows that the log is healthy, and admits this many more.
 const QUICK_TAKEOVER_DURATION: Duration = Duration::from_millis(500);
 const TRIAL_GROWTH_FACTOR: usize = 4;
-/// The backoff after [`RESUME_TIMEOUT`], when no caller is waiting, unless an outage has just ended.
-const LATE_BACKOFF: Duration = Duration::from_secs(5);
+/// Late backlogs add at most the load of 1,000 calls.
+const BACKLOG_FRAME_INTERVAL: Duration = Duration::from_micros(20);
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
+/// Short even after a long outage, because retained frames are lost if this client fails.
 const MAX_BACKOFF: Duration = Duration::from_millis(300);
 
 impl<Id: Copy + Eq> Client<Id> {
@@ -78,10 +80,13 @@ impl<Id: Copy + Eq> Client<Id> {
         if self.monitor.count_live_peers() == 0 {
             return;
         }
-        let handles: Vec<CallHandle> = (self.connections.iter())
+        let mut handles: Vec<CallHandle> = (self.connections.iter())
             .filter(|(index, _)| self.monitor.get_state(*index) == LinkState::Down)
             .flat_map(|(_, connection)| connection.streams.iter().filter_map(|(_, call)| *call))
             .collect();
+        // Takeovers complete in the order of their requests, so the longest wait goes first.
+        handles
+            .sort_by_key(|handle| Reverse(self.calls[handle.index()].unacknowledged_frames.len()));
         for handle in handles {
             self.leave_controller(now, handle);
         }
@@ -153,9 +158,30 @@ impl<Id: Copy + Eq> Client<Id> {
     /// Sends an open or a resume to the best controller that the call has not yet tried.
     pub(super) fn start_attempt(&mut self, now: Timestamp, handle: CallHandle) {
         match self.choose_connection(handle) {
-            Some(connection_index) => self.send_request(now, handle, connection_index),
-            None => self.start_backoff(now, handle),
+            Some(index) if self.reserve_backlog(now, handle) => {
+                self.send_request(now, handle, index)
+            }
+            _ => self.start_backoff(now, handle),
         }
+    }
+
+    /// Paces the sources that no caller waits for. After a partition, their backlogs together would
+    /// stall the controllers' live calls.
+    fn reserve_backlog(&mut self, now: Timestamp, handle: CallHandle) -> bool {
+        let call = &self.calls[handle.index()];
+        let frame_count = call.unacknowledged_frames.len() as u32;
+        if call.owner_number.is_some()
+            || !call.tried_connections.is_empty()
+            || FRAME_DURATION * frame_count < STALL_TIMEOUT
+        {
+            return true;
+        }
+        let has_budget = self.backlog_ends_at - now < MAX_BACKOFF;
+        if has_budget {
+            self.backlog_ends_at =
+                self.backlog_ends_at.max(now) + BACKLOG_FRAME_INTERVAL * frame_count;
+        }
+        has_budget
     }
 
     pub(super) fn handle_refusal(
@@ -182,7 +208,9 @@ impl<Id: Copy + Eq> Client<Id> {
             RefusalReason::UnknownCall => self.end_call(handle, CallOutcome::UnknownCall),
             // The call has another owner, but it still needs this source's frames.
             RefusalReason::Superseded if self.calls[handle.index()].owner_number.is_some() => {
-                self.calls[handle.index()].owner_number = None;
+                let call = &mut self.calls[handle.index()];
+                call.owner_number = None;
+                call.tried_connections.clear();
                 self.push_event(ClientEvent::StateChanged {
                     call: handle,
                     state: Default::default(),
@@ -241,31 +269,10 @@ impl<Id: Copy + Eq> Client<Id> {
         call.waiting_since = now;
     }
 
-    /// Records a controller's report of a quorum in the log groups of `group_mask`. Retained frames
-    /// are lost if this client fails, so they are delivered as soon as their group's outage ends.
-    pub(super) fn record_quorum(&mut self, now: Timestamp, group_mask: u64) {
-        if self.group_outages.record_quorum(now, group_mask) {
-            for (_, call) in &mut self.calls {
-                if self.group_outages.get_outage_end(call) == now
-                    && let State::Backoff { retry_at } = &mut call.state
-                {
-                    *retry_at =
-                        (*retry_at).min(now + self.rng.random_range(Duration::ZERO..=MAX_BACKOFF));
-                }
-            }
-        }
-    }
-
     /// Waits for a random share of the time already spent, which is an exponential backoff.
     pub(super) fn start_backoff(&mut self, now: Timestamp, handle: CallHandle) {
         let call = &mut self.calls[handle.index()];
-        let elapsed = now - call.stalled_since;
-        let outage_end = self.group_outages.get_outage_end(call);
-        let limit = if elapsed.min(now - outage_end) < RESUME_TIMEOUT {
-            (elapsed / 4).clamp(MIN_BACKOFF, MAX_BACKOFF)
-        } else {
-            LATE_BACKOFF
-        };
+        let limit = ((now - call.stalled_since) / 4).clamp(MIN_BACKOFF, MAX_BACKOFF);
         call.tried_connections.clear();
         call.state = State::Backoff {
             retry_at: now + self.rng.random_range(limit / 2..=limit),
@@ -274,7 +281,10 @@ impl<Id: Copy + Eq> Client<Id> {
 
     pub(super) fn detach_stream(&mut self, route: Route) {
         let connection = &mut self.connections[route.connection_index];
-        connection.streams[route.stream as usize] = None;
+        if let Some(handle) = connection.streams[route.stream as usize].take() {
+            connection.detached_calls.insert(route.stream, handle);
+            self.calls[handle.index()].detached_route = Some(route);
+        }
         connection.push_control(route.stream, client_control::Kind::Detach(Detach {}));
     }
 }

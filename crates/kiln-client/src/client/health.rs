@@ -9,7 +9,6 @@ use kiln_protocol::ingest::{ClientReport, Downlink, GatewayReport};
 use kiln_protocol::node::Problem;
 
 use super::Client;
-use super::failover::CONTROLLER_TIMEOUT;
 use crate::connection::Connection;
 
 /// The interval between a client's reports, and between the results that it records for a controller.
@@ -117,10 +116,6 @@ impl<Id: Copy + Eq> Client<Id> {
             is_late: delay > MAX_LINK_DELAY || self.quorum_group_mask & !group_mask != 0,
         };
         (self.monitor).record_heartbeat(now, connection_index, heartbeat);
-        // A quorum behind a blocked uplink is unusable, so the end of the block ends an outage too.
-        if outbound_silence < CONTROLLER_TIMEOUT {
-            self.record_quorum(now, group_mask);
-        }
     }
 
     /// Judges each controller by its audio, and tells it the load of the others, which it has no

@@ -2,7 +2,7 @@
 
 use kiln_liveness::{AvoidanceReason, Candidate, LinkState, Load, Purpose, place_call};
 use kiln_protocol::Timestamp;
-use kiln_protocol::ingest::{RequestRelease, client_control};
+use kiln_protocol::ingest::{PacketCounts, RequestRelease, client_control};
 
 use super::Client;
 use crate::CallHandle;
@@ -10,8 +10,20 @@ use crate::call::{Identity, Move, State};
 
 /// Each scan evaluates one call in this many, so a call is evaluated about once a second.
 const SCANS_PER_EVALUATION: usize = 100;
+/// The same for a call on a lossy link, which must not miss a pause of the agent.
+const SCANS_PER_LOSSY_EVALUATION: usize = 10;
 
 impl<Id: Copy + Eq> Client<Id> {
+    /// Records the loss in both directions of connection `id`. Calls leave a link that loses more
+    /// than the others, before its retransmissions make their audio late.
+    pub fn record_packets(&mut self, id: Id, [uplink, downlink]: [PacketCounts; 2]) {
+        if let Some(index) = self.find_connection(id) {
+            let lost_count = uplink.lost_count.saturating_add(downlink.lost_count);
+            let sent_count = uplink.sent_count.saturating_add(downlink.sent_count);
+            self.monitor.record_packets(index, lost_count, sent_count);
+        }
+    }
+
     /// Draws a controller that the call has not tried since its last backoff.
     pub(super) fn choose_connection(&mut self, handle: CallHandle) -> Option<usize> {
         let call = &self.calls[handle.index()];
@@ -46,14 +58,26 @@ impl<Id: Copy + Eq> Client<Id> {
         candidates.retain(|candidate| candidate.accepts_moves);
 
         let total_load: Load = candidates.iter().map(|candidate| candidate.load).sum();
-        let first_index = self.scan_count % SCANS_PER_EVALUATION;
-        for index in (first_index..self.calls.capacity()).step_by(SCANS_PER_EVALUATION) {
+        let first_index = self.scan_count % SCANS_PER_LOSSY_EVALUATION;
+        for index in (first_index..self.calls.capacity()).step_by(SCANS_PER_LOSSY_EVALUATION) {
             let Some(State::Attached(route)) = self.calls.get(index).map(|call| call.state) else {
                 continue;
             };
+            let handle = CallHandle::from_index(index);
+            let reason = self.monitor.get_avoidance_reason(route.connection_index);
+            let is_due = match reason {
+                // Most audio passes such a link in time, but a move during a reply is audible.
+                Some(AvoidanceReason::Lossy) => !self.playout_buffer.is_playing(now, handle),
+                _ => index % SCANS_PER_EVALUATION == self.scan_count % SCANS_PER_EVALUATION,
+            };
+            if !is_due {
+                continue;
+            }
             self.calls[index].pending_move = Move::None;
             let source_load = self.connections[route.connection_index].load;
             let purpose = match self.monitor.get_state(route.connection_index) {
+                // No audio plays on a slow link, so even a full or overloaded controller is better.
+                LinkState::Slow if reason == Some(AvoidanceReason::Slow) => Purpose::Failover,
                 LinkState::Slow => Purpose::Evacuation,
                 _ if self.calls[index].owner_number.is_none() => continue,
                 LinkState::Healthy if source_load.compute_ratio() > total_load.compute_ratio() => {
@@ -61,18 +85,14 @@ impl<Id: Copy + Eq> Client<Id> {
                 }
                 _ => continue,
             };
-            // No audio plays on a slow link, so even an overloaded controller is better than that.
-            let is_link_slow = self.monitor.get_avoidance_reason(route.connection_index)
-                == Some(AvoidanceReason::Slow);
-            let targets = candidates
-                .iter()
-                .copied()
-                .filter(|target| is_link_slow || !self.connections[target.index].is_overloaded);
+            let targets = candidates.iter().copied().filter(|target| {
+                matches!(purpose, Purpose::Failover)
+                    || !self.connections[target.index].is_overloaded
+            });
             let Some(target_index) = place_call(purpose, targets, &mut self.rng) else {
                 continue;
             };
-            if let Purpose::Evacuation = purpose {
-                let handle = CallHandle::from_index(index);
+            if let Purpose::Failover | Purpose::Evacuation = purpose {
                 self.detach_stream(route);
                 self.clear_route(now, handle);
                 self.send_request(now, handle, target_index);

@@ -322,3 +322,52 @@ fn source_delivers_its_frames_soon_after_a_long_block_of_the_uplink() {
     harness.advance_ms(400);
     assert_eq!(harness.logs[0].frames.len(), frame_count);
 }
+
+#[test]
+fn source_delivers_its_frames_soon_after_a_long_cut_of_the_link_to_its_host_alone() {
+    let settings = kiln_client::ClientSettings {
+        resume_timeout: RESUME_TIMEOUT * 6,
+        ..Default::default()
+    };
+    let mut harness = Harness::with_settings(2, 10, settings);
+    let calls = harness.open_calls(10);
+    // Controller 1 reports a quorum throughout, and refuses the calls.
+    harness.controllers[1].is_log_unavailable = true;
+    harness.controllers[0].is_silent = true;
+    harness.client.handle_disconnected(harness.now, 0);
+    harness.controllers[0].streams.clear();
+    harness.send_audio(&calls, 600);
+    harness.controllers[0].is_silent = false;
+    harness.client.handle_connected(harness.now, 0, 0);
+    harness.advance_ms(1000);
+    assert!(harness.logs.iter().all(|log| log.frames.len() == 600));
+}
+
+#[test]
+fn backlogs_of_former_owners_are_paced_and_those_of_owners_are_not() {
+    for (has_other_owners, expected_early_counts) in [(true, 40..=100), (false, 400..=400)] {
+        let settings = kiln_client::ClientSettings {
+            resume_timeout: RESUME_TIMEOUT * 6,
+            ..Default::default()
+        };
+        let mut harness = Harness::with_settings(1, 400, settings);
+        let calls = harness.open_calls(400);
+        harness.client.handle_disconnected(harness.now, 0);
+        harness.controllers[0].is_silent = true;
+        harness.controllers[0].streams.clear();
+        harness.send_audio(&calls, 400);
+        harness.controllers[0].is_silent = false;
+        harness.controllers[0].has_other_owners = has_other_owners;
+        harness.client.handle_connected(harness.now, 0, 0);
+        harness.advance_ms(350);
+        let early_count = (harness.logs.iter())
+            .filter(|log| !log.frames.is_empty())
+            .count();
+        assert!(
+            expected_early_counts.contains(&early_count),
+            "{early_count}"
+        );
+        harness.advance_ms(3500);
+        assert!(harness.logs.iter().all(|log| log.frames.len() == 400));
+    }
+}

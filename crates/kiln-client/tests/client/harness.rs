@@ -24,6 +24,8 @@ pub struct Controller {
     pub limit: Option<u32>,
     pub lacks_quorum: bool,
     pub is_log_unavailable: bool,
+    /// Every call has another owner, so a source can only attach.
+    pub has_other_owners: bool,
     pub quorum_group_mask: Option<u64>,
     /// The round trip that the echoed clock shows.
     pub round_trip_ms: u64,
@@ -221,6 +223,9 @@ impl Controller {
             }
             Request::Resume(_) if self.is_log_unavailable => {
                 return refuse(RefusalReason::Unavailable);
+            }
+            Request::Resume(resume) if self.has_other_owners && resume.attach.is_none() => {
+                return refuse(RefusalReason::Superseded);
             }
             Request::Resume(resume) => {
                 let index = resume.call_id.to_u128() as usize;

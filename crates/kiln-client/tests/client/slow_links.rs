@@ -1,6 +1,12 @@
 use std::time::Duration;
 
+use kiln_client::CallHandle;
 use kiln_liveness::LinkState;
+use kiln_protocol::Epoch;
+use kiln_protocol::frame::{AgentFrame, SILENCE};
+use kiln_protocol::ingest::PacketCounts;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::harness::Harness;
 
@@ -19,8 +25,9 @@ fn run_with_round_trips(harness: &mut Harness, round_trips_ms: [u64; 3], duratio
 }
 
 #[test]
-fn calls_leave_a_slow_link_for_a_healthy_one_although_it_is_overloaded() {
+fn calls_leave_a_slow_link_for_a_healthy_one_although_it_is_full_and_overloaded() {
     let harness = &mut start_calls();
+    harness.controllers[2].limit = Some(5);
     harness.controllers[2].is_overloaded = true;
     run_with_round_trips(harness, [150, 150, 0], 900);
     assert_eq!(harness.client.metrics().failover_count, 0);
@@ -42,6 +49,18 @@ fn calls_stay_while_the_other_links_are_slow_in_turn() {
     run_with_round_trips(harness, [150; 3], 1001);
     assert_eq!(harness.client.get_best_link_state(), LinkState::Slow);
     assert_eq!(harness.client.metrics().failover_count, 0);
+}
+
+#[test]
+fn earlier_faults_avoid_a_controller_only_while_most_are_healthy() {
+    let harness = &mut start_calls();
+    for _ in 0..3 {
+        run_with_round_trips(harness, [0, 0, 150], 1500);
+        run_with_round_trips(harness, [0; 3], 3000);
+    }
+    assert_eq!(harness.client.link_monitor().get_state(2), LinkState::Slow);
+    run_with_round_trips(harness, [150, 150, 0], 4100);
+    assert_eq!(harness.controllers[2].streams.len(), 20);
 }
 
 #[test]
@@ -78,4 +97,98 @@ fn calls_leave_a_blocked_uplink_together_unless_all_uplinks_are_blocked() {
             expected_failover_count
         );
     }
+}
+
+/// Reports 40 packets in each direction of each link every 250 ms, lost at `loss_rates`.
+fn run_with_loss(harness: &mut Harness, loss_rates: [f64; 3], duration_ms: u64) {
+    let mut rng = SmallRng::seed_from_u64(harness.now.as_micros());
+    for _ in 0..duration_ms / 250 {
+        for (index, loss_rate) in loss_rates.into_iter().enumerate() {
+            let counts = [(); 2].map(|()| PacketCounts {
+                sent_count: 40,
+                lost_count: (0..40).filter(|_| rng.random_bool(loss_rate)).count() as u32,
+            });
+            harness.client.record_packets(index, counts);
+        }
+        harness.advance_ms(250);
+    }
+}
+
+#[test]
+fn calls_leave_a_lossy_link_and_use_it_again_only_after_the_loss_ends() {
+    let harness = &mut start_calls();
+    run_with_loss(harness, [0.1, 0.0, 0.0], 2000);
+    assert_eq!(harness.controllers[0].streams.len(), 0);
+    for _ in 0..15 {
+        run_with_loss(harness, [0.1, 0.0, 0.0], 1000);
+        harness.open_calls(1);
+    }
+    assert_eq!(harness.controllers[0].streams.len(), 0);
+    let problem = harness.client.build_problem(0, "controller-0").unwrap();
+    assert_eq!(problem.detail, "its link loses packets");
+    run_with_loss(harness, [0.0; 3], 1000);
+    harness.open_calls(1);
+    assert_eq!(harness.controllers[0].streams.len(), 1);
+    assert_eq!(harness.client.build_problem(0, "controller-0"), None);
+}
+
+#[test]
+fn slight_loss_and_loss_on_every_link_move_no_call() {
+    for loss_rates in [[0.01, 0.0, 0.0], [0.01; 3], [0.1; 3]] {
+        let harness = &mut start_calls();
+        run_with_loss(harness, loss_rates, 30_000);
+        assert_eq!(harness.client.metrics().failover_count, 0, "{loss_rates:?}");
+        assert_eq!(harness.client.get_best_link_state(), LinkState::Healthy);
+    }
+}
+
+/// Has controller 0 send `frame_count` frames to its first call, while the callers send theirs.
+fn play_reply(harness: &mut Harness, calls: &[CallHandle], frame_count: usize) {
+    for _ in 0..frame_count {
+        harness.controllers[0].frames.push(AgentFrame {
+            stream: 0,
+            epoch: Epoch::new(1, 1),
+            index: harness.client.metrics().played_frame_count as u32,
+            stamp_us: harness.now.as_micros(),
+            audio: SILENCE,
+        });
+        harness.send_audio(calls, 1);
+    }
+}
+
+#[test]
+fn call_leaves_a_lossy_link_only_after_its_reply() {
+    let harness = &mut Harness::new(3, 100);
+    let calls = harness.open_calls(2);
+    play_reply(harness, &calls, 5);
+    let counts = PacketCounts {
+        sent_count: 100,
+        lost_count: 10,
+    };
+    harness.client.record_packets(0, [counts; 2]);
+    play_reply(harness, &calls, 50);
+    assert_eq!(harness.client.metrics().played_frame_count, 55);
+    assert_eq!(harness.controllers[0].streams.len(), 1);
+    harness.advance_ms(200);
+    assert_eq!(harness.controllers[0].streams.len(), 0);
+}
+
+#[test]
+fn expired_lease_without_a_backlog_does_not_count_against_the_controller() {
+    let harness = &mut start_calls();
+    harness.controllers[0].is_log_unavailable = true;
+    play_reply(harness, &[], 100);
+    assert!(harness.client.metrics().rewind_count > 50);
+    assert_eq!(harness.client.metrics().failover_count, 0);
+}
+
+#[test]
+fn call_leaves_a_controller_whose_late_acknowledgements_stop_its_audio() {
+    let harness = &mut Harness::new(3, 100);
+    let calls = harness.open_calls(1);
+    harness.controllers[0].is_log_unavailable = true;
+    // This is shorter than the stall timeout, which a trickle of acknowledgements would restart.
+    play_reply(harness, &calls, 100);
+    assert_eq!(harness.controllers[0].streams.len(), 0);
+    assert_eq!(harness.logs[0].frames.len(), 100);
 }

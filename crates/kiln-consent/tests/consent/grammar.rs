@@ -8,7 +8,8 @@ const APPROVALS: &str = "yes|yeah|sure|okay|yep|Yeah, that's fine, thanks.|yes t
     um yes that sounds good to me|oh that would be lovely|aye go on then|sure why not|i'll take it|\
     yes 2,400 is fine|yes pay the twenty four hundred pounds|two thousand four hundred is fine|\
     I’m happy with that|that works for me|yes thanks bye|absolutely|let's do it|okay no worries|\
-    i'd like to accept the offer|yes i'm happy for you to go ahead|please do|yes ma'am|that'll do nicely";
+    i'd like to accept the offer|yes i'm happy for you to go ahead|please do|yes ma'am|that'll do nicely|\
+    yes i'd like to settle the claim";
 
 fn classify_answer(text: &str) -> PhraseClass {
     Grammar::get_english().classify(text, TERMS)
@@ -36,7 +37,8 @@ fn whole_answers_get_their_class() {
     );
     assert_class(
         "thank you|no problem|no rush|no worries|cheers bye|goodbye|please|right|uh-huh|thanks for your help|\
-         good bye|okay thanks bye|okay i see|yes i'll stay on the line|please continue|i would like the payout",
+         good bye|okay thanks bye|okay i see|yes i'll stay on the line|please continue|i would like the payout|\
+         i would like to settle the claim",
         PhraseClass::Courtesy,
     );
     assert_class(

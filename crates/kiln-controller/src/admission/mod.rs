@@ -3,7 +3,6 @@
 //! Each resource estimates the calls that it can serve, and the cluster's limit is the lowest.
 //! Controllers share the cluster's headroom and its admission rate in proportion to their own limits.
 
-mod cpu;
 mod pools;
 mod reservations;
 #[cfg(test)]
@@ -12,12 +11,10 @@ mod tests;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kiln_liveness::{ESTIMATE_INTERVAL, Load};
+use kiln_liveness::{CpuLimit, CpuPlan, ESTIMATE_INTERVAL, Load, LoopSample, MachineSample};
 use kiln_protocol::Timestamp;
 use kiln_protocol::ingest::ClientReport;
 
-use self::cpu::CpuLimit;
-pub use self::cpu::CpuSample;
 use self::pools::PoolLimits;
 pub(crate) use self::pools::{PoolSample, PoolSamples};
 pub(crate) use self::reservations::Reservations;
@@ -38,6 +35,14 @@ const MIN_TOKEN_LIMIT: f64 = 32.0;
 const MAX_EXPECTED_RING: Duration = Duration::from_millis(4500);
 /// A ringing call is refused after this time, because the limit has fallen since it arrived.
 const RING_TIMEOUT: Duration = Duration::from_secs(5);
+const CPU_PLAN: CpuPlan = CpuPlan {
+    pass_duration: Duration::from_millis(7),
+    core_utilization: 0.8,
+    reserved_core_count: 0.0,
+};
+/// The share of a call's CPU cost that starts with its first turn, in a controller and in the other roles.
+const CONTROLLER_DELAYED_SHARE: f64 = 0.2;
+const OTHER_ROLE_DELAYED_SHARE: f64 = 0.75;
 /// Takeovers are accepted up to this multiple of the rating, which bounds memory.
 const TAKEOVER_FACTOR: usize = 8;
 const MIN_TAKEOVER_LIMIT: usize = 1024;
@@ -84,6 +89,9 @@ pub(crate) struct Admission {
     /// Oldest first.
     pub ringing_calls: VecDeque<RingingCall>,
     cpu: CpuLimit,
+    /// This controller's share of the calls that would fill its machine. It is too rough for a limit,
+    /// but keeps a machine from filling faster than its calls' load appears.
+    machine_capacity: f64,
     pools: PoolLimits,
     log_limit: u32,
     /// What the clients say about the other controllers.
@@ -102,7 +110,8 @@ impl Admission {
         Self {
             reservations: Reservations::default(),
             ringing_calls: VecDeque::new(),
-            cpu: CpuLimit::default(),
+            cpu: CpuLimit::new(CPU_PLAN),
+            machine_capacity: f64::INFINITY,
             pools: PoolLimits::new(&settings),
             log_limit: u32::MAX,
             cluster: None,
@@ -146,22 +155,32 @@ impl Admission {
     pub fn get_load(&self) -> Load {
         Load {
             call_count: self.reservations.count + self.ringing_calls.len() as u32,
-            limit: self.cpu.compute_limit(self.compute_configured_limit()),
+            limit: (self.compute_configured_limit().ceil() as u32).min(self.cpu.get_limit()),
         }
     }
 
-    pub fn record_cpu_sample(&mut self, sample: CpuSample) {
-        let configured_limit = self.compute_configured_limit();
-        self.cpu.record_sample(
-            sample,
-            self.reservations.weighted_count,
-            configured_limit,
-            &self.settings,
-        );
+    pub fn record_cpu_sample(&mut self, event_loop: LoopSample, machine: Option<MachineSample>) {
+        let machine = machine.filter(|_| self.settings.cores_per_new_call > 0.0);
+        if let Some(sample) = machine {
+            let core_count = f64::from(sample.core_count);
+            let cores_per_call = ((core_count - sample.idle_core_count).max(0.0)
+                / f64::from(self.reservations.count))
+            .min(self.settings.cores_per_new_call * f64::from(sample.node_count));
+            self.machine_capacity = self.settings.planned_utilization * core_count / cores_per_call;
+        }
+        // Close to the rating, the rating itself bounds the load that has yet to appear.
+        let call_count = f64::from(self.reservations.count);
+        let delayed_share = (CONTROLLER_DELAYED_SHARE
+            + (OTHER_ROLE_DELAYED_SHARE - CONTROLLER_DELAYED_SHARE)
+                * self.cpu.get_other_role_share())
+        .min(1.0 - call_count / f64::from(self.settings.rated_call_count))
+        .max(0.0);
+        let weighted_count = call_count - delayed_share * self.reservations.new_count;
+        (self.cpu).record_sample(weighted_count as usize, event_loop, machine);
     }
 
     pub fn is_loop_busy(&self) -> bool {
-        self.cpu.event_loop.is_loop_busy()
+        self.cpu.is_loop_busy()
     }
 
     pub fn is_estimate_due(&self, now: Timestamp) -> bool {
@@ -173,12 +192,8 @@ impl Admission {
         self.reservations.update_ages(now);
         let own_share = f64::from(self.get_load().call_count.max(1))
             / f64::from(self.compute_cluster_load().call_count.max(1));
-        self.pools.record_samples(
-            pools,
-            &self.reservations,
-            own_share,
-            self.compute_rated_limit(),
-        );
+        self.pools
+            .record_samples(pools, &self.reservations, own_share);
     }
 
     fn compute_cluster_load(&self) -> Load {
@@ -199,11 +214,12 @@ impl Admission {
             (rated_limit.ceil() as u32, Refusal::Capacity),
             (self.compute_cluster_load().limit, Refusal::Cpu),
             (self.log_limit, Refusal::Log),
+            (self.pools.get_cpu_limit(), Refusal::Utilization),
         ];
         (limits.into_iter())
             .chain(
                 self.pools
-                    .list_limits(self.settings.planned_utilization, rated_limit),
+                    .list_slot_limits(self.settings.planned_utilization),
             )
             .min_by_key(|(limit, _)| *limit)
             .expect("`limits` is not empty")
@@ -223,8 +239,13 @@ impl Admission {
         } else {
             (own_load.limit, Refusal::Cpu)
         };
-        let capacity =
-            (share * f64::from(limit)).min(self.cpu.machine_capacity.unwrap_or(f64::INFINITY));
+        // The other limits are far too low early in a ramp, and rise ahead of one that fits.
+        let pool_limit = (self.pools)
+            .list_slot_limits(self.settings.planned_utilization)
+            .fold(self.compute_rated_limit(), |lowest, (limit, _)| {
+                lowest.min(limit.into())
+            });
+        let capacity = (share * pool_limit).min(self.machine_capacity);
         self.answer_rate = (capacity / FILL_DURATION.as_secs_f64()).max(MIN_ANSWER_RATE);
     }
 

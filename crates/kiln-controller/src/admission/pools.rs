@@ -1,6 +1,7 @@
 //! Estimates the calls that the worker pools and the claims system can serve.
 
-use kiln_liveness::{ESTIMATE_INTERVAL, LimitEstimator};
+use kiln_liveness::{ESTIMATE_INTERVAL, LimitEstimator, MIN_NODE_LIMIT};
+use kiln_protocol::ZONE_COUNT;
 use kiln_protocol::node::Stage;
 
 use super::{Refusal, Reservations};
@@ -12,9 +13,9 @@ const MIN_ACTIVE_WINDOW_S: f64 = 3.0;
 const MIN_ESTABLISHED_WINDOW_S: f64 = 10.0;
 const MAX_WINDOW_S: f64 = 60.0;
 
-/// A worker's loop does so little that its utilization is nearly all waiting for a core, and a reply
-/// waits in four stages. So it gets less than half the utilization of other loops.
-const WORKER_LOOP_WEIGHT: f64 = 2.5;
+/// A worker's loop does so little that a pass is nearly all waiting for a core, and a reply waits in
+/// four stages. This is a mean wait of about 5 ms.
+const MAX_LOOP_UTILIZATION: f64 = 0.35;
 
 /// One worker pool, and one controller's requests in it.
 #[derive(Clone, Copy, Default)]
@@ -25,6 +26,8 @@ pub(crate) struct PoolSample {
     pub request_count: f64,
     /// Those of its established calls.
     pub established_request_count: f64,
+    /// The further requests of callers who have left. They share the slots, but new calls bring no more of them.
+    pub detached_request_count: f64,
     /// The mean over the workers.
     pub loop_utilization: f64,
 }
@@ -75,17 +78,13 @@ impl PoolLimits {
     }
 
     /// Records the requests of `calls`, which are `own_share` of the cluster's.
-    pub fn record_samples(
-        &mut self,
-        samples: &PoolSamples,
-        calls: &Reservations,
-        own_share: f64,
-        rated_limit: f64,
-    ) {
+    pub fn record_samples(&mut self, samples: &PoolSamples, calls: &Reservations, own_share: f64) {
         for (demand, sample) in self.demands.iter_mut().zip(samples) {
             demand.slot_count = sample.slot_count;
             if sample.slot_count > 0.0 {
-                let running_share = (own_share * sample.slot_count / sample.request_count).min(1.0);
+                let running_share = (own_share * sample.slot_count
+                    / (sample.request_count + sample.detached_request_count))
+                    .min(1.0);
                 let running_count = running_share * sample.established_request_count;
                 update_average(
                     &mut demand.per_established_call,
@@ -105,27 +104,33 @@ impl PoolLimits {
         }
         let utilization = samples
             .iter()
-            .map(|sample| WORKER_LOOP_WEIGHT * sample.loop_utilization)
+            .map(|sample| sample.loop_utilization)
             .fold(0.0, f64::max);
-        self.event_loops.record_loop_sample(
-            calls.active_count / own_share,
-            utilization,
-            rated_limit,
-        );
+        let call_count = calls.active_count / own_share;
+        // Workers that have just started are late without any calls.
+        let utilization = utilization * f64::from(call_count > f64::from(MIN_NODE_LIMIT));
+        self.event_loops
+            .record_sample(call_count, utilization / MAX_LOOP_UTILIZATION);
+    }
+
+    /// Returns the cluster's calls that the workers have CPU for.
+    pub fn get_cpu_limit(&self) -> u32 {
+        self.event_loops
+            .get_limit()
+            .max(ZONE_COUNT * MIN_NODE_LIMIT)
     }
 
     /// Lists limits on the cluster's calls. Each allows one call, whose requests can raise it again.
-    pub fn list_limits(
+    pub fn list_slot_limits(
         &self,
         planned_utilization: f64,
-        rated_limit: f64,
     ) -> impl Iterator<Item = (u32, Refusal)> {
         // Without a worker the controller is not ready, and nothing is known about the demand.
         let demands = Stage::ALL
             .into_iter()
             .zip(self.demands)
             .filter(|(_, demand)| demand.slot_count > 0.0);
-        let slot_limits = demands.map(move |(stage, demand)| {
+        demands.map(move |(stage, demand)| {
             let slots_per_call =
                 (demand.per_established_call / planned_utilization).max(demand.per_active_call);
             let refusal = if stage == Stage::Tool {
@@ -134,10 +139,6 @@ impl PoolLimits {
                 Refusal::Utilization
             };
             ((demand.slot_count / slots_per_call).ceil() as u32, refusal)
-        });
-        slot_limits.chain([(
-            self.event_loops.compute_limit(rated_limit),
-            Refusal::Utilization,
-        )])
+        })
     }
 }

@@ -1,6 +1,5 @@
 //! Three controllers' admission against modelled resources, in virtual time.
 
-use kiln_liveness::MachineSample;
 use kiln_protocol::node::Stage;
 
 use super::*;
@@ -8,12 +7,14 @@ use super::*;
 const STEP: Duration = Duration::from_millis(50);
 const RATED_COUNT: u32 = 1000;
 
-/// A call's demand on each resource starts after its greeting.
+/// A call's demand on the workers starts after its greeting.
 struct Fixture {
     controllers: Vec<Admission>,
     now: Timestamp,
     /// The pool, its slots and the slots that one call needs.
     pool: (Stage, f64, f64),
+    /// Each controller's further requests, of which a fifth belong to calls in progress.
+    backlog_count: f64,
     /// The calls that fill each controller's event loop.
     loop_capacities: [f64; 3],
     worker_loop_capacity: f64,
@@ -39,6 +40,7 @@ impl Fixture {
                 .collect(),
             now,
             pool: (Stage::Tts, 1e6, 0.16),
+            backlog_count: 0.0,
             loop_capacities: [1e6; 3],
             worker_loop_capacity: 1e6,
             worker_baseline_utilization: 0.0,
@@ -58,28 +60,35 @@ impl Fixture {
 
     fn sample_resources(&mut self, index: usize) {
         let (stage, slot_count, slots_per_call) = self.pool;
-        let weighted_count = self.sum_calls(|calls| calls.weighted_count);
+        let call_count = self.sum_calls(|calls| calls.count.into());
         let active_count = self.sum_calls(|calls| calls.active_count);
         let admission = &mut self.controllers[index];
         let mut samples = PoolSamples::default();
         samples[stage as usize] = PoolSample {
             slot_count,
-            request_count: admission.reservations.active_count * slots_per_call,
-            established_request_count: admission.reservations.established_count * slots_per_call,
+            request_count: admission.reservations.active_count * slots_per_call
+                + 0.2 * self.backlog_count,
+            detached_request_count: 0.8 * self.backlog_count,
+            established_request_count: admission.reservations.established_count * slots_per_call
+                + 0.2 * self.backlog_count,
             loop_utilization: (self.worker_baseline_utilization
                 + active_count / self.worker_loop_capacity)
                 .min(1.0),
         };
-        admission.record_cpu_sample(CpuSample {
-            loop_utilization: (admission.reservations.weighted_count / self.loop_capacities[index])
-                .min(1.0),
-            machine: self.machine.map(|(capacity, other_share)| MachineSample {
-                core_count: 32,
-                idle_core_count: 32.0 * (1.0 - other_share - weighted_count / capacity).max(0.0),
-                process_core_count: 0.0,
-                node_count: 3,
-            }),
+        let utilization =
+            (f64::from(admission.reservations.count) / self.loop_capacities[index]).min(1.0);
+        let event_loop = LoopSample {
+            utilization,
+            run_share: utilization,
+            ..Default::default()
+        };
+        let machine = self.machine.map(|(capacity, other_share)| MachineSample {
+            core_count: 32,
+            idle_core_count: 32.0 * (1.0 - other_share - call_count / capacity).max(0.0),
+            process_core_count: 32.0 / 9.0 * call_count / capacity,
+            node_count: 3,
         });
+        admission.record_cpu_sample(event_loop, machine);
         admission.record_pool_samples(&samples, self.now);
     }
 
@@ -227,11 +236,11 @@ fn starved_workers_or_a_starved_log_stop_admission() {
         fixture.offer_calls(40);
         match refusal {
             Refusal::Log => fixture.log_limit = 2100,
-            _ => fixture.worker_loop_capacity = 7500.0,
+            _ => fixture.worker_loop_capacity = 6000.0,
         }
         fixture.offer_calls(3);
         fixture.end_calls_above(1800);
-        fixture.assert_calls(30, 2090..=2130, refusal);
+        fixture.assert_calls(30, 2090..=2160, refusal);
     }
 }
 
@@ -248,7 +257,7 @@ fn ringing_calls_are_refused_in_time_if_the_limit_falls() {
 fn machine_that_is_rated_too_high_is_not_filled() {
     let mut fixture = Fixture::new(33_334);
     fixture.machine = Some((62_000.0, 0.0));
-    fixture.assert_calls(90, 50_000..=53_000, Refusal::Cpu);
+    fixture.assert_calls(90, 53_000..=57_000, Refusal::Cpu);
 }
 
 #[test]
@@ -262,7 +271,7 @@ fn other_programs_on_the_machine_refuse_no_call_that_fits() {
 
 #[test]
 fn load_of_idle_workers_lowers_neither_the_limit_nor_the_answer_rate() {
-    for (idle_utilization, later_utilization) in [(0.2, 0.0), (1.0, 0.0), (0.2, 0.2)] {
+    for (idle_utilization, later_utilization) in [(0.2, 0.0), (1.0, 0.0), (0.1, 0.1)] {
         let mut fixture = Fixture::new(RATED_COUNT);
         fixture.worker_baseline_utilization = idle_utilization;
         for _ in 0..60 {
@@ -272,5 +281,16 @@ fn load_of_idle_workers_lowers_neither_the_limit_nor_the_answer_rate() {
         fixture.worker_baseline_utilization = later_utilization;
         fixture.assert_calls(10, 1250..=1350, Refusal::Rate);
         fixture.assert_calls(15, 3030..=3032, Refusal::Capacity);
+    }
+}
+
+#[test]
+fn backlog_of_payouts_after_an_outage_refuses_no_call() {
+    let mut fixture = Fixture::new(RATED_COUNT);
+    fixture.pool = (Stage::Tool, 300.0, 0.02);
+    fixture.offer_calls(60);
+    for second in (0..20).rev() {
+        fixture.backlog_count = 50.0 * f64::from(second);
+        fixture.assert_calls(1, 3030..=3032, Refusal::Capacity);
     }
 }

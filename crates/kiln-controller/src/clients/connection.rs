@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use kiln_protocol::frame::{AgentFrame, FrameAck};
-use kiln_protocol::ingest::{Adopt, ClientReport, ControllerControl, Downlink, controller_control};
+use kiln_protocol::ingest::{
+    Adopt, ClientReport, ControllerControl, Downlink, PacketCounts, controller_control,
+};
 use kiln_protocol::{ConnectionId, Timestamp};
 use zerocopy::IntoBytes;
 
@@ -31,6 +33,8 @@ pub(crate) struct ClientConnection {
     pub report: Option<ClientReport>,
     pub max_gateway_load: Option<f32>,
     pub controller_id: u32,
+    /// Goes with the next batch.
+    pub packet_counts: Option<PacketCounts>,
     /// The call index of each stream.
     streams: Vec<Option<u32>>,
     controls: Vec<ControllerControl>,
@@ -54,6 +58,7 @@ impl ClientConnection {
             report: None,
             max_gateway_load: None,
             controller_id: 0,
+            packet_counts: None,
             streams: Vec::new(),
             controls: Vec::new(),
             adoptions: Vec::new(),
@@ -136,6 +141,7 @@ impl ClientConnection {
             uplink_age_us: Some((now - self.last_heard_at).as_micros() as u64),
             max_gateway_load: self.max_gateway_load,
             controller_id: Some(self.controller_id),
+            packet_counts: self.packet_counts.take(),
             controls: std::mem::take(&mut self.controls),
             acks: self.acks.split().freeze(),
             frames: self.frames.split().freeze(),

@@ -16,17 +16,24 @@ const QUIET_DRAIN_PERIOD: Duration = Duration::from_secs(15);
 const MAX_LOAD_RATIO: f64 = 1.1;
 
 impl Clients {
+    pub fn is_gateway_live(&self, name: &str) -> bool {
+        self.iter().any(|(index, client)| {
+            client.gateway_name.as_deref() == Some(name)
+                && self.monitor.get_state(index) < LinkState::Suspect
+        })
+    }
+
     /// Returns why the calls of the gateway at `index` should move, although it is not `Down`.
     pub fn find_move_purpose(&self, index: usize) -> Option<Purpose> {
         self[index].gateway_name.as_ref()?;
         let report = get_gateway_report(&self[index]);
         let load = Load::from(report.load);
-        // Any other gateway is better than one that does not hear its callers.
-        if report.is_draining
-            || self.monitor.get_avoidance_reason(index) == Some(AvoidanceReason::Failing)
-        {
+        // A gateway that has just recovered is still avoided, but it may keep the calls that reach it.
+        let has_recovered = !report.is_slow
+            && self.monitor.get_avoidance_reason(index) == Some(AvoidanceReason::Slow);
+        if report.is_draining {
             Some(Purpose::Failover)
-        } else if self.monitor.get_state(index) == LinkState::Slow {
+        } else if self.monitor.get_state(index) == LinkState::Slow && !has_recovered {
             Some(Purpose::Evacuation)
         } else {
             (load.compute_ratio() > MAX_LOAD_RATIO).then_some(Purpose::Rebalance(load))
@@ -44,16 +51,13 @@ impl Gateways for GatewayView<'_> {
     fn get_health(&self, route: Route) -> GatewayHealth {
         let index = route.client_index as usize;
         let client = &self.clients[index];
+        let reason = self.clients.monitor.get_avoidance_reason(index);
+        // A gateway that does not hear its callers is as useless as a silent one.
+        if !client.is_live || reason == Some(AvoidanceReason::Failing) {
+            return GatewayHealth::Down;
+        }
         let may_interrupt = match self.clients.find_move_purpose(index) {
-            _ if !client.is_live => return GatewayHealth::Down,
             None => return GatewayHealth::Healthy,
-            // The caller is not heard, so there is no pause to wait for.
-            Some(_)
-                if self.clients.monitor.get_avoidance_reason(index)
-                    == Some(AvoidanceReason::Failing) =>
-            {
-                true
-            }
             // A slow gateway plays little or nothing.
             Some(Purpose::Evacuation) => self.call.is_some_and(Call::is_caller_silent),
             Some(_) => {
@@ -63,6 +67,13 @@ impl Gateways for GatewayView<'_> {
             }
         };
         GatewayHealth::Leaving { may_interrupt }
+    }
+
+    fn is_live(&self, source: &SourceStarted) -> Option<bool> {
+        (self.clients.iter())
+            .filter(|(_, client)| client.gateway_name.as_ref() == Some(&source.gateway))
+            .map(|(_, client)| client.is_live)
+            .max()
     }
 
     fn has_restarted(&self, source: &SourceStarted) -> bool {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use kiln_protocol::Timestamp;
+use kiln_protocol::ingest::PacketCounts;
+use kiln_protocol::{ConnectionId, Timestamp};
 
 use super::Controller;
 use super::table::HostedCall;
@@ -47,6 +48,16 @@ impl Controller {
         for index in indexes {
             self.metrics.calls_drained += 1;
             self.remove_call(index);
+        }
+    }
+
+    /// Tells each client what its connection has lost, so that it can move its calls to a better link.
+    pub fn report_packet_counts(
+        &mut self,
+        mut take_counts: impl FnMut(ConnectionId) -> Option<PacketCounts>,
+    ) {
+        for (_, client) in self.clients.iter_mut() {
+            client.packet_counts = take_counts(client.connection);
         }
     }
 

@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use kiln_call::Call;
-use kiln_media::Route;
+use kiln_media::{Merger, Route};
 use kiln_protocol::frame::{CallerFrame, UplinkFrame, parse_packed};
 use kiln_protocol::ingest::client_control::Kind;
 use kiln_protocol::ingest::{Uplink, controller_control};
 use kiln_protocol::record::{CloseReason, TermStarted, record};
-use kiln_protocol::{ConnectionId, Message};
+use kiln_protocol::{ConnectionId, Message, prefetch_bytes};
 
 use super::Controller;
 use super::host::Removed;
@@ -117,8 +117,9 @@ impl Controller {
         client.clock_us = client.clock_us.max(uplink.clock_us);
         let mut groups = std::mem::take(&mut self.frame_groups);
         groups.group_frames(frames, |stream| client.get_call_index(stream));
+        let is_gateway = client.gateway_name.is_some();
         for head_index in 0..groups.heads.len() {
-            self.prefetch_calls(&groups.heads, head_index);
+            self.prefetch_calls(&groups.heads, head_index, is_gateway);
             let (call_index, position) = groups.heads[head_index];
             let group = groups.get_group(frames, position);
             for run in group.chunk_by(|left, right| left.leg == right.leg) {
@@ -132,7 +133,7 @@ impl Controller {
     /// Prefetches for the calls that follow `heads[position]`, because the calls' state exceeds the
     /// level 2 cache. Each stage follows the pointers that the previous stage loaded.
     #[inline]
-    fn prefetch_calls(&self, heads: &[(u32, u32)], position: usize) {
+    fn prefetch_calls(&self, heads: &[(u32, u32)], position: usize, is_gateway: bool) {
         for stage in 0..PREFETCH_STAGE_COUNT {
             let last = position + (PREFETCH_STAGE_COUNT - stage) * PREFETCH_DISTANCE;
             let first = if position == 0 { 0 } else { last };
@@ -142,6 +143,7 @@ impl Controller {
                 } else if let HostedCall {
                     handle,
                     call: Some(call),
+                    paths,
                     ..
                 } = &self.calls[*index as usize]
                 {
@@ -149,10 +151,16 @@ impl Controller {
                         1 => {
                             self.writer.prefetch_state(*handle);
                             call.prefetch_state();
+                            if is_gateway {
+                                prefetch_bytes(paths.merger(), Merger::HOT_BYTES);
+                            }
                         }
                         2 => {
                             self.writer.prefetch_buffer(*handle);
                             call.prefetch_buffers();
+                            if is_gateway {
+                                paths.merger().prefetch_anchors();
+                            }
                         }
                         _ => call.prefetch_agent_frame(),
                     }

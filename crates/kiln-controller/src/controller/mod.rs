@@ -288,7 +288,7 @@ impl Controller {
                     length,
                     records,
                     last_frame,
-                    ..
+                    idle_duration,
                 } => {
                     self.handle_taken_over(
                         handle.index(),
@@ -297,6 +297,7 @@ impl Controller {
                             length,
                             records,
                             last_frame,
+                            idle_duration,
                         },
                     );
                 }

@@ -1,6 +1,7 @@
 //! Lets new calls ring, and opens or refuses them as admission decides.
 
 use kiln_call::Call;
+use kiln_liveness::{LoopSample, MachineSample};
 use kiln_media::{MediaPaths, Route};
 use kiln_protocol::ingest::{Open, RefusalReason, Released, controller_control};
 use kiln_protocol::record::{CallOpened, record};
@@ -8,14 +9,14 @@ use kiln_protocol::record::{CallOpened, record};
 use super::Controller;
 use super::host::Removed;
 use super::table::{Continuation, HostedCall};
-use crate::admission::{CpuSample, Refusal, RingingCall};
+use crate::admission::{Refusal, RingingCall};
 use crate::agents::CallAgent;
 use crate::settings::AdmissionSettings;
 
 impl Controller {
     /// Records the load of this controller's event loop and machine, every 250 ms.
-    pub fn record_cpu_sample(&mut self, sample: CpuSample) {
-        self.admission.record_cpu_sample(sample);
+    pub fn record_cpu_sample(&mut self, event_loop: LoopSample, machine: Option<MachineSample>) {
+        self.admission.record_cpu_sample(event_loop, machine);
     }
 
     /// Replaces the rating and the other limits on new calls. Calls in progress are not affected.

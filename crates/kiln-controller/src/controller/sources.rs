@@ -314,7 +314,10 @@ impl Controller {
         let Some(target_index) = target_index else {
             return;
         };
-        if let Some(route) = owner.filter(|_| !has_owner_failed) {
+        let reason = owner_index.and_then(|index| self.clients.monitor.get_avoidance_reason(index));
+        tracing::debug!(call_id = %adoption.call_id, ?purpose, ?reason, "inviting another gateway");
+        if let Some(route) = owner.filter(|route| self.clients[route.client_index as usize].is_live)
+        {
             self.clients
                 .send_control(route, Control::MoveRequested(MoveRequested {}));
         }

@@ -17,7 +17,7 @@ use super::table::HostedCall;
 
 /// Limits the restoration in one pass of the event loop to about 10 ms. Otherwise a burst of
 /// takeovers would delay the hosted calls' audio, and their clients would fail over too.
-const MAX_RECORDS_PER_PASS: usize = 8192;
+const MAX_RECORDS_PER_PASS: usize = 3072;
 /// The rest of a restoration costs about as much as this many records.
 const RECORDS_PER_RESTORATION: usize = 32;
 /// Ten times a record's cost, so that optional moves take at most 10% of the event loop.
@@ -42,6 +42,7 @@ pub(super) struct AdoptedLog {
     pub length: LogLength,
     pub records: Vec<LoggedRecord>,
     pub last_frame: Option<CallerFrame>,
+    pub idle_duration: Duration,
 }
 
 impl Controller {
@@ -177,21 +178,19 @@ impl Controller {
     fn start_restoration(&mut self, index: usize, log: AdoptedLog) -> Result<(), Removed> {
         let hosted = &mut self.calls[index];
         // Decoding from a slice copies, so that no field keeps the receive buffer allocated.
-        let records = match log
-            .records
-            .iter()
-            .map(|record| Record::decode(&record.body[..]))
-            .collect::<Result<Vec<_>, _>>()
-        {
-            Ok(records) => records,
-            Err(error) => {
-                tracing::error!(call_id = %hosted.call_id, %error, "cannot decode a log record");
-                return Err(self.handle_takeover_failure(index, TakeoverError::Unavailable));
-            }
-        };
+        let mut records = vec![Record::default(); log.records.len()];
+        let result = (records.iter_mut().zip(&log.records))
+            .try_for_each(|(record, logged)| record.merge(&logged.body[..]));
+        if let Err(error) = result {
+            tracing::error!(call_id = %hosted.call_id, %error, "cannot decode a log record");
+            return Err(self.handle_takeover_failure(index, TakeoverError::Unavailable));
+        }
         (hosted.frame_count, hosted.durable_frame_count) =
             (log.length.frame_count, log.length.frame_count);
         hosted.paths = MediaPaths::restore(self.context.now, &records, hosted.frame_count);
+        hosted
+            .paths
+            .shorten_lease_wait(log.idle_duration, |name| self.clients.is_gateway_live(name));
         hosted.has_open_source = hosted.paths.has_open_source();
         hosted.client_clock_us = log.last_frame.map_or(0, |frame| frame.client_clock_us);
         let first_frame = Call::find_replay_start(&records)

@@ -27,32 +27,40 @@ impl Pool {
     /// Records a message whose `round_trip` is known if the worker echoes the controller's clock.
     pub fn record_message(&mut self, index: usize, round_trip: Option<Duration>, now: Timestamp) {
         let worker = &mut self.workers[index];
-        worker.last_heard_at = now;
+        let silence = now - std::mem::replace(&mut worker.last_heard_at, now);
         worker.expected_since = (worker.in_flight_count > 0).then_some(now);
-        worker.is_overdue = false;
+        (worker.is_overdue, worker.probed_at) = (false, None);
         worker.is_link_late = round_trip > Some(MAX_LINK_DELAY);
         let heartbeat = Heartbeat {
             is_late: worker.is_link_late,
             ..Heartbeat::default()
         };
         self.monitor.record_heartbeat(now, index, heartbeat);
+        // The messages that one stall delays arrive together, and count as one failure.
+        if heartbeat.is_late && silence > MAX_LINK_DELAY {
+            self.monitor.record_result(index, true);
+        }
         self.refresh_health(index);
     }
 
     pub fn record_result(&mut self, index: usize, is_failure: bool, now: Timestamp) {
         self.failure_rate += (f64::from(is_failure) - self.failure_rate) * RESULT_WEIGHT;
         self.last_result_at = now;
-        self.monitor.record_result(index, is_failure);
+        // An avoided worker may succeed only because it has lost its load.
+        if is_failure || self.workers[index].health != Health::Avoided {
+            self.monitor.record_result(index, is_failure);
+        }
         self.refresh_health(index);
     }
 
-    /// Ends the wait for `dispatch`, if any. Without a response, only a late one is a result.
+    /// Records the wait for `dispatch` as a result, once it has a response or is late.
     pub fn record_wait(&mut self, dispatch: &mut Dispatch, has_response: bool, now: Timestamp) {
-        let Some(awaited_since) = dispatch.awaited_since.take() else {
+        let Some(awaited_since) = dispatch.awaited_since else {
             return;
         };
         let is_late = now - awaited_since >= self.latency.get_late_threshold();
         if is_late || has_response {
+            dispatch.awaited_since = None;
             self.latency.adapt_late_threshold(is_late);
             self.record_result(dispatch.worker_index, is_late, now);
         }
@@ -65,16 +73,22 @@ impl Pool {
     pub fn check_links(&mut self, probe_timeout: Duration, now: Timestamp) -> Vec<usize> {
         self.monitor.read_clock(now);
         let needs_reports = self.needs_reports();
+        // Workers share links, and the idle local ones would get the requests that a late one loses.
+        let is_zone_suspect =
+            (self.workers.iter()).any(|(_, worker)| worker.is_local && worker.is_link_late);
         let mut probed_indexes = Vec::new();
         for (index, worker) in &mut self.workers {
             if now - worker.last_heard_at > MAX_LOOP_SAMPLE_AGE {
                 worker.load.loop_utilization = None;
             }
+            worker.is_link_late |= worker
+                .probed_at
+                .is_some_and(|time| now - time > MAX_LINK_DELAY);
             if worker.is_overdue {
                 continue;
             }
             self.monitor.excuse_silence(index);
-            let probe_interval = if worker.is_link_late {
+            let probe_interval = if worker.is_link_late || (is_zone_suspect && worker.is_local) {
                 probe_timeout
             } else if needs_reports || worker.foreign_count > 0 {
                 MAX_REPORT_AGE
@@ -106,27 +120,56 @@ impl Pool {
         }
         for index in probed_indexes {
             self.get_batch(index, now).requests_load = true;
+            self.workers[index].probed_at.get_or_insert(now);
         }
         lost_indexes
     }
 
     /// Ranks the worker by the monitor's verdict. Returns its health if that has changed.
     fn refresh_health(&mut self, index: usize) -> Option<Health> {
+        let is_steering = self.is_steering && self.has_healthy_worker;
         let health = match self.monitor.get_state(index) {
             LinkState::Down => Health::Down,
             LinkState::Suspect => Health::Avoided,
-            _ if !self.is_steering || !self.has_healthy_worker => Health::Healthy,
-            LinkState::Slow => Health::Avoided,
-            LinkState::Healthy if self.monitor.is_recovering(index) => Health::Recovering,
-            LinkState::Healthy => Health::Healthy,
+            LinkState::Slow if is_steering => Health::Avoided,
+            LinkState::Slow | LinkState::Healthy => Health::Healthy,
         };
-        if health == self.workers[index].health {
-            return None;
+        let worker = &self.workers[index];
+        let trusted_count = match self.monitor.compute_trusted_share(index) {
+            _ if !is_steering => u32::MAX,
+            // Choosing another worker for a new request costs little, so one late message is enough.
+            _ if worker.is_link_late && !self.monitor.is_in_grace_period() => 0,
+            share if share < 1.0 => 1 + (share * f64::from(worker.load.slot_count)) as u32,
+            _ => u32::MAX,
+        };
+        let new_health = (health != worker.health).then_some(health);
+        if new_health.is_some() || trusted_count != worker.trusted_count {
+            self.update_worker(index, |worker| {
+                (worker.health, worker.trusted_count) = (health, trusted_count)
+            });
         }
-        self.metrics.penalty_count += u64::from(health == Health::Avoided);
-        self.metrics.unresponsive_count += u64::from(health == Health::Down);
-        self.update_worker(index, |worker| worker.health = health);
-        Some(health)
+        self.metrics.penalty_count += u64::from(new_health == Some(Health::Avoided));
+        self.metrics.unresponsive_count += u64::from(new_health == Some(Health::Down));
+        new_health
+    }
+
+    /// Lists the workers behind a slow link whose requests fit into the healthy workers' free slots.
+    /// Those would otherwise stay for a whole utterance, and keep a saturated link full.
+    pub fn list_workers_to_evacuate(&self) -> Vec<usize> {
+        let mut free_count: f64 = (self.workers.iter())
+            .filter(|(_, worker)| {
+                worker.is_available() && !worker.is_avoided() && !worker.is_link_late
+            })
+            .map(|(_, worker)| worker.count_own_slots() - f64::from(worker.in_flight_count))
+            .sum();
+        (self.workers.iter())
+            .filter(|(_, worker)| worker.health == Health::Avoided && worker.is_link_late)
+            .take_while(|(_, worker)| {
+                free_count -= f64::from(worker.in_flight_count);
+                free_count >= 0.0
+            })
+            .map(|(index, _)| index)
+            .collect()
     }
 
     /// Reports the workers that are not `Down`, those that are avoided, and a failing dependency.

@@ -288,6 +288,8 @@ impl Scheduler {
         pool.choose_worker(now, |index| {
             has_copy(index)
                 || owes_transcript(index)
+                // It gives no result, so it would only block the probe of a recovering worker.
+                || (job.is_background() && pool.workers[index].trusted_count == 1)
                 || job.budget.last_worker == Some(pool.workers[index].connection)
         })
         .or_else(|| pool.choose_worker(now, has_copy))
@@ -411,15 +413,12 @@ impl Scheduler {
         }
     }
 
-    /// Sends a hedge that is due. A job with a deadline spends no hedge on a guess, and tries again
-    /// until it is promoted and the pool has room.
+    /// Sends a hedge that is due. A job with a deadline tries again until the pool has room.
     fn hedge_job(&mut self, job_index: usize, now: Timestamp) {
         let job = &self.jobs[job_index];
         let (pool_index, mut deadline) = (job.pool_index, job.resend_at);
         let can_retry = job.get_hedge_deadline(now).is_some();
-        let awaits_promotion = can_retry && job.request.priority() == Priority::Speculative;
-        if !awaits_promotion
-            && self.pools[pool_index].can_hedge(&self.settings)
+        if self.pools[pool_index].can_hedge(&self.settings)
             && self.dispatch_job(job_index, true, now)
         {
             let pool = &mut self.pools[pool_index];

@@ -19,11 +19,11 @@ impl Scheduler {
             .all(|pool| pool.get_available_count() > 0)
     }
 
-    /// Samples each pool. `is_established` takes a call index.
+    /// Samples each pool. `is_established` takes a call index, and returns `None` once its caller has left.
     pub fn sample_pools(
         &self,
         controller_count: u32,
-        is_established: impl Fn(usize) -> bool,
+        is_established: impl Fn(usize) -> Option<bool>,
     ) -> PoolSamples {
         let mut samples = Stage::ALL.map(|stage| {
             let pool = &self.pools[stage as usize];
@@ -53,8 +53,12 @@ impl Scheduler {
             !job.dispatches.is_empty() && !job.is_background() && job.pool_index < Stage::ALL.len()
         }) {
             let sample = &mut samples[job.stage as usize];
-            sample.request_count += 1.0;
-            sample.established_request_count += f64::from(is_established(job.call_index));
+            if let Some(is_established) = is_established(job.call_index) {
+                sample.request_count += 1.0;
+                sample.established_request_count += f64::from(is_established);
+            } else {
+                sample.detached_request_count += 1.0;
+            }
         }
         samples
     }

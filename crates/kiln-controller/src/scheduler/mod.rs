@@ -26,7 +26,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 use smallvec::SmallVec;
 
-use self::failure_budget::FailureBudget;
+use self::failure_budget::{FailureBudget, FailureCause};
 use self::job::Job;
 use self::pool::{CHECK_INTERVAL, Pool};
 use self::worker::Worker;
@@ -352,6 +352,10 @@ impl Scheduler {
                     self.handle_worker_loss(pool_index, index, now);
                 }
                 self.pools[pool_index].sample_utilization();
+            }
+            let pool_index = Stage::Asr as usize;
+            for index in self.pools[pool_index].list_workers_to_evacuate() {
+                self.withdraw_dispatches(pool_index, index, FailureCause::Capacity, now);
             }
         }
         while let Some(&Reverse((time, job_index))) = self.timers.peek()

@@ -135,6 +135,17 @@ impl Scheduler {
             _ => FailureCause::WorkerLoss,
         };
         pool.update_worker(worker_index, |worker| worker.health = Health::Down);
+        self.withdraw_dispatches(pool_index, worker_index, cause, now);
+    }
+
+    pub(super) fn withdraw_dispatches(
+        &mut self,
+        pool_index: usize,
+        worker_index: usize,
+        cause: FailureCause,
+        now: Timestamp,
+    ) {
+        let pool = &mut self.pools[pool_index];
         if pool.workers[worker_index].in_flight_count == 0 {
             return;
         }

@@ -350,7 +350,7 @@ fn hedge_is_sent_one_hedge_delay_before_the_deadline() {
 }
 
 #[test]
-fn urgent_reasoning_request_gets_two_hedges_once_it_is_promoted() {
+fn urgent_reasoning_request_gets_two_hedges_even_if_it_is_speculative() {
     let mut fixture = Fixture::new(Stage::Reasoning, 6, SchedulerSettings::default());
     let pool = &mut fixture.scheduler.pools[Stage::Reasoning as usize];
     (0..32).for_each(|_| pool.latency.record_sample(Duration::from_millis(100), 0.85));
@@ -362,9 +362,6 @@ fn urgent_reasoning_request_gets_two_hedges_once_it_is_promoted() {
     };
     let urgency = Urgency::ResponseDue(fixture.now + Duration::from_millis(120));
     (fixture.scheduler).start_request(CALL_INDEX, request, urgency, fixture.now);
-    fixture.advance_time(100);
-    assert_eq!(fixture.requests.len(), 1);
-    (fixture.scheduler).promote_request(CALL_INDEX, 0, fixture.now);
     fixture.advance_time(100);
     assert_eq!(fixture.requests.len(), 3);
 }

@@ -15,8 +15,6 @@ const AVOIDED_COST: f64 = 1000.0;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Health {
     Healthy,
-    /// It was failing, and is probed with one request at a time.
-    Recovering,
     /// It gets requests only while the others are full.
     Avoided,
     /// It gets no requests until it sends a message.
@@ -28,7 +26,7 @@ pub(super) struct Worker {
     pub name: String,
     pub agent_version: u32,
     /// The worker is in this controller's zone, so other controllers use it only as overflow.
-    is_local: bool,
+    pub is_local: bool,
     /// The latest report.
     pub load: WorkerLoad,
     /// Unfinished requests from this controller.
@@ -44,9 +42,13 @@ pub(super) struct Worker {
     pub expected_since: Option<Timestamp>,
     /// That silence has lasted for the probe timeout, so the link monitor counts it.
     pub is_overdue: bool,
-    /// The latest round trip was too long.
+    /// When the oldest unanswered probe was sent.
+    pub probed_at: Option<Timestamp>,
+    /// The latest round trip was too long, or that of a probe already is.
     pub is_link_late: bool,
     pub health: Health,
+    /// From this `in_flight_count`, the worker counts as avoided. It is low after a fault.
+    pub trusted_count: u32,
     pub batch: ToWorker,
     /// When `batch` must be sent; `Timestamp::MAX` if it is empty.
     pub flush_at: Timestamp,
@@ -73,8 +75,10 @@ impl Worker {
             last_heard_at: now,
             expected_since: None,
             is_overdue: false,
+            probed_at: None,
             is_link_late: false,
             health: Health::Healthy,
+            trusted_count: u32::MAX,
             batch: ToWorker::default(),
             flush_at: Timestamp::MAX,
         }
@@ -156,9 +160,8 @@ impl Worker {
             + 2.0 * AVOIDED_COST * f64::from(self.is_full())
     }
 
-    fn is_avoided(&self) -> bool {
-        self.health == Health::Avoided
-            || (self.health == Health::Recovering && self.in_flight_count > 0)
+    pub fn is_avoided(&self) -> bool {
+        self.health == Health::Avoided || self.in_flight_count >= self.trusted_count
     }
 
     pub fn flush_batch(&mut self, now: Timestamp, outputs: &mut OutputQueue) {

@@ -171,3 +171,29 @@ fn new_owner_completes_a_hang_up_that_its_predecessor_had_not_confirmed() {
     cluster.wait_until(|cluster| !cluster.clients[spare].adoptions.is_empty());
     assert_eq!(cluster.clients[spare].adoptions[0].call_id, call.call_id);
 }
+
+#[test]
+fn stream_of_an_orphan_is_redirected_only_if_it_has_audio_and_its_gateway_is_not_heard() {
+    for (is_silent, has_audio) in [(false, true), (true, true), (true, false)] {
+        let mut cluster = Cluster::start(10);
+        let [links, spares] = ["owner", "spare"].map(|name| {
+            [0, 1].map(|index| cluster.connect_named_client(index, Role::Gateway, name))
+        });
+        cluster.open_call(links[0], 0);
+        cluster.run_request(links[0], 0, Request::CarrierState(DIALOG_STATE.into()));
+        cluster.send_frames(links[0], has_audio.then_some((0, 0, 0)));
+        cluster.advance_time(200);
+        cluster.run_request(links[0], 0, Request::Detach(Detach::default()));
+        for link in links {
+            cluster.clients[link].is_paused = is_silent;
+        }
+        cluster.advance_time(8000);
+        let mut adoptions = spares
+            .iter()
+            .flat_map(|spare| &cluster.clients[*spare].adoptions);
+        assert_eq!(
+            adoptions.any(|adoption| adoption.is_owner_silent()),
+            is_silent && has_audio
+        );
+    }
+}

@@ -349,3 +349,53 @@ fn earlier_frames_of_a_returning_owner_retire_no_source() {
     harness.run_for(500);
     assert_eq!(harness.gateways[0].outcome, None);
 }
+
+#[test]
+fn delayed_request_does_not_supersede_the_gateway_that_has_the_media() {
+    for kind in [SourceKind::Stream, SourceKind::Invited] {
+        let mut harness = Harness::start();
+        harness.gateways[1].is_sending_blocked = true;
+        harness.attach_source(1, kind);
+        harness.run_for(40);
+        harness.attach_source(2, SourceKind::Stream);
+        harness.move_media(2);
+        assert_eq!(harness.wait_for_new_owner().0, 2);
+        harness.run_for(200);
+        harness.gateways[1].is_sending_blocked = false;
+        harness.run_for(2000);
+        assert_eq!(harness.gateways[1].owner_number, None);
+        assert_eq!(harness.get_counters(["owner_changes"]), [1]);
+        harness.assert_all_frames_logged(2, None);
+    }
+}
+
+#[test]
+fn carrier_is_asked_to_redirect_at_once_only_if_the_failed_owner_keeps_its_stream() {
+    type Fault = fn(&mut Harness);
+    let cases: [(Fault, u64); 2] = [
+        (|harness| harness.disconnect_gateway(0), 1400),
+        (
+            |harness| {
+                (harness.gateways[0].client).set_gateway_report(GatewayReport {
+                    hears_carrier: Some(false),
+                    ..Default::default()
+                })
+            },
+            100,
+        ),
+    ];
+    for (fail_gateway, wait_ms) in cases {
+        let mut harness = Harness::start();
+        harness.run_for(2000);
+        fail_gateway(&mut harness);
+        for (duration_ms, expected) in [(wait_ms, false), (400, true)] {
+            harness.run_for(duration_ms);
+            let mut gateways = harness.gateways.iter();
+            assert_eq!(
+                gateways.any(|gateway| gateway.has_redirect_request),
+                expected,
+                "wait_ms {wait_ms}"
+            );
+        }
+    }
+}

@@ -49,7 +49,7 @@ impl Apology {
     }
 
     /// Returns the step that is due in a prompt of `frame_count` frames. Speech pauses the prompt,
-    /// and speech that continues until `MAX_DELAY` skips the rest. So does a hold, in which she hears nothing.
+    /// and speech that continues until `MAX_DELAY` skips the rest. So does a hold, in which nothing is heard.
     pub fn poll_step(
         &mut self,
         now: Timestamp,

@@ -12,8 +12,6 @@ use crate::media::Media;
 
 /// How many frames' time the call stays open after the gateway has hung up.
 const FRAMES_IN_FLIGHT_AT_HANG_UP: usize = 5;
-/// The same after an apology over Twilio, whose redirect may still continue or transfer the call.
-const REDIRECT_FRAME_COUNT: usize = 500;
 /// For this long after it was cut off, a gateway may not know that its SIP calls were adopted.
 const UNCERTAIN_OWNERSHIP_PERIOD: Duration = Duration::from_secs(60);
 /// With no packet for this long, the call is released without a request to the carrier.
@@ -22,8 +20,11 @@ const MOVED_CALL_TIMEOUT: Duration = Duration::from_secs(40);
 impl Call {
     /// Lets the caller of a stalled call go. The call stays until its frames are logged.
     pub fn check_stall(&mut self, now: Timestamp, context: &mut Context) {
-        if self.is_handle_released || !context.driver.client.is_stalled(now, self.handle) {
+        if self.phase == Phase::Released {
             return;
+        }
+        if !context.driver.client.is_stalled(now, self.handle) {
+            return self.cancel_apology(context);
         }
         match self.phase {
             // A source that has retained audio continues to look for the call.
@@ -33,22 +34,29 @@ impl Call {
             }
             Phase::Active | Phase::Transferring(_) if !self.role.serves_caller() => {}
             Phase::Active | Phase::Transferring(_) => self.start_apology(now, context),
-            Phase::Closing(CloseReason::PlatformFailure) => {
-                self.release_carrier(LegOutcome::Aborted)
-            }
-            // The caller has hung up before the apology was due.
-            Phase::Closing(_) => {
+            Phase::Closing(reason) => {
                 context.metrics.failed_count +=
                     u64::from(self.events.is_some() && self.role.serves_caller());
-                self.release_carrier(LegOutcome::Completed)
+                self.release_carrier(match reason {
+                    CloseReason::PlatformFailure => LegOutcome::Aborted,
+                    _ => LegOutcome::Completed,
+                })
             }
-            Phase::Disconnected | Phase::Apologizing(_) | Phase::Finished => {}
+            Phase::Disconnected | Phase::Released | Phase::Finished => {}
         }
     }
 
     pub(super) fn start_apology(&mut self, now: Timestamp, context: &mut Context) {
-        context.metrics.failed_count += 1;
-        self.phase = Phase::Apologizing(Apology::new(now));
+        context.metrics.stalled_count += u64::from(self.apology.is_none());
+        self.apology.get_or_insert(Apology::new(now));
+        self.update_playout(context);
+    }
+
+    /// Returns the call to the agent, unless the apology is complete and the carrier has been told.
+    pub(super) fn cancel_apology(&mut self, context: &mut Context) {
+        if self.events.is_some() && !self.is_line_closed() && self.apology.take().is_some() {
+            self.update_playout(context);
+        }
     }
 
     fn release_carrier(&mut self, outcome: LegOutcome) {
@@ -57,7 +65,11 @@ impl Call {
     }
 
     pub(super) fn advance_apology(&mut self, now: Timestamp, context: &mut Context) {
-        let Phase::Apologizing(apology) = &mut self.phase else {
+        let is_released = self.phase == Phase::Released;
+        self.apology = self.apology.filter(|_| self.is_open() || is_released);
+        // Twilio's redirect may still continue the call, so the webhook that gives up says the apology.
+        let is_deferred = !matches!(self.media, Media::Rtp(..)) && !self.is_line_closed();
+        let Some(apology) = &mut self.apology else {
             return;
         };
         let was_cut_off = context
@@ -80,8 +92,6 @@ impl Call {
             return;
         }
         let is_on_hold = matches!(&self.media, Media::Rtp(session, _) if session.is_on_hold());
-        // Twilio's redirect may still continue the call, so the webhook that gives up says the apology.
-        let is_deferred = !matches!(self.media, Media::Rtp(..)) && !self.is_handle_released;
         let frame_count = if is_deferred {
             1
         } else {
@@ -96,15 +106,16 @@ impl Call {
             Some(Step::Finished {
                 elapsed_frame_count,
             }) => match elapsed_frame_count {
-                _ if self.is_handle_released => self.finish(LegOutcome::Failed),
                 0 => {
+                    context.metrics.failed_count += 1;
                     self.end_leg(LegOutcome::Failed);
-                    if let Media::Twilio(stream) = &mut self.media {
-                        stream.start_close(now);
-                    }
+                    self.redirect_stream(now);
                 }
+                _ if is_released => self.finish(LegOutcome::Failed),
+                // The call may continue at another gateway, so only this source ends, with its stream.
+                _ if matches!(self.media, Media::None) => self.end_source(now, context),
+                _ if is_deferred => {}
                 1..FRAMES_IN_FLIGHT_AT_HANG_UP => {}
-                ..REDIRECT_FRAME_COUNT if !matches!(self.media, Media::Rtp(..)) => {}
                 _ => self.close(now, context, CloseReason::PlatformFailure),
             },
         }

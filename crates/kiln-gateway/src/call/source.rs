@@ -54,6 +54,11 @@ impl Call {
         self.role == Role::Redundant
     }
 
+    /// Returns whether the log has ended the call, so that no controller will continue it.
+    pub(super) fn is_line_closed(&self) -> bool {
+        self.phase == Phase::Released || matches!(self.ending, Some((Ending::LineClosed(_), _)))
+    }
+
     /// Closes a Twilio stream, so that Twilio follows the redirect.
     pub fn redirect_stream(&mut self, now: Timestamp) {
         if let Media::Twilio(stream) = &mut self.media {
@@ -71,7 +76,7 @@ impl Call {
 
     /// Ends the media path. The source ends once its frames are logged.
     pub fn end_source(&mut self, now: Timestamp, context: &mut Context) {
-        if self.is_logging() {
+        if self.is_open() {
             self.flush_frames(now, context);
             (self.media, self.phase) = (Media::None, Phase::Disconnected);
             context.driver.client.end_source(now, self.handle);
@@ -97,9 +102,7 @@ impl Call {
                 carrier_state: state.carrier_state.clone().unwrap_or_default(),
             });
             context.metrics.adopted_count += u64::from(ownership.is_some());
-            if self.is_apologizing() && self.events.is_some() {
-                self.phase = Phase::Active;
-            }
+            self.cancel_apology(context);
             if let Media::Rtp(session, _) = &mut self.media {
                 session.set_sending(role.serves_caller());
                 self.is_returning |= ownership.is_some();
@@ -124,20 +127,24 @@ impl Call {
         ending: Ending,
     ) {
         match (ending, &self.media) {
-            _ if !self.is_logging() => {}
+            _ if !self.is_open() => {}
             // The carrier may still accept this source's re-INVITE.
             (Ending::Retired, _) if self.is_returning => {
                 self.ending = Some((ending, now + IDLE_TIMEOUT))
             }
             // The closing handshake delivers any audio that is still in flight.
             (Ending::Retired, Media::Twilio(_)) => self.redirect_stream(now),
+            // The caller may still be on the line, so the source lasts until the end of the apology.
+            (Ending::LineClosed(CloseReason::Lost), Media::Rtp(..) | Media::Twilio(_))
+                if self.role.serves_caller() =>
+            {
+                self.ending = Some((ending, Timestamp::MAX));
+                self.start_apology(now, context);
+            }
             (Ending::LineClosed(reason), _) if self.role.serves_caller() => {
                 self.flush_frames(now, context);
                 context.driver.client.end_source(now, self.handle);
-                // After a loss the caller may still be on the line, and gets the apology.
-                if reason != CloseReason::Lost {
-                    self.phase = Phase::Closing(reason);
-                }
+                self.phase = Phase::Closing(reason);
             }
             _ => self.end_source(now, context),
         }

@@ -114,6 +114,8 @@ impl RtpReceiver {
     }
 
     pub fn handle_info_key(&mut self, now: Timestamp, key: u8, timeline: &mut Timeline) {
+        // The packets that wait for a missing one precede the key.
+        self.flush_packets(now, timeline);
         let overdue = (now - self.depacketizer.next_audio_at.unwrap_or(now))
             .saturating_sub(SAMPLE_DURATION * self.depacketizer.filled_sample_count);
         (self.depacketizer.keypad).start_press(now, key, KeyMethod::Info, overdue, timeline);

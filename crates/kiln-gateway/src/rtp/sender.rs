@@ -1,5 +1,7 @@
 //! Builds the RTP and RTCP packets that a call sends.
 
+mod playout_loss;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -7,10 +9,11 @@ use kiln_audio::g711::convert_ulaw_to_alaw;
 use kiln_protocol::{Audio, FRAME_BYTES, FRAME_DURATION, Timestamp};
 use rand::Rng;
 use rtcp_types::prelude::*;
-use rtcp_types::{Compound, ReceiverReport, Sdes, SdesChunk, SdesItem, SenderReport};
+use rtcp_types::{Compound, ReceiverReport, ReportBlock, Sdes, SdesChunk, SdesItem, SenderReport};
 use rtp_types::RtpPacketBuilder;
 use webrtc_srtp::context::Context;
 
+use self::playout_loss::PlayoutLoss;
 use super::{PCMA, SrtpKey};
 use crate::timeline::SAMPLE_DURATION;
 
@@ -37,19 +40,23 @@ pub(super) struct RtpSender {
     next_timestamp: u32,
     pub next_frame_at: Timestamp,
     sent_packet_count: u32,
+    playout_loss: PlayoutLoss,
 }
 
 impl RtpSender {
     /// Creates a new source. Its SRTP rollover counter is 0, which the peer can assume.
     pub fn new(now: Timestamp, key: Option<&SrtpKey>, rng: &mut impl Rng) -> Self {
+        let ssrc = rng.random();
+        // A low start keeps an early loss from hiding a rollover from an SRTP receiver.
+        let next_sequence = rng.random_range(0..0x8000);
         Self {
             encryptor: key.map(|key| Box::new(key.create_context())),
-            ssrc: rng.random(),
-            // A low start keeps an early loss from hiding a rollover from an SRTP receiver.
-            next_sequence: rng.random_range(0..0x8000),
+            ssrc,
+            next_sequence,
             next_timestamp: rng.random(),
             next_frame_at: now - TALKSPURT_GAP,
             sent_packet_count: 0,
+            playout_loss: PlayoutLoss::new(next_sequence),
         }
     }
 
@@ -92,6 +99,15 @@ impl RtpSender {
             Some(encryptor) => drop(encryptor.encrypt_rtp(&packet).map(|packet| send(&packet))),
             None => send(&packet),
         }
+    }
+
+    /// Returns whether the carrier's `blocks` report a loss of this source's audio that could hide a word.
+    pub fn handle_report_blocks<'a>(
+        &mut self,
+        mut blocks: impl Iterator<Item = ReportBlock<'a>>,
+    ) -> bool {
+        (blocks.find(|block| block.ssrc() == self.ssrc))
+            .is_some_and(|block| self.playout_loss.handle_report(&block))
     }
 
     /// Builds an RTCP report for `now`, which is `unix_ms` on the wall clock.

@@ -207,14 +207,22 @@ impl RtpSession {
             plaintext = self.decryptor.as_mut()?.decrypt_rtcp(packet)?;
             packet = &plaintext;
         }
-        if let Packet::Sr(report) = Compound::parse(packet).ok()?.next()?.ok()? {
-            self.receiver.handle_sender_report(
-                now,
-                report.ssrc(),
-                report.rtp_timestamp(),
-                report.packet_count(),
-                timeline,
-            );
+        let has_playout_loss = match Compound::parse(packet).ok()?.next()?.ok()? {
+            Packet::Sr(report) => {
+                self.receiver.handle_sender_report(
+                    now,
+                    report.ssrc(),
+                    report.rtp_timestamp(),
+                    report.packet_count(),
+                    timeline,
+                );
+                self.sender.handle_report_blocks(report.report_blocks())
+            }
+            Packet::Rr(report) => self.sender.handle_report_blocks(report.report_blocks()),
+            _ => false,
+        };
+        if has_playout_loss {
+            timeline.report_playout_loss();
         }
         self.last_received_at = now;
         Some(())
@@ -274,6 +282,11 @@ impl RtpSession {
     /// Only the gateway that owns the call's playout may send RTP.
     pub fn set_sending(&mut self, is_sending: bool) {
         self.is_sending = is_sending;
+    }
+
+    /// Sends no silence before `time`. The agent's audio is not affected.
+    pub fn defer_silence(&mut self, time: Timestamp) {
+        self.next_silence_at = self.next_silence_at.max(time);
     }
 
     /// Sends a frame of the agent's audio, with the RTP timestamp of `now`.

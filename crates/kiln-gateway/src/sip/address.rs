@@ -14,10 +14,11 @@ use crate::signalling::MAX_CALLER_NUMBER_LENGTH;
 
 /// Returns the text of the first URI in the header `name`, such as `From` or `Contact`.
 pub(super) fn extract_uri(message: &impl HeadersExt, name: &str) -> Option<String> {
-    let value = message
-        .header_value(name)?
-        .replace("\\\\", "")
-        .replace("\\\"", "");
+    extract_value_uri(&message.header_value(name)?)
+}
+
+fn extract_value_uri(header_value: &str) -> Option<String> {
+    let value = header_value.replace("\\\\", "").replace("\\\"", "");
     let address = match value.strip_prefix('"') {
         Some(display_name) => display_name.split_once('"')?.1,
         None => &value,
@@ -45,8 +46,13 @@ pub(super) fn build_verbatim_uri(text: &str) -> Uri {
 /// Returns the caller's number, or `None` if `From` is malformed or its number is too long. A
 /// withheld number is in `P-Asserted-Identity` (RFC 3325).
 pub(super) fn parse_caller_number(invite: &Request) -> Option<String> {
-    let [from, asserted] =
-        ["From", "P-Asserted-Identity"].map(|name| parse_user(&extract_uri(invite, name)?));
+    let [from, asserted] = ["From", "P-Asserted-Identity"].map(|name| invite.header_value(name));
+    select_caller_number(from.as_deref(), asserted.as_deref())
+}
+
+/// The same, from the values of those two headers.
+pub(super) fn select_caller_number(from: Option<&str>, asserted: Option<&str>) -> Option<String> {
+    let [from, asserted] = [from, asserted].map(|value| parse_user(&extract_value_uri(value?)?));
     let from = from?;
     Some(
         asserted

@@ -30,6 +30,7 @@ use super::build_header;
 use super::dialog::parse_dialog_key;
 use super::framing::{MAX_MESSAGE_BYTES, parse_datagram, read_message};
 use super::limits::PeerLimits;
+use super::overload::{Decision, NO_CAPACITY, OverloadFilter, STATELESS_TAG};
 use super::recording::is_recording_invite;
 use crate::leg::MediaLink;
 use crate::listener::{Activity, start_tcp_listener};
@@ -328,8 +329,10 @@ impl SipTransport {
 
     async fn serve_datagrams(self: Arc<Self>, udp: UdpConnection) {
         let (connection, mut buffer) = (udp.clone().into(), vec![0; MAX_MESSAGE_BYTES as usize]);
+        let mut filter = OverloadFilter::default();
         loop {
-            let Ok((length, peer)) = udp.recv_raw(&mut buffer).await else {
+            let Ok((length, peer)) = filter.wait_for_datagram(udp.recv_raw(&mut buffer)).await
+            else {
                 continue;
             };
             let result = match &buffer[..length] {
@@ -347,8 +350,18 @@ impl SipTransport {
                 datagram if datagram.trim_ascii().is_empty() => continue,
                 datagram => {
                     async {
-                        self.handle_message(parse_datagram(datagram)?, &connection, &peer)
-                            .await
+                        match filter.filter_datagram(datagram, peer.get_socketaddr()?, |number| {
+                            self.try_refuse_call(number)
+                        }) {
+                            Decision::Parse => {
+                                self.handle_message(parse_datagram(datagram)?, &connection, &peer)
+                                    .await
+                            }
+                            Decision::Discard => Ok(()),
+                            Decision::Refuse(response) => {
+                                Ok(udp.send_raw(response.as_bytes(), &peer).await?)
+                            }
+                        }
                     }
                     .await
                 }
@@ -380,18 +393,14 @@ impl SipTransport {
                 && !self.endpoint.finished_transactions.contains_key(&key);
             let starts_call = request.method == Method::Invite
                 && parse_dialog_key(request).is_some_and(|(_, local_tag, _)| local_tag.is_empty());
-            // A draining gateway's refusal has `Retry-After`, which the dispatcher adds.
             if is_new
                 && starts_call
                 && !is_recording_invite(request)
-                && !self.link.is_draining()
-                && self.link.try_refuse_call(
+                && self.try_refuse_call(
                     super::address::parse_caller_number(request).unwrap_or_default(),
                 )
             {
-                return self
-                    .refuse_request(request, connection, "no capacity")
-                    .await;
+                return self.refuse_request(request, connection, NO_CAPACITY).await;
             }
             if is_new
                 && let Err(reason) = self.limits.admit_request(Instant::now(), peer, starts_call)
@@ -406,6 +415,11 @@ impl SipTransport {
         // The dispatcher runs before the next message, which bounds its queue.
         tokio::task::yield_now().await;
         Ok(())
+    }
+
+    /// A draining gateway's refusal has `Retry-After`, which the dispatcher adds.
+    fn try_refuse_call(&self, caller_number: String) -> bool {
+        !self.link.is_draining() && self.link.try_refuse_call(caller_number)
     }
 
     /// Answers 503 without a transaction. The carrier repeats its request if the response is lost.
@@ -423,7 +437,7 @@ impl SipTransport {
             .push(build_header("Warning", format!("399 kiln \"{reason}\"")));
         let to_header = response.to_header_mut()?;
         if to_header.tag()?.is_none() {
-            to_header.mut_tag("kiln".into())?;
+            to_header.mut_tag(STATELESS_TAG.into())?;
         }
         Ok(connection.send(response.into(), None).await?)
     }

@@ -38,7 +38,7 @@ enum Playout {
 pub(crate) struct StreamProtocol {
     /// `{"streamSid":"...",`, inline for a SID of Twilio's length.
     message_prefix: SmallVec<[u8; 64]>,
-    receiver: ChunkReceiver,
+    pub(super) receiver: ChunkReceiver,
     playout: Playout,
     mark_count: u32,
     last_mark_at: Timestamp,

@@ -64,6 +64,10 @@ impl ChunkReceiver {
         }
     }
 
+    pub fn is_continuous(&self) -> bool {
+        self.mode == SilenceMode::Continuous
+    }
+
     /// Returns `None` if `chunk` is malformed.
     pub fn handle_chunk(
         &mut self,

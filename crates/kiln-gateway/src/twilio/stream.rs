@@ -129,6 +129,11 @@ impl<S: StreamSocket + ?Sized> TwilioStream<S> {
         self.send_messages(now, |protocol, mut send| protocol.clear_audio(&mut send))
     }
 
+    /// Returns whether Twilio is expected to send audio during silence too.
+    pub(crate) fn is_continuous(&self) -> bool {
+        self.protocol.receiver.is_continuous()
+    }
+
     pub(crate) fn is_closing(&self) -> bool {
         self.protocol.is_closing()
     }

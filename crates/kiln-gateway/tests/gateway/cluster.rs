@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use kiln_gateway::{Listeners, Settings, TlsSettings};
 use kiln_net::{ClusterAccess, Node, NodeHandle, NodeOptions};
-use kiln_protocol::node::{Member, Role};
+use kiln_protocol::node::{ClusterId, Member, Role};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 
 use crate::controller::{ControllerState, run_controller};
@@ -47,6 +47,8 @@ pub struct Cluster {
     pub settings: Settings,
     state: Arc<Mutex<ControllerState>>,
     seeds: Vec<Member>,
+    /// Refuses a draining gateway of another test, whose controller had the same port.
+    id: ClusterId,
     pub nodes: Vec<NodeHandle>,
 }
 
@@ -57,6 +59,10 @@ impl Cluster {
             settings: Settings::default(),
             state: Arc::default(),
             seeds: Vec::new(),
+            id: ClusterId {
+                archive_location: rand::random::<u64>().to_string(),
+                archive_id: None,
+            },
             nodes: Vec::new(),
         };
         let (node, state) = (cluster.start_node(Role::Controller), cluster.state.clone());
@@ -113,6 +119,7 @@ impl Cluster {
             listen: Some(([127, 0, 0, 1], 0).into()),
             cluster: ClusterAccess {
                 seeds: self.seeds.clone(),
+                id: Some(self.id.clone()),
                 ..Default::default()
             },
             ..Default::default()

@@ -69,6 +69,8 @@ pub struct ControllerState {
     /// The gateway that gets the invitations. Default: any healthy one.
     pub adopter_name: Option<String>,
     pub next_frame_index: u32,
+    /// The `hears_carrier` of each report.
+    pub carrier_verdicts: Vec<Option<bool>>,
 }
 
 impl ControllerState {
@@ -157,6 +159,7 @@ impl ControllerState {
         if let Some(report) = uplink.report.and_then(|report| report.gateway)
             && link.health != GatewayHealth::Down
         {
+            self.carrier_verdicts.push(report.hears_carrier);
             link.health = match report.is_draining || report.is_slow {
                 true => GatewayHealth::Leaving {
                     may_interrupt: true,

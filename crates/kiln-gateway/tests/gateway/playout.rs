@@ -28,7 +28,7 @@ impl RtpPort for PausingPort {
 }
 
 /// Gives each call one agent frame, and returns the packets that are sent.
-fn play_frames(pause: Duration) -> Vec<Vec<u8>> {
+fn play_frames(previous_interval: Duration, pause: Duration) -> Vec<Vec<u8>> {
     let port = Rc::new(PausingPort {
         clock: START.into(),
         pause: pause.into(),
@@ -55,7 +55,14 @@ fn play_frames(pause: Duration) -> Vec<Vec<u8>> {
         let (events, _) = tokio::sync::mpsc::channel(EVENT_QUEUE_LENGTH);
         gateway.handle_command(START, stream.into(), Command::Start(source, events));
         let parameters = RtpParameters::for_plain_audio(([192, 0, 2, 1], 4000).into(), true, false);
-        gateway.configure_rtp(START, 0, stream as usize, port.clone(), parameters);
+        // The timer of an overdue packet runs before the frame is played.
+        gateway.configure_rtp(
+            START - Duration::from_millis(200),
+            0,
+            stream as usize,
+            port.clone(),
+            parameters,
+        );
         let kind = Some(controller_control::Kind::Opened(Default::default()));
         downlink.controls.push(ControllerControl { stream, kind });
         frames.push(AgentFrame {
@@ -66,6 +73,11 @@ fn play_frames(pause: Duration) -> Vec<Vec<u8>> {
             audio: [9; 160],
         });
     }
+    for polled_at in [START - previous_interval, START] {
+        gateway.start_iteration(polled_at, &|| START);
+    }
+    gateway.finish_iteration(&|| START);
+    port.packets.take();
     downlink.frames = frames.as_bytes().to_vec().into();
     gateway
         .ingest()
@@ -78,7 +90,16 @@ fn play_frames(pause: Duration) -> Vec<Vec<u8>> {
 
 #[test]
 fn pause_after_the_fence_delays_one_frame_which_keeps_its_rtp_timestamp() {
-    let expected = play_frames(Duration::ZERO);
+    let expected = play_frames(Duration::ZERO, Duration::ZERO);
     assert_eq!(expected.len(), CALL_COUNT as usize);
-    assert_eq!(play_frames(Duration::from_millis(1500)), expected[..1]);
+    assert_eq!(
+        play_frames(Duration::ZERO, Duration::from_millis(1500)),
+        expected[..1]
+    );
+}
+
+#[test]
+fn slow_iteration_sheds_no_agent_frame_that_passes_the_fence() {
+    let packets = play_frames(Duration::from_millis(60), Duration::ZERO);
+    assert_eq!(packets.len(), CALL_COUNT as usize);
 }

@@ -31,7 +31,7 @@ pub fn start_call(cluster: &Cluster, gateway: &Gateway) -> (Carrier, String) {
 
 /// Sends the silent packet that shows the failed call to be still on `gateway`.
 fn receive_apology(gateway: &Gateway, carrier: &Carrier, answer: &str) {
-    wait_until(|| gateway.node.get_status().counters["carrier_calls_failed"] == 1);
+    wait_until(|| gateway.node.get_status().counters["carrier_calls_stalled"] == 1);
     carrier.send_audio(parse_media_address(answer), 2, 0xFF);
     assert_eq!(carrier.receive_rtp().0[12..], [APOLOGY_SAMPLE; 160]);
 }
@@ -572,6 +572,35 @@ fn frames_of_a_stalled_call_are_logged_after_the_gateway_has_hung_up() {
 }
 
 #[test]
+fn call_continues_if_the_log_returns_before_the_apology_ends() {
+    let mut cluster = Cluster::start();
+    // Silence would fill the carrier's socket during the stall.
+    cluster.settings.sip.suppress_silence = true;
+    let gateway = cluster.start_gateway();
+    let (carrier, answer) = start_call(&cluster, &gateway);
+    cluster.lock_controller().adopter_name = Some("none".to_owned());
+    cluster.lock_controller().is_log_stalled = true;
+    let get_counter = |name: &str| gateway.node.get_status().counters[name];
+    wait_until(|| get_counter("carrier_calls_stalled") == 1);
+    cluster.lock_controller().is_log_stalled = false;
+    wait_until(|| {
+        let mut controller = cluster.lock_controller();
+        controller.next_frame_index = 0;
+        controller.play_frame([8; 160]);
+        get_counter("agent_frames_played") == 1
+    });
+    // This packet would have started the prompt.
+    carrier.send_audio(parse_media_address(&answer), 1, 0xFF);
+    let frame_count = get_counter("carrier_frames");
+    wait_until(|| get_counter("carrier_frames") > frame_count + 50);
+    cluster.lock_controller().play_frame([9; 160]);
+    for sample in [8, 9] {
+        assert_eq!(carrier.receive_rtp().0[12..], [sample; 160]);
+    }
+    assert_eq!(get_counter("carrier_calls_failed"), 0);
+}
+
+#[test]
 fn gateway_that_is_cut_off_apologizes_only_if_the_carrier_still_sends_to_it() {
     let mut cluster = Cluster::start();
     let gateways = [(); 2].map(|()| cluster.start_gateway());
@@ -580,7 +609,7 @@ fn gateway_that_is_cut_off_apologizes_only_if_the_carrier_still_sends_to_it() {
         node.request_drain();
     }
     let get_counter = |name: &str| gateways[1].node.get_status().counters[name];
-    wait_until(|| get_counter("carrier_calls_failed") == 1);
+    wait_until(|| get_counter("carrier_calls_stalled") == 1);
     // The apology would end the call, and its suppressed frames, well within these 50.
     let frame_count = get_counter("carrier_frames");
     wait_until(|| get_counter("carrier_frames") > frame_count + 50);
@@ -609,7 +638,7 @@ fn lost_call_does_not_stop_the_playout_of_the_call_that_reuses_its_handle() {
     let gateway = cluster.start_gateway();
     let (mut lost_carrier, _) = start_call(&cluster, &gateway);
     cluster.lock_controller().report_call_closed();
-    wait_until(|| gateway.node.get_status().counters["carrier_calls_failed"] == 1);
+    wait_until(|| gateway.node.get_status().counters["carrier_calls_stalled"] == 1);
     let mut carrier = Carrier::new(gateway.sip_address);
     carrier.sequence = 10;
     assert!(carrier.send_invite("sendrecv").starts_with("SIP/2.0 200"));
@@ -640,4 +669,67 @@ fn former_owner_takes_the_call_back_after_a_rejected_or_unanswered_handover() {
         carrier.send_audio(parse_media_address(&answer), 1, 2);
         cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (0, 2)]);
     }
+}
+
+#[test]
+fn superseded_adopter_cannot_keep_the_audio_whenever_its_reinvite_arrives() {
+    for is_accepted_first in [false, true] {
+        let mut cluster = Cluster::start();
+        let gateways = [(); 3].map(|()| cluster.start_gateway());
+        let (mut carrier, _) = start_call(&cluster, &gateways[0]);
+        cluster
+            .lock_controller()
+            .request_adoption(&gateways[1].name);
+        let superseded = carrier.receive_message();
+        cluster.lock_controller().adopter_name = Some(gateways[2].name.clone());
+        let reinvite = std::iter::repeat_with(|| carrier.receive_message())
+            .find(|message| message.starts_with("INVITE") && *message != superseded)
+            .unwrap();
+        // So a carrier rejects `superseded` if it arrives second, and applies `reinvite` in any case.
+        assert!(parse_sequence(&reinvite) > parse_sequence(&superseded));
+        assert_ne!(find_line(&reinvite, "o="), find_line(&superseded, "o="));
+
+        let sdp = carrier.build_sdp("sendrecv");
+        let mut expected_audio = vec![(0, 1)];
+        carrier.gateway_address = gateways[1].sip_address;
+        if is_accepted_first {
+            carrier.send_response(&superseded, "200 OK", &sdp);
+            carrier.send_audio(parse_media_address(&superseded), 1, 2);
+            expected_audio.push((1, 2));
+        } else {
+            carrier.send_response(&superseded, "500 Server Internal Error", "");
+        }
+        carrier.gateway_address = gateways[2].sip_address;
+        carrier.send_response(&reinvite, "200 OK", &sdp);
+        carrier.send_audio(parse_media_address(&reinvite), 2, 3);
+        expected_audio.push((2, 3));
+        cluster.wait_for_controller(|state| state.list_audio() == expected_audio);
+        wait_until(|| gateways[1].node.get_status().gauges["carrier_calls"] == 0.0);
+        assert_eq!(cluster.lock_controller().close_reason, None);
+    }
+}
+
+#[test]
+fn slow_gateway_plays_again_after_a_rejected_handover_while_the_carrier_suppresses_silence() {
+    let mut cluster = Cluster::start();
+    cluster.settings.sip.suppress_silence = true;
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut carrier, answer) = start_call(&cluster, &gateways[1]);
+    cluster.lock_controller().slow_gateway = gateways[1].name.clone();
+    let handover = carrier.receive_message();
+    cluster.lock_controller().adopter_name = Some("none".to_owned());
+    carrier.send_response(&handover, "488 Not Acceptable Here", "");
+    let reinvite = std::iter::repeat_with(|| carrier.receive_message())
+        .find(|message| message.starts_with("INVITE") && *message != handover)
+        .unwrap();
+    assert_eq!(parse_media_address(&reinvite), parse_media_address(&answer));
+    carrier.gateway_address = gateways[1].sip_address;
+    carrier.send_response(&reinvite, "200 OK", &carrier.build_sdp("sendrecv"));
+    wait_until(|| {
+        let mut controller = cluster.lock_controller();
+        controller.next_frame_index = 0;
+        controller.play_frame([9; 160]);
+        gateways[1].node.get_status().counters["agent_frames_played"] == 1
+    });
+    assert_eq!(carrier.receive_rtp().0[12..], [9; 160]);
 }

@@ -454,7 +454,7 @@ fn apology_waits_for_silent_audio_after_a_key_press() {
         let gateway = cluster.start_gateway();
         let (mut stream, _) = Twilio::default().start_call(&cluster, &gateway);
         cluster.lock_controller().report_call_closed();
-        wait_until(|| gateway.node.get_status().counters["carrier_calls_failed"] == 1);
+        wait_until(|| gateway.node.get_status().counters["carrier_calls_stalled"] == 1);
         stream.send_silence(APOLOGY_PAUSE_FRAME_COUNT - 1);
         stream.send_json(json!({"event": "dtmf", "dtmf": {"digit": "5"}}));
         // The first of these frames has the key.
@@ -549,34 +549,29 @@ fn newer_stream_closes_the_older_one_only_after_its_audio_has_stopped() {
 }
 
 #[test]
-fn agent_audio_during_the_apology_does_not_count_as_heard() {
+fn stream_stays_open_if_the_log_returns_before_the_apology() {
     let mut cluster = Cluster::start();
     let gateway = cluster.start_gateway();
     cluster.lock_controller().is_log_stalled = true;
     let (mut stream, _) = Twilio::default().start_call(&cluster, &gateway);
-    // A backlog of 15 s counts as a stall, and her speech defers the prompt.
-    (0..750).for_each(|_| stream.send_audio(0, &[1; 160]));
-    wait_until(|| gateway.node.get_status().counters["carrier_calls_failed"] == 1);
+    // The caller's speech defers the apology, and these messages keep the stream alive.
+    wait_until(|| {
+        stream.send_json(json!({"event": "connected"}));
+        gateway.node.get_status().counters["carrier_calls_stalled"] == 1
+    });
     cluster.lock_controller().is_log_stalled = false;
-    let count_handled_frames = || {
-        let counters = &gateway.node.get_status().counters;
-        counters["agent_frames_played"] + counters["agent_frames_dropped"]
-    };
-    for frame_count in 1..=50 {
-        stream.send_audio(0, &[1; 160]);
-        cluster.wait_for_controller(|state| state.frames.len() as u64 >= 751 + frame_count);
-        cluster.lock_controller().play_frame([9; 160]);
-        wait_until(|| count_handled_frames() == frame_count);
-    }
-    stream.send_audio(0, &[2; 160]);
-    cluster.wait_for_controller(|state| state.frames.last().unwrap().audio[0] == 2);
-    let played_count = cluster
-        .lock_controller()
-        .frames
-        .last()
-        .unwrap()
-        .played_frame_count;
-    assert!(played_count <= 1, "{played_count}");
+    wait_until(|| {
+        let mut controller = cluster.lock_controller();
+        controller.next_frame_index = 0;
+        controller.play_frame([8; 160]);
+        gateway.node.get_status().counters["agent_frames_played"] == 1
+    });
+    assert_eq!(stream.receive_audio(), Some(vec![8; 160]));
+    // The pause after which the stream would have been closed.
+    stream.send_silence(APOLOGY_PAUSE_FRAME_COUNT);
+    cluster.wait_for_controller(|state| state.frames.len() == 1 + APOLOGY_PAUSE_FRAME_COUNT);
+    cluster.lock_controller().play_frame([9; 160]);
+    assert_eq!(stream.receive_audio(), Some(vec![9; 160]));
 }
 
 #[test]
@@ -658,4 +653,45 @@ fn call_whose_streams_never_arrive_pauses_and_then_ends() {
         assert!(response.contains(expected_verb), "{response}");
     }
     cluster.wait_for_controller(|state| state.close_reason == Some(CloseReason::PlatformFailure));
+}
+
+#[test]
+fn only_the_silence_of_a_continuous_stream_soon_counts_as_a_cut_from_the_carrier() {
+    for (quiet_frame_count, expected) in [(0, false), (60, true)] {
+        let mut cluster = Cluster::start();
+        let gateway = cluster.start_gateway();
+        let (mut stream, _) = Twilio::default().start_call(&cluster, &gateway);
+        stream.send_silence(quiet_frame_count);
+        cluster.lock_controller().carrier_verdicts.clear();
+        cluster.wait_for_controller(|state| state.carrier_verdicts.len() >= 40);
+        let verdicts = &cluster.lock_controller().carrier_verdicts;
+        assert_eq!(verdicts.contains(&Some(false)), expected);
+    }
+}
+
+#[test]
+fn streams_stay_open_in_a_general_outage_although_each_probe_is_answered_late() {
+    let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+    cluster.zone = 1;
+    let mut peer = cluster.start_node(kiln_protocol::node::Role::Gateway);
+    peer.publish_status(kiln_protocol::node::NodeStatus {
+        gauges: [("lacks_controller".to_owned(), 1.0)].into(),
+        ..Default::default()
+    });
+    cluster.zone = 0;
+    let gateway = cluster.start_gateway();
+    let (mut stream, _) = twilio.start_call(&cluster, &gateway);
+    cluster.lock_controller().hears_no_gateway = true;
+    // A gateway that is cut off has closed its streams after 3.5 s.
+    for _ in 0..5 {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        for _ in 0..3 {
+            peer.poll(kiln_net::read_clock()).unwrap();
+            while peer.next_event().is_some() {}
+            peer.flush();
+        }
+    }
+    stream.send_audio(20, &[2; 160]);
+    cluster.lock_controller().hears_no_gateway = false;
+    cluster.wait_for_controller(|state| state.list_audio().contains(&(0, 2)));
 }

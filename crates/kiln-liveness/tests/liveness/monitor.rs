@@ -130,6 +130,20 @@ fn link_is_slow_only_if_it_is_late_throughout_a_second() {
 }
 
 #[test]
+fn only_a_link_that_recovers_on_losing_its_load_stays_avoided() {
+    for (late_duration_ms, expected) in [(1500, Slow), (6000, Healthy)] {
+        Harness::check_steps(&[
+            (
+                late_duration_ms,
+                [Late, Working, Working],
+                [Slow, Healthy, Healthy],
+            ),
+            (1000, [Working; 3], [expected, Healthy, Healthy]),
+        ]);
+    }
+}
+
+#[test]
 fn failing_peer_is_avoided_and_probed_until_it_recovers() {
     let mut harness = Harness::new();
     harness.run_peers(60, [Failing, Working, Working]);

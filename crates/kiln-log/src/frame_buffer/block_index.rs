@@ -1,4 +1,4 @@
-//! Evicts a closed call's list of evicted blocks too, so that its memory does not follow its length.
+//! Evicts an idle call's list of evicted blocks too, so that its memory does not follow its length.
 
 use std::collections::VecDeque;
 
@@ -22,10 +22,10 @@ pub(super) enum IndexState {
 impl FrameBuffer {
     /// Replaces the blocks, once all are evicted, with one that stands for their list.
     pub fn evict_index(&mut self, backing: &mut impl Backing) {
-        if matches!(self.index_state, IndexState::WasEvicted) || self.full_blocks.is_empty() {
+        if matches!(self.index_state, IndexState::WasEvicted) || self.blocks.is_empty() {
             return;
         }
-        let Some(bytes) = encode_index(&self.full_blocks) else {
+        let Some(bytes) = encode_index(&self.blocks) else {
             return;
         };
         let checksum = compute_crc32c(0, &bytes);
@@ -38,11 +38,23 @@ impl FrameBuffer {
             return;
         }
         self.index_state = IndexState::WasEvicted;
-        self.full_blocks = VecDeque::from([Block {
-            range: self.range.start..self.open_block_start,
-            content: Content::EvictedIndex { checksum },
+        let first_address = self.blocks[0]
+            .extents
+            .as_ref()
+            .map_or(0, Extents::get_first_address);
+        self.blocks = VecDeque::from([Block {
+            range: self.range.start..self.shared_start,
+            content: Content::EvictedIndex {
+                checksum,
+                first_address,
+            },
             extents,
         }]);
+    }
+
+    pub fn has_evicted_index(&self) -> bool {
+        (self.blocks.front())
+            .is_some_and(|block| matches!(block.content, Content::EvictedIndex { .. }))
     }
 
     /// `bytes` has passed the checksum of the evicted list.
@@ -58,10 +70,10 @@ impl FrameBuffer {
             Some(Block {
                 range: std::mem::replace(&mut start, end)..end,
                 content: Content::Evicted { checksum },
-                extents: Some(extents.take()),
+                extents: Some(extents),
             })
         });
-        self.full_blocks = blocks.collect();
+        self.blocks = blocks.chain(self.blocks.drain(1..)).collect();
     }
 }
 

@@ -1,5 +1,6 @@
 //! Appending a writer's batch: the hot path of a replica.
 
+use bytes::Bytes;
 use kiln_protocol::{ConnectionId, Timestamp, prefetch_bytes};
 
 use super::Replica;
@@ -14,13 +15,15 @@ use crate::{LoggedRecord, ProtocolError};
 /// The precision with which a replica knows the segment of a frame.
 const FRAMES_PER_MARK: u32 = 16;
 const PREFETCH_RUN_COUNT: usize = 32;
+/// The usual length of that many runs.
+const PREFETCH_BYTES: usize = 32 << 10;
 
 impl Replica {
     pub(super) fn handle_append(
         &mut self,
         connection: ConnectionId,
         header: BatchHeader,
-        runs: &[u8],
+        runs: &Bytes,
         now: Timestamp,
     ) -> Result<(), ProtocolError> {
         let mut reply = AppendReply {
@@ -58,16 +61,18 @@ impl Replica {
     pub(super) fn append_runs(
         &mut self,
         connection: Option<ConnectionId>,
-        runs: &[u8],
+        runs: &Bytes,
         now: Timestamp,
         mut handle_rejection: impl FnMut(&mut Self, RejectedRun<'_>),
     ) -> Result<(), ProtocolError> {
         let has_capacity = !self.disk.journals.usage().is_over_limit();
-        let mut remaining = runs;
+        let mut remaining = &runs[..];
         let (mut span_start, mut run_start, mut index) = (0, 0, 0);
         let mut parsed_runs = Vec::with_capacity(PREFETCH_RUN_COUNT);
         let mut result = Ok(());
         while !remaining.is_empty() {
+            // Each run's length gives the address of the next, so the CPU cannot load them ahead.
+            prefetch_bytes(remaining.as_ptr(), remaining.len().min(PREFETCH_BYTES));
             while parsed_runs.len() < PREFETCH_RUN_COUNT && !remaining.is_empty() {
                 match Run::parse(&mut remaining) {
                     Ok(run) => parsed_runs.push((run, runs.len() - remaining.len())),
@@ -78,7 +83,7 @@ impl Replica {
             for (run, run_end) in parsed_runs.drain(..) {
                 let end_address = self.disk.get_next_run_address() + (run_end - span_start) as u64;
                 if let Err(rejection) =
-                    self.apply_run(connection, &run, end_address, has_capacity, now)
+                    self.apply_run(connection, &run, runs, end_address, has_capacity, now)
                 {
                     self.disk.append_runs(&runs[span_start..run_start]);
                     span_start = run_end;
@@ -112,7 +117,7 @@ impl Replica {
         }
         for (run, call) in calls.into_iter().flatten() {
             match run.payload {
-                Payload::Frames(frames) => call.log.frames.prefetch_end(&frames),
+                Payload::Frames(_) => call.log.frames.prefetch_end(),
                 _ => prefetch_bytes(
                     call.log.records.as_ptr_range().end,
                     size_of::<LoggedRecord>(),
@@ -126,6 +131,7 @@ impl Replica {
         &mut self,
         connection: Option<ConnectionId>,
         run: &Run<'_>,
+        message: &Bytes,
         end_address: u64,
         has_capacity: bool,
         now: Timestamp,
@@ -155,7 +161,7 @@ impl Replica {
             return Err(Rejection::Gap);
         }
         let previous_frame_count = call.log.frames.end();
-        call.log.apply_run(run, end_address)?;
+        call.log.apply_run(run, message, end_address)?;
         let segment = self.disk.journals.entries.active_segment();
         if let Payload::TermStart(_) = run.payload {
             (call.checkpoints).reset_append_marks(call.log.entry_count(), segment);

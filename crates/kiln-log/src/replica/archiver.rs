@@ -9,35 +9,25 @@ use std::time::Duration;
 
 use kiln_archive::{Manifest, PackPart, Request};
 use kiln_protocol::{CallId, ConnectionId, FRAME_DURATION, Timestamp};
-use kiln_store::Usage;
 use rustc_hash::FxHashMap;
 
-use super::MAINTENANCE_INTERVAL;
-use super::archive_throttle::ArchiveThrottle;
-use super::backlog::Selection;
 use super::call_map::CallMap;
 use super::calls::Call;
 use crate::REPLICA_COUNT;
-use crate::frame_buffer::EVICTED_BLOCK_FRAMES;
 use crate::wire::{ReadReply, SequenceRequest};
 
 const MAX_PACK_BYTES: usize = 16 << 20;
+const MAX_PACKS_IN_FLIGHT: usize = 4;
 /// How many part intervals a call is left to each replica of a lower rank.
 const RANK_INTERVALS: u32 = 2;
 /// The same while the group is busy. That replica is then probably behind, and a duplicate upload
 /// would only add load.
 const BUSY_RANK_INTERVALS: u32 = 40;
-/// The longest deferral of a part, in part intervals.
-const MAX_DEFERRED_INTERVALS: u32 = 30;
 /// Reads and tombstone lookups are refused while this many requests are in flight. Manifests and
 /// the lookups before uploads get a quarter of it.
 const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
 /// How long a closed call is left to each healthy replica of a lower rank.
 const CLOSED_CALL_DELAY: Duration = Duration::from_secs(5);
-const MAX_LOADED_FRAMES_PER_CALL: u32 = 3000;
-/// For this long after a slow sync, this multiple of `max_resident_ms` stays in memory.
-const SLOW_DISK_DURATION: Duration = Duration::from_secs(20);
-const SLOW_DISK_RESIDENT_FACTOR: u32 = 5;
 
 pub(super) enum ArchiveJob {
     Pack(Vec<CallId>),
@@ -65,9 +55,14 @@ pub(super) struct Conditions {
     /// Indexed by the slot that is first for a call.
     pub ranks: [Rank; REPLICA_COUNT],
     pub is_group_busy: bool,
-    pub usage: Usage,
-    pub open_call_count: usize,
-    pub can_load: bool,
+    /// Nothing is uploaded, so that the journal gets the whole disk.
+    pub is_deferring: bool,
+}
+
+impl Conditions {
+    pub fn get_rank(&self, call_id: CallId) -> Rank {
+        self.ranks[call_id.to_u128() as u32 as usize % REPLICA_COUNT]
+    }
 }
 
 struct DueCall {
@@ -80,7 +75,8 @@ struct DueCall {
 /// A replica's requests to the archive.
 #[derive(Default)]
 pub(super) struct Archiver {
-    pub throttle: ArchiveThrottle,
+    /// Uploads cannot compete with the journal for its disk.
+    pub is_remote: bool,
     requests: VecDeque<(u64, Request)>,
     jobs: FxHashMap<u64, ArchiveJob>,
     next_request_id: u64,
@@ -107,34 +103,29 @@ impl Archiver {
         Some(job)
     }
 
-    pub fn is_uploading_backlog(&self) -> bool {
-        self.has_backlog && !self.is_failing
+    pub fn is_failing(&self) -> bool {
+        self.is_failing
     }
 
-    /// Returns how many of a call's frames may wait in memory. Frames that wait only because the disk
-    /// is slow stay longer than `configured_count`, since reading them back would slow it further.
-    pub fn compute_max_resident_count(&self, configured_count: u32, now: Timestamp) -> u32 {
-        let is_disk_slow = self.throttle.has_slow_sync_within(SLOW_DISK_DURATION, now);
-        if is_disk_slow && !self.is_failing && !self.has_backlog {
-            configured_count * SLOW_DISK_RESIDENT_FACTOR
-        } else {
-            configured_count
-        }
+    pub fn is_uploading_backlog(&self) -> bool {
+        self.has_backlog && !self.is_failing
     }
 
     pub fn try_submit_lookup(&mut self, request: Request, job: ArchiveJob) -> Option<u64> {
         (self.jobs.len() < MAX_REQUESTS_IN_FLIGHT).then(|| self.submit_request(request, job))
     }
 
-    /// Submits what is due and in memory, and returns what to load for the next round.
+    /// Submits what is due and in memory, and returns the calls whose backlog this replica uploads.
     pub fn archive_due_calls(
         &mut self,
         calls: &mut CallMap,
         conditions: &Conditions,
         now: Timestamp,
-    ) -> Vec<Selection> {
-        let limits = self.throttle.compute_limits(conditions.usage, now);
-        let mut due_calls = self.list_due_calls(calls, conditions, limits.is_deferring, now);
+    ) -> Vec<CallId> {
+        let (mut due_calls, backlog_calls) = self.list_due_calls(calls, conditions, now);
+        if conditions.is_deferring {
+            return Vec::new();
+        }
         if self.is_failing {
             // One cheap request at a time finds the end of an outage.
             if let Some(due) = due_calls
@@ -154,35 +145,33 @@ impl Archiver {
             let offset_ms = (FRAME_DURATION * due.frames.start).as_millis() as u64;
             (due.rank, due.call_id.unix_ms() + offset_ms)
         });
-        let pack_count = self.count_jobs(|job| matches!(job, ArchiveJob::Pack(_)));
-        let free_pack_count = limits.max_pack_count.saturating_sub(pack_count);
-        self.submit_due_calls(&due_calls, calls, conditions, free_pack_count, now)
+        self.submit_due_calls(&due_calls, calls, now);
+        backlog_calls
     }
 
+    /// Also returns the calls that have evicted data, and are due or being uploaded.
     fn list_due_calls(
         &mut self,
         calls: &CallMap,
         conditions: &Conditions,
-        is_deferring: bool,
         now: Timestamp,
-    ) -> Vec<DueCall> {
+    ) -> (Vec<DueCall>, Vec<CallId>) {
         let part_interval = conditions.part_interval;
         let rank_intervals = if conditions.is_group_busy {
             BUSY_RANK_INTERVALS
         } else {
             RANK_INTERVALS
         };
-        let mut due_calls = Vec::new();
-        let mut has_deferred_part = false;
+        let (mut due_calls, mut backlog_calls) = (Vec::new(), Vec::new());
         self.has_backlog = false;
         for (&call_id, call) in &calls.awake {
             let log = &call.log;
             let Rank {
                 index: rank,
                 follows_backlog,
-            } = conditions.ranks[call_id.to_u128() as u32 as usize % REPLICA_COUNT];
+            } = conditions.get_rank(call_id);
             self.has_backlog |= rank == 0 && log.has_evicted_data();
-            if call.is_archiving || follows_backlog {
+            if follows_backlog {
                 continue;
             }
             let part_delay = part_interval * (1 + rank * rank_intervals);
@@ -198,36 +187,21 @@ impl Archiver {
             let frames = log.archived_frame_count()..log.committed_length().frame_count;
             let duration = FRAME_DURATION * frames.len() as u32;
             let has_due_part = !frames.is_empty() && (is_due || duration >= part_delay);
-            let is_deferred =
-                is_deferring && duration < part_interval * MAX_DEFERRED_INTERVALS + part_delay;
-            if is_closing || (has_due_part && !is_deferred) {
-                due_calls.push(DueCall {
+            if is_closing || has_due_part {
+                backlog_calls.extend(log.has_evicted_data().then_some(call_id));
+                due_calls.extend((!call.is_archiving).then_some(DueCall {
                     call_id,
                     rank,
                     frames,
-                });
-            } else {
-                has_deferred_part |= has_due_part;
+                }));
             }
         }
-        self.throttle.record_deferral(has_deferred_part, now);
-        due_calls
+        (due_calls, backlog_calls)
     }
 
-    fn submit_due_calls(
-        &mut self,
-        due_calls: &[DueCall],
-        calls: &mut CallMap,
-        conditions: &Conditions,
-        mut free_pack_count: usize,
-        now: Timestamp,
-    ) -> Vec<Selection> {
-        let arriving_frames = (MAINTENANCE_INTERVAL * conditions.open_call_count as u32)
-            .div_duration_f64(FRAME_DURATION) as u32;
-        let mut frame_budget = self.throttle.compute_frame_budget(arriving_frames);
-        let frames_per_call =
-            (frame_budget / due_calls.len().max(1) as u32).clamp(1, MAX_LOADED_FRAMES_PER_CALL);
-        let (mut selections, mut parts, mut pack_bytes) = (Vec::new(), Vec::new(), 0);
+    fn submit_due_calls(&mut self, due_calls: &[DueCall], calls: &mut CallMap, now: Timestamp) {
+        let mut pack_count = self.count_jobs(|job| matches!(job, ArchiveJob::Pack(_)));
+        let (mut parts, mut pack_bytes) = (Vec::new(), 0);
         for &DueCall {
             call_id,
             ref frames,
@@ -243,8 +217,9 @@ impl Archiver {
                     self.submit_manifest(call_id, call);
                 }
             } else if !resident_frames.is_empty() && is_confirmed {
-                if free_pack_count > 0 {
+                if pack_count < MAX_PACKS_IN_FLIGHT {
                     call.is_archiving = true;
+                    call.submitted_end = resident_frames.end;
                     let blocks = call.log.frames.share_range(resident_frames.clone());
                     pack_bytes += blocks.iter().map(|block| block.len()).sum::<usize>();
                     parts.push(PackPart {
@@ -254,33 +229,17 @@ impl Archiver {
                         blocks,
                     });
                 }
-            } else if !resident_frames.is_empty() {
-                if can_submit {
-                    self.check_tombstone(call_id, call, now);
-                }
-            } else if frame_budget > 0 && free_pack_count > 0 && can_submit && conditions.can_load {
-                frame_budget =
-                    frame_budget.saturating_sub(frames_per_call.max(EVICTED_BLOCK_FRAMES));
-                if frames.is_empty() || is_confirmed {
-                    let end = frames.end.min(frames.start + frames_per_call);
-                    selections.push(Selection {
-                        call_id,
-                        frames: frames.start..end,
-                        has_records: frames.is_empty(),
-                    });
-                } else {
-                    self.check_tombstone(call_id, call, now);
-                }
+            } else if !resident_frames.is_empty() && can_submit {
+                self.check_tombstone(call_id, call, now);
             }
             if pack_bytes >= MAX_PACK_BYTES {
                 self.submit_pack(std::mem::take(&mut parts));
-                (pack_bytes, free_pack_count) = (0, free_pack_count - 1);
+                (pack_bytes, pack_count) = (0, pack_count + 1);
             }
         }
         if !parts.is_empty() {
             self.submit_pack(parts);
         }
-        selections
     }
 
     fn check_tombstone(&mut self, call_id: CallId, call: &mut Call, now: Timestamp) {
@@ -321,24 +280,5 @@ impl Archiver {
 
     fn count_jobs(&self, predicate: impl Fn(&ArchiveJob) -> bool) -> usize {
         self.jobs.values().filter(|job| predicate(job)).count()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn slow_disk_delays_eviction_unless_the_archive_fails() {
-        let (mut archiver, now) = (Archiver::default(), Timestamp::from_millis(1000));
-        assert_eq!(archiver.compute_max_resident_count(200, now), 200);
-        archiver.throttle.record_sync_delay(true, now);
-        assert_eq!(archiver.compute_max_resident_count(200, now), 1000);
-        assert_eq!(
-            archiver.compute_max_resident_count(200, now + SLOW_DISK_DURATION),
-            200
-        );
-        archiver.is_failing = true;
-        assert_eq!(archiver.compute_max_resident_count(200, now), 200);
     }
 }

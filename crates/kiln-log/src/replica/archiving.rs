@@ -3,17 +3,24 @@
 use std::time::Duration;
 
 use kiln_archive::{Request, Response};
-use kiln_protocol::{CallId, ConnectionId, Timestamp};
+use kiln_protocol::{CallId, ConnectionId, FRAME_DURATION, Timestamp};
 
 use super::archiver::{ArchiveJob, Conditions};
+use super::backlog::{MAX_LOADED_CALLS, compute_span_bytes};
 use super::catch_up::Priority;
 use super::{Phase, Replica};
+use crate::REPLICA_COUNT;
 use crate::wire::{Body, CallIds, SequenceReply, SequenceRequest, StoredParts};
 
 impl Replica {
     /// Returns the next request for the archive, with its id. Each one needs a response.
     pub fn poll_archive_request(&mut self) -> Option<(u64, Request)> {
         self.archiver.poll_request()
+    }
+
+    /// Declares that the archive is not on the journal's disk, so a slow disk defers no upload.
+    pub fn set_remote_archive(&mut self, is_remote: bool) {
+        self.archiver.is_remote = is_remote;
     }
 
     /// Handles the result of a request from [`Self::poll_archive_request`]; `None` is a failure.
@@ -90,26 +97,45 @@ impl Replica {
     }
 
     pub(super) fn archive_due_calls(&mut self, now: Timestamp) {
+        let usage = self.disk.journals.usage();
         let conditions = Conditions {
+            is_deferring: self.disk.is_behind(now)
+                && !self.archiver.is_remote
+                && usage.used_bytes < usage.quota_bytes / 4 * 3,
             part_interval: Duration::from_millis(self.settings.part_interval_ms),
             ranks: std::array::from_fn(|first_slot| self.peers.compute_rank(first_slot, now)),
             is_group_busy: self.is_group_busy(now),
-            usage: self.disk.journals.usage(),
-            open_call_count: self.open_call_count(),
-            can_load: !self.loader.is_loading_for_archive(),
         };
-        let selections = self
+        let backlog_calls = self
             .archiver
             .archive_due_calls(&mut self.calls, &conditions, now);
+        self.loader
+            .load_next_span(&backlog_calls, &mut self.calls, &mut self.disk, now);
+
         let requested_calls = self.loader.list_requested_calls();
-        let max_resident_count = (self.archiver)
-            .compute_max_resident_count(self.settings.get_max_resident_frame_count(), now);
-        for (call_id, call) in &mut self.calls.awake {
-            if !requested_calls.contains(call_id) {
-                call.evict_backlog(max_resident_count, &mut self.disk, now);
+        let span_bytes = compute_span_bytes(&self.calls);
+        let mut selections = Vec::new();
+        self.calls.evict_calls(|call_id, call| {
+            let mut max_resident_count = self.settings.get_max_resident_frame_count();
+            let rank = conditions.get_rank(call_id);
+            if self.archiver.is_failing() || rank.follows_backlog {
+                call.loaded_end = 0;
+            } else if rank.index == 0 {
+                // Only the uploader would have to read the frames back, so it gets its peers' share.
+                max_resident_count *= REPLICA_COUNT as u32;
             }
-        }
-        self.calls.update_dormancy();
+            if !requested_calls.contains(&call_id) {
+                call.evict_backlog(max_resident_count, span_bytes, &mut self.disk, now);
+            }
+            let compaction_timeout = match self.archiver.is_failing() || call.log.has_evicted_data()
+            {
+                true => conditions.part_interval / 2,
+                false => conditions.part_interval * 2,
+            };
+            call.compact_old_frames(compaction_timeout, now);
+            selections.extend(call.select_checkpoint_data(call_id));
+        });
+        selections.truncate(MAX_LOADED_CALLS);
         self.loader
             .load(&selections, None, &self.calls, &mut self.disk);
     }
@@ -144,6 +170,10 @@ impl Replica {
             if call.log.add_part(part) {
                 call.log.drop_archived_frames();
                 call.archived_at = now;
+                let unarchived_count = call.log.frames.end().saturating_sub(part.end_frame());
+                call.shared_since = call
+                    .shared_since
+                    .max(now - FRAME_DURATION * unarchived_count);
                 // After a pause the news may be old.
                 call.unarchived_at = call.is_known_unarchived(now).then_some(now);
                 self.write_checkpoint(call_id, now);

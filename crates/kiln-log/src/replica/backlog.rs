@@ -3,6 +3,9 @@
 //! Frames that wait for the archive are *evicted*: only their extents in the entry journal stay in
 //! memory. Bytes that the journal does not hold in that form, such as a truncated block and a closed
 //! call's records, are first *spilled* to it. Whatever needs evicted data loads it and tries again.
+//!
+//! The runs of all calls are interleaved, so a backlog is loaded in the journal's order, one *span*
+//! of addresses at a time. That reads the journal once, sequentially.
 
 use std::io;
 use std::ops::Range;
@@ -21,8 +24,18 @@ use crate::wire::{Fetch, Read};
 
 /// With a working archive, a closed call is dropped well within this time.
 const CLOSED_CALL_RESIDENCE: Duration = Duration::from_secs(3);
+/// A call with a payout stays open after its caller has left, until the archive returns.
+const IDLE_CALL_RESIDENCE: Duration = Duration::from_secs(15);
 /// Further requests for evicted data are dropped, and their senders repeat them.
 const MAX_WAITING_REQUESTS: usize = 64;
+/// What a call appends in about 2 s. A span is the next power of two above that for all calls.
+const SPAN_BYTES_PER_CALL: u64 = 24_000;
+const MIN_SPAN_BYTES: u64 = 16 << 20;
+/// So a backlog is uploaded at four to eight times the rate at which it was written.
+const SPAN_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_LOADED_FRAMES_PER_CALL: u32 = 3000;
+/// The most calls whose records are loaded at once.
+pub(super) const MAX_LOADED_CALLS: usize = 128;
 
 /// A request that waits for evicted data.
 #[derive(PartialEq)]
@@ -49,11 +62,66 @@ struct Load {
 pub(super) struct Loader {
     loads: FxHashMap<u64, Load>,
     next_id: u64,
+    /// The end of the latest span of the current backlog.
+    span_end_address: u64,
+    next_span_at: Timestamp,
 }
 
 impl Loader {
-    pub fn is_loading_for_archive(&self) -> bool {
-        self.loads.values().any(|load| load.request.is_none())
+    /// Starts to load the oldest span of the backlog of `call_ids`, once the previous span is submitted.
+    pub fn load_next_span(
+        &mut self,
+        call_ids: &[CallId],
+        calls: &mut CallMap,
+        disk: &mut Disk,
+        now: Timestamp,
+    ) {
+        if self.loads.values().any(|load| load.request.is_none())
+            || call_ids
+                .iter()
+                .filter_map(|call_id| calls.get(call_id))
+                .any(Call::has_unsubmitted_load)
+        {
+            return;
+        }
+        if call_ids.is_empty() {
+            self.span_end_address = 0;
+            return;
+        }
+        let span_bytes = compute_span_bytes(calls);
+        let first_addresses = call_ids.iter().filter_map(|call_id| {
+            let log = &calls.get(call_id)?.log;
+            Some(
+                log.frames
+                    .locate_evicted_blocks(log.archived_frame_count())
+                    .next()?
+                    .1,
+            )
+        });
+        let end_address = (first_addresses.min().unwrap_or(0) + 1).next_multiple_of(span_bytes);
+        // Calls that have missed a span catch up without delaying the next one.
+        if end_address > self.span_end_address {
+            if now < self.next_span_at {
+                return;
+            }
+            (self.span_end_address, self.next_span_at) = (end_address, now + SPAN_INTERVAL);
+        }
+        let (mut selections, mut manifest_count) = (Vec::new(), 0);
+        for &call_id in call_ids {
+            let call = calls.get_mut(&call_id).expect("`call_ids` exist");
+            let has_records = call.log.has_evicted_records()
+                && call.log.archived_frame_count() >= call.log.frames.end()
+                && !call.is_archiving
+                && manifest_count < MAX_LOADED_CALLS;
+            manifest_count += usize::from(has_records);
+            let frames = call.select_frames_before(end_address, span_bytes);
+            selections.push(Selection {
+                call_id,
+                frames,
+                has_records,
+            });
+        }
+        self.load(&selections, None, calls, disk);
     }
 
     /// Returns the calls that requests wait for. Evicting more of them would defeat the load.
@@ -112,13 +180,23 @@ impl Loader {
     }
 }
 
+pub(super) fn compute_span_bytes(calls: &CallMap) -> u64 {
+    let byte_count = calls.get_peak_open_count() as u64 * SPAN_BYTES_PER_CALL;
+    byte_count.next_power_of_two().max(MIN_SPAN_BYTES)
+}
+
 /// The segments that one call keeps in use.
 struct CallSegments<'a> {
     disk: &'a mut Disk,
     first_segment: u32,
+    span_bytes: u64,
 }
 
 impl Backing for CallSegments<'_> {
+    fn get_span_bytes(&self) -> u64 {
+        self.span_bytes
+    }
+
     fn secure(&mut self, extents: &mut Option<Extents>, bytes: &[u8]) -> bool {
         match extents
             .as_ref()
@@ -146,23 +224,95 @@ impl Call {
         .fold(self.checkpoints.first_entry_segment, u32::min)
     }
 
+    fn has_unsubmitted_load(&self) -> bool {
+        let submitted_end = if self.is_archiving {
+            self.submitted_end
+        } else {
+            0
+        };
+        let frames = submitted_end.max(self.log.archived_frame_count())..self.loaded_end;
+        !self.log.frames.find_resident_prefix(frames).is_empty()
+    }
+
+    /// Returns the frames whose evicted blocks start before `end_address`, and keeps them once loaded.
+    fn select_frames_before(&mut self, end_address: u64, span_bytes: u64) -> Range<u32> {
+        let (frames, start) = (&self.log.frames, self.log.archived_frame_count());
+        // A list of blocks is loaded one span before its first block.
+        let lead_bytes = if frames.has_evicted_index() {
+            span_bytes
+        } else {
+            0
+        };
+        let blocks = frames
+            .locate_evicted_blocks(start)
+            .take_while(|(range, address)| {
+                *address < end_address + lead_bytes
+                    && range.start < start + MAX_LOADED_FRAMES_PER_CALL
+            });
+        let end = blocks.last().map_or(start, |(range, _)| range.end);
+        if lead_bytes == 0 {
+            self.loaded_end = self.loaded_end.max(end);
+        }
+        start..end
+    }
+
+    /// Compacts the frames if no part has freed their messages within `timeout`.
+    pub fn compact_old_frames(&mut self, timeout: Duration, now: Timestamp) {
+        if now >= self.shared_since + timeout {
+            self.shared_since = now;
+            self.log.frames.compact_groups_before(self.log.frames.end());
+        }
+    }
+
+    /// Returns what an open call must load to get checkpoints again, once its backlog is archived.
+    pub fn select_checkpoint_data(&mut self, call_id: CallId) -> Option<Selection> {
+        let log = &mut self.log;
+        if !log.has_evicted_data() || log.has_backlog() || log.is_close_committed() {
+            return None;
+        }
+        log.drop_archived_frames();
+        let frames = log.frames.start()..log.frames.end();
+        log.iter_evicted(frames.clone(), true).next()?;
+        Some(Selection {
+            call_id,
+            frames,
+            has_records: true,
+        })
+    }
+
     /// Evicts what has waited for the archive for too long.
-    pub fn evict_backlog(&mut self, max_resident_count: u32, disk: &mut Disk, now: Timestamp) {
+    pub fn evict_backlog(
+        &mut self,
+        max_resident_count: u32,
+        span_bytes: u64,
+        disk: &mut Disk,
+        now: Timestamp,
+    ) {
         let first_segment = self.checkpoints.first_entry_segment;
         let mut backing = CallSegments {
             disk,
             first_segment,
+            span_bytes,
         };
-        if self.log.is_close_committed()
-            && now >= self.activity.requested_at + CLOSED_CALL_RESIDENCE
-            && self.summarized_record_count >= self.log.records.len()
+        let entry_count = self.log.entry_count();
+        if self.idle_state.0 != entry_count {
+            self.idle_state = (entry_count, now);
+        }
+        let is_idle = match self.log.is_closed() {
+            true => now >= self.activity.requested_at + CLOSED_CALL_RESIDENCE,
+            false => now >= self.idle_state.1 + IDLE_CALL_RESIDENCE && self.log.has_backlog(),
+        };
+        if is_idle
+            && self.log.committed_count() == entry_count
+            && self.summarized_record_count >= self.log.record_count() as usize
         {
-            // The call gets no further checkpoint, and its extents are about to leave memory.
+            // The call gets no checkpoint while it is evicted, and its extents are about to leave memory.
             self.checkpoints
                 .freeze(self.find_first_entry_segment(&backing.disk.addresses));
-            self.log.evict_closed_call(&mut backing);
+            self.log.evict_idle_call(self.loaded_end, &mut backing);
         } else {
-            self.log.evict_frames(max_resident_count, &mut backing);
+            self.log
+                .evict_frames(self.loaded_end, max_resident_count, &mut backing);
         }
     }
 }

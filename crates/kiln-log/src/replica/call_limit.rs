@@ -1,15 +1,28 @@
-//! Estimates how many open calls a replica's event loop, cores and journal can serve.
+//! Estimates how many open calls a replica has CPU, disk bandwidth and disk space for.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use kiln_liveness::{CoreLimit, LimitEstimator, Load, MIN_CPU_LIMIT, TARGET_UTILIZATION};
+use kiln_liveness::{
+    CpuLimit, CpuPlan, LimitEstimator, Load, MIN_NODE_LIMIT, compute_batch_utilization,
+};
 use kiln_protocol::Timestamp;
 use kiln_store::Usage;
 
-/// About what one core can log. It only sets how far a limit recovers.
-const CONFIGURED_LIMIT: f64 = 20_000.0;
-/// The planned share of the available CPU time. A replica that is short of it batches more.
-const CORE_TARGET_UTILIZATION: f64 = 0.8;
+use super::bandwidth_probe::BandwidthProbe;
+
+/// Uploads come in bursts, and a replica that falls behind spends more CPU on each call.
+const CPU_PLAN: CpuPlan = CpuPlan {
+    pass_duration: Duration::from_millis(30),
+    core_utilization: 0.65,
+    reserved_core_count: 0.0,
+};
+/// How much longer than on an idle disk an append may wait for its sync.
+const MAX_ADDED_SYNC_DELAY: Duration = Duration::from_millis(30);
+/// A shorter delay is mostly the wake-ups of the threads.
+const MIN_FIXED_SYNC_DELAY: Duration = Duration::from_millis(2);
+/// The planned share of the free space that the journal grows by in `JOURNAL_HORIZON_S`.
+const MAX_GROWTH_SHARE: f64 = 0.85;
 /// The free space must last for this long at the journal's current growth, so that calls can end.
 const JOURNAL_HORIZON_S: f64 = 300.0;
 /// The growth is the largest of those over 10, 60 and 300 s, because few calls fill a segment slowly.
@@ -19,29 +32,55 @@ const CALL_BYTES_PER_S: f64 = 14_000.0;
 /// How much of an open call the journal holds while the archive works.
 const WORKING_SET_S: f64 = 15.0;
 
-#[derive(Default)]
 pub(super) struct CallLimit {
     call_count: u32,
-    event_loop: LimitEstimator,
-    /// Includes the disk and archive threads.
-    pub cores: CoreLimit,
+    rated_call_count: u32,
+    pub cpu: CpuLimit,
+    bandwidth: LimitEstimator,
+    /// The lowest sync delay since the calls were last too few to cause it.
+    fixed_sync_delay: Duration,
+    probe: BandwidthProbe,
+    padded_at: Timestamp,
     journal: LimitEstimator,
     /// The journal's size less the open calls' working set, newest first.
     backlog_samples: VecDeque<(Timestamp, f64)>,
 }
 
 impl CallLimit {
-    pub fn record_sample(
+    pub fn new(rated_call_count: u32) -> Self {
+        Self {
+            call_count: 0,
+            rated_call_count,
+            cpu: CpuLimit::new(CPU_PLAN),
+            bandwidth: LimitEstimator::default(),
+            fixed_sync_delay: Duration::ZERO,
+            probe: BandwidthProbe::default(),
+            padded_at: Timestamp::ZERO,
+            journal: LimitEstimator::default(),
+            backlog_samples: VecDeque::new(),
+        }
+    }
+
+    /// `sync_delay` is the mean time from an append to its sync.
+    pub fn record_disk_sample(
         &mut self,
         call_count: usize,
-        loop_utilization: f64,
+        sync_delay: Duration,
         usage: &Usage,
         now: Timestamp,
     ) {
         self.call_count = call_count as u32;
         let call_count = call_count as f64;
-        self.event_loop
-            .record_loop_sample(call_count, loop_utilization, CONFIGURED_LIMIT);
+        if self.call_count <= MIN_NODE_LIMIT || sync_delay < self.fixed_sync_delay {
+            self.fixed_sync_delay = sync_delay;
+        }
+        let fixed_delay = self.fixed_sync_delay.max(MIN_FIXED_SYNC_DELAY);
+        let [utilization, planned_utilization] = [sync_delay, fixed_delay + MAX_ADDED_SYNC_DELAY]
+            .map(|delay| compute_batch_utilization(delay, fixed_delay));
+        self.bandwidth
+            .record_sample(call_count, utilization / planned_utilization);
+        let is_late = utilization > planned_utilization;
+        (self.probe).record_sample(self.call_count, self.rated_call_count, is_late, now);
 
         let append_rate = call_count * CALL_BYTES_PER_S;
         let backlog = usage.used_bytes as f64 - append_rate * WORKING_SET_S;
@@ -59,23 +98,37 @@ impl CallLimit {
             .min(append_rate);
         self.backlog_samples.push_front((now, backlog));
         let free_bytes = usage.quota_bytes.saturating_sub(usage.used_bytes).max(1);
-        let utilization = growth_rate * JOURNAL_HORIZON_S / free_bytes as f64;
-        let capacity = TARGET_UTILIZATION * call_count / utilization;
-        self.journal
-            .record_estimate(capacity, utilization, CONFIGURED_LIMIT);
+        let growth_share = growth_rate * JOURNAL_HORIZON_S / free_bytes as f64;
+        (self.journal).record_sample(call_count, growth_share / MAX_GROWTH_SHARE);
     }
 
-    /// Returns `None` while the limit is far above the open calls, so that the status rarely changes.
+    /// Returns the bytes of padding that have become due since the previous call.
+    pub fn take_padding_bytes(&mut self, now: Timestamp) -> usize {
+        let elapsed = (now - std::mem::replace(&mut self.padded_at, now)).min(MAX_ADDED_SYNC_DELAY);
+        (self.probe.padding_count * CALL_BYTES_PER_S * elapsed.as_secs_f64()) as usize
+    }
+
+    /// Lists each resource's name and limit, which is `u32::MAX` while it is far off.
+    pub fn list_limits(&self) -> [(&'static str, u32); 3] {
+        [
+            ("cpu", self.cpu.get_limit()),
+            (
+                "disk_bandwidth",
+                (self.bandwidth.get_limit().min(self.probe.compute_limit())).max(MIN_NODE_LIMIT),
+            ),
+            ("disk_space", self.journal.get_limit()),
+        ]
+    }
+
+    /// Returns `None` while every limit is far off, so that the status rarely changes.
     pub fn compute_load(&self) -> Option<Load> {
-        let [loop_limit, journal_limit] = [&self.event_loop, &self.journal]
-            .map(|estimator| estimator.compute_limit(CONFIGURED_LIMIT));
-        let core_limit = self
-            .cores
-            .compute_limit(CORE_TARGET_UTILIZATION)
-            .max(MIN_CPU_LIMIT as u32);
+        let limit = self
+            .list_limits()
+            .into_iter()
+            .map(|(_, limit)| limit)
+            .min()?;
         let call_count = self.call_count;
-        let limit = loop_limit.min(journal_limit).min(core_limit);
-        (limit < 2 * call_count + 1000).then_some(Load { call_count, limit })
+        (limit < u32::MAX).then_some(Load { call_count, limit })
     }
 }
 
@@ -88,7 +141,7 @@ mod tests {
     /// Offers `offered_count` calls of 200 s. Returns the fewest open calls after the ramp, the
     /// final number, and the least free space.
     fn run_outage(offered_count: usize, quota_bytes: u64, outage_s: u64) -> (usize, usize, u64) {
-        let (mut limit, mut end_times, mut backlog_bytes) = (CallLimit::default(), Vec::new(), 0);
+        let (mut limit, mut end_times, mut backlog_bytes) = (CallLimit::new(0), Vec::new(), 0);
         let (mut min_call_count, mut min_free_bytes) = (usize::MAX, u64::MAX);
         let mut free_bytes = quota_bytes;
         for time_ms in (250..(outage_s + 200) * 1000).step_by(250) {
@@ -122,7 +175,12 @@ mod tests {
                 max_backlog_bytes: u64::MAX,
                 is_disk_full: false,
             };
-            limit.record_sample(call_count, 0.1, &usage, Timestamp::from_millis(time_ms));
+            limit.record_disk_sample(
+                call_count,
+                Duration::ZERO,
+                &usage,
+                Timestamp::from_millis(time_ms),
+            );
             free_bytes = quota_bytes.saturating_sub(usage.used_bytes);
             min_free_bytes = min_free_bytes.min(free_bytes);
             if time_ms > 30_000 {
@@ -139,6 +197,38 @@ mod tests {
                 run_outage(call_count, call_count as u64 * 9600 * 300, 600);
             assert!(min_free_bytes > 0, "call_count {call_count}");
             assert_eq!(final_count, call_count);
+        }
+    }
+
+    #[test]
+    fn group_commit_limits_calls_by_the_disk_bandwidth_whatever_its_latency() {
+        let usage = Usage {
+            used_bytes: 0,
+            quota_bytes: u64::MAX,
+            backlog_bytes: 0,
+            max_backlog_bytes: u64::MAX,
+            is_disk_full: false,
+        };
+        for (fixed_delay_ms, max_call_count, expected) in [
+            (3, 10_000.0, 8500..=9500),
+            (2, 10_000.0, 9000..=9900),
+            (30, 10_000.0, 4500..=5500),
+            (50, 100_000.0, 12_000..=12_000),
+        ] {
+            let (mut limit, mut call_count) = (CallLimit::new(0), 0_u32);
+            for time_ms in (250..=30_000).step_by(250) {
+                let delay = Duration::from_millis(fixed_delay_ms)
+                    .div_f64((1.0 - f64::from(call_count) / max_call_count).max(0.001));
+                let now = Timestamp::from_millis(time_ms);
+                limit.record_disk_sample(call_count as usize, delay, &usage, now);
+                call_count += (limit.compute_load())
+                    .map_or(u32::MAX, Load::compute_headroom)
+                    .min(100);
+            }
+            assert!(
+                expected.contains(&call_count),
+                "fixed_delay_ms {fixed_delay_ms}, call_count {call_count}"
+            );
         }
     }
 

@@ -20,7 +20,7 @@ pub(super) struct CallMap {
     dormant: BTreeMap<CallId, Box<Call>>,
     /// The first entry segment and the first checkpoint segment of each dormant call.
     dormant_segments: [BTreeSet<(u32, CallId)>; 2],
-    /// The most open calls since there last was no evicted one.
+    /// The most open calls, idle ones aside, since there last was no evicted one.
     peak_open_count: usize,
 }
 
@@ -52,6 +52,10 @@ impl CallMap {
             .values()
             .filter(|call| !call.log.is_closed())
             .count()
+    }
+
+    pub fn get_peak_open_count(&self) -> usize {
+        self.peak_open_count
     }
 
     pub fn contains_key(&self, call_id: &CallId) -> bool {
@@ -111,19 +115,27 @@ impl CallMap {
         }
     }
 
-    /// Keeps the oldest evicted calls awake, and makes the others dormant.
-    pub fn update_dormancy(&mut self) {
-        let evicted_calls = self
-            .awake
-            .iter()
-            .filter(|(_, call)| call.log.has_evicted_records());
-        let mut call_ids: Vec<_> = evicted_calls.map(|(&call_id, _)| call_id).collect();
+    /// Applies `evict` to the awake calls. Then keeps the oldest evicted calls awake, and makes the
+    /// others dormant.
+    pub fn evict_calls(&mut self, mut evict: impl FnMut(CallId, &mut Call)) {
+        let (mut call_ids, mut open_count) = (Vec::new(), 0);
+        for (&call_id, call) in &mut self.awake {
+            evict(call_id, call);
+            match (
+                call.log.is_close_committed(),
+                call.log.has_evicted_records(),
+            ) {
+                (false, false) => open_count += 1,
+                (true, true) => call_ids.push(call_id),
+                _ => {}
+            }
+        }
         let previous_peak = if call_ids.is_empty() && self.dormant.is_empty() {
             0
         } else {
             self.peak_open_count
         };
-        self.peak_open_count = previous_peak.max(self.count_open_calls());
+        self.peak_open_count = previous_peak.max(open_count);
         let limit = MIN_AWAKE_EVICTED_CALLS + self.peak_open_count;
         if call_ids.len() > limit {
             call_ids.select_nth_unstable(limit);

@@ -16,7 +16,9 @@ use crate::frame_buffer::EVICTED_BLOCK_FRAMES;
 use crate::incarnation::Origin;
 use crate::run::{Payload, Run};
 use crate::stored_log::StoredLog;
-use crate::wire::{Body, CleanStop, Message, SPILL_TAG, decode_message};
+use crate::wire::{
+    Body, COMPRESSED_TAG, CleanStop, Message, SPILL_TAG, decode_message, decompress_controls,
+};
 use crate::{ProtocolError, ReplicaSettings};
 
 /// About five minutes of calls at 40,000 concurrent calls in one group.
@@ -31,9 +33,17 @@ pub(super) struct Call {
     pub is_trusted: bool,
     /// An archive request for the call is in flight.
     pub is_archiving: bool,
+    /// The frames before this index have been loaded for an upload, and are not evicted again.
+    pub loaded_end: u32,
+    /// The end of the part that was last submitted.
+    pub submitted_end: u32,
     pub checkpoints: Checkpoints,
     /// When the last part was archived.
     pub archived_at: Timestamp,
+    /// About when the oldest frame that is not compacted arrived.
+    pub shared_since: Timestamp,
+    /// The entry count at the last eviction, and since when the log has had it.
+    pub idle_state: (u32, Timestamp),
     /// When the call was last seen to have no manifest, or to be still in use.
     pub unarchived_at: Option<Timestamp>,
     pub activity: Activity,
@@ -48,8 +58,12 @@ impl Call {
             log,
             is_trusted,
             is_archiving: false,
+            loaded_end: 0,
+            submitted_end: 0,
             checkpoints: Checkpoints::new(first_segment, now),
             archived_at: now,
+            shared_since: now,
+            idle_state: (0, now),
             unarchived_at: is_trusted.then_some(now),
             activity: Activity::new(None, now),
             summary: Bytes::new(),
@@ -120,25 +134,34 @@ impl Backing for ReplayedJournal {
 impl Replay {
     /// Applies the next blob of the journals.
     pub fn apply_blob(&mut self, kind: JournalKind, location: Location, blob: &[u8]) {
-        if blob.first() != Some(&SPILL_TAG)
-            && let Err(error) = self.try_apply_blob(kind, location, blob)
-        {
+        let mut apply_message = |message| self.apply_message(kind, location, message);
+        let result = match blob {
+            [SPILL_TAG, ..] => Ok(()),
+            [COMPRESSED_TAG, block @ ..] => decompress_controls(block).and_then(|bodies| {
+                bodies
+                    .into_iter()
+                    .map(Message::Control)
+                    .try_for_each(apply_message)
+            }),
+            _ => decode_message(Bytes::copy_from_slice(blob)).and_then(&mut apply_message),
+        };
+        if let Err(error) = result {
             tracing::warn!(?kind, ?location, %error, "skipped an invalid journal entry");
         }
     }
 
-    fn try_apply_blob(
+    fn apply_message(
         &mut self,
         kind: JournalKind,
         location: Location,
-        blob: &[u8],
+        message: Message,
     ) -> Result<(), ProtocolError> {
         let segment = (kind == JournalKind::Checkpoints).then_some(location.segment);
         let max_resident_count = ReplicaSettings::default().get_max_resident_frame_count();
-        match decode_message(Bytes::copy_from_slice(blob))? {
-            Message::Append(_, runs) => {
-                let end_address = self.addresses.push_blob(location) + blob.len() as u64;
-                let mut runs = &runs[..];
+        match message {
+            Message::Append(_, message) => {
+                let end_address = self.addresses.push_blob(location) + u64::from(location.length);
+                let mut runs = &message[..];
                 while !runs.is_empty() {
                     let run = Run::parse(&mut runs)?;
                     let (log, _) = match (self.logs.entry(run.call_id), run.payload) {
@@ -151,13 +174,13 @@ impl Replay {
                         (Entry::Vacant(_), _) => continue,
                     };
                     let previous_count = log.frames.end();
-                    let _ = log.apply_run(&run, end_address - runs.len() as u64);
+                    let _ = log.apply_run(&run, &message, end_address - runs.len() as u64);
                     if log.is_close_committed() {
-                        log.evict_frames(0, &mut ReplayedJournal);
+                        log.evict_frames(0, 0, &mut ReplayedJournal);
                     } else if log.frames.end() / EVICTED_BLOCK_FRAMES
                         > previous_count / EVICTED_BLOCK_FRAMES
                     {
-                        log.evict_frames(max_resident_count, &mut ReplayedJournal);
+                        log.evict_frames(0, max_resident_count, &mut ReplayedJournal);
                     }
                     log.replayed_committed_count =
                         log.replayed_committed_count.max(run.committed_count);
@@ -172,10 +195,10 @@ impl Replay {
                     .entry(state.call_id)
                     .or_insert_with(|| (StoredLog::new(origin), segment));
                 let end_address = (kind == JournalKind::Entries)
-                    .then(|| self.addresses.push_blob(location) + blob.len() as u64);
+                    .then(|| self.addresses.push_blob(location) + u64::from(location.length));
                 log.merge_state(&state, end_address);
                 if end_address.is_some() {
-                    log.evict_frames(max_resident_count, &mut ReplayedJournal);
+                    log.evict_frames(0, max_resident_count, &mut ReplayedJournal);
                 }
                 log.replayed_committed_count =
                     log.replayed_committed_count.max(state.committed_count);

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kiln_protocol::{CallId, ConnectionId, Timestamp};
 use rustc_hash::FxHashMap;
 
@@ -412,7 +413,7 @@ impl Replica {
     /// Returns the runs that still do not fit the log.
     fn apply_buffered_runs(&mut self, runs: &[u8], now: Timestamp) -> Vec<u8> {
         let mut remaining_runs = Vec::new();
-        self.append_runs(None, runs, now, |_, rejected| {
+        self.append_runs(None, &Bytes::copy_from_slice(runs), now, |_, rejected| {
             if rejected.rejection == Rejection::Gap {
                 remaining_runs.extend_from_slice(rejected.bytes);
             }

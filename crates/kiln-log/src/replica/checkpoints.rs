@@ -30,6 +30,8 @@ pub(super) struct Checkpoints {
     /// Each `(entry count, segment)` says that the log has changed only by appends since it had
     /// that length, all of them in that segment or later.
     append_marks: VecDeque<(u32, u32)>,
+    /// The segment of the last mark, so that an append need not load the list.
+    marked_segment: Option<u32>,
 }
 
 impl Checkpoints {
@@ -42,20 +44,18 @@ impl Checkpoints {
             committed_count: 0,
             part_count: 0,
             append_marks: VecDeque::new(),
+            marked_segment: None,
         }
     }
 
     /// Keeps the entry journal from `first_entry_segment` on, and frees the marks.
     pub fn freeze(&mut self, first_entry_segment: u32) {
         (self.first_entry_segment, self.append_marks) = (first_entry_segment, VecDeque::new());
+        self.marked_segment = None;
     }
 
     pub fn push_append_mark(&mut self, entry_count: u32, segment: u32) {
-        if self
-            .append_marks
-            .back()
-            .is_none_or(|mark| mark.1 != segment)
-        {
+        if self.marked_segment.replace(segment) != Some(segment) {
             self.append_marks.push_back((entry_count, segment));
         }
     }
@@ -63,6 +63,7 @@ impl Checkpoints {
     /// Call when the log's last term changes. No later checkpoint then has under `entry_count` entries.
     pub fn reset_append_marks(&mut self, entry_count: u32, segment: u32) {
         self.append_marks.clear();
+        self.marked_segment = None;
         self.push_append_mark(entry_count, segment);
     }
 
@@ -82,6 +83,9 @@ impl Replica {
             return;
         };
         let (log, checkpoints) = (&call.log, &mut call.checkpoints);
+        if log.has_spilled_records() {
+            return;
+        }
         // A replay rejects the appends that follow a promise of a higher term.
         let omits_frames = log.promised_term == log.version().last_term
             && log.frames.end() > log.archived_frame_count();
@@ -94,7 +98,7 @@ impl Replica {
                 .iter_evicted(log.find_suffix_frames(0), false)
                 .next()
                 .is_some();
-        if needs_evicted_frames || log.has_spilled_records() {
+        if needs_evicted_frames {
             return;
         }
         let max_delay =

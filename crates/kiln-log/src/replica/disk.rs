@@ -5,15 +5,25 @@ use std::time::Duration;
 use bytes::Bytes;
 use kiln_protocol::Timestamp;
 use kiln_store::{Event, JournalPair, Location, Position};
+use prost::Message;
 use zerocopy::IntoBytes;
 
+use super::HEARTBEAT_INTERVAL;
 use crate::extent::{AddressMap, Extents};
-use crate::wire::{BatchHeader, Body, CallState, SPILL_TAG, encode_control};
+use crate::wire::{
+    BatchHeader, Body, COMPRESSED_TAG, CallState, Control, SPILL_TAG, encode_control,
+};
 
 /// The longest time that archived data stays in the active segment of a journal with little traffic.
 const SEAL_INTERVAL: Duration = Duration::from_secs(60);
 /// A disk that completes no sync for this long is stalled.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A disk is overloaded once its syncs have been slow for this much longer than they have been quick.
+const OVERLOAD_DURATION: Duration = Duration::from_millis(1500);
+/// For this long afterwards, one slow sync overloads it again.
+const OVERLOAD_HOLD: Duration = Duration::from_secs(4);
+/// Checkpoints of many calls are compressed together, because their records are alike.
+const CHECKPOINT_BLOCK_BYTES: usize = 128 << 10;
 
 /// The lowest segments that any call needs.
 pub(super) struct NeededSegments {
@@ -27,14 +37,20 @@ pub(super) struct Disk {
     /// Totals of appended bytes.
     pub entry_bytes: u64,
     pub checkpoint_bytes: u64,
+    /// Checkpoints that are not yet compressed and appended.
+    checkpoint_block: Vec<u8>,
     /// Applies once the checkpoint journal is synced to the position.
     pending_deletion: Option<(Position, NeededSegments)>,
-    seal_deadline: Timestamp,
+    seal_deadlines: [Timestamp; 2],
     /// The end of the entry journal at the last [`Self::check_syncs`].
     checked_position: Position,
     /// When a sync last completed or none was due.
     progress_at: Timestamp,
     is_stalled: bool,
+    has_unpadded_runs: bool,
+    is_slow: bool,
+    slow_duration: Duration,
+    overloaded_until: Timestamp,
 }
 
 impl Disk {
@@ -44,11 +60,16 @@ impl Disk {
             addresses,
             entry_bytes: 0,
             checkpoint_bytes: 0,
+            checkpoint_block: Vec::new(),
             pending_deletion: None,
-            seal_deadline: now,
+            seal_deadlines: [now; 2],
             checked_position: Position::default(),
             progress_at: now,
             is_stalled: false,
+            has_unpadded_runs: false,
+            is_slow: false,
+            slow_duration: Duration::ZERO,
+            overloaded_until: Timestamp::ZERO,
         }
     }
 
@@ -64,6 +85,7 @@ impl Disk {
 
     pub fn append_runs(&mut self, runs: &[u8]) {
         if !runs.is_empty() {
+            self.has_unpadded_runs = true;
             let location = self.append_blob(&[BatchHeader::new(0, false).as_bytes(), runs]);
             self.addresses.push_blob(location);
         }
@@ -91,9 +113,39 @@ impl Disk {
         })
     }
 
+    /// Appends bytes that nothing reads, unless the journal is full. They only join the write of new
+    /// runs, since a write of their own would wake the event loop for the next one.
+    pub fn append_padding(&mut self, take_byte_count: impl FnOnce() -> usize) {
+        static ZEROS: [u8; 1 << 16] = [0; _];
+        if !std::mem::take(&mut self.has_unpadded_runs) {
+            return;
+        }
+        let byte_count = take_byte_count();
+        for offset in (0..byte_count).step_by(ZEROS.len()) {
+            self.spill(&ZEROS[..ZEROS.len().min(byte_count - offset)]);
+        }
+    }
+
     pub fn append_checkpoint(&mut self, body: Body) {
-        let location = self.journals.checkpoints.append(&[&encode_control(body)]);
-        self.checkpoint_bytes += u64::from(location.length);
+        (Control { body: Some(body) })
+            .encode_length_delimited(&mut self.checkpoint_block)
+            .expect("a Vec has no capacity limit");
+        if self.checkpoint_block.len() >= CHECKPOINT_BLOCK_BYTES {
+            self.append_checkpoint_block();
+        }
+    }
+
+    fn append_checkpoint_block(&mut self) {
+        if !self.checkpoint_block.is_empty() {
+            let block = lz4_flex::block::compress_prepend_size(&self.checkpoint_block);
+            let location = self
+                .journals
+                .checkpoints
+                .append(&[&[COMPRESSED_TAG], &block]);
+            self.checkpoint_bytes += u64::from(location.length);
+            self.checkpoint_block.clear();
+            self.checkpoint_block.shrink_to(CHECKPOINT_BLOCK_BYTES * 2);
+        }
     }
 
     /// Returns the next completion of either journal.
@@ -105,16 +157,31 @@ impl Disk {
         event.or_else(|| self.journals.checkpoints.poll_event())
     }
 
-    /// Returns whether the appends before the previous call are still unsynced.
-    pub fn check_syncs(&mut self, now: Timestamp) -> bool {
+    /// Call at each heartbeat. Syncs are slow if the appends before the previous one are still unsynced.
+    pub fn check_syncs(&mut self, now: Timestamp) {
         let entries = &self.journals.entries;
         let is_slow = entries.synced_position() < self.checked_position;
         self.checked_position = entries.appended_position();
-        if !is_slow {
+        if is_slow {
+            self.slow_duration = OVERLOAD_DURATION.min(self.slow_duration + HEARTBEAT_INTERVAL);
+        } else {
+            self.slow_duration = self.slow_duration.saturating_sub(HEARTBEAT_INTERVAL);
             self.progress_at = now;
         }
+        self.is_slow = is_slow;
+        if self.slow_duration == OVERLOAD_DURATION || (is_slow && self.is_overloaded(now)) {
+            self.overloaded_until = now + OVERLOAD_HOLD;
+        }
         self.is_stalled = now >= self.progress_at + STALL_TIMEOUT;
-        is_slow
+    }
+
+    pub fn is_overloaded(&self, now: Timestamp) -> bool {
+        now < self.overloaded_until
+    }
+
+    /// Whether the disk is overloaded and the journal has not caught up.
+    pub fn is_behind(&self, now: Timestamp) -> bool {
+        self.is_slow && self.is_overloaded(now)
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -130,10 +197,15 @@ impl Disk {
             entries,
             checkpoints,
         } = &mut self.journals;
-        if now >= self.seal_deadline {
-            self.seal_deadline = now + SEAL_INTERVAL;
-            entries.seal_segment();
-            checkpoints.seal_segment();
+        for (journal, deadline) in [&mut *entries, checkpoints]
+            .into_iter()
+            .zip(&mut self.seal_deadlines)
+        {
+            // Segments are deleted in order, so behind an older one a seal would only waste space.
+            if now >= *deadline && journal.oldest_segment() == journal.active_segment() {
+                *deadline = now + SEAL_INTERVAL;
+                journal.seal_segment();
+            }
         }
         Some(NeededSegments {
             entries: entries.active_segment(),
@@ -143,6 +215,7 @@ impl Disk {
 
     /// Deletes the segments below `needed` once the checkpoints that replace them are synced.
     pub fn schedule_deletion(&mut self, needed: NeededSegments) {
+        self.append_checkpoint_block();
         self.pending_deletion = Some((self.journals.checkpoints.commit(), needed));
     }
 

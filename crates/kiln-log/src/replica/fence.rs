@@ -67,6 +67,7 @@ impl Replica {
         reply.promised_term = log.promised_term;
         reply.claim = log.claim;
         reply.version = log.version();
+        reply.idle_ms = (now - call.activity.requested_at).as_millis() as u32;
 
         if log.is_close_committed() {
             return FenceOutcome::Closed;

@@ -34,7 +34,7 @@ impl Replica {
 
     /// Whether the event loop or the disk does not keep up.
     fn is_busy(&self, now: Timestamp) -> bool {
-        self.is_cpu_busy || self.archiver.throttle.is_slow(now)
+        self.is_cpu_busy || self.disk.is_overloaded(now)
     }
 
     /// Returns the index of the peer that sent a reply. Only replies to this incarnation count.
@@ -183,9 +183,7 @@ impl Replica {
             is_busy: self.is_busy(now),
             archive_id: self.peers.archive_id,
             slot_owners: self.peers.slot_owners.to_vec(),
-            has_capacity: is_serving
-                && !self.archiver.throttle.is_slow(now)
-                && self.has_disk_capacity(),
+            has_capacity: is_serving && self.has_disk_capacity(),
             is_degraded: !is_serving || self.disk.journals.usage().is_over_limit() || !is_ready,
             is_recovery_blocked: !is_ready && self.peers.count_reachable(now) < PEER_COUNT,
             is_uploading_backlog: self.archiver.is_uploading_backlog(),

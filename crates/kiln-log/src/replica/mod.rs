@@ -4,10 +4,10 @@
 //! components: `disk`, `peers`, `writers`, `outbox`, `archiver`, `catch_up` and `backlog`.
 
 mod append;
-mod archive_throttle;
 mod archiver;
 mod archiving;
 mod backlog;
+mod bandwidth_probe;
 mod call_limit;
 mod call_map;
 mod calls;
@@ -48,8 +48,6 @@ use crate::stored_log::StoredLog;
 use crate::wire::{Body, CleanStop, Message, ReplicaStatus, decode_message};
 use crate::{ProtocolError, REPLICA_COUNT, ReplicaId};
 
-/// A silent writer whose connection is open gets this much longer than `writer_timeout_ms`.
-const OPEN_CONNECTION_ALLOWANCE: Duration = Duration::from_millis(300);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// The period of archiving, orphan reports and segment deletion.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -124,10 +122,10 @@ impl Replica {
         if let Some(record) = &replay.clean_stop {
             incarnations.merge(&record.incarnations);
         }
-        let silence_timeout =
-            Duration::from_millis(settings.writer_timeout_ms) + OPEN_CONNECTION_ALLOWANCE;
+        let silence_timeout = Duration::from_millis(settings.writer_timeout_ms);
         Self {
             id,
+            call_limit: call_limit::CallLimit::new(settings.rated_call_count),
             settings,
             incarnation,
             incarnations,
@@ -155,7 +153,6 @@ impl Replica {
             announced_status: ReplicaStatus::default(),
             deadlines: Deadlines::default(),
             is_cpu_busy: false,
-            call_limit: Default::default(),
             statistics: ReplicaStatistics::default(),
         }
     }
@@ -249,8 +246,7 @@ impl Replica {
         self.disk.delete_replaced_segments();
         if now >= self.deadlines.heartbeat {
             self.deadlines.heartbeat = now + HEARTBEAT_INTERVAL;
-            let is_slow = self.disk.check_syncs(now);
-            self.archiver.throttle.record_sync_delay(is_slow, now);
+            self.disk.check_syncs(now);
             self.send_heartbeats(now);
         }
         if self.writers.handle_timeout(now) {
@@ -261,6 +257,8 @@ impl Replica {
             self.run_maintenance(now);
         }
         self.start_catch_up_jobs(now);
+        self.disk
+            .append_padding(|| self.call_limit.take_padding_bytes(now));
         self.disk.journals.entries.commit();
         Ok(())
     }
@@ -281,25 +279,25 @@ impl Replica {
         self.outbox.poll_message()
     }
 
-    /// Records the event loop's `utilization` and the cores' load, every 250 ms. With the journal's
-    /// growth they limit new calls. A busy CPU also slows catch-up and the upload of a backlog.
-    pub fn record_cpu_sample(
+    /// Records the CPU's load and the mean time from an append to its sync, every 250 ms. With the journal's
+    /// growth they limit new calls. A busy CPU also slows catch-up.
+    pub fn record_load_sample(
         &mut self,
-        utilization: f64,
+        event_loop: kiln_liveness::LoopSample,
         machine: Option<kiln_liveness::MachineSample>,
+        sync_delay: Duration,
         now: Timestamp,
     ) {
-        self.is_cpu_busy = utilization > kiln_liveness::TARGET_UTILIZATION;
         let (call_count, usage) = (self.open_call_count(), self.disk.journals.usage());
-        self.call_limit
-            .record_sample(call_count, utilization, &usage, now);
-        let cores = &mut self.call_limit.cores;
-        if let Some(sample) = machine {
-            cores.record_sample(call_count, sample);
-        }
-        self.archiver
-            .throttle
-            .record_cpu_utilization(utilization.max(cores.compute_utilization()));
+        let limit = &mut self.call_limit;
+        limit.cpu.record_sample(call_count, event_loop, machine);
+        limit.record_disk_sample(call_count, sync_delay, &usage, now);
+        self.is_cpu_busy = event_loop.is_saturated();
+    }
+
+    /// Lists the resources that are over half used, and the open calls that each can serve.
+    pub fn list_call_limits(&self) -> impl Iterator<Item = (&'static str, u32)> {
+        (self.call_limit.list_limits().into_iter()).filter(|(_, limit)| *limit < u32::MAX)
     }
 
     /// Makes writers prefer other groups. A group with two draining replicas gets no new calls.

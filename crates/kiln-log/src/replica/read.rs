@@ -44,22 +44,31 @@ impl Replica {
         ))
     }
 
+    /// Counts the records that are in memory.
+    pub fn count_resident_records(&self) -> usize {
+        self.calls
+            .iter()
+            .map(|(_, call)| call.log.records.len())
+            .sum()
+    }
+
     /// Keeps the summaries current, so that a listing does not decode every record at once.
     pub(super) fn update_summaries(&mut self) {
         for call in self
             .calls
             .awake
             .values_mut()
-            .filter(|call| call.summarized_record_count < call.log.records.len())
+            .filter(|call| call.summarized_record_count < call.log.record_count() as usize)
         {
             let record_count = call.log.committed_length().record_count as usize;
+            let evicted_count = call.log.record_count() as usize - call.log.records.len();
             let mut summary = CallSummary::decode(&call.summary[..]).unwrap_or_default();
             for record in call
                 .log
                 .records
                 .iter()
-                .take(record_count)
-                .skip(call.summarized_record_count)
+                .take(record_count - evicted_count)
+                .skip(call.summarized_record_count - evicted_count)
             {
                 summary.apply_record(&record.body);
             }

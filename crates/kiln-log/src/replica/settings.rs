@@ -13,13 +13,15 @@ pub struct ReplicaSettings {
     /// The time between two full checkpoints of a call. One writes all the call's records again,
     /// so that its older checkpoints can be deleted. Disk use grows with it.
     pub checkpoint_interval_ms: u64,
-    /// How long a resume may take after a writer's last request before the call is an orphan. A
-    /// silent writer with an open connection gets 300 ms more. At least 500.
+    /// How long a resume may take after a writer's last request before the call is an orphan. At least 500.
     pub writer_timeout_ms: u64,
     /// A call that its writer has not used for this long is an orphan. At least 1000.
     pub orphan_timeout_ms: u64,
     /// The limit on the data copied from peers for calls that have a quorum without this replica.
     pub catch_up_bytes_per_s: u64,
+    /// The group's share of the cluster's rating, up to which the disk's bandwidth is tested.
+    #[serde(skip)]
+    pub rated_call_count: u32,
 }
 
 impl Default for ReplicaSettings {
@@ -28,9 +30,10 @@ impl Default for ReplicaSettings {
             part_interval_ms: 2000,
             max_resident_ms: 4000,
             checkpoint_interval_ms: 60_000,
-            writer_timeout_ms: 700,
+            writer_timeout_ms: 500,
             orphan_timeout_ms: 5000,
             catch_up_bytes_per_s: 128 << 20,
+            rated_call_count: 0,
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Moving a log's committed frames, and a closed log's records, out of memory and back.
+//! Moving a log's committed frames, and an idle log's records, out of memory and back.
 
 use std::io;
 use std::ops::Range;
@@ -11,11 +11,12 @@ use super::StoredLog;
 use crate::extent::{Backing, Extents};
 use crate::wire::SpilledRecords;
 
-/// The journal's copy of all records of a closed call.
+/// The journal's copy of the first `record_count` records.
 #[derive(Clone)]
 pub(super) struct RecordSpill {
     extents: Option<Extents>,
     checksum: u32,
+    record_count: usize,
 }
 
 /// A block of frames, or all records.
@@ -37,12 +38,23 @@ impl StoredLog {
     }
 
     pub fn has_spilled_records(&self) -> bool {
-        self.record_spill.is_some()
+        self.has_evicted_records() || (self.is_closed && self.record_spill.is_some())
     }
 
-    /// Evicts the frames that wait for the archive, if there are more than `max_resident_count`.
-    pub fn evict_frames(&mut self, max_resident_count: u32, backing: &mut impl Backing) {
-        let start = self.archived_frame_count;
+    /// Whether frames that wait for the archive have been evicted.
+    pub fn has_backlog(&self) -> bool {
+        self.frames.evicted_end() > self.archived_frame_count
+    }
+
+    /// Evicts the frames from `start` on that wait for the archive, if there are more than
+    /// `max_resident_count`.
+    pub fn evict_frames(
+        &mut self,
+        start: u32,
+        max_resident_count: u32,
+        backing: &mut impl Backing,
+    ) {
+        let start = start.max(self.archived_frame_count);
         if self.frames.end() > start.saturating_add(max_resident_count) {
             // A takeover needs the last frame at once.
             let end = self
@@ -54,10 +66,12 @@ impl StoredLog {
         }
     }
 
-    /// Evicts everything. The close record must be committed.
-    pub fn evict_closed_call(&mut self, backing: &mut impl Backing) {
+    /// Evicts the records, and the frames from `start` on. All entries must be committed.
+    pub fn evict_idle_call(&mut self, start: u32, backing: &mut impl Backing) {
         self.drop_archived_frames();
-        self.evict_frames(0, backing);
+        self.frames.shrink_to_fit();
+        let frames = start.max(self.archived_frame_count)..self.frames.end();
+        self.frames.evict_blocks(frames, backing);
         self.frames.evict_index(backing);
         if self.has_evicted_records() {
             return;
@@ -66,9 +80,13 @@ impl StoredLog {
             records: std::mem::take(&mut self.records),
         };
         let bytes = spilled.encode_to_vec();
+        let record_count = spilled.records.len();
+        self.record_spill
+            .take_if(|spill| spill.record_count != record_count);
         let spill = self.record_spill.get_or_insert_with(|| {
             Box::new(RecordSpill {
                 extents: None,
+                record_count,
                 checksum: compute_crc32c(0, &bytes),
             })
         });
@@ -124,7 +142,8 @@ impl StoredLog {
         match item.first_frame {
             Some(first_frame) => self.frames.restore_block(first_frame, content?),
             None => {
-                self.records = SpilledRecords::decode(content?)?.records;
+                self.records
+                    .splice(..0, SpilledRecords::decode(content?)?.records);
                 self.evicted_record_count = 0;
             }
         }

@@ -165,6 +165,8 @@ pub enum WriterEvent {
         records: Vec<LoggedRecord>,
         /// The last caller frame.
         last_frame: Option<CallerFrame>,
+        /// No earlier term has completed a quorum round that started less than this long ago.
+        idle_duration: std::time::Duration,
     },
     /// The writer does not own the call.
     TakeoverFailed {

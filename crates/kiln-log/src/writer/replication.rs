@@ -62,7 +62,7 @@ impl Call {
                     *synced_count >= stall.sent_count
                         || link
                             .as_ref()
-                            .is_some_and(|link| link.is_working_toward(stall.since, now))
+                            .is_some_and(|link| link.is_processing_backlog(stall.since, now))
                 });
         if expected_votes.count() > REPLICA_COUNT / 2
             && tail

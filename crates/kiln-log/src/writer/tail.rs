@@ -161,6 +161,15 @@ impl Tail {
         let frame_count = if is_last { run_length as usize } else { 1 };
         let start = self.frames.as_ptr_range().end.wrapping_sub(frame_count - 1);
         kiln_protocol::prefetch_bytes(start, frame_count * FRAME_SIZE);
+        if !self.sent_frames.is_empty() {
+            let unsent_count = (frame_count - 1).min(self.sent_frames.len());
+            let start = self
+                .sent_frames
+                .as_ptr_range()
+                .end
+                .wrapping_sub(unsent_count);
+            kiln_protocol::prefetch_bytes(start, (unsent_count + 1) * size_of::<SentFrame>());
+        }
     }
 
     pub fn push_record(&mut self, body: Bytes) {

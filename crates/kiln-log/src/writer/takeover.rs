@@ -8,7 +8,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::{CallId, Timestamp};
 use zerocopy::FromBytes;
@@ -21,7 +20,8 @@ use crate::run::TermStart;
 use crate::wire::{Body, ClientClaim, Fence, FenceOutcome, FenceReply, LogVersion, ReadReply};
 use crate::{ProtocolError, REPLICA_COUNT};
 
-/// How long the adoption of an orphan waits for the third replica, which may know of a writer.
+/// The adoption of an orphan waits for the third replica, which may know of a writer, until that has
+/// left a request unanswered for this long.
 const ORPHAN_PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// A term that has not started by then is abandoned, because the best log may be unreachable.
 const START_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -58,6 +58,8 @@ pub(super) struct Takeover {
     replies: [Reply; REPLICA_COUNT],
     origin: Option<Origin>,
     highest_term: u32,
+    /// The shortest idle time among the replicas that granted a term.
+    idle_duration: Duration,
     pub adopted_log: Option<ReadReply>,
 }
 
@@ -132,6 +134,7 @@ impl Writer {
             replies: [Reply::NotRequested; REPLICA_COUNT],
             origin: None,
             highest_term: super::FIRST_TERM,
+            idle_duration: Duration::MAX,
             adopted_log: None,
         };
         let call = self.insert_call(call_id);
@@ -195,7 +198,11 @@ impl Writer {
             }
             (FenceOutcome::Unknown, Phase::Probe) => Reply::Unknown,
             (_, Phase::Probe) => Reply::Probed,
-            (FenceOutcome::Granted, _) => Reply::Granted(reply.version),
+            (FenceOutcome::Granted, _) => {
+                takeover.idle_duration =
+                    Duration::from_millis(reply.idle_ms.into()).min(takeover.idle_duration);
+                Reply::Granted(reply.version)
+            }
             // The replica has begun to recover the call; the next tick asks again.
             (FenceOutcome::Recovering | FenceOutcome::Unknown, _) => Reply::NotRequested,
             (FenceOutcome::NotGranted, _) => {
@@ -246,8 +253,14 @@ impl Writer {
                 self.fail_takeover(key, TakeoverError::NotFound);
             }
             (Phase::Probe, Some(_)) => {
+                let links = &self.groups[usize::from(*group_index)].links;
                 let awaits_all = matches!(takeover.claim, Claim::Orphan)
-                    && replies.contains(&Reply::Awaited)
+                    && replies.iter().zip(links).any(|(reply, link)| {
+                        *reply == Reply::Awaited
+                            && link.as_ref().is_some_and(|link| {
+                                link.has_answered_through(now - ORPHAN_PROBE_TIMEOUT)
+                            })
+                    })
                     && now < takeover.phase_deadline;
                 if probe_count == REPLICA_COUNT || (probe_count > REPLICA_COUNT / 2 && !awaits_all)
                 {
@@ -300,7 +313,7 @@ impl Writer {
         let (Some(takeover), Some(tail)) = (&mut call.takeover, &mut call.tail) else {
             return;
         };
-        let Some(mut log) = takeover
+        let Some(log) = takeover
             .adopted_log
             .take_if(|_| tail.committed_count().is_some())
         else {
@@ -321,10 +334,6 @@ impl Writer {
                 error: TakeoverError::Closed,
             }
         } else {
-            // Copied, so that a long-lived record does not keep a receive buffer allocated.
-            for record in &mut log.records {
-                record.body = Bytes::copy_from_slice(&record.body);
-            }
             WriterEvent::TakenOver {
                 handle,
                 term: tail.term,
@@ -333,6 +342,7 @@ impl Writer {
                     .ok()
                     .map(|(_, frame)| frame),
                 records: log.records,
+                idle_duration: takeover.idle_duration,
             }
         };
         call.adopted_frame_count = length.frame_count;

@@ -131,6 +131,25 @@ fn parts_are_deferred_while_syncs_are_slow() {
 }
 
 #[test]
+fn remote_archive_gets_parts_once_and_on_time_while_syncs_are_slow() {
+    let mut cluster = Cluster::start(6);
+    (cluster.replicas.iter_mut().flatten()).for_each(|replica| replica.set_remote_archive(true));
+    let (owner, _) = cluster.start_call(100);
+    cluster.sync_probabilities = [0.0; 3];
+    for _ in 0..50 {
+        cluster.stream_entries(&[owner], 300);
+        (0..3).for_each(|slot| while cluster.disks[slot].complete_write() {});
+    }
+    let statistics = [0, 1, 2].map(|slot| cluster.get_replica(slot).statistics());
+    let archived_count: u64 = statistics
+        .iter()
+        .map(|replica| replica.archived_frames)
+        .sum();
+    let frame_count = statistics[0].appended_frames;
+    assert!((frame_count - 150..=frame_count).contains(&archived_count));
+}
+
+#[test]
 fn checkpoints_do_not_repeat_the_frames_that_arrive_during_a_slow_upload() {
     let mut cluster = Cluster::start(7);
     let (mut owner, call_id) = cluster.start_call(100);

@@ -61,6 +61,55 @@ fn backlog_is_held_by_the_disk_and_uploaded_whole() {
 }
 
 #[test]
+fn idle_open_calls_leave_memory_and_continue_after_the_outage() {
+    let (mut cluster, mut owners, closed_id) = build_backlog();
+    let get_journal_bytes =
+        |cluster: &Cluster| cluster.get_replica(0).journals().usage().used_bytes;
+    cluster.run_for(17_000);
+    assert_eq!(cluster.get_replica(0).count_resident_records(), 0);
+    cluster.stream_entries(&owners[..1], 6000);
+    let call_id = cluster.owners[&owners[1]].call_id;
+    owners[1] = cluster
+        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
+        .unwrap();
+    let backlog_bytes = get_journal_bytes(&cluster);
+
+    cluster.archive.is_unavailable = false;
+    cluster.run_for(10_000);
+    for slot in 0..3 {
+        let entries = &cluster.get_replica(slot).journals().entries;
+        assert!(entries.usage().used_bytes < backlog_bytes / 20);
+    }
+    finish_backlog(&mut cluster, owners, closed_id);
+}
+
+#[test]
+fn call_that_closes_while_it_is_evicted_is_archived_whole() {
+    let (mut cluster, owners, _) = build_backlog();
+    cluster.run_for(17_000);
+    cluster.archive.is_unavailable = false;
+    owners
+        .into_iter()
+        .for_each(|owner| cluster.finish_call(owner));
+}
+
+#[test]
+fn idle_journal_does_not_grow_during_an_outage() {
+    let (mut cluster, owners, _) = build_backlog();
+    for owner in owners {
+        cluster.append_entry(owner, EntryKind::Close).unwrap();
+        cluster.wait_until_durable(owner);
+        cluster.release_call(owner);
+    }
+    cluster.run_for(5000);
+    let get_segment =
+        |cluster: &Cluster| cluster.get_replica(0).journals().entries.active_segment();
+    let expected_segment = get_segment(&cluster);
+    cluster.run_for(65_000);
+    assert_eq!(get_segment(&cluster), expected_segment);
+}
+
+#[test]
 fn backlog_survives_the_replacement_of_every_disk_and_a_power_loss() {
     let (mut cluster, owners, closed_id) = build_backlog();
     for slot in 0..3 {

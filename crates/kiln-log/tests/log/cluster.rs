@@ -44,6 +44,7 @@ pub struct Ownership {
     pub first_frame_read: Option<u32>,
     /// The frames of a read that must be flagged as lost.
     pub lost_frames: std::ops::Range<u32>,
+    pub idle_duration: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -422,6 +423,7 @@ impl Cluster {
             is_closed: false,
             first_frame_read: None,
             lost_frames: 0..0,
+            idle_duration: Duration::ZERO,
         };
         assert!(
             self.owners.insert(owner, ownership).is_none(),
@@ -605,10 +607,12 @@ impl Cluster {
                     length,
                     records,
                     last_frame,
+                    idle_duration,
                     ..
                 },
                 OwnerState::TakingOver,
             ) => {
+                ownership.idle_duration = idle_duration;
                 let claim = match ownership.claim {
                     Some(Claim::Resume {
                         leg,

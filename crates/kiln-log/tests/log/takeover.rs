@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use kiln_log::{AppendError, Claim, TakeoverError};
 use kiln_protocol::CallId;
 
@@ -166,7 +168,7 @@ fn restarted_replicas_report_an_orphan_after_the_writer_silence_timeout() {
     cluster.kill_node(WRITERS[0], false);
     (0..3).for_each(|index| cluster.kill_node(index, false));
     (0..3).for_each(|index| cluster.start_node(index));
-    cluster.run_for(2050);
+    cluster.run_for(1950);
     assert_eq!(cluster.orphans, []);
     cluster.wait_until(350, |cluster| !cluster.orphans.is_empty());
 }
@@ -272,5 +274,23 @@ fn silent_writer_orphans_its_calls_but_a_stall_of_every_node_does_not() {
     cluster.run_for(2000);
     assert_eq!(cluster.orphans, []);
     cluster.is_paused[WRITERS[0]] = true;
-    cluster.wait_until(1100, |cluster| !cluster.orphans.is_empty());
+    cluster.wait_until(600, |cluster| !cluster.orphans.is_empty());
+}
+
+#[test]
+fn takeover_reports_at_most_the_time_since_the_last_quorum_round() {
+    for idle_ms in [0, 200, 900] {
+        let mut cluster = Cluster::start(12);
+        let (_, call_id) = cluster.start_call(100);
+        cluster.is_paused[WRITERS[0]] = true;
+        let paused_at = cluster.now;
+        cluster.run_for(idle_ms);
+        let claim = cluster.build_resume(call_id, 0, 1);
+        let owner = cluster.take_over(WRITERS[1], call_id, claim).unwrap();
+        let idle_duration = cluster.owners[&owner].idle_duration;
+        assert!(
+            (Duration::from_millis(idle_ms)..=cluster.now - paused_at).contains(&idle_duration),
+            "idle_ms={idle_ms}, idle_duration={idle_duration:?}"
+        );
+    }
 }

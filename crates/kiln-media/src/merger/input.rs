@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use kiln_protocol::frame::CallerFrame;
-use kiln_protocol::{FRAME_BYTES, Timestamp};
+use kiln_protocol::{FRAME_BYTES, FRAME_DURATION, Timestamp};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -73,6 +73,15 @@ pub(super) struct Input {
     pub next_rank: Option<u32>,
     /// The offset of the last `SourceAligned`. `None` if a gap has followed it.
     pub logged_offset: Option<i64>,
+    /// The fillers that stood for frames of the gap at `position`.
+    pub gap_filler_count: u32,
+    /// The source has reported a loss where the log ends in another source's fillers.
+    pub has_unlogged_loss: bool,
+    /// The audio since the source got its call back follows this log index.
+    pub min_late_position: u32,
+    /// The frame counts of the source and of the log when the source was added, or became the owner
+    /// without a frame.
+    pub start: (u32, u32),
 }
 
 impl Input {
@@ -92,11 +101,52 @@ impl Input {
             rank: Some(if is_redundant { 0 } else { source }),
             next_rank: None,
             logged_offset: None,
+            gap_filler_count: 0,
+            has_unlogged_loss: false,
+            min_late_position: 0,
+            start: (0, 0),
         }
     }
 
     pub fn is_aligned(&self) -> bool {
         self.alignment == Alignment::Aligned
+    }
+
+    /// Returns whether this primary source has fed the log, and the carrier has not moved back to it.
+    pub fn is_former_feed(&self) -> bool {
+        self.is_aligned() && self.rank == Some(self.source)
+    }
+
+    /// Returns whether the pending audio has arrived otherwise than in real time.
+    pub fn has_backlog(&self, now: Timestamp) -> bool {
+        self.find_content_arrival().is_some_and(|arrived_at| {
+            let frames = self
+                .pending
+                .iter()
+                .skip_while(|frame| frame.digest.is_none());
+            let elapsed = now - arrived_at;
+            !(elapsed / 2..=elapsed * 3 / 2).contains(&(FRAME_DURATION * frames.count() as u32))
+                || self
+                    .pending
+                    .back()
+                    .is_some_and(|last| now - last.arrived_at > elapsed / 2)
+        })
+    }
+
+    /// Returns a lower bound on the log index of the pending audio, for a source that is not aligned.
+    pub fn estimate_position(&self) -> u32 {
+        let (source_count, log_count) = self.start;
+        let content = self.pending.iter().find(|frame| frame.digest.is_some());
+        let age = source_count.saturating_sub(content.map_or(0, |first| first.frame.sequence));
+        self.position.max(log_count.saturating_sub(age))
+    }
+
+    /// Treats the frames so far and the next `frame_count` as acknowledged.
+    pub fn skip_frames(&mut self, frame_count: u32) {
+        self.next_sequence += frame_count;
+        self.acknowledged_count = self.next_sequence;
+        self.pending.clear();
+        self.checkpoints.clear();
     }
 
     /// Returns `cursor` less the sequence number of the first frame that is pending or yet to arrive.

@@ -104,7 +104,7 @@ impl Merger {
                             input.position = self.mark.frame_count;
                         }
                     }
-                    self.record_gap(started.first_audio_digest);
+                    self.record_gap(started);
                 }
                 let index = self.find_input(started.leg)?;
                 let input = &mut self.inputs[index];

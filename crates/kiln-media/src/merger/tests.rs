@@ -9,6 +9,7 @@ const SUCCESSOR: u32 = 2;
 
 /// Frames are characters: a letter is audio, `.` is suppressed, `_` is lost, `~` is on hold and a
 /// digit is the audio `k` with that key. In `log`, `|` is a gap and `/` a change of source without one.
+/// `!` is a frame that reveals a loss.
 struct Harness {
     merger: Merger,
     now: Timestamp,
@@ -23,6 +24,7 @@ fn describe_frames(frames: &[CallerFrame]) -> String {
         CallerFrame::SUPPRESSED => '.',
         CallerFrame::LOST => '_',
         CallerFrame::ON_HOLD => '~',
+        CallerFrame::REVEALS_LOSS => '!',
         _ if frame.keypad != 0 => frame.keypad.into(),
         _ => frame.audio[0].into(),
     };
@@ -342,7 +344,7 @@ fn backlog_of_a_copy_is_split_between_gaps_across_takeovers() {
     harness.restore_merger();
     harness.deliver(COPY, "f");
     harness.wait(300);
-    harness.assert_log("a|cd|ghijkl", &[(1, "b"), (3, "cde"), (3, "f")]);
+    harness.assert_log("a|cd|ghijkl", &[(1, "b"), (3, "c"), (3, "de"), (3, "f")]);
 }
 
 #[test]
@@ -359,7 +361,7 @@ fn delay_of_a_returning_owner_does_not_supersede_the_intermediate_owner() {
 }
 
 #[test]
-fn owner_that_returned_without_a_gap_still_feeds_after_a_takeover() {
+fn owner_that_returned_still_feeds_after_a_takeover() {
     let mut harness = Harness::new(false);
     harness.deliver(0, "a");
     harness.replace_owner();
@@ -374,7 +376,7 @@ fn owner_that_returned_without_a_gap_still_feeds_after_a_takeover() {
     harness.restore_merger();
     harness.deliver(0, "d");
     harness.deliver(0, "_f");
-    harness.assert_log("a|b/cd_f", &[]);
+    harness.assert_log("a|b|cd_f", &[]);
 }
 
 #[test]
@@ -382,8 +384,10 @@ fn backlog_of_a_returning_owner_that_never_fed_is_late() {
     let mut harness = Harness::new(false);
     harness.deliver(0, "a");
     harness.replace_owner();
+    harness.merger.set_delivering(SUCCESSOR, false);
     harness.merger.set_owner(0, 3);
     harness.deliver(0, "_c");
+    harness.merger.set_delivering(SUCCESSOR, true);
     harness.merger.set_owner(SUCCESSOR, 4);
     harness.deliver(SUCCESSOR, "b");
     harness.deliver(SUCCESSOR, "_d");
@@ -432,7 +436,7 @@ fn backlog_of_an_owner_is_split_at_the_audio_of_a_copy_after_a_takeover() {
     harness.wait(300);
     harness.restore_merger();
     harness.deliver(0, "bcde");
-    harness.assert_log("a|cd|fg", &[(1, "b"), (3, "cde")]);
+    harness.assert_log("a|cd|fg", &[(1, "b"), (3, "c"), (3, "de")]);
 }
 
 #[test]
@@ -444,4 +448,208 @@ fn audio_of_a_copy_after_a_truncated_loss_follows_the_closed_log() {
     harness.deliver(COPY, "__");
     harness.deliver(COPY, "fg");
     harness.assert_log("abcde", &[(5, "fg")]);
+}
+
+#[test]
+fn loss_that_stalls_the_copy_is_not_common_silence() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "ab");
+    harness.replace_owner();
+    harness.wait(300);
+    harness.wait(300);
+    harness.deliver(SUCCESSOR, ".e");
+    harness.wait(300);
+    harness.assert_log("a/b|.e", &[]);
+}
+
+#[test]
+fn filler_of_a_delayed_copy_does_not_move_it_past_a_gap() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "a");
+    harness.replace_owner();
+    harness.deliver(SUCCESSOR, "def");
+    harness.wait(300);
+    harness.deliver(COPY, "_cd");
+    harness.assert_log("a|def", &[(1, "c")]);
+}
+
+#[test]
+fn pending_audio_of_a_returning_owner_is_late_at_the_gap_that_follows_it() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "a");
+    harness.replace_owner();
+    harness.deliver(SUCCESSOR, "bcd");
+    harness.merger.set_delivering(0, true);
+    harness.merger.set_owner(0, 3);
+    harness.merger.set_owner(SUCCESSOR, 4);
+    harness.deliver(0, "_e");
+    harness.deliver(SUCCESSOR, "_f");
+    harness.assert_log("a|bcd|_f", &[(4, "e")]);
+}
+
+#[test]
+fn line_loss_of_a_returning_owner_is_no_gap_once_its_rival_has_ended() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "a");
+    harness.replace_owner();
+    harness.deliver(SUCCESSOR, "b");
+    harness.merger.set_owner(0, 3);
+    harness.merger.set_owner(SUCCESSOR, 4);
+    harness.merger.complete_source(0);
+    harness.deliver(SUCCESSOR, "_d");
+    harness.assert_log("a|b_d", &[]);
+}
+
+#[test]
+fn backlog_in_several_messages_is_matched_with_a_copy_that_has_ended() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "cd");
+    harness.wait(300);
+    harness.merger.remove_source(COPY);
+    harness.deliver(0, "b");
+    harness.deliver(0, "cde");
+    harness.assert_log("a|cd/e", &[(1, "b")]);
+}
+
+#[test]
+fn unmatched_audio_of_the_owner_follows_a_copy_only_if_it_is_live() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "D");
+    harness.wait(300);
+    harness.deliver(0, "bc");
+    harness.wait(300);
+    harness.assert_log("a|D", &[(1, "bc")]);
+    for _ in 0..15 {
+        harness.deliver(0, "e");
+        harness.wait(20);
+    }
+    harness.assert_log(&format!("a|D|{}", "e".repeat(15)), &[(1, "bc")]);
+}
+
+#[test]
+fn backlog_is_split_at_the_audio_before_a_gap() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, ".");
+    harness.wait(300);
+    harness.deliver(COPY, "cd");
+    harness.replace_owner();
+    harness.deliver(SUCCESSOR, "fg");
+    harness.wait(300);
+    harness.restore_merger();
+    harness.deliver(0, "bcde");
+    harness.assert_log("a|.cd|fg", &[(1, "bc"), (4, "de")]);
+}
+
+#[test]
+fn audio_of_a_new_copy_follows_the_frames_that_were_pending_at_its_start() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "a");
+    harness.add_source(SUCCESSOR);
+    harness.merger.set_owner(SUCCESSOR, SUCCESSOR);
+    harness.deliver(SUCCESSOR, "bc");
+    harness.add_source(COPY);
+    harness.wait(300);
+    harness.merger.close_line();
+    harness.merger.set_delivering(COPY, false);
+    harness.deliver(COPY, "e");
+    harness.assert_log("a|bc", &[(3, "e")]);
+}
+
+#[test]
+fn new_copy_is_kept_while_the_feed_has_only_fillers() {
+    let mut harness = Harness::new(true);
+    for text in ["a", "b", "c", "d", "e"] {
+        harness.deliver(COPY, text);
+        harness.deliver(0, ".");
+        harness.wait(200);
+    }
+    harness.assert_log(".....", &[(5, "abcde")]);
+}
+
+#[test]
+fn first_frames_of_a_copy_fill_a_logged_loss() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a___e");
+    harness.deliver(COPY, "cde");
+    harness.assert_log("a___e", &[(4, "cd")]);
+
+    let mut harness = Harness::new(true);
+    harness.deliver(COPY, "abcd");
+    harness.deliver(0, "..d");
+    harness.assert_log("..d", &[(2, "abc")]);
+}
+
+#[test]
+fn first_backlog_of_an_owner_precedes_a_copy_that_started_later() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "a");
+    harness.replace_owner();
+    harness.add_source(COPY);
+    harness.deliver(COPY, "ef");
+    harness.wait(300);
+    harness.deliver(SUCCESSOR, "bc");
+    harness.wait(300);
+    harness.assert_log("a|ef", &[(1, "bc")]);
+}
+
+#[test]
+fn copy_attaches_again_after_a_fenced_controller_acknowledged_its_duplicates() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "abc");
+    harness.deliver(COPY, "a");
+    harness.restore_merger();
+    harness.sequences[COPY as usize] = 3;
+    harness.merger.skip_acknowledged_frames(COPY, 3);
+    harness.deliver(COPY, "d");
+    harness.wait(300);
+    harness.assert_log("abc/d", &[]);
+}
+
+#[test]
+fn loss_of_a_copy_is_not_logged_as_the_previous_feeds_silence() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a..");
+    harness.deliver(COPY, "a__de");
+    harness.wait(300);
+    harness.assert_log("a../!e", &[]);
+}
+
+#[test]
+fn loss_of_a_copy_is_not_logged_as_silence_that_arrives_after_it() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "a__");
+    harness.deliver(0, "..");
+    harness.deliver(COPY, "de");
+    harness.wait(300);
+    harness.assert_log("a../!e", &[]);
+}
+
+#[test]
+fn first_fillers_of_a_new_copy_do_not_split_a_word() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "ab");
+    harness.deliver(COPY, "___c");
+    harness.wait(300);
+    harness.assert_log("ab|c", &[]);
+}
+
+#[test]
+fn backlog_of_a_new_copy_that_precedes_the_anchors_is_not_late() {
+    let mut harness = Harness::new(false);
+    let audio = "a".repeat(20) + &"b".repeat(OVERLAP_FRAME_COUNT as usize);
+    harness.deliver(0, &audio);
+    harness.merger.add_source(&SourceStarted {
+        source: COPY,
+        is_redundant: true,
+        age_ms: Some(20 * audio.len() as u32),
+        ..Default::default()
+    });
+    harness.deliver(COPY, &audio);
+    harness.assert_log(&audio, &[]);
 }

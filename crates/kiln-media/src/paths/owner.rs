@@ -20,6 +20,9 @@ const LEASE_WAIT: Duration = PLAYOUT_LEASE.saturating_add(Duration::from_millis(
 const RESUME_WAIT: Duration = Duration::from_millis(25);
 /// An owner that has not fed the log for this long is replaced. It allows two SIP retransmissions.
 const AUDIO_TIMEOUT: Duration = Duration::from_secs(2);
+/// After that, a third gateway has this long before the call returns to a former owner. The carrier
+/// may yet accept the re-INVITE, and only a new source's audio is certain to follow that owner's.
+const RETURN_DELAY: Duration = Duration::from_secs(1);
 /// The interval after the first invitation. It doubles three times.
 const INVITATION_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -80,6 +83,10 @@ impl Ownership {
         }
     }
 
+    pub fn shorten_lease_wait(&mut self, idle_duration: Duration) {
+        self.lease_ends_at = self.lease_ends_at - idle_duration;
+    }
+
     /// Records that the owner has left every earlier controller.
     pub fn record_attachment(&mut self) {
         self.lease_ends_at = Timestamp::ZERO;
@@ -120,11 +127,14 @@ impl Ownership {
     /// former owner that still feeds the log or else the invited gateway.
     pub fn update_candidate(
         &mut self,
-        condition: Condition,
+        now: Timestamp,
         sources: &[Source],
         merger: &Merger,
         gateways: &impl Gateways,
     ) {
+        let condition = self.assess_owner(now, sources, gateways);
+        let may_return =
+            self.assess_owner(now - RETURN_DELAY, sources, gateways) == Condition::Failed;
         let usable_sources = sources.iter().filter(|source| {
             source.phase == Phase::Open
                 && source.kind != SourceKind::Redundant
@@ -138,9 +148,7 @@ impl Ownership {
                 SourceKind::Stream if number > self.source => {
                     (merger.count_frames(number).0 > 0).then_some(2)
                 }
-                _ if merger.has_current_audio(number) => {
-                    (condition == Condition::Failed).then_some(1)
-                }
+                _ if merger.has_current_audio(number) => may_return.then_some(1),
                 _ => (number > self.number && condition != Condition::Serving).then_some(0),
             };
             Some((priority?, number))
@@ -211,7 +219,7 @@ impl Ownership {
     pub fn invite_gateway(
         &mut self,
         now: Timestamp,
-        condition: Condition,
+        gateways: &impl Gateways,
         sources: &[Source],
         merger: &mut Merger,
         durable_record_count: u32,
@@ -220,22 +228,28 @@ impl Ownership {
         let owner = sources
             .iter()
             .find(|source| source.get_number() == self.source);
-        // The close of a stream does not reach a carrier that the owner is cut off from.
+        let condition = self.assess_owner(now, sources, gateways);
         self.has_requested_move |= condition != Condition::Failed;
-        let is_close_lost = self.has_requested_move
+        // A carrier redirects by itself if the owner's process has died or has closed the stream, and
+        // another redirect would restart that one. But the end of the stream may not have reached it.
+        let open_owner = owner.filter(|owner| owner.phase == Phase::Open);
+        let is_live = open_owner.map(|owner| gateways.is_live(&owner.identity));
+        let is_redirect_overdue = (self.has_requested_move || is_live == Some(None))
             && self.invitation_count >= 2
             && !sources.iter().any(|source| {
-                source.kind != SourceKind::Redundant && source.get_number() > self.source
+                source.kind != SourceKind::Redundant
+                    && source.get_number() > self.source
+                    && source
+                        .route
+                        .is_some_and(|route| gateways.get_health(route) != GatewayHealth::Down)
             });
-        // A carrier redirects by itself if the owner's process has died or has closed the stream.
-        // Another redirect would restart one that is in progress.
+        let keeps_stream =
+            is_live == Some(Some(false)) || open_owner.is_some_and(|owner| owner.route.is_some());
+        // A log without a frame may belong to a retried webhook, whose caller is in another call.
         let is_owner_silent = condition == Condition::Failed
+            && merger.get_mark().frame_count > 0
             && now + REDIRECT_TIMEOUT / 2 >= self.redirect_ends_at
-            && (is_close_lost
-                || owner.is_some_and(|owner| {
-                    owner.phase == Phase::Open
-                        && (owner.route.is_some() || self.invitation_count > 0)
-                }));
+            && (keeps_stream || is_redirect_overdue);
         if is_owner_silent {
             // The record shows that this controller still hosts the call, and warns its successor.
             let record_count = *self.suspicion_record_count.get_or_insert_with(|| {

@@ -52,6 +52,46 @@ fn write_blobs(settings: &Settings, blob_count: usize) -> Journal {
     journal
 }
 
+#[test]
+fn scattered_reads_return_their_own_bytes_or_their_own_error() {
+    let (_root, mut settings) = create_settings();
+    settings.segment_bytes = 4 << 20;
+    let (mut journal, ..) = open_journal(&settings).unwrap();
+    let mut calls = [(); 5].map(|()| (Vec::new(), Vec::new()));
+    for index in 0..300 {
+        let length = if index == 100 {
+            2_500_000
+        } else {
+            index * 7919 % 40_000
+        };
+        let blob: Vec<_> = (index..index + length)
+            .map(|value| (value % 251) as u8)
+            .collect();
+        let (locations, expected) = &mut calls[index % 5];
+        locations.insert(0, journal.append(&[&blob]));
+        expected.splice(..0, blob);
+    }
+    while journal.commit() > journal.synced_position() {
+        wait_for_event(&mut journal);
+    }
+    let mut reads = calls
+        .each_ref()
+        .map(|(locations, expected)| kiln_store::ScatteredRead {
+            locations: locations.clone(),
+            checksum: kiln_store::compute_crc32c(0, expected),
+        });
+    reads[3].checksum ^= 1;
+    reads[4].locations[7].segment = 99;
+    journal.submit_reads(1, reads.into());
+    let Event::Read(1, results) = wait_for_event(&mut journal) else {
+        panic!("expected the read's completion");
+    };
+    for (result, (_, expected)) in results.iter().zip(&calls).take(3) {
+        assert!(result.as_ref().unwrap() == expected);
+    }
+    assert!(results[3].is_err() && results[4].is_err());
+}
+
 fn list_files(settings: &Settings) -> Vec<PathBuf> {
     let mut paths: Vec<_> = fs::read_dir(&settings.directory)
         .unwrap()

@@ -20,6 +20,9 @@ pub(crate) struct Arguments {
     /// Seeds to run at once [default: the number of cores]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
+    /// Give every seed a carrier, more calls and more gateway faults
+    #[arg(long)]
+    stress_gateways: bool,
     /// Start no further seed after a failure
     #[arg(long)]
     fail_fast: bool,
@@ -33,6 +36,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
         seeds,
         first_seed,
         threads,
+        stress_gateways,
         fail_fast,
         trace,
     } = arguments;
@@ -43,7 +47,10 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
     let is_stopping = AtomicBool::new(false);
     let scenarios = (first_seed..=last_seed)
         .take_while(|_| !is_stopping.load(Ordering::Relaxed))
-        .map(Scenario::from_seed);
+        .map(match stress_gateways {
+            true => Scenario::with_gateway_stress,
+            false => Scenario::from_seed,
+        });
 
     let progress = ProgressBar::new(seeds.get());
     let mut summary = Summary::default();

@@ -5,6 +5,9 @@ use kiln_controller::Settings;
 
 use super::NodeContext;
 
+/// What a call holds after two minutes.
+const HEAP_BYTES_PER_CALL: usize = 128 << 10;
+
 /// Reads the `controller` table. The rating defaults to an equal share of the cluster's `calls`.
 fn load_settings(NodeContext { config, .. }: &NodeContext) -> Result<Settings> {
     let section = &config.file.controller;
@@ -36,14 +39,11 @@ pub(super) fn check_settings(context: &NodeContext) -> Result<()> {
 }
 
 pub(crate) fn run(context: &NodeContext, prompts: kiln_agent::Prompts) -> Result<()> {
+    let settings = load_settings(context)?;
+    crate::heap::prefault_heap(HEAP_BYTES_PER_CALL * settings.admission.rated_call_count as usize);
     let (sender, reloads) = std::sync::mpsc::channel();
     let node = context.start_node_with_reload(move |context| {
         Ok(sender.send(load_settings(context)?.admission)?)
     })?;
-    Ok(kiln_controller::run(
-        load_settings(context)?,
-        &reloads,
-        node,
-        &prompts,
-    )?)
+    Ok(kiln_controller::run(settings, &reloads, node, &prompts)?)
 }

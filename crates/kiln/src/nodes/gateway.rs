@@ -12,6 +12,8 @@ use super::NodeContext;
 
 /// About 170 words a minute.
 const APOLOGY_FRAMES_PER_WORD: u8 = 18;
+/// What a call holds, with room for an uneven spread of the calls.
+const HEAP_BYTES_PER_CALL: usize = 128 << 10;
 
 pub(super) fn check_settings(context: &NodeContext) -> Result<()> {
     let settings = load_settings(context)?;
@@ -66,6 +68,9 @@ pub(crate) fn run(context: &NodeContext) -> Result<()> {
     settings.twilio.gateway_addresses = gateways
         .map(|node| (node.name.clone(), node.get_address(Port::Twilio)))
         .collect();
+    let call_count =
+        context.config.file.calls as usize / settings.twilio.gateway_addresses.len().max(1);
+    crate::heap::prefault_heap(HEAP_BYTES_PER_CALL * call_count);
     let apology = if context.config.file.has_speech_models() && settings.apology_file.is_none() {
         super::speech::synthesize_prompt(&context.config, APOLOGY_TEXT)?
     } else {

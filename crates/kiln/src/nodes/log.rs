@@ -1,5 +1,7 @@
 //! `kiln log`.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result};
 
 use super::NodeContext;
@@ -18,6 +20,10 @@ fn load_settings(context: &NodeContext) -> Result<kiln_log::Settings> {
             .join(&context.spec.name),
         None => context.get_data_directory(),
     };
+    let groups: BTreeSet<_> = (config.file.hosts.iter())
+        .flat_map(|host| &host.log_groups)
+        .collect();
+    settings.replica.rated_call_count = config.file.calls / groups.len().max(1) as u32;
     Ok(settings)
 }
 

@@ -183,3 +183,12 @@ fn frozen_worker_is_not_ready() {
         !is_healthy && text.contains("2 of 3 ready") && text.contains("node_avoided: asr-z1m0-0")
     });
 }
+
+#[test]
+fn gateway_grows_its_descriptor_table_before_its_first_call() {
+    let directory = start_cluster();
+    let pid = read_pid(&directory, "gateway-z0m0-0").as_raw_nonzero();
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let size = status.lines().find_map(|line| line.strip_prefix("FDSize:"));
+    assert!(size.unwrap().trim().parse::<u32>().unwrap() >= 1024);
+}

@@ -1,7 +1,10 @@
 //! Speech recognition.
 
-mod digits;
-mod moonshine;
+mod conformer;
+mod decoder;
+mod features;
+mod layers;
+mod parakeet;
 mod silero;
 mod stream;
 #[cfg(test)]
@@ -16,7 +19,8 @@ use kiln_audio::{FRAME_BYTES, SAMPLE_RATE_HZ};
 use kiln_protocol::node::Stage;
 use kiln_protocol::worker::{Request, StreamAudio, request, response};
 
-use self::moonshine::{Decoding, Hints, Moonshine};
+use self::decoder::{DecodedWord, Dictation};
+use self::parakeet::{Inference, Parakeet};
 use self::silero::Detection;
 use self::stream::{Backend, Stream};
 use crate::executor::{Engine, Job};
@@ -28,10 +32,10 @@ const STREAMS_PER_THREAD: u32 = 6;
 /// A recording is transcribed in parts that this many silent frames separate.
 const SEPARATOR_FRAMES: usize = 25;
 
-/// Moonshine base and the Silero voice detector.
+/// Parakeet and the Silero voice detector.
 #[derive(Clone)]
 pub struct Recognizer {
-    moonshine: Arc<Moonshine>,
+    parakeet: Arc<Parakeet>,
     detector: Arc<rten::Model>,
 }
 
@@ -39,7 +43,7 @@ impl Recognizer {
     /// Loads the models from `store`.
     pub fn load(store: &ModelStore) -> Result<Self> {
         Ok(Self {
-            moonshine: Arc::new(Moonshine::load(store)?),
+            parakeet: Arc::new(Parakeet::load(store)?),
             detector: Arc::new(silero::load_detector()?),
         })
     }
@@ -93,7 +97,7 @@ impl Recognizer {
 }
 
 impl Backend for Recognizer {
-    type Decoding = Decoding;
+    type Inference = Inference;
 
     fn detect_speech(
         &self,
@@ -104,12 +108,16 @@ impl Backend for Recognizer {
         detection.scan_samples(&self.detector, runner, samples)
     }
 
-    fn encode_audio(&self, runner: &Runner, samples: &[f32], hints: Hints) -> Result<Decoding> {
-        self.moonshine.encode_audio(runner, samples, hints)
+    fn start_inference(&self, samples: &[f32]) -> Inference {
+        self.parakeet.start_inference(samples)
     }
 
-    fn decode_token(&self, runner: &Runner, decoding: &mut Decoding) -> Result<Option<String>> {
-        self.moonshine.decode_token(runner, decoding)
+    fn advance_inference(
+        &self,
+        inference: &mut Inference,
+        dictation: Dictation,
+    ) -> Option<Vec<DecodedWord>> {
+        self.parakeet.advance_inference(inference, dictation)
     }
 }
 

@@ -21,7 +21,7 @@ pub(super) struct Listener {
     pub last_frame: Option<HeardFrame>,
     /// The word of `last_frame` is not in `text` yet.
     is_word_open: bool,
-    /// Frames of that word that the line lost.
+    /// Frames of that word that the line or the network lost.
     lost_frame_count: u8,
     /// The line made a word unintelligible since the last [`Self::take_reply`].
     pub has_missed_word: bool,
@@ -46,12 +46,19 @@ impl Listener {
                 if frame.shares_segment(previous)
                     && word.frame_index > previous.word.frame_index =>
             {
-                // The network may have lost the last frame of the previous word.
-                if word.word_index != previous.word.word_index {
+                if word.word_index == previous.word.word_index {
+                    let step = word.position.saturating_sub(previous.word.position);
+                    self.add_lost_frames(step.saturating_sub(1));
+                } else {
+                    self.add_lost_frames(previous.count_remaining_word_frames());
                     self.close_word();
+                    self.lost_frame_count = word.position;
                 }
             }
-            _ => self.end_run(timeline),
+            _ => {
+                self.end_run(timeline);
+                self.lost_frame_count = word.position;
+            }
         }
         if self.run_start.is_none() && self.text.len() > MAX_TEXT_BYTES {
             self.text.clear();
@@ -60,15 +67,17 @@ impl Listener {
         self.last_frame = Some(*frame);
         self.is_word_open = true;
         self.reply_frame_count += u32::from(!word.is_fixed_prompt && !frame.is_lost);
-        self.lost_frame_count = self
-            .lost_frame_count
-            .saturating_add(u8::from(frame.is_lost));
+        self.add_lost_frames(frame.is_lost.into());
         if frame.count_remaining_word_frames() == 0 {
             self.close_word();
         }
     }
 
-    /// Adds the open word to `text`, as unknown if the line lost over half of its frames.
+    fn add_lost_frames(&mut self, frame_count: u8) {
+        self.lost_frame_count = self.lost_frame_count.saturating_add(frame_count);
+    }
+
+    /// Adds the open word to `text`, as unknown if over half of its frames were lost.
     fn close_word(&mut self) {
         if let (true, Some(frame)) = (std::mem::take(&mut self.is_word_open), &self.last_frame) {
             let is_missed = std::mem::take(&mut self.lost_frame_count) > frame.word.frame_count / 2;

@@ -144,6 +144,10 @@ impl Persona {
         };
         match context.reply.question {
             Some(Question::PolicyNumber) => Some(TurnKind::PolicyNumber),
+            Some(Question::PolicyConfirmation) => Some(match context.reply.policy_number {
+                Some(number) if number != self.settings.policy_number => TurnKind::PolicyNumber,
+                _ => TurnKind::PolicyConfirmation,
+            }),
             Some(Question::Loss) => Some(TurnKind::Loss),
             Some(Question::Repeat) => repeated_kind,
             Some(Question::StillThere) if call.offer_response == OfferResponse::Thinking => {

@@ -18,7 +18,7 @@ use crate::workload::{Workload, check_range};
 
 /// Calls that one generator thread carries at about half a core.
 const INGEST_CALLS_PER_THREAD: u32 = 5000;
-const SIP_CALLS_PER_THREAD: u32 = 600;
+const SIP_CALLS_PER_THREAD: u32 = 900;
 const TWILIO_CALLS_PER_THREAD: u32 = 400;
 /// Up to this many threads carry half as many calls each. More threads mean smaller batches for the controllers.
 const LIGHT_THREAD_COUNT: u32 = 6;
@@ -90,7 +90,7 @@ pub struct RunOptions {
         help_heading = "Running cluster"
     )]
     pub fault_windows: Vec<FaultWindow>,
-    /// Deletes the audio that the cluster archives during the run, once every shard has read it. For test clusters only
+    /// Deletes the archived audio of this run's calls once it is checked. Only shard 0 needs it
     #[arg(long, requires = "cluster", help_heading = "Running cluster")]
     pub delete_audio: bool,
 }

@@ -100,6 +100,7 @@ impl Composer {
             TurnKind::Refusal => draft.push_any_sentence(phrases::REFUSALS),
             TurnKind::Evasion => draft.push_any_sentence(phrases::EVASIONS),
             TurnKind::Presence => draft.push_any_sentence(phrases::PRESENCE_ANSWERS),
+            TurnKind::PolicyConfirmation => draft.push_any_sentence(phrases::POLICY_CONFIRMATIONS),
             TurnKind::RepeatRequest => draft.push_any_sentence(phrases::REPEAT_REQUESTS),
             TurnKind::Goodbye => draft.push_any_sentence(phrases::GOODBYES),
         }

@@ -39,6 +39,8 @@ pub enum TurnKind {
     Evasion,
     /// Answers "are you still there?".
     Presence,
+    /// Agrees with the read-back of the policy number.
+    PolicyConfirmation,
     /// Asks the agent to repeat its reply.
     RepeatRequest,
     /// Ends the conversation.

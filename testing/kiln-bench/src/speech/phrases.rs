@@ -138,6 +138,7 @@ pub(crate) const COURTESIES: &[&str] = &[
     "yes thank you",
 ];
 pub(crate) const PRESENCE_ANSWERS: &[&str] = &["yes", "yes i am", "yes i'm here"];
+pub(crate) const POLICY_CONFIRMATIONS: &[&str] = &["yes", "yes that's right", "that is correct"];
 pub(crate) const CORRECTIONS: &[&str] = &[
     "sorry i meant on tuesday",
     "actually it was the bathroom",

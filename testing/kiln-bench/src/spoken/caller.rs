@@ -12,6 +12,8 @@ pub enum TurnKind {
     Number,
     /// The whole number again, after the agent has read back something else.
     Correction,
+    /// Agrees with the read-back.
+    Confirmation,
     /// What happened.
     Loss,
     /// The request for a payout.
@@ -62,6 +64,7 @@ impl Dialogue {
             None if !text.ends_with('?') => return None,
             _ if has_wrong_number => TurnKind::Correction,
             Some(Question::PolicyNumber) => TurnKind::Number,
+            Some(Question::PolicyConfirmation) => TurnKind::Confirmation,
             Some(Question::Loss) => TurnKind::Loss,
             Some(Question::Approval) => TurnKind::Answer,
             Some(Question::AnythingElse) if self.is_settled => TurnKind::Goodbye,

@@ -199,10 +199,11 @@ impl CallCheck<'_> {
         if self.observation.transport == Transport::Ingest {
             return Some(Timestamp::from_micros(record.client_clock_us));
         }
-        // Between two legs, the record's clock is that of the neighbouring frame nearer in value.
+        // Around a change of leg, the record's clock is that of the frame that is nearest in value.
         let frames = &self.log.frames;
-        let neighbour = (record.frame_count.saturating_sub(1)..frames.len())
-            .take(2)
+        let neighbour = (frames.samples.iter().map(|sample| sample.index))
+            .take_while(|index| *index < record.frame_count)
+            .chain((record.frame_count.saturating_sub(1)..frames.len()).take(2))
             .map(|index| frames.get_arrival(index))
             .min_by_key(|arrival| arrival.clock.as_micros().abs_diff(record.client_clock_us))?;
         let offset = *offsets.get(&neighbour.leg)?;

@@ -4,11 +4,13 @@ use std::ops::Range;
 
 use kiln_claims::api::Offer;
 use kiln_claims::classify_reply;
+use kiln_protocol::FRAME_DURATION;
 use kiln_protocol::dialogue::{Action, ActionId};
 use kiln_protocol::record::record::Kind;
 
 use super::CallCheck;
 use super::frames::LogIndexes;
+use super::held::count_frames;
 use crate::observation::{Decision, HeardRun, WordKind};
 
 /// The hold lasts at least 3 s from the end of the approval.
@@ -227,17 +229,26 @@ impl CallCheck<'_> {
             .any(|run| run.first.text.as_str() == "offer")
     }
 
-    /// Returns the last offered amount that the caller had heard in full before `frame`.
+    /// Returns the last offered amount that the caller had heard before `frame`. A word is heard if
+    /// it had played to its end, and the network had delivered at least half of its frames.
     fn find_heard_amount(&self, frame: u32) -> Option<u64> {
         let observation = self.observation;
         // The playout position has a resolution of one frame.
-        let began_at = observation.get_delivery_time(frame) + kiln_protocol::FRAME_DURATION;
-        let mut words: Vec<_> = (observation.heard_runs.iter())
-            .filter(|run| {
-                run.ends_word() && !run.first.is_fixed_prompt && run.last_arrival <= began_at
-            })
-            .map(|run| &run.first)
-            .collect();
+        let began_at = observation.get_delivery_time(frame) + FRAME_DURATION;
+        let mut word_runs = (observation.heard_runs)
+            .chunk_by(HeardRun::precedes_in_word)
+            .peekable();
+        let mut words = Vec::new();
+        while let Some(runs @ [.., last]) = word_runs.next() {
+            let precedes_loss = (word_runs.peek()).is_some_and(|next| next[0].follows_packet_loss);
+            if !last.first.is_fixed_prompt
+                && (last.ends_word() || precedes_loss)
+                && last.last_arrival + FRAME_DURATION * last.count_remaining_frames() <= began_at
+                && 2 * count_frames(runs.iter()) >= last.first.frame_count.into()
+            {
+                words.push(&last.first);
+            }
+        }
         // A takeover may repeat words.
         words.sort_by_key(|word| (word.turn, word.step, word.word_index));
         words.dedup_by_key(|word| (word.turn, word.step, word.word_index));

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use kiln_claims::{PayoutStatement, classify_reply};
 use kiln_models::script::WordText;
-use kiln_protocol::hash_transcript;
 use kiln_protocol::record::StepCommitted;
 use kiln_protocol::record::record::Kind;
+use kiln_protocol::{UNKNOWN_WORD, hash_transcript};
 
 use super::CallCheck;
 use crate::findings::ViolationKey::WrongReplies;
@@ -56,7 +56,10 @@ impl CallCheck<'_> {
                 .iter()
                 .map(|run| (run.first.word_index, run.first.text.as_str()))
                 .collect();
-            let heard = classify_reply(&words.into_values().collect::<Vec<_>>().join(" "));
+            // A word that the network lost separates its neighbours.
+            let end_index = words.keys().last().map_or(0, |index| index + 1);
+            let texts = (0..end_index).map(|index| *words.get(&index).unwrap_or(&UNKNOWN_WORD));
+            let heard = classify_reply(&texts.collect::<Vec<_>>().join(" "));
             statements.extend(
                 heard
                     .offer_amount

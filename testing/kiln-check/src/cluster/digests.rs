@@ -6,7 +6,7 @@ use kiln_archive::{Archive, AudioPart, Error, ObjectId};
 use kiln_log::CallLog;
 use kiln_protocol::CallId;
 use kiln_protocol::frame::{CallerFrame, parse_packed};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::lock_mutex;
 use crate::LoggedFrames;
@@ -15,20 +15,30 @@ type DigestedParts = FxHashMap<AudioPart, Arc<LoggedFrames>>;
 
 /// The digests of the archived parts of each registered call.
 #[derive(Default)]
-pub(super) struct DigestCache(Mutex<FxHashMap<CallId, DigestedParts>>);
+pub(super) struct DigestCache {
+    calls: Mutex<FxHashMap<CallId, DigestedParts>>,
+    checked_calls: Mutex<FxHashSet<CallId>>,
+}
 
 impl DigestCache {
     pub(super) fn register_call(&self, call_id: CallId) {
-        lock_mutex(&self.0).entry(call_id).or_default();
+        lock_mutex(&self.calls).entry(call_id).or_default();
     }
 
     pub(super) fn unregister_call(&self, call_id: CallId) {
+        lock_mutex(&self.checked_calls).insert(call_id);
         // Frees the parts after the lock is released.
-        let _parts = lock_mutex(&self.0).remove(&call_id);
+        let _parts = lock_mutex(&self.calls).remove(&call_id);
     }
 
     pub(super) fn list_calls(&self) -> Vec<CallId> {
-        lock_mutex(&self.0).keys().copied().collect()
+        lock_mutex(&self.calls).keys().copied().collect()
+    }
+
+    /// Whether `call_id` is a call of this checker, and its check does not need to read `part`.
+    pub(super) fn can_release_part(&self, call_id: CallId, part: &AudioPart) -> bool {
+        self.find_part(call_id, part).is_some()
+            || lock_mutex(&self.checked_calls).contains(&call_id)
     }
 
     /// Reads and caches `part` if its call is registered and lacks it. Missing or corrupt audio is
@@ -99,7 +109,7 @@ impl DigestCache {
     }
 
     fn needs_part(&self, call_id: CallId, part: &AudioPart) -> bool {
-        lock_mutex(&self.0)
+        lock_mutex(&self.calls)
             .get(&call_id)
             .is_some_and(|parts| !parts.contains_key(part))
     }
@@ -107,13 +117,13 @@ impl DigestCache {
     fn insert_part(&self, call_id: CallId, part: AudioPart, frames: &[CallerFrame]) {
         let mut digests = LoggedFrames::default();
         digests.append_frames(frames);
-        if let Some(parts) = lock_mutex(&self.0).get_mut(&call_id) {
+        if let Some(parts) = lock_mutex(&self.calls).get_mut(&call_id) {
             parts.insert(part, Arc::new(digests));
         }
     }
 
     fn find_part(&self, call_id: CallId, part: &AudioPart) -> Option<Arc<LoggedFrames>> {
-        lock_mutex(&self.0).get(&call_id)?.get(part).cloned()
+        lock_mutex(&self.calls).get(&call_id)?.get(part).cloned()
     }
 }
 

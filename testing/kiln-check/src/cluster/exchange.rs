@@ -1,7 +1,7 @@
 //! The documents through which the shards of a run coordinate their scan of the archive.
 //!
 //! The first shard publishes the parts of new packs in numbered catalogs. Every shard publishes a
-//! progress marker: the number of catalogs whose audio it no longer needs.
+//! progress marker, which says how many parts of each pack it has read.
 
 use kiln_archive::{Archive, AudioPart, Error};
 use kiln_protocol::CallId;
@@ -15,6 +15,34 @@ pub(super) const FINISHED: u64 = u64::MAX;
 pub(super) struct Catalog {
     #[prost(message, repeated, tag = 1)]
     pub entries: Vec<CatalogEntry>,
+    /// The receipts of earlier catalogs are no longer needed.
+    #[prost(uint64, tag = 2)]
+    pub first_pending_index: u64,
+}
+
+impl Catalog {
+    /// Iterates over the entries of each pack.
+    pub fn iter_packs(&self) -> impl Iterator<Item = &[CatalogEntry]> {
+        (self.entries).chunk_by(|left, right| left.part.pack_id == right.part.pack_id)
+    }
+}
+
+#[derive(Clone, Message)]
+pub(super) struct Progress {
+    /// The number of catalogs that the shard has read, or [`FINISHED`].
+    #[prost(uint64, tag = 1)]
+    pub catalog_count: u64,
+    #[prost(message, repeated, tag = 2)]
+    pub receipts: Vec<Receipt>,
+}
+
+#[derive(Clone, Message)]
+pub(super) struct Receipt {
+    #[prost(uint64, tag = 1)]
+    pub catalog_index: u64,
+    /// For each pack, the parts of the shard's own calls that it no longer needs.
+    #[prost(uint32, repeated, tag = 2)]
+    pub released_part_counts: Vec<u32>,
 }
 
 #[derive(Message)]
@@ -52,15 +80,15 @@ impl Exchange {
             .delete_document(&self.collection, &format_catalog_name(index))
     }
 
-    pub fn write_progress(&self, shard_index: u32, catalog_count: u64) -> Result<(), Error> {
-        self.write_message(&format_progress_name(shard_index), &catalog_count)
+    pub fn write_progress(&self, shard_index: u32, progress: &Progress) -> Result<(), Error> {
+        self.write_message(&format_progress_name(shard_index), progress)
     }
 
-    /// Returns 0 for a shard that has written no marker.
-    pub fn read_progress(&self, shard_index: u32) -> Result<u64, Error> {
+    /// Returns the default for a shard that has written no marker.
+    pub fn read_progress(&self, shard_index: u32) -> Result<Progress, Error> {
         Ok(self
             .read_message(&format_progress_name(shard_index))?
-            .unwrap_or(0))
+            .unwrap_or_default())
     }
 
     fn write_message(&self, name: &str, message: &impl Message) -> Result<(), Error> {

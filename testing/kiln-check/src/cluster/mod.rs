@@ -55,7 +55,7 @@ struct SharedState {
     checked_call_count: AtomicU64,
     findings: Mutex<Findings>,
     faults: Mutex<FaultHistory>,
-    /// From its start, calls are checked if their log shows their end, and from its end in any case.
+    /// From its start, closed logs are read from the replicas too, and from its end open ones.
     log_end_period: OnceLock<Range<Instant>>,
     is_stopped: AtomicBool,
 }
@@ -126,9 +126,9 @@ impl ClusterChecker {
         }
     }
 
-    /// Waits up to `settle_timeout` for the submitted calls to close, checks the rest as they are,
-    /// and returns the findings. A log that lacks the end of its call or cannot be read gets more
-    /// time, and then appears in [`Findings::list_problems`].
+    /// Waits up to `settle_timeout` for the submitted calls to be archived, reads the rest from the
+    /// replicas, and returns the findings. A log that is open or cannot be read gets more time. If it
+    /// still lacks the end of its call, it appears in [`Findings::list_problems`].
     pub fn finish(&self, settle_timeout: Duration) -> Findings {
         let started_at = Instant::now();
         let log_end_deadline = started_at + settle_timeout * LOG_END_TIMEOUT_FACTOR;
@@ -226,10 +226,11 @@ impl SharedState {
             (Some(call_id), Some(period)) => {
                 // Replicas that are behind return only a prefix of what is durable.
                 let log = self.reader.read_call(call_id)?;
+                // Until its log closes, a call can commit requests that the ledger would then have.
+                if !log.as_ref().is_some_and(|log| log.is_closed) && Instant::now() < period.end {
+                    return Ok(None);
+                }
                 if !log.as_ref().is_some_and(has_line_closed) {
-                    if Instant::now() < period.end {
-                        return Ok(None);
-                    }
                     findings.unsettled_call_count += 1;
                 }
                 log

@@ -11,7 +11,7 @@ use kiln_archive::{Archive, Error, ObjectId};
 use rayon::prelude::*;
 
 use super::digests::{DigestCache, is_data_loss};
-use super::exchange::{Catalog, CatalogEntry, Exchange, FINISHED};
+use super::exchange::{Catalog, CatalogEntry, Exchange, FINISHED, Progress, Receipt};
 use super::lock_mutex;
 
 /// Which packs a checker reads in advance, and with which other checkers it shares them.
@@ -23,8 +23,8 @@ pub struct ScanSettings {
     pub shard_index: u32,
     /// The number of checkers in the run.
     pub shard_count: u32,
-    /// If set, each pack is deleted, with the audio of all its calls, once every shard has read it
-    /// and it is this old, or every shard has finished. Use that only on a benchmark cluster.
+    /// If set, a pack is deleted once the shards have read every part of it, and it is this old or
+    /// every shard has finished. A pack that holds audio of a call outside the run stays.
     pub deletion_age: Option<Duration>,
 }
 
@@ -42,7 +42,8 @@ pub(super) struct Scan {
 struct PublishedCatalog {
     index: u64,
     published_at: Instant,
-    pack_ids: Vec<ObjectId>,
+    /// Each pack with its number of parts.
+    packs: Vec<(ObjectId, u32)>,
 }
 
 impl Scan {
@@ -64,7 +65,7 @@ impl Scan {
     pub fn count_retained_packs(&self) -> usize {
         lock_mutex(&self.published_catalogs)
             .iter()
-            .map(|catalog| catalog.pack_ids.len())
+            .map(|catalog| catalog.packs.len())
             .sum()
     }
 }
@@ -87,15 +88,20 @@ impl Cataloger {
             result = self.index_new_packs(scan);
         }
         if !self.unpublished_catalog.entries.is_empty() {
-            scan.exchange
-                .write_catalog(self.catalog_count, &self.unpublished_catalog)?;
-            let entries = self.unpublished_catalog.entries.drain(..);
-            let pack_ids: BTreeSet<_> = entries.map(|entry| entry.part.pack_id).collect();
+            let catalog = &mut self.unpublished_catalog;
+            catalog.first_pending_index = lock_mutex(&scan.published_catalogs)
+                .front()
+                .map_or(self.catalog_count, |oldest| oldest.index);
+            scan.exchange.write_catalog(self.catalog_count, catalog)?;
+            let packs = catalog
+                .iter_packs()
+                .map(|entries| (entries[0].part.pack_id, entries.len() as u32));
             lock_mutex(&scan.published_catalogs).push_back(PublishedCatalog {
                 index: self.catalog_count,
                 published_at: Instant::now(),
-                pack_ids: Vec::from_iter(pack_ids),
+                packs: packs.collect(),
             });
+            catalog.entries.clear();
             self.catalog_count += 1;
         }
         result
@@ -134,20 +140,20 @@ impl Cataloger {
 /// Digests the parts of this shard's calls, and publishes its progress.
 #[derive(Default)]
 pub(super) struct PartReader {
-    catalog_count: u64,
+    progress: Progress,
 }
 
 impl PartReader {
     /// Reads the parts in the next catalog. Returns `false` if that is not published yet.
     pub fn read_catalog(&mut self, scan: &Scan) -> Result<bool, Error> {
-        let Some(catalog) = scan.exchange.read_catalog(self.catalog_count)? else {
+        let catalog_index = self.progress.catalog_count;
+        let Some(catalog) = scan.exchange.read_catalog(catalog_index)? else {
             return Ok(false);
         };
         if scan.settings.shard_count == 1 {
             // This leaves only the parts from a corrupt one onward to be read separately.
-            catalog
-                .entries
-                .par_chunk_by(|left, right| left.part.pack_id == right.part.pack_id)
+            Vec::from_iter(catalog.iter_packs())
+                .par_iter()
                 .try_for_each(|entries| {
                     scan.digests
                         .digest_pack(&scan.archive, entries[0].part.pack_id)
@@ -162,29 +168,49 @@ impl PartReader {
                     .digest_part(&scan.archive, entry.call_id, entry.part)
             })
             .reduce(|| Ok(()), Result::and)?;
+        let count_released_parts = |entries: &[CatalogEntry]| {
+            let can_release =
+                |entry: &&CatalogEntry| scan.digests.can_release_part(entry.call_id, &entry.part);
+            entries.iter().filter(can_release).count() as u32
+        };
+        let mut receipts = self.progress.receipts.clone();
+        receipts.retain(|receipt| receipt.catalog_index >= catalog.first_pending_index);
+        receipts.push(Receipt {
+            catalog_index,
+            released_part_counts: catalog.iter_packs().map(count_released_parts).collect(),
+        });
+        let progress = Progress {
+            catalog_count: catalog_index + 1,
+            receipts,
+        };
         scan.exchange
-            .write_progress(scan.settings.shard_index, self.catalog_count + 1)?;
-        self.catalog_count += 1;
+            .write_progress(scan.settings.shard_index, &progress)?;
+        self.progress = progress;
         Ok(true)
     }
 
-    /// Announces that this shard will read no more audio.
-    pub fn release_all_packs(&self, scan: &Scan) -> Result<(), Error> {
+    /// Reads the remaining catalogs, and announces that this shard will read no more.
+    pub fn release_all_packs(&mut self, scan: &Scan) -> Result<(), Error> {
+        while self.read_catalog(scan)? {}
+        let progress = Progress {
+            catalog_count: FINISHED,
+            ..self.progress.clone()
+        };
         scan.exchange
-            .write_progress(scan.settings.shard_index, FINISHED)
+            .write_progress(scan.settings.shard_index, &progress)
     }
 }
 
 /// Deletes the catalogs, and optionally the packs, that every shard has read.
 pub(super) struct PackDeleter {
     /// The last marker read from each shard.
-    shard_progress: Vec<u64>,
+    shard_progress: Vec<Progress>,
 }
 
 impl PackDeleter {
     pub fn new(scan: &Scan) -> Self {
         Self {
-            shard_progress: vec![0; scan.settings.shard_count as usize],
+            shard_progress: vec![Progress::default(); scan.settings.shard_count as usize],
         }
     }
 
@@ -195,7 +221,7 @@ impl PackDeleter {
         let (progress, slowest_shard) = self
             .shard_progress
             .iter()
-            .copied()
+            .map(|progress| progress.catalog_count)
             .zip(0..)
             .min()
             .expect("shard_count is positive");
@@ -213,8 +239,7 @@ impl PackDeleter {
             .collect();
         for catalog in catalogs {
             if scan.settings.deletion_age.is_some() {
-                catalog
-                    .pack_ids
+                self.list_released_packs(&catalog)
                     .par_iter()
                     .try_for_each(|&pack_id| scan.archive.recycle_pack(pack_id))?;
             }
@@ -224,11 +249,29 @@ impl PackDeleter {
         marker_result.map(|()| (progress != FINISHED).then_some(slowest_shard))
     }
 
+    /// Returns the packs of which every part has been released by the shard of its call.
+    fn list_released_packs(&self, catalog: &PublishedCatalog) -> Vec<ObjectId> {
+        let mut packs = catalog.packs.clone();
+        let receipts = self
+            .shard_progress
+            .iter()
+            .flat_map(|progress| &progress.receipts);
+        for receipt in receipts.filter(|receipt| receipt.catalog_index == catalog.index) {
+            for ((_, part_count), &released_count) in
+                packs.iter_mut().zip(&receipt.released_part_counts)
+            {
+                *part_count = part_count.wrapping_sub(released_count);
+            }
+        }
+        packs.retain(|&(_, part_count)| part_count == 0);
+        packs.into_iter().map(|(pack_id, _)| pack_id).collect()
+    }
+
     fn read_markers(&mut self, scan: &Scan) -> Result<(), Error> {
         self.shard_progress
             .par_iter_mut()
             .enumerate()
-            .filter(|(_, progress)| **progress != FINISHED)
+            .filter(|(_, progress)| progress.catalog_count != FINISHED)
             .map(|(shard_index, progress)| {
                 *progress = scan.exchange.read_progress(shard_index as u32)?;
                 Ok(())

@@ -91,6 +91,10 @@ impl DirectoryArchive {
         }
     }
 
+    fn locate_pack(&self, part: &AudioPart) -> std::path::PathBuf {
+        self.directory.path().join(part.build_pack_path().as_ref())
+    }
+
     fn set_available(&self, is_available: bool) {
         let marker = self.directory.path().join("kiln-archive");
         if is_available {
@@ -147,6 +151,40 @@ fn read_pack_is_kept_until_deletion_age_or_the_end_of_all_shards() {
         assert_eq!(deleter.delete_read_packs(&scans[0]), Ok(None));
         assert_eq!(count_packs(&archive), expected_final_count);
     }
+}
+
+#[test]
+fn pack_that_one_shard_did_not_find_is_kept_for_the_check() {
+    let store = DirectoryArchive::new();
+    let scans = build_scans(&store.archive, Some(Duration::ZERO));
+    let manifest = write_pack(&store.archive).remove(1);
+    Cataloger::default().publish_catalog(&scans[0]).unwrap();
+    PartReader::default().read_catalog(&scans[0]).unwrap();
+    let path = store.locate_pack(&manifest.parts[0]);
+    std::fs::rename(&path, path.with_extension("hidden")).unwrap();
+    PartReader::default().read_catalog(&scans[1]).unwrap();
+    std::fs::rename(path.with_extension("hidden"), &path).unwrap();
+    PackDeleter::new(&scans[0])
+        .delete_read_packs(&scans[0])
+        .unwrap();
+
+    let (frames, data_loss) = scans[1]
+        .digests
+        .collect_frames(&manifest.into(), &store.archive)
+        .unwrap();
+    assert_eq!((frames.len(), data_loss), (PART_FRAME_COUNT, None));
+}
+
+#[test]
+fn pack_with_a_call_of_another_run_is_kept() {
+    let archive = Archive::in_memory();
+    let scan = Scan::new(archive.clone(), build_settings(0, 1, Some(Duration::ZERO)));
+    scan.digests.register_call(build_call_id(0));
+    write_pack(&archive);
+    Cataloger::default().publish_catalog(&scan).unwrap();
+    PartReader::default().release_all_packs(&scan).unwrap();
+    assert_eq!(PackDeleter::new(&scan).delete_read_packs(&scan), Ok(None));
+    assert_eq!(count_packs(&archive), 1);
 }
 
 #[test]
@@ -237,15 +275,11 @@ fn first_shard_waits_for_the_others_until_the_timeout() {
 }
 
 #[test]
-fn corrupt_part_is_reported_after_its_pack_is_deleted() {
+fn corrupt_part_is_reported_and_its_pack_is_kept() {
     let store = DirectoryArchive::new();
     let manifests = write_pack(&store.archive);
     let part = manifests[0].parts[0];
-    let pack_name = part.pack_id.to_string();
-    let path = store
-        .directory
-        .path()
-        .join(format!("packs/{}/{pack_name}", &pack_name[..7]));
+    let path = store.locate_pack(&part);
     let mut content = std::fs::read(&path).unwrap();
     content[part.offset as usize] ^= 1;
     std::fs::write(&path, content).unwrap();
@@ -260,7 +294,7 @@ fn corrupt_part_is_reported_after_its_pack_is_deleted() {
     Cataloger::default().publish_catalog(&scan).unwrap();
     PartReader::default().read_catalog(&scan).unwrap();
     PackDeleter::new(&scan).delete_read_packs(&scan).unwrap();
-    assert_eq!(count_packs(&store.archive), 0);
+    assert_eq!(count_packs(&store.archive), 1);
     for (manifest, expected) in manifests
         .into_iter()
         .zip([(0, true), (PART_FRAME_COUNT, false)])

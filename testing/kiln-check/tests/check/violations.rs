@@ -452,6 +452,28 @@ fn packet_loss_explains_a_hole_but_not_a_repeat() {
 }
 
 #[test]
+fn amount_is_heard_unless_the_network_loses_over_half_of_it() {
+    let amount_index = 3 * WORD_FRAMES as usize;
+    for (lost_frames, expected) in [
+        (9..10, None),
+        (5..10, None),
+        (0..5, None),
+        (2..7, None),
+        (5..15, None),
+        (4..10, Some(ActionsUncommitted)),
+        (0..6, Some(ActionsUncommitted)),
+        (2..8, Some(ActionsUncommitted)),
+        (0..10, Some(ActionsUncommitted)),
+    ] {
+        assert_key_on(Transport::Carrier, expected, |history| {
+            let indexes = amount_index + lost_frames.start..amount_index + lost_frames.end;
+            history.packet_loss_index = Some(indexes.start);
+            history.agent_frames.drain(indexes);
+        });
+    }
+}
+
+#[test]
 fn detects_wrong_replies() {
     assert_key(WrongReplies, |history| {
         history

@@ -178,3 +178,14 @@ fn crash_during_a_rolling_restart_invites_no_draining_gateway() {
         "{gaps:?}"
     );
 }
+
+#[test]
+fn draining_gateway_that_is_cut_off_exits_only_after_its_frames_are_logged() {
+    let mut scenario = build_scenario(Protocol::Sip);
+    scenario.faults = vec![
+        build_fault(Action::PartitionOutbound, &[0], 5, 24),
+        build_fault(Action::Drain, &[0], 6, 24),
+    ];
+    let outcome = run_without_failures(&scenario);
+    assert!(get_count(&outcome, "controller.late_frames") > 0);
+}

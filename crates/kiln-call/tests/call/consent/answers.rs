@@ -224,7 +224,7 @@ fn speech_without_a_transcript_in_the_hold_repeats_the_request() {
         }
     });
     session.say_sentence("no");
-    session.wait_for_words(&format!("That has not gone through yet. {REQUEST}"));
+    session.wait_for_words(&format!("That's not done yet. {REQUEST}"));
     assert_eq!(session.settle_call(), [Parked]);
 }
 

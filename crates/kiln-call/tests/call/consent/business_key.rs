@@ -63,6 +63,20 @@ fn rejection_or_an_old_refusal_does_not_block_a_new_approval() {
 }
 
 #[test]
+fn old_refusal_does_not_block_an_approval_after_speech_before_the_terms() {
+    let first = start_call();
+    refuse_on_redial(&first);
+    let mut redial = start_redial(&start_redial(&first));
+    redial.host.sequence_delay = Duration::from_millis(400);
+    redial.say_sentence("payout");
+    redial.wait_for_agent();
+    redial.say_sentence("yes yes please");
+    redial.listen_to_reply();
+    redial.say_sentence("yes");
+    assert_eq!(redial.settle_call(), [Succeeded]);
+}
+
+#[test]
 fn refusal_on_another_call_stops_a_hold_even_after_a_takeover() {
     for has_takeover in [false, true] {
         let mut first = start_in_hold();

@@ -69,11 +69,26 @@ fn gateway_fault_voids_even_an_approval_by_key() {
 fn terms_that_played_during_a_long_loss_are_repeated() {
     let mut session = start_call();
     session.say_sentence("payout");
+    let start = session.get_time();
     session.wait_for_words("Our");
     session.send_frames(Silence, CallerFrame::LOST, 400);
-    session.wait_for_words("approve?");
-    session.send_silence(2_500);
-    assert_contains(&session.take_turn("yes"), KEY_REQUEST);
+    session.wait_for_words("press 1.");
+    assert_eq!(
+        session.get_heard_text(start),
+        "Please stay on the line. Our offer is 2400 pounds. \
+         Please stay on the line. Our offer is 2400 pounds. To approve, press 1."
+    );
+    session.send_frame(Silence, 0, b'1');
+    assert_eq!(session.settle_call(), [Succeeded]);
+}
+
+#[test]
+fn request_is_repeated_soon_after_a_loss_that_may_hide_the_key() {
+    for (loss_ms, expected_ms) in [(60, 3_000..5_500), (120, 1_400..2_000)] {
+        let mut session = start_after_request();
+        session.send_frames(Silence, CallerFrame::LOST, loss_ms);
+        assert!(expected_ms.contains(&session.wait_for_agent()), "{loss_ms}");
+    }
 }
 
 #[test]
@@ -83,14 +98,18 @@ fn long_loss_voids_a_key_only_from_the_start_of_the_terms() {
         ("line.", false),
         ("is", false),
         ("pounds.", false),
+        ("press 1.", false),
     ] {
         let mut session = start_call();
         session.send_frames(Silence, CallerFrame::LOST, 60);
         session.send_silence(3_000);
         session.say_sentence("payout");
+        session.wait_for_agent();
+        let request_end = session.get_time() + Duration::from_millis(5_000);
         session.wait_for_words(last_word);
         session.send_frames(Silence, CallerFrame::LOST, 400);
-        session.wait_for_words("press 1.");
+        // The caller presses the key when the first request would have ended.
+        session.wait_until(|session| session.get_time() >= request_end);
         session.send_frame(Silence, 0, b'1');
         assert_eq!(session.settle_call() == [Succeeded], is_paid, "{last_word}");
     }
@@ -169,4 +188,24 @@ fn takeover_in_suppressed_silence_logs_only_that_silence_as_a_gap() {
         });
         assert_eq!(gap, Some(first_frame..first_frame + 50));
     }
+}
+
+#[test]
+fn reported_playout_loss_repeats_the_request_once_the_terms_have_begun() {
+    for (last_word, is_paid) in [("stay", true), ("2400", false), ("approve?", false)] {
+        let mut session = start_call();
+        session.say_sentence("payout");
+        session.wait_for_words(last_word);
+        session.send_frame(Silence, CallerFrame::PLAYOUT_LOSS, 0);
+        session.send_silence(if is_paid { 5_000 } else { 3_000 });
+        session.say_sentence("yes");
+        assert_eq!(session.settle_call() == [Succeeded], is_paid, "{last_word}");
+    }
+    let mut session = start_in_hold();
+    session.send_frame(Silence, CallerFrame::PLAYOUT_LOSS, 0);
+    session.wait_for_words(REQUEST);
+    assert_eq!(session.count_requests("test_pay"), 0);
+    session.send_silence(500);
+    session.say_sentence("yes");
+    assert_eq!(session.settle_call(), [Succeeded]);
 }

@@ -121,6 +121,53 @@ fn worker_with_a_slow_link_is_used_only_after_the_others_are_full() {
 }
 
 #[test]
+fn worker_whose_link_is_quick_only_while_idle_gets_its_load_back_gradually() {
+    let settings = SchedulerSettings {
+        hedge_budget: 0.0,
+        ..Default::default()
+    };
+    let fixture = &mut Fixture::new(Stage::Tts, 2, settings);
+    let count_requests_on_worker = |fixture: &mut Fixture, request_count| {
+        let requests = Vec::from_iter((0..request_count).map(|id| fixture.dispatch_request(id)));
+        for received in &requests {
+            fixture.send_response(received, build_chunk(true));
+        }
+        requests
+            .iter()
+            .filter(|received| received.worker == 0)
+            .count()
+    };
+    fixture.distant_workers.push(0);
+    fixture.advance_time(11_000);
+    fixture.distant_workers.clear();
+    fixture.advance_time(5000);
+    assert_eq!(count_requests_on_worker(fixture, 3), 0);
+    fixture.advance_time(10_000);
+    for _ in 0..10 {
+        assert_eq!(count_requests_on_worker(fixture, 4), 1);
+    }
+    fixture.advance_time(15_000);
+    assert_eq!(count_requests_on_worker(fixture, 4), 2);
+}
+
+#[test]
+fn asr_streams_leave_a_slow_link_only_for_a_healthy_worker_with_room() {
+    for (distant_workers, stream_count, expected_failure_count) in
+        [(vec![0], 1, 1), (vec![0], 6, 0), (vec![0, 1], 1, 0)]
+    {
+        let fixture = &mut Fixture::new(Stage::Asr, 2, SchedulerSettings::default());
+        (0..stream_count).for_each(|id| fixture.start_request(id, 0, Priority::Committed));
+        fixture.advance_time(3000);
+        fixture.distant_workers = distant_workers;
+        fixture.advance_time(2000);
+        assert_eq!(
+            fixture.take_responses(),
+            vec![(0, true); expected_failure_count]
+        );
+    }
+}
+
+#[test]
 fn workers_with_equally_slow_links_are_used_as_before() {
     let fixture = &mut Fixture::new(Stage::Tts, 4, SchedulerSettings::default());
     fixture.distant_workers = vec![0, 1, 2, 3];
@@ -148,6 +195,23 @@ fn tool_worker_that_reaches_no_claims_system_loses_its_requests() {
     assert_eq!(list_problems(fixture), ["node_avoided worker-0"]);
     fixture.advance_time(25_000);
     assert_eq!(list_problems(fixture), [""; 0]);
+}
+
+#[test]
+fn stalled_tool_worker_is_avoided_while_the_late_threshold_rises() {
+    let fixture = &mut Fixture::new(Stage::Tool, 3, SchedulerSettings::default());
+    run_requests(fixture, 2, 0, |_| 2000);
+    for request_id in 0..9 {
+        let received = fixture.dispatch_request(request_id);
+        if received.worker == 0 {
+            continue;
+        }
+        let job_index = fixture.scheduler.find_job(CALL_INDEX, request_id).unwrap();
+        // Only worker 0 is judged. Each of its late requests raises the threshold for the next.
+        fixture.scheduler.jobs[job_index].dispatches[0].awaited_since = None;
+    }
+    fixture.advance_time(4000);
+    assert_eq!(fixture.take_responses().len(), 3);
 }
 
 #[test]
@@ -235,10 +299,11 @@ fn queued_background_requests_count_against_neither_the_worker_nor_admission() {
         (fixture.take_responses().len(), list_problems(fixture).len()),
         (0, 0)
     );
-    assert_eq!(
-        fixture.scheduler.sample_pools(3, |_| true)[Stage::Tool as usize].request_count,
-        1.0
-    );
+    // Nor does the request of a caller who has left.
+    for (is_established, expected) in [(Some(true), 1.0), (None, 0.0)] {
+        let samples = fixture.scheduler.sample_pools(3, |_| is_established);
+        assert_eq!(samples[Stage::Tool as usize].request_count, expected);
+    }
 }
 
 #[test]

@@ -778,3 +778,18 @@ fn info_keys_keep_their_positions_in_a_loss() {
         [(1, b'1'), (4, b'2'), (9, b'3')]
     );
 }
+
+#[test]
+fn info_key_follows_the_packets_that_wait_for_a_missing_one() {
+    let mut line = Line::new();
+    for index in [0, 2, 3] {
+        line.send_audio(index, index.into(), 'a');
+    }
+    (line.receiver).handle_info_key(line.now, b'1', &mut line.timeline);
+    line.send_audio(4, 4, 'b');
+    let key_index = line
+        .take_frames()
+        .iter()
+        .position(|frame| frame.keypad != 0);
+    assert_eq!(key_index, Some(4));
+}

@@ -198,3 +198,37 @@ fn loss_is_attributed_to_the_gateway_only_after_it_drops_a_packet() {
         }
     }
 }
+
+#[test]
+fn reception_report_flags_a_burst_or_a_high_rate_of_playout_loss() {
+    use rtcp_types::prelude::*;
+    use rtcp_types::{ReceiverReport, ReportBlock};
+
+    for (lost_counts, expected) in [
+        ([0, 9, 9], [false, false, false]),
+        ([0, 10, 10], [false, true, false]),
+        ([12, 26, 42], [true, false, false]),
+        ([50, 100, 150], [true, true, true]),
+        ([0, 0xFF_FFFF, 0], [false, false, false]),
+    ] {
+        let mut call = TestCall::new(build_parameters());
+        let actual = lost_counts.map(|lost_count| {
+            call.run_frames(250, &[(NEGOTIATED, 1)]);
+            let last = RtpPacket::parse(&call.sent_packets.last().unwrap().1).unwrap();
+            let block = ReportBlock::builder(last.ssrc())
+                .extended_sequence_number(last.sequence_number().into())
+                .cumulative_lost(lost_count);
+            let mut report = [0; 56];
+            ReceiverReport::builder(0)
+                .add_report_block(ReportBlock::builder(!last.ssrc()).cumulative_lost(999))
+                .add_report_block(block)
+                .write_into(&mut report)
+                .unwrap();
+            call.receive_packet(NEGOTIATED, &report);
+            call.run_frames(1, &[(NEGOTIATED, 1)]);
+            let mut frames = call.timeline.drain_frames();
+            frames.any(|frame| frame.flags == CallerFrame::PLAYOUT_LOSS)
+        });
+        assert_eq!(actual, expected, "{lost_counts:?}");
+    }
+}

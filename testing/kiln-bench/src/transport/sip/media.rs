@@ -7,8 +7,7 @@ use anyhow::Result;
 use kiln_protocol::frame::SILENCE;
 use kiln_protocol::{Audio, FRAME_BYTES, Timestamp};
 use mio::net::UdpSocket;
-use mio::{Interest, Registry, Token};
-use nix::sys::socket::{setsockopt, sockopt};
+use nix::sys::socket::{getsockopt, setsockopt, sockopt};
 use rtp_types::{RtpPacket, RtpPacketBuilder};
 use rustc_hash::FxHashMap;
 
@@ -16,8 +15,8 @@ use crate::speech::KEY_PRESS_FRAMES;
 use crate::transport::timestamping::{DatagramReader, enable_timestamps};
 use crate::transport::{CallKey, CarrierLink, DenseMap};
 
-/// Calls on one socket are told apart by the gateway's port.
-const CALLS_PER_SOCKET: usize = 16;
+/// The kernel's memory for about 500 ms of one call's packets.
+const BUFFER_BYTES_PER_CALL: usize = 32 << 10;
 const PCMU_PAYLOAD_TYPE: u8 = 0;
 const EVENT_PAYLOAD_TYPE: u8 = 101;
 /// Indexed by event code (RFC 4733).
@@ -27,8 +26,8 @@ const EVENT_PACKET_COUNT: u8 = KEY_PRESS_FRAMES + 2;
 const EVENT_VOLUME: u8 = 10;
 const RTCP_PACKET_TYPES: std::ops::RangeInclusive<u8> = 192..=223;
 const MAX_PACKET_BYTES: usize = 512;
-/// The kernel caps this at `net.core.rmem_max`.
-const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+/// The kernel caps this at `net.core.rmem_max` and `net.core.wmem_max`.
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 
 struct Stream {
     peer: SocketAddr,
@@ -99,7 +98,9 @@ pub(super) struct AgentPacket {
 
 pub(super) struct MediaSockets {
     local_ip: IpAddr,
-    /// Each is registered with its index as the token.
+    /// Calls on one socket are told apart by the gateway's port.
+    calls_per_socket: usize,
+    /// They are read at each tick. On loopback, `epoll` would add its cost to the gateway's sends.
     sockets: Vec<UdpSocket>,
     reader: DatagramReader,
     streams: DenseMap<Stream>,
@@ -107,36 +108,40 @@ pub(super) struct MediaSockets {
     keys: FxHashMap<(usize, SocketAddr), CallKey>,
 }
 
-/// Binds a socket on a free port of `ip` and registers it for reading.
-pub(super) fn bind_socket(ip: IpAddr, registry: &Registry, token: Token) -> Result<UdpSocket> {
-    let mut socket = UdpSocket::bind(SocketAddr::new(ip, 0))?;
+/// Binds a socket on a free port of `ip`.
+pub(super) fn bind_socket(ip: IpAddr) -> Result<UdpSocket> {
+    let socket = UdpSocket::bind(SocketAddr::new(ip, 0))?;
     enable_timestamps(&socket)?;
-    setsockopt(&socket, sockopt::RcvBuf, &RECEIVE_BUFFER_BYTES)?;
-    registry.register(&mut socket, token, Interest::READABLE)?;
+    setsockopt(&socket, sockopt::RcvBuf, &SOCKET_BUFFER_BYTES)?;
+    setsockopt(&socket, sockopt::SndBuf, &SOCKET_BUFFER_BYTES)?;
     Ok(socket)
 }
 
 impl MediaSockets {
-    pub fn new(local_ip: IpAddr) -> Self {
-        Self {
+    pub fn new(local_ip: IpAddr) -> Result<Self> {
+        let socket = bind_socket(local_ip)?;
+        let buffer_bytes =
+            getsockopt(&socket, sockopt::RcvBuf)?.min(getsockopt(&socket, sockopt::SndBuf)?);
+        Ok(Self {
             local_ip,
-            sockets: Vec::new(),
+            calls_per_socket: buffer_bytes.div_ceil(BUFFER_BYTES_PER_CALL),
+            sockets: vec![socket],
             reader: DatagramReader::new(),
             streams: DenseMap::new(),
             keys: FxHashMap::default(),
-        }
+        })
+    }
+
+    pub fn count_sockets(&self) -> usize {
+        self.sockets.len()
     }
 
     /// Returns the local RTP address of the call, and binds its socket at first use.
-    pub fn bind_call(&mut self, key: CallKey, registry: &Registry) -> Result<SocketAddr> {
-        while self.sockets.len() <= key.0 / CALLS_PER_SOCKET {
-            self.sockets.push(bind_socket(
-                self.local_ip,
-                registry,
-                Token(self.sockets.len()),
-            )?);
+    pub fn bind_call(&mut self, key: CallKey) -> Result<SocketAddr> {
+        while self.sockets.len() <= key.0 / self.calls_per_socket {
+            self.sockets.push(bind_socket(self.local_ip)?);
         }
-        Ok(self.sockets[key.0 / CALLS_PER_SOCKET].local_addr()?)
+        Ok(self.sockets[key.0 / self.calls_per_socket].local_addr()?)
     }
 
     /// Starts the call's stream or moves it to `peer`.
@@ -160,7 +165,7 @@ impl MediaSockets {
                 copy,
             },
         );
-        self.keys.insert((key.0 / CALLS_PER_SOCKET, peer), key);
+        self.keys.insert((key.0 / self.calls_per_socket, peer), key);
     }
 
     pub fn set_copy(&mut self, key: CallKey, copy: Option<(SocketAddr, Arc<CarrierLink>)>) {
@@ -175,7 +180,7 @@ impl MediaSockets {
 
     fn take_stream(&mut self, key: CallKey) -> Option<Stream> {
         let stream = self.streams.remove(key.0)?;
-        let route = (key.0 / CALLS_PER_SOCKET, stream.peer);
+        let route = (key.0 / self.calls_per_socket, stream.peer);
         // A restarted gateway may have given the port to a newer call.
         if self.keys.get(&route) == Some(&key) {
             self.keys.remove(&route);
@@ -203,7 +208,7 @@ impl MediaSockets {
         let Some(stream) = self.streams.get_mut(key.0) else {
             return false;
         };
-        let socket = &self.sockets[key.0 / CALLS_PER_SOCKET];
+        let socket = &self.sockets[key.0 / self.calls_per_socket];
         stream.send_event(socket, audio.is_none());
         stream.sequence_number = stream.sequence_number.wrapping_add(1);
         stream.timestamp = stream.timestamp.wrapping_add(FRAME_BYTES as u32);

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use kiln_net::read_clock;
 use kiln_protocol::{Audio, Timestamp, ZONE_COUNT};
-use mio::Token;
+use mio::{Interest, Token};
 use rustc_hash::FxHashMap;
 
 use self::media::{AgentPacket, MediaSockets, bind_socket};
@@ -25,7 +25,6 @@ use super::{
     TransportEventKind,
 };
 
-const SIGNALLING_TOKEN: Token = Token(usize::MAX);
 /// Timer T1 of RFC 3261.
 const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(500);
 /// A request without a final response for this long has failed.
@@ -84,14 +83,15 @@ impl SipTransport {
         let local_ip = route.local_addr()?.ip();
 
         let poller = Poller::new()?;
-        let signalling = bind_socket(local_ip, poller.registry(), SIGNALLING_TOKEN)?;
+        let mut signalling = bind_socket(local_ip)?;
+        (poller.registry()).register(&mut signalling, Token(0), Interest::READABLE)?;
         Ok(Self {
             poller,
             recordings: has_redundant_media.then(|| Recordings::new(balancer.count_gateways())),
             network: Network {
                 local_address: signalling.local_addr()?,
                 signalling,
-                media: MediaSockets::new(local_ip),
+                media: MediaSockets::new(local_ip)?,
                 balancer,
                 events: EventQueue::default(),
             },
@@ -126,7 +126,7 @@ impl SipTransport {
             sdp: build_sdp(
                 self.network
                     .media
-                    .bind_call(key, self.poller.registry())
+                    .bind_call(key)
                     .context("cannot bind an RTP socket")?,
             ),
             remote_sequence: 0,
@@ -459,20 +459,14 @@ impl NetworkTransport for SipTransport {
 
     fn exchange_io(&mut self, _deadline: Timestamp) -> Result<()> {
         self.error.take().map_or(Ok(()), Err)?;
-        let ready_sockets = self.poller.poll_sockets()?;
+        let has_signalling = !self.poller.poll_sockets()?.is_empty();
         let now = read_clock();
         let mut packets = Vec::new();
         // Media first, so that a goodbye's last frames are heard before its BYE.
-        for (token, _) in ready_sockets
-            .iter()
-            .filter(|(token, _)| *token != SIGNALLING_TOKEN)
-        {
-            self.read_media(token.0, &mut packets)?;
+        for socket_index in 0..self.network.media.count_sockets() {
+            self.read_media(socket_index, &mut packets)?;
         }
-        if ready_sockets
-            .iter()
-            .any(|(token, _)| *token == SIGNALLING_TOKEN)
-        {
+        if has_signalling {
             self.read_signalling()?;
         }
         if self.poller.take_scan(now) {

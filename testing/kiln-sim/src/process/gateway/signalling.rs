@@ -88,6 +88,8 @@ pub(super) struct Signalling {
     zone: u32,
     is_sip: bool,
     sessions: BTreeMap<LegId, Session>,
+    /// A stream outlives its session, until the closing handshake ends.
+    sockets: BTreeMap<LegId, Socket>,
     replies: Rc<RefCell<Vec<(Leg, Reply)>>>,
 }
 
@@ -97,6 +99,7 @@ impl Signalling {
             zone,
             is_sip: protocol == Protocol::Sip,
             sessions: BTreeMap::new(),
+            sockets: BTreeMap::new(),
             replies: Rc::default(),
         }
     }
@@ -202,9 +205,8 @@ impl Signalling {
         leg: Leg,
         message: Option<Vec<u8>>,
     ) -> Option<()> {
-        self.sessions
+        self.sockets
             .get(&leg.id)?
-            .socket
             .input
             .borrow_mut()
             .push_back(message);
@@ -226,6 +228,7 @@ impl Signalling {
             input: Rc::default(),
             replies: self.replies.clone(),
         };
+        self.sockets.insert(leg.id, socket.clone());
         self.sessions.insert(
             leg.id,
             Session {

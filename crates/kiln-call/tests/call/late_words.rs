@@ -1,0 +1,117 @@
+//! Words that a gateway delivers after the log has passed them.
+
+use kiln_models::script::{CallerWordFrame, ScriptEncoder, ScriptFrame, WordText};
+use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::record::{LateFrames, LegStarted, record::Kind};
+use zerocopy::{FromZeros, IntoBytes};
+
+use crate::session::{Session, assert_contains};
+
+/// Logs the frames at `positions` of an 18-frame word as late, before log index `position`.
+fn append_late_word(session: &mut Session, position: u32, positions: std::ops::Range<u8>) {
+    let mut encoder = ScriptEncoder::new(1);
+    let frames = positions.map(|position| CallerFrame {
+        sequence: position.into(),
+        audio: encoder.encode_frame(&ScriptFrame::Caller(CallerWordFrame {
+            text: WordText::new("ceiling"),
+            mishearing: None,
+            position,
+            frame_count: 18,
+            score: 0.002,
+        })),
+        ..CallerFrame::new_zeroed()
+    });
+    session
+        .host
+        .append_media_record(Kind::LateFrames(LateFrames {
+            source: 0,
+            position,
+            frames: frames.collect::<Vec<_>>().as_bytes().to_vec().into(),
+        }));
+}
+
+fn start_with_late_word() -> Session {
+    let mut session = Session::start_with_open_claim();
+    let position = session.host.call.get_frame_count();
+    append_late_word(&mut session, position, 0..18);
+    session
+}
+
+#[test]
+fn late_word_is_requested_once_across_a_takeover_at_any_time() {
+    for delay_ms in (100..4_000).step_by(200) {
+        let mut session = start_with_late_word();
+        let start = session.get_time();
+        session.send_silence(delay_ms);
+        session.host.take_over(true, false);
+        session.send_silence(4_400);
+        let text = session.get_heard_text(start);
+        assert_eq!(text.matches("again?").count(), 1, "{delay_ms} ms: {text}");
+        assert_contains(&session.take_turn("the floor is ruined"), "anything else?");
+    }
+}
+
+#[test]
+fn turn_that_precedes_or_interrupts_the_request_is_asked_again() {
+    for delay_ms in (0..2_400).step_by(200) {
+        let mut session = start_with_late_word();
+        session.send_silence(delay_ms);
+        assert_contains(&session.take_turn("the floor is ruined"), "again");
+        assert_contains(&session.take_turn("the floor is ruined"), "anything else?");
+    }
+}
+
+#[test]
+fn word_that_is_partly_late_is_transcribed_after_a_takeover() {
+    let mut session = Session::start_with_open_claim();
+    session
+        .host
+        .append_media_record(Kind::SourceStarted(Default::default()));
+    session.send_word_part("ceiling", 0..8);
+    let position = session.host.call.get_frame_count();
+    session
+        .host
+        .append_media_record(Kind::LegStarted(LegStarted {
+            leg: 1,
+            ..Default::default()
+        }));
+    for _ in 0..2 {
+        session.send_silence(3_000);
+        session.host.take_over(true, false);
+    }
+    session.send_silence(500);
+    append_late_word(&mut session, position, 8..14);
+    session.send_silence(1_000);
+    let text = session.iter_records().find_map(|kind| match kind {
+        Kind::LateTranscript(late) => Some(late.words[0].text.as_str()),
+        _ => None,
+    });
+    assert_eq!(text, Some("ceiling"));
+}
+
+#[test]
+fn word_that_arrives_in_two_batches_is_transcribed() {
+    let mut session = Session::start_with_open_claim();
+    let position = session.host.call.get_frame_count();
+    for positions in [0..6, 8..14] {
+        append_late_word(&mut session, position, positions);
+        session.send_silence(1_000);
+    }
+    assert!(
+        session.iter_records().any(
+            |kind| matches!(kind, Kind::LateTranscript(late) if late.words[0].text == "ceiling")
+        )
+    );
+}
+
+#[test]
+fn word_from_before_an_offer_is_requested_after_its_outcome() {
+    let mut session = Session::start_after_offer();
+    append_late_word(&mut session, 1, 0..18);
+    session.send_silence(1_000);
+    assert_contains(&session.take_turn("yes"), "approve?");
+    session.send_silence(500);
+    session.say_sentence("yes");
+    session.wait_for_words("say that again?");
+    assert!(session.is_payout_released());
+}

@@ -1,0 +1,127 @@
+use std::time::Duration;
+
+use kiln_liveness::{CpuLimit, CpuPlan, LoopMeter, LoopSample, MIN_NODE_LIMIT, MachineSample};
+use kiln_protocol::Timestamp;
+
+const PLAN: CpuPlan = CpuPlan {
+    pass_duration: Duration::from_millis(10),
+    core_utilization: 0.8,
+    reserved_core_count: 0.0,
+};
+const OFFERED_CALL_COUNT: usize = 600;
+const FIXED_CORE_COUNT: f64 = 0.02;
+const CORES_PER_CALL: f64 = 0.0005;
+
+/// Offers a ramp of 30 s, and returns the calls that are admitted by its end.
+fn offer_calls(build_samples: impl Fn(f64) -> (LoopSample, Option<MachineSample>)) -> usize {
+    let (mut limit, mut call_count) = (CpuLimit::new(PLAN), 0_usize);
+    for _ in 0..120 {
+        let (event_loop, machine) = build_samples(call_count as f64);
+        limit.record_sample(call_count, event_loop, machine);
+        call_count =
+            (limit.get_limit() as usize).clamp(call_count, call_count + OFFERED_CALL_COUNT / 120);
+    }
+    call_count
+}
+
+/// Returns the calls of one of six nodes, of which `sharing_count` share `core_count` cores with other programs.
+fn fill_cores(core_count: u32, other_core_count: f64, sharing_count: f64) -> usize {
+    offer_calls(|call_count| {
+        let process_core_count = FIXED_CORE_COUNT + CORES_PER_CALL * call_count;
+        let busy_core_count = other_core_count + sharing_count * process_core_count;
+        let sample = MachineSample {
+            core_count,
+            idle_core_count: (f64::from(core_count) - busy_core_count).max(0.0),
+            process_core_count,
+            node_count: 6,
+        };
+        (LoopSample::default(), Some(sample))
+    })
+}
+
+#[test]
+fn nodes_on_a_shared_core_leave_a_fifth_of_their_cpu_time_idle() {
+    for available_core_count in [0.4, 0.8, 1.0] {
+        let call_count = fill_cores(1, 1.0 - available_core_count, 6.0);
+        let utilization =
+            6.0 * (FIXED_CORE_COUNT + CORES_PER_CALL * call_count as f64) / available_core_count;
+        assert!(
+            (0.75..0.83).contains(&utilization),
+            "available_core_count {available_core_count}, utilization {utilization}"
+        );
+    }
+}
+
+#[test]
+fn other_programs_and_nodes_on_other_cores_refuse_no_call_that_fits() {
+    assert_eq!(fill_cores(16, 16.0, 6.0), OFFERED_CALL_COUNT);
+    assert_eq!(fill_cores(1, 0.0, 1.0), OFFERED_CALL_COUNT);
+}
+
+#[test]
+fn ramp_to_85_percent_of_eight_shared_cores_is_not_slowed() {
+    assert_eq!(fill_cores(8, 0.0, 21.25), OFFERED_CALL_COUNT);
+}
+
+#[test]
+fn event_loop_limits_calls_by_its_cpu_time_and_by_late_passes() {
+    // With a CPU quota the cores are idle, and only the passes show the shortage.
+    for (cpu_quota, max_call_count, expected) in
+        [(1.0, 1000.0, 600..=600), (0.25, 500.0, 345..=355)]
+    {
+        let call_count = offer_calls(|call_count| {
+            let utilization = call_count / max_call_count;
+            let sample = LoopSample {
+                utilization,
+                run_share: cpu_quota * utilization,
+                pass_duration: Duration::from_millis(3).div_f64(1.0 - utilization),
+            };
+            (sample, None)
+        });
+        assert!(expected.contains(&call_count), "call_count {call_count}");
+    }
+    let build_samples = |call_count| {
+        let run_share = call_count / 500.0;
+        (
+            LoopSample {
+                run_share,
+                ..Default::default()
+            },
+            None,
+        )
+    };
+    assert!((450..=451).contains(&offer_calls(build_samples)));
+}
+
+#[test]
+fn late_loop_with_few_calls_keeps_a_minimum_limit() {
+    let mut limit = CpuLimit::new(PLAN);
+    let sample = LoopSample {
+        utilization: 1.0,
+        run_share: 0.1,
+        pass_duration: Duration::from_millis(100),
+    };
+    (0..40).for_each(|_| limit.record_sample(3, sample, None));
+    assert_eq!(limit.get_limit(), MIN_NODE_LIMIT);
+    assert!(limit.is_loop_busy() && limit.is_loop_saturated());
+}
+
+#[test]
+fn pass_is_all_time_but_the_recorded_waits() {
+    let mut meter = LoopMeter::new(Timestamp::ZERO);
+    let samples = [(200, 190), (400, 170), (800, 400)].map(|(time_ms, wait_ms)| {
+        meter.record_wait(Duration::from_millis(wait_ms));
+        let sample = meter.finish_pass(Timestamp::from_millis(time_ms), || {
+            Duration::from_millis(time_ms / 4)
+        })?;
+        Some((sample.utilization, sample.run_share, sample.pass_duration))
+    });
+    assert_eq!(
+        samples,
+        [
+            None,
+            Some((0.1, 0.0, Duration::from_millis(25))),
+            Some((0.0, 0.25, Duration::ZERO))
+        ]
+    );
+}

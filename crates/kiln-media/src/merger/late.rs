@@ -1,0 +1,148 @@
+//! Positions the frames that the log has passed, and moves them to records.
+
+use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::record::LateFrames;
+use kiln_protocol::record::record::Kind;
+use zerocopy::IntoBytes;
+
+use super::input::{Alignment, Input};
+use super::{Merger, OVERLAP_FRAME_COUNT};
+use crate::Effect;
+
+/// Records stay in the replicas' memory, so only two minutes of a call's late audio are kept.
+const MAX_LATE_FRAME_COUNT: usize = 6000;
+
+impl Merger {
+    /// Returns the position of a copy after the loss that its pending frames start with. A gateway
+    /// limits the placeholders of one loss, so the loss also covers the logged audio after them.
+    fn find_loss_end(&self, input: &Input) -> u32 {
+        let lost_count = (input.pending.iter())
+            .take_while(|pending| pending.digest.is_none())
+            .filter(|pending| pending.frame.has_flag(CallerFrame::LOST))
+            .count() as u32;
+        if lost_count == 0 {
+            return input.position;
+        }
+        let end_index = self
+            .find_next_gap(input.position)
+            .unwrap_or(self.mark.frame_count);
+        (input.position + lost_count..end_index)
+            .find(|index| {
+                (self.anchors)
+                    .binary_search_by_key(index, |anchor| anchor.index)
+                    .is_err()
+            })
+            .unwrap_or(end_index)
+    }
+
+    /// Returns a lower bound on the log index of a returning owner's audio of `rank`. It follows the
+    /// audio of lower ranks, and directly precedes that of the next higher one.
+    pub(super) fn find_return_position(&self, rank: u32) -> u32 {
+        let mut lower_inputs =
+            (self.inputs.iter()).filter(|input| !input.is_redundant && input.rank < Some(rank));
+        match self
+            .rank_gaps
+            .iter()
+            .find(|(logged_rank, _)| *logged_rank > rank)
+        {
+            Some((_, gap_index)) => *gap_index,
+            None if lower_inputs.any(|input| input.source == self.feed) => self.mark.frame_count,
+            None => 0,
+        }
+    }
+
+    /// Resolves pending frames that the log has passed.
+    pub(super) fn expire_pending_frames(&mut self, index: usize, effects: &mut Vec<Effect>) {
+        let input = &self.inputs[index];
+        if !input.is_aligned() || input.position < input.min_late_position {
+            let gap_index =
+                self.find_next_gap(input.estimate_position().max(input.min_late_position));
+            self.inputs[index].position = gap_index.unwrap_or(self.mark.frame_count);
+        } else if input.is_redundant && self.is_closed {
+            self.inputs[index].position = self.find_loss_end(input);
+        }
+        self.log_late_frames(index, self.inputs[index].pending.len(), effects);
+        let input = &mut self.inputs[index];
+        let is_behind_gap = input.is_aligned() && input.logged_offset.is_none();
+        // Only other audio, not a feed's fillers, shows that the samples of a copy differ.
+        let has_mismatch = self.content_end > input.start.1;
+        if input.is_redundant && !self.is_closed && !is_behind_gap && has_mismatch {
+            input.alignment = Alignment::Mismatched;
+            let overlap_start = self.mark.frame_count.saturating_sub(OVERLAP_FRAME_COUNT);
+            input.cursor = input.cursor.max(overlap_start);
+        }
+    }
+
+    /// Moves the first `frame_count` pending frames to records, one for each gap that they span.
+    pub(super) fn log_late_frames(
+        &mut self,
+        index: usize,
+        mut frame_count: usize,
+        effects: &mut Vec<Effect>,
+    ) {
+        while let Some((run_length, gap_index)) =
+            self.find_gap_end(&self.inputs[index], frame_count)
+        {
+            self.log_late_run(index, run_length, effects);
+            self.inputs[index].position = gap_index + 1;
+            frame_count -= run_length;
+        }
+        self.log_late_run(index, frame_count, effects);
+    }
+
+    /// Searches the first `frame_count` pending frames of `input` for the audio next to a gap that
+    /// precedes the anchors. Returns the offset and the log index of that frame.
+    fn find_gap_end(&self, input: &Input, frame_count: usize) -> Option<(usize, u32)> {
+        if !input.is_aligned() {
+            return None;
+        }
+        (self.gap_anchors.iter())
+            .filter(|anchor| (input.position..self.first_restored_index).contains(&anchor.index))
+            .find_map(|anchor| {
+                let mut frames = input.pending.range(..frame_count);
+                Some((
+                    frames.position(|frame| anchor.matches_frame(input, frame.digest))?,
+                    anchor.index,
+                ))
+            })
+    }
+
+    /// Moves the first `frame_count` pending frames to one record.
+    fn log_late_run(&mut self, index: usize, frame_count: usize, effects: &mut Vec<Effect>) {
+        let next_gap_index = self.find_next_gap(self.inputs[index].position);
+        let input = &mut self.inputs[index];
+        // The log may have these frames of a copy in another encoding, or before its anchors.
+        let is_unrelated = input.is_redundant
+            && match input.alignment {
+                Alignment::Unknown => {
+                    next_gap_index != Some(input.position)
+                        && self.content_end > input.start.1
+                        && (input.is_delivering || input.position < self.mark.frame_count)
+                }
+                Alignment::Aligned => false,
+                Alignment::Mismatched => true,
+            };
+        if input.is_aligned() && input.position < self.first_restored_index {
+            // Up to the next gap, these are probably duplicates that have no anchor.
+            let end_index = next_gap_index.unwrap_or(self.first_restored_index);
+            input.position = end_index.min(input.position + frame_count as u32);
+        }
+        let frames: Vec<CallerFrame> = (input.pending.drain(..frame_count))
+            .filter(|pending| match pending.digest {
+                Some(_) => !is_unrelated,
+                None => pending.frame.flags == 0 && !input.is_redundant,
+            })
+            .map(|pending| pending.frame)
+            .take(MAX_LATE_FRAME_COUNT.saturating_sub(self.late_frame_count))
+            .collect();
+        if !frames.is_empty() {
+            self.late_frame_count += frames.len();
+            let late = LateFrames {
+                source: input.source,
+                position: input.position,
+                frames: frames.as_bytes().to_vec().into(),
+            };
+            self.append_record(Kind::LateFrames(late), effects);
+        }
+    }
+}
