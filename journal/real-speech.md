@@ -1,8 +1,7 @@
 # Real speech
 
 The Python Whisper and Piper workers needed seven overrides and answered in 2 to 3 s. The goal was real
-speech from the plain binary, at the latency of the simulated stages. The recognizer here is Moonshine, which
-[Parakeet replaced](recognizer.md).
+speech from the plain binary, at the latency of the simulated stages.
 
 ## Scheduling
 

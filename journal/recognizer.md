@@ -1,5 +1,9 @@
 # The recognizer
 
+**Not shipped.** The swap was made for latency, took a download 36 times as large, and left no end-of-turn evidence.
+Kiln uses Moonshine. The commit "Fix late frames, apologies, read-backs and admission under faults" has the code.
+
+
 With Moonshine base, 24 spoken calls had a p90 of 2.8 to 4.9 s, and in noise half of the callers were paid. The late
 turns were dictations with a wrong digit count, and sentences that the model did not end with a full stop.
 

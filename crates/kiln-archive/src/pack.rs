@@ -264,7 +264,7 @@ impl Archive {
             match result {
                 Err(error) if error.is_data_loss() => {}
                 result => EncodedFrames::iter_groups(&result?)
-                    .for_each(|group| frames.extend(group.decode_frames(|_| {}))),
+                    .for_each(|group| frames.extend_from_slice(group.decode_frames(|_| {}))),
             }
         }
         Ok(frames)
@@ -340,7 +340,7 @@ fn decode_part(
     let mut content = slice_verified(path, content, 0..part.byte_count as usize, part.checksum)?;
     frames.clear();
     while let Some(group) = EncodedFrames::parse(&mut content) {
-        let _sent_frames = group.decode_frames(|frame| frames.push(*frame));
+        group.decode_frames(|frame| frames.push(*frame));
     }
     if frames.len() != part.frame_count as usize {
         return Err(build_corrupt_error(path, "frame_count mismatch"));

@@ -15,7 +15,7 @@ use crate::{ClusterFile, Host, ModelKind, Override, PortReservation};
 const MAX_LOCAL_CALLS: u32 = 200_000;
 // Each leaves room for the calls of a lost zone. `journal/density.md` has the measurements.
 const CALLS_PER_CONTROLLER: u32 = 2_000;
-const CALLS_PER_GATEWAY: u32 = 1_750;
+const CALLS_PER_GATEWAY: u32 = 770;
 const CALLS_PER_LOG_GROUP: u32 = 20_000;
 
 /// What to start on this machine.
@@ -122,7 +122,7 @@ fn plan_hosts(options: &LocalOptions, layout: &Layout) -> Result<Vec<Host>> {
     }
     let default_gateways = if options.has_gateways {
         // Carriers load the zones unevenly, which matters most with few gateways.
-        calls.div_ceil(CALLS_PER_GATEWAY) + 2
+        calls.div_ceil(CALLS_PER_GATEWAY) + 1
     } else {
         0
     };

@@ -106,7 +106,7 @@ mod tests {
     fn calls_move_only_from_a_saturated_gateway_and_to_one_that_is_not_busy() {
         let mut admission = Admission::new(&Settings::default());
         for (sample_count, utilization, call_count, expected_limit) in [
-            (1, 0.2, 500, 4_000),
+            (1, 0.2, 500, 10_000),
             (1, 1.0, 500, 500),
             (7, 1.0, 500, 500),
             (4, 1.0, 500, 450),

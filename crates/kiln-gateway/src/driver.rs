@@ -49,16 +49,6 @@ impl Driver {
         let rtp_ip = (listeners.sip).map_or(Ipv4Addr::LOCALHOST.into(), |address| address.ip());
         let mut ports = PortPool::new(rtp_ip, &settings.sip);
         if listeners.sip.is_some() {
-            if settings.sip.packet_ring
-                && let Err(error) = ports.enable_ring()
-            {
-                tracing::info!("sip.packet_ring is unavailable, so RTP takes more CPU: {error:#}");
-            }
-            if settings.sip.raw_socket
-                && let Err(error) = ports.enable_raw_socket()
-            {
-                tracing::info!("sip.raw_socket is unavailable, so RTP takes more CPU: {error}");
-            }
             ports.open_spare_ports(read_clock(), node.registry());
         }
         Self {

@@ -41,7 +41,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            max_calls: 4_000,
+            max_calls: 10_000,
             max_calls_per_second: 1000,
             max_connections: 4096,
             apology_file: None,
@@ -96,10 +96,6 @@ pub struct SipSettings {
     /// Sends no RTP while the agent is silent, which saves gateway CPU (`journal/rtp-ports.md`). It is
     /// off because some carriers then stop sending or hang up. Turn it on for one that is known not to.
     pub suppress_silence: bool,
-    /// Receives RTP through one ring instead of each call's socket, if the gateway has `CAP_BPF`.
-    pub packet_ring: bool,
-    /// Sends RTP through one raw socket instead of each call's socket, if the gateway has `CAP_NET_RAW`.
-    pub raw_socket: bool,
     /// Refuses calls that do not offer SRTP.
     pub require_srtp: bool,
     /// The SIP URI that transfers refer to.
@@ -132,8 +128,6 @@ impl Default for SipSettings {
             rtp_ports: [10_000, 19_999],
             share_rtp_ports: false,
             suppress_silence: false,
-            packet_ring: true,
-            raw_socket: true,
             require_srtp: false,
             transfer_to: None,
             tls: None,

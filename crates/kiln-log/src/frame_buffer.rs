@@ -424,7 +424,7 @@ fn decode_range(
                 frames.push(*frame);
             }
         });
-        sent_frames.extend(attached_frames.filter(|frame| range.contains(&{ frame.caller_index })));
+        sent_frames.extend_from_slice(slice_sent_frames(attached_frames, range.clone()));
     }
     (frames, sent_frames)
 }

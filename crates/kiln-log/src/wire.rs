@@ -21,8 +21,6 @@ const APPEND_TAG: u8 = 2;
 const RETRANSMISSION_TAG: u8 = 3;
 /// A journal entry that only the process which wrote it reads.
 pub(crate) const SPILL_TAG: u8 = 4;
-/// A journal entry that is an LZ4 block of length-delimited control messages.
-pub(crate) const COMPRESSED_TAG: u8 = 5;
 
 /// A peer violated the log protocol. The driver closes that connection.
 #[derive(Debug, thiserror::Error)]
@@ -104,17 +102,6 @@ pub(crate) fn encode_control(body: Body) -> Bytes {
         .encode(&mut buffer)
         .expect("a Vec has no capacity limit");
     buffer.into()
-}
-
-/// Decodes what follows [`COMPRESSED_TAG`].
-pub(crate) fn decompress_controls(block: &[u8]) -> Result<Vec<Body>, ProtocolError> {
-    let bytes = lz4_flex::block::decompress_size_prepended(block)
-        .map_err(|_| ProtocolError::Malformed("compressed block"))?;
-    let (mut remaining, mut bodies) = (&bytes[..], Vec::new());
-    while !remaining.is_empty() {
-        bodies.extend(Control::decode_length_delimited(&mut remaining)?.body);
-    }
-    Ok(bodies)
 }
 
 impl ReplicaStatus {

@@ -4,19 +4,15 @@
 //! group  = frame_count byte_count header* sent_frame* audio*
 //! header = played_frame_count increase (u8, below 255), client_clock_us increase (u16)
 //!        | 255, every field as a varint
-//! sent_frame = (caller_index increase (u8, below 255) | 255, every field as a varint), audio
 //! ```
 //!
-//! `byte_count` covers the headers and the [`SentFrame`]s, which release 0.1.0 did not write. The short
-//! forms are for a frame that has the next sequence number or index, and otherwise equal fields.
+//! `byte_count` covers the headers and the packed [`SentFrame`]s, which release 0.1.0 did not write.
+//! The short header is for a frame that has the next sequence number and otherwise equal fields.
 
-use std::iter::repeat_n;
+use prost::encoding::{decode_varint, encode_varint};
+use zerocopy::{FromZeros, IntoBytes};
 
-use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
-use zerocopy::FromZeros;
-
-use crate::Epoch;
-use crate::frame::{Audio, CallerFrame, FRAME_BYTES, SentFrame};
+use crate::frame::{Audio, CallerFrame, FRAME_BYTES, SentFrame, parse_packed};
 
 const FULL_HEADER: u8 = 255;
 
@@ -24,9 +20,7 @@ const FULL_HEADER: u8 = 255;
 #[inline]
 pub fn encode_frames(frames: &[CallerFrame], sent_frames: &[SentFrame], output: &mut Vec<u8>) {
     encode_varint(frames.len() as u64, output);
-    // Agent frames make `byte_count` two bytes long. Any other length moves the headers once.
-    let reserved = output.len()..output.len() + 1 + usize::from(!sent_frames.is_empty());
-    output.resize(reserved.end, 0);
+    let headers_start = output.len();
     let mut previous = None;
     for frame in frames {
         match previous.and_then(|previous| build_short_header(previous, frame)) {
@@ -35,19 +29,14 @@ pub fn encode_frames(frames: &[CallerFrame], sent_frames: &[SentFrame], output: 
         }
         previous = Some(frame);
     }
-    let mut previous = None;
-    for frame in sent_frames {
-        encode_sent_frame(previous, frame, output);
-        previous = Some(frame);
-    }
-    let byte_count = (output.len() - reserved.end) as u64;
-    if encoded_len_varint(byte_count) != reserved.len() {
-        output.splice(
-            reserved.clone(),
-            repeat_n(0, encoded_len_varint(byte_count)),
-        );
-    }
-    encode_varint(byte_count, &mut &mut output[reserved.start..]);
+    let headers_end = output.len();
+    encode_varint(
+        (headers_end - headers_start + size_of_val(sent_frames)) as u64,
+        output,
+    );
+    let varint_length = output.len() - headers_end;
+    output[headers_start..].rotate_right(varint_length);
+    output.extend_from_slice(sent_frames.as_bytes());
     for frame in frames {
         output.extend_from_slice(&frame.audio);
     }
@@ -77,48 +66,6 @@ fn encode_full_header(frame: &CallerFrame, output: &mut Vec<u8>) {
     encode_varint(frame.played_epoch.term.into(), output);
     encode_varint(frame.played_epoch.attempt.into(), output);
     encode_varint(frame.played_frame_count.into(), output);
-}
-
-#[inline]
-fn encode_sent_frame(previous: Option<&SentFrame>, frame: &SentFrame, output: &mut Vec<u8>) {
-    let SentFrame {
-        caller_index,
-        epoch,
-        index,
-        ..
-    } = *frame;
-    let increase = previous
-        .filter(|previous| (previous.epoch, previous.index.wrapping_add(1)) == (epoch, index))
-        .and_then(|previous| u8::try_from(caller_index.wrapping_sub(previous.caller_index)).ok())
-        .unwrap_or(FULL_HEADER);
-    output.push(increase);
-    if increase == FULL_HEADER {
-        for field in [caller_index, epoch.term, epoch.attempt, index] {
-            encode_varint(field.into(), output);
-        }
-    }
-    output.extend_from_slice(&frame.audio);
-}
-
-fn decode_sent_frames(mut bytes: &[u8]) -> impl Iterator<Item = SentFrame> {
-    let mut frame = SentFrame::new_zeroed();
-    std::iter::from_fn(move || {
-        let increase = *bytes.split_off_first()?;
-        if increase == FULL_HEADER {
-            let mut read_field = || u32::try_from(read_varint(&mut bytes)?).ok();
-            frame.caller_index = read_field()?;
-            frame.epoch = Epoch {
-                term: read_field()?,
-                attempt: read_field()?,
-            };
-            frame.index = read_field()?;
-        } else {
-            frame.caller_index = frame.caller_index.wrapping_add(increase.into());
-            frame.index = frame.index.wrapping_add(1);
-        }
-        frame.audio = bytes.split_off(..FRAME_BYTES)?.try_into().ok()?;
-        Some(frame)
-    })
 }
 
 /// Reads a varint and advances `bytes` past it. The usual short ones need no call.
@@ -180,10 +127,7 @@ impl<'a> EncodedFrames<'a> {
     /// Calls `visit` for each frame, and returns the agent's frames. A field that a malformed header
     /// lacks is 0.
     #[inline]
-    pub fn decode_frames<F: FnMut(&CallerFrame)>(
-        mut self,
-        mut visit: F,
-    ) -> impl Iterator<Item = SentFrame> + use<'a, F> {
+    pub fn decode_frames(mut self, mut visit: impl FnMut(&CallerFrame)) -> &'a [SentFrame] {
         let mut frame = CallerFrame::new_zeroed();
         for audio in self.audio {
             if let [played_increase, low, high, ref rest @ ..] = *self.headers
@@ -210,13 +154,13 @@ impl<'a> EncodedFrames<'a> {
             frame.audio = *audio;
             visit(&frame);
         }
-        decode_sent_frames(self.headers)
+        parse_packed(self.headers).unwrap_or_default()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use zerocopy::IntoBytes;
+    use zerocopy::FromBytes;
 
     use super::*;
 
@@ -231,24 +175,16 @@ mod tests {
         (0..frame_count).map(build_frame).collect()
     }
 
-    fn build_sent_frames(frame_count: u32) -> Vec<SentFrame> {
-        let build_frame = |index: u32| SentFrame {
-            caller_index: index / 2,
-            index,
-            audio: [index as u8; FRAME_BYTES],
-            ..SentFrame::new_zeroed()
-        };
-        (0..frame_count).map(build_frame).collect()
-    }
-
     /// Returns the encoded length.
-    fn check_round_trip(frames: &[CallerFrame], sent_frames: &[SentFrame]) -> usize {
+    fn check_round_trip(frames: &[CallerFrame], sent_count: usize) -> usize {
         let (mut encoded, mut decoded) = (Vec::new(), Vec::new());
-        encode_frames(frames, sent_frames, &mut encoded);
+        let sent_frames =
+            vec![SentFrame::read_from_bytes(&[7; size_of::<SentFrame>()]).unwrap(); sent_count];
+        encode_frames(frames, &sent_frames, &mut encoded);
         let mut remaining = &encoded[..];
         let group = EncodedFrames::parse(&mut remaining).unwrap();
         assert_eq!(
-            Vec::from_iter(group.decode_frames(|frame| decoded.push(*frame))),
+            group.decode_frames(|frame| decoded.push(*frame)),
             sent_frames
         );
         assert_eq!((&decoded[..], remaining.len()), (frames, 0));
@@ -259,21 +195,8 @@ mod tests {
     #[test]
     fn regular_frame_has_a_three_byte_header() {
         let [_, one, four, _] =
-            [0, 1, 4, 500].map(|count| check_round_trip(&build_regular_frames(count), &[]));
+            [0, 1, 4, 500].map(|count| check_round_trip(&build_regular_frames(count), 0));
         assert_eq!(four - one, 3 * (FRAME_BYTES + 3));
-    }
-
-    #[test]
-    fn agent_frames_have_one_byte_headers_and_keep_every_value() {
-        let [one, four] = [1, 4].map(|count| check_round_trip(&[], &build_sent_frames(count)));
-        assert_eq!(four - one, 3 * (FRAME_BYTES + 1));
-        for offset in 0..std::mem::offset_of!(SentFrame, audio) {
-            for value in 0..=u8::MAX {
-                let mut frames = build_sent_frames(3);
-                frames[1].as_mut_bytes()[offset] = value;
-                check_round_trip(&build_regular_frames(2), &frames);
-            }
-        }
     }
 
     #[test]
@@ -282,7 +205,7 @@ mod tests {
             for value in 0..=u8::MAX {
                 let mut frames = build_regular_frames(3);
                 frames[1].as_mut_bytes()[offset] = value;
-                check_round_trip(&frames, &build_sent_frames(u32::from(value) / 2));
+                check_round_trip(&frames, usize::from(value) / 2);
             }
         }
     }

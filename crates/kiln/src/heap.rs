@@ -2,16 +2,14 @@
 //! share of every role's CPU time in a virtual machine. See `journal/heap.md`.
 //!
 //! Workers use the system allocator instead of mimalloc, because huge pages would multiply their memory.
-//! Those with speech models switch with [`enable_huge_pages`].
 
 #![allow(unsafe_code)]
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use libmimalloc_sys::{mi_any_heap_contains, mi_option_purge_delay, mi_option_set_default};
+use libmimalloc_sys::{mi_option_purge_delay, mi_option_set_default};
 use mimalloc::MiMalloc;
 use rustix::fs::{Mode, OFlags};
 
@@ -43,14 +41,7 @@ static IS_WORKER: LazyLock<bool> = LazyLock::new(|| {
     buffer[..length].split(|byte| *byte == 0).nth(1) == Some(b"worker")
 });
 
-static HAS_SWITCHED: AtomicBool = AtomicBool::new(false);
-
 struct Allocator;
-
-/// Makes a worker's later allocations with mimalloc. Huge pages more than halve recognition time.
-pub(crate) fn enable_huge_pages() {
-    HAS_SWITCHED.store(true, Ordering::Relaxed);
-}
 
 /// Configures the allocator before the process starts a second thread.
 ///
@@ -105,21 +96,14 @@ fn touch_memory(byte_count: usize, pause: Duration) {
     })));
 }
 
-/// Calls a method of the allocator that made `$block`, or else of the one for new blocks.
+/// Calls a method of this process's allocator.
 macro_rules! call_backend {
-    ($method:ident $arguments:tt $(, $block:ident)?) => {
-        if !*IS_WORKER
-            || (HAS_SWITCHED.load(Ordering::Relaxed) $(&& mi_any_heap_contains($block.cast()))?)
-        {
-            MiMalloc.$method $arguments
-        } else {
-            System.$method $arguments
-        }
+    ($method:ident $arguments:tt) => {
+        if *IS_WORKER { System.$method $arguments } else { MiMalloc.$method $arguments }
     };
 }
 
-// SAFETY: `IS_WORKER` never changes and `HAS_SWITCHED` is never cleared, so each block returns to the
-// allocator that made it.
+// SAFETY: `IS_WORKER` never changes, so each block returns to the allocator that made it.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
@@ -133,12 +117,12 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe { call_backend!(dealloc(block, layout), block) }
+        unsafe { call_backend!(dealloc(block, layout)) }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        unsafe { call_backend!(realloc(block, layout, new_size), block) }
+        unsafe { call_backend!(realloc(block, layout, new_size)) }
     }
 }
 

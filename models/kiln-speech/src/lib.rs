@@ -1,4 +1,4 @@
-//! Real speech on CPUs: `asr` with Parakeet and Silero, and `tts` with Piper.
+//! Real speech on CPUs: `asr` with Moonshine and Silero, and `tts` with Piper.
 //!
 //! A [`ModelStore`] holds the weights. [`Recognizer`] and [`Synthesizer`] work in short steps, which
 //! a [`SpeechModel`] schedules on its threads for a worker. See `docs/real-models.md`.

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use rten::{Model, ModelOptions, RunOptions, ThreadPool, Value, ValueOrView};
 use serde::de::DeserializeOwned;
 
-pub(crate) fn describe_damage(path: &Path) -> String {
+fn describe_damage(path: &Path) -> String {
     format!(
         "cannot load {}; delete it to download it again",
         path.display()

@@ -10,8 +10,8 @@ use sha2::{Digest, Sha256};
 
 const DEFAULT_ENDPOINT: &str = "https://huggingface.co";
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
-const PARAKEET_REVISION: &str =
-    "nvidia/parakeet-ctc-0.6b/resolve/ad09ba1cc62743fbc9814de5d2016fca9096485a";
+const MOONSHINE_REVISION: &str =
+    "onnx-community/moonshine-base-ONNX/resolve/b1e9b6aae3c3c7298f10c3798393fdf38e8fbbad";
 const PIPER_REVISION: &str =
     "rhasspy/piper-voices/resolve/787e2bde51f316fdd6727dbe37b765f37c766413";
 
@@ -22,15 +22,20 @@ pub(crate) struct ModelFile {
     sha256: &'static str,
 }
 
-pub(crate) const PARAKEET_WEIGHTS: ModelFile = ModelFile {
-    revision: PARAKEET_REVISION,
-    path: "model.safetensors",
-    sha256: "a1f5b1d2bc66d4a812a1c8ea48a9aa8678f863e1bd3ecbec3c75abd720897fda",
+pub(crate) const MOONSHINE_ENCODER: ModelFile = ModelFile {
+    revision: MOONSHINE_REVISION,
+    path: "onnx/encoder_model_quantized.onnx",
+    sha256: "1dd9ab0a7f987113d30affcba5a068d11c8f90fa0223caa3e491ade431ad9751",
 };
-pub(crate) const PARAKEET_TOKENIZER: ModelFile = ModelFile {
-    revision: PARAKEET_REVISION,
+pub(crate) const MOONSHINE_DECODER: ModelFile = ModelFile {
+    revision: MOONSHINE_REVISION,
+    path: "onnx/decoder_model_merged_quantized.onnx",
+    sha256: "cc9f3cd6698a369c6008b41aa60aa3fb3322e7f03c9bdf19d8e6b7200afca4f3",
+};
+pub(crate) const MOONSHINE_TOKENIZER: ModelFile = ModelFile {
+    revision: MOONSHINE_REVISION,
     path: "tokenizer.json",
-    sha256: "f3f1dd45c3889ed2b5bf67180caf05f51d7d7e4948c20e5f24d8c24df9cc47aa",
+    sha256: "7b913404bdd039af4756783218af4440bc07fb7d6d8258d677e34f95b3ec416f",
 };
 /// Every [`Voice`] has the phoneme ids of this file.
 pub(crate) const PIPER_CONFIG: ModelFile = ModelFile {
@@ -102,8 +107,9 @@ impl ModelStore {
     /// Downloads the missing files that a cluster needs.
     pub fn fetch_cluster_models(&self) -> Result<()> {
         [
-            PARAKEET_WEIGHTS,
-            PARAKEET_TOKENIZER,
+            MOONSHINE_ENCODER,
+            MOONSHINE_DECODER,
+            MOONSHINE_TOKENIZER,
             PIPER_CONFIG,
             Voice::AGENT.file,
         ]
@@ -113,8 +119,7 @@ impl ModelStore {
 
     pub(crate) fn fetch_file(&self, file: ModelFile) -> Result<PathBuf> {
         let name = file.path.rsplit('/').next().unwrap_or(file.path);
-        // Different models have files of the same name.
-        let path = self.directory.join(format!("{}-{name}", &file.sha256[..8]));
+        let path = self.directory.join(name);
         if !path.exists() {
             let url = format!(
                 "{}/{}/{}",

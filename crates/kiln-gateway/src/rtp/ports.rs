@@ -4,21 +4,19 @@
 //! packets to another call. With `sip.share_rtp_ports`, a packet's source address selects its call
 //! instead, and one `recvmmsg` serves many calls.
 
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::rc::Rc;
 use std::time::Duration;
 
 use kiln_protocol::Timestamp;
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
+use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg};
 use rustc_hash::FxHashMap;
-use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 use socket2::SockRef;
 
-use super::raw_socket::RawSocket;
-use super::reader::SocketReader;
-use super::ring::{OverflowQueue, PacketRing};
 use super::{Datagram, RemoteMedia};
 use crate::SipSettings;
 use crate::media::RtpPort;
@@ -28,6 +26,11 @@ pub(crate) const FIRST_PORT_TOKEN: usize = 1 << 30;
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 /// The kernel's memory for about four seconds of one call's packets.
 const BUFFER_BYTES_PER_CALL: usize = 256 << 10;
+const BATCH_SIZE: usize = 32;
+/// The number of batches read from one socket before the others get their turn.
+const MAX_BATCHES_PER_READ: usize = 16;
+/// Holds 200 ms of G.711 with headers and an authentication tag.
+const MAX_PACKET_BYTES: usize = 2048;
 /// How long a route must have had no call and no packet, so that no call gets another's audio.
 const ROUTE_REUSE_DELAY: Duration = Duration::from_secs(2);
 /// Bounds the memory that packets from unknown addresses can use.
@@ -49,22 +52,11 @@ pub(crate) struct Port {
     pub number: u16,
     pub rtp_socket: UdpSocket,
     pub rtcp_socket: UdpSocket,
-    /// Present if `rtp_socket` delivers to the ring.
-    overflow_queue: Option<OverflowQueue>,
-    raw_socket: Option<Rc<RawSocket>>,
 }
 
 impl RtpPort for Port {
     /// A failed send is a lost packet, which the peer sees in the sequence numbers.
     fn send_datagram(&self, datagram: Datagram) {
-        let number = self.number + u16::from(datagram.is_rtcp_port);
-        if let Some(socket) = &self.raw_socket
-            && socket
-                .send_packet(number, datagram.destination, datagram.bytes)
-                .is_some()
-        {
-            return;
-        }
         let socket = if datagram.is_rtcp_port {
             &self.rtcp_socket
         } else {
@@ -74,10 +66,7 @@ impl RtpPort for Port {
     }
 
     fn read_drop_count(&self) -> u32 {
-        match &self.overflow_queue {
-            Some(queue) => queue.count_undelivered_packets(),
-            None => kiln_net::read_drop_count(&self.rtp_socket).unwrap_or_default(),
-        }
+        kiln_net::read_drop_count(&self.rtp_socket).unwrap_or_default()
     }
 }
 
@@ -116,45 +105,13 @@ pub(crate) struct PortPool {
     used_port_count: usize,
     /// By call index.
     assignments: FxHashMap<usize, Assignment>,
-    routes: Routes,
-    next_expiry_at: Timestamp,
-    reader: SocketReader,
-    ring: Option<PacketRing>,
-    raw_socket: Option<Rc<RawSocket>>,
-    /// The index in `entries` of each RTP port.
-    indexes_by_number: FxHashMap<u16, u16>,
-}
-
-#[derive(Default)]
-struct Routes {
-    call_indexes: FxHashMap<Route, usize>,
+    /// The call index of each route.
+    routes: FxHashMap<Route, usize>,
     /// When each route without a call can be used again. Port 0 stands for any of an IP address.
-    blocked_until: FxHashMap<Route, Timestamp>,
-}
-
-impl Routes {
-    /// Returns the call index for a packet on `route`, or blocks the route if it has none.
-    #[inline]
-    fn route_packet(
-        &mut self,
-        now: Timestamp,
-        entry: &mut PortEntry,
-        route: Route,
-    ) -> Option<usize> {
-        let call_index = match entry.usage {
-            Usage::Owned { call_index } => Some(call_index),
-            Usage::Shared { .. } => self.call_indexes.get(&route).copied(),
-        };
-        if call_index.is_none() {
-            entry.quiet_at = now + ROUTE_REUSE_DELAY;
-            if self.blocked_until.len() < MAX_BLOCKED_ROUTE_COUNT {
-                let routes = [route, (route.0, (route.1.ip(), 0).into())];
-                self.blocked_until
-                    .extend(routes.map(|route| (route, entry.quiet_at)));
-            }
-        }
-        call_index
-    }
+    blocked_routes: FxHashMap<Route, Timestamp>,
+    next_expiry_at: Timestamp,
+    headers: MultiHeaders<SockaddrStorage>,
+    buffers: Box<[[u8; MAX_PACKET_BYTES]; BATCH_SIZE]>,
 }
 
 impl PortPool {
@@ -166,25 +123,12 @@ impl PortPool {
             entries: Vec::new(),
             used_port_count: 0,
             assignments: FxHashMap::default(),
-            routes: Routes::default(),
+            routes: FxHashMap::default(),
+            blocked_routes: FxHashMap::default(),
             next_expiry_at: Timestamp::ZERO,
-            reader: SocketReader::new(),
-            ring: None,
-            raw_socket: None,
-            indexes_by_number: FxHashMap::default(),
+            headers: MultiHeaders::preallocate(BATCH_SIZE, None),
+            buffers: Box::new([[0; MAX_PACKET_BYTES]; BATCH_SIZE]),
         }
-    }
-
-    /// Lets the ports that are opened from now on deliver to [`Self::receive_ring_packets`].
-    pub fn enable_ring(&mut self) -> anyhow::Result<()> {
-        self.ring = Some(PacketRing::load(self.ip)?);
-        Ok(())
-    }
-
-    /// Lets the ports that are opened from now on send through one raw socket.
-    pub fn enable_raw_socket(&mut self) -> io::Result<()> {
-        self.raw_socket = Some(Rc::new(RawSocket::open(self.ip)?));
-        Ok(())
     }
 
     /// Returns the port for a call with `remote`, which is its current port if possible.
@@ -204,14 +148,13 @@ impl PortPool {
         }
         if now >= self.next_expiry_at {
             self.next_expiry_at = now + ROUTE_REUSE_DELAY;
-            self.routes.blocked_until.retain(|_, end| *end > now);
+            self.blocked_routes.retain(|_, end| *end > now);
         }
         let shared_remote =
             remote.filter(|remote| self.shares_ports && !remote.rtp_address.ip().is_unspecified());
         let current_index = self.release_port(now, call_index).filter(|index| {
             shared_remote.is_some()
-                && list_routes(*index, remote)
-                    .all(|route| !self.routes.call_indexes.contains_key(&route))
+                && list_routes(*index, remote).all(|route| !self.routes.contains_key(&route))
         });
         // Filling the lowest ports first makes the batches large.
         let Some(port_index) = current_index.or_else(|| {
@@ -223,7 +166,6 @@ impl PortPool {
         };
         let routes: Vec<Route> = list_routes(port_index, shared_remote).collect();
         self.routes
-            .call_indexes
             .extend(routes.iter().map(|route| (*route, call_index)));
         self.assignments
             .insert(call_index, Assignment { port_index, routes });
@@ -245,10 +187,9 @@ impl PortPool {
     ) -> bool {
         let entry = &self.entries[port_index];
         let is_free = |route: Route| {
-            !self.routes.call_indexes.contains_key(&route)
+            !self.routes.contains_key(&route)
                 && self
-                    .routes
-                    .blocked_until
+                    .blocked_routes
                     .get(&route)
                     .is_none_or(|end| *end <= now)
         };
@@ -274,14 +215,15 @@ impl PortPool {
     /// Leaves the ports of a past peak to other gateways on the host. Calls fill the first entries.
     fn close_surplus_ports(&mut self, now: Timestamp) {
         while self.entries.len() > self.used_port_count + 2 * self.count_spare_ports()
-            && let Some(entry) = self.entries.pop_if(|entry| {
-                entry.usage == Usage::FREE
-                    && entry.usable_at + ROUTE_REUSE_DELAY <= now
-                    && entry.quiet_at <= now
-            })
-        {
-            self.indexes_by_number.remove(&entry.port.number);
-        }
+            && self
+                .entries
+                .pop_if(|entry| {
+                    entry.usage == Usage::FREE
+                        && entry.usable_at + ROUTE_REUSE_DELAY <= now
+                        && entry.quiet_at <= now
+                })
+                .is_some()
+        {}
     }
 
     fn count_spare_ports(&self) -> usize {
@@ -293,10 +235,8 @@ impl PortPool {
         self.close_surplus_ports(now);
         let assignment = self.assignments.remove(&call_index)?;
         for route in assignment.routes {
-            self.routes.call_indexes.remove(&route);
-            self.routes
-                .blocked_until
-                .insert(route, now + ROUTE_REUSE_DELAY);
+            self.routes.remove(&route);
+            self.blocked_routes.insert(route, now + ROUTE_REUSE_DELAY);
         }
         let entry = &mut self.entries[assignment.port_index];
         entry.quiet_at = now + ROUTE_REUSE_DELAY;
@@ -308,24 +248,8 @@ impl PortPool {
         Some(assignment.port_index)
     }
 
-    /// Passes each packet of the ring, with its call's index if it has one and its source, to
-    /// `handle_packet`. They are older than those in the sockets that an earlier poll has reported.
-    pub fn receive_ring_packets(
-        &mut self,
-        now: Timestamp,
-        mut handle_packet: impl FnMut(Option<usize>, SocketAddr, &[u8]),
-    ) {
-        let Some(ring) = &mut self.ring else { return };
-        ring.read_packets(|number, source, packet| {
-            if let Some(&index) = self.indexes_by_number.get(&number) {
-                let route = (get_tokens(index.into())[0], source);
-                let entry = &mut self.entries[usize::from(index)];
-                handle_packet(self.routes.route_packet(now, entry, route), source, packet);
-            }
-        });
-    }
-
-    /// The same for one socket. Returns whether more packets may be waiting.
+    /// Passes each waiting packet, with its call's index if it has one and its source, to `handle_packet`.
+    /// Returns whether more may be waiting.
     pub fn receive_packets(
         &mut self,
         now: Timestamp,
@@ -336,24 +260,59 @@ impl PortPool {
         let Some(entry) = self.entries.get_mut(socket_index / 2) else {
             return false;
         };
-        let (port, is_rtp) = (entry.port.clone(), socket_index.is_multiple_of(2));
-        let socket = if is_rtp {
-            &port.rtp_socket
+        let (port, usage) = (&entry.port, entry.usage);
+        // Preparing a header has a cost, and a call's own port seldom has more than one packet.
+        let mut batch_size = if matches!(usage, Usage::Owned { .. }) {
+            2
         } else {
-            &port.rtcp_socket
+            BATCH_SIZE
         };
-        let is_shared = matches!(entry.usage, Usage::Shared { .. });
-        let mut read_socket = || {
-            self.reader
-                .read_packets(socket, is_shared, |source, packet| {
-                    let call_index = self.routes.route_packet(now, entry, (token, source));
-                    handle_packet(packet.and(call_index), source, packet.unwrap_or_default());
-                })
-        };
-        match &port.overflow_queue {
-            Some(queue) if is_rtp => queue.track_read(read_socket),
-            _ => read_socket().1,
+        let descriptor = [&port.rtp_socket, &port.rtcp_socket][socket_index % 2].as_raw_fd();
+        for _ in 0..MAX_BATCHES_PER_READ {
+            let mut slices = self
+                .buffers
+                .each_mut()
+                .map(|buffer| [IoSliceMut::new(buffer)]);
+            let Ok(messages) = recvmmsg(
+                descriptor,
+                &mut self.headers,
+                &mut slices[..batch_size],
+                MsgFlags::MSG_DONTWAIT,
+                None,
+            ) else {
+                return false;
+            };
+            let mut packet_count = 0;
+            for message in messages {
+                packet_count += 1;
+                let Some(source) = message.address.as_ref().and_then(convert_address) else {
+                    continue;
+                };
+                let call_index = match usage {
+                    Usage::Owned { call_index } => Some(call_index),
+                    Usage::Shared { .. } => self.routes.get(&(token, source)).copied(),
+                };
+                if call_index.is_none() {
+                    entry.quiet_at = now + ROUTE_REUSE_DELAY;
+                    if self.blocked_routes.len() < MAX_BLOCKED_ROUTE_COUNT {
+                        let sources = [source, (source.ip(), 0).into()];
+                        self.blocked_routes
+                            .extend(sources.map(|source| ((token, source), entry.quiet_at)));
+                    }
+                }
+                let call_index =
+                    call_index.filter(|_| !message.flags.contains(MsgFlags::MSG_TRUNC));
+                handle_packet(
+                    call_index,
+                    source,
+                    message.iovs().next().unwrap_or_default(),
+                );
+            }
+            if packet_count < std::mem::replace(&mut batch_size, BATCH_SIZE) {
+                return false;
+            }
         }
+        true
     }
 
     /// Binds a pair of ports, at random because gateways may share a host.
@@ -380,17 +339,9 @@ impl PortPool {
             let socket = SockRef::from(&rtp_socket);
             socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
             let capacity = socket.recv_buffer_size()?.div_ceil(BUFFER_BYTES_PER_CALL);
-            // With "don't fragment", the kernel need not draw an identifier for each packet.
-            set_ip_mtu_discover(&rtp_socket, Ipv4PathMtuDiscovery::DO)?;
-            let overflow_queue = (self.ring.as_mut())
-                .map(|ring| ring.attach_socket(&rtp_socket))
-                .transpose()?;
-            self.indexes_by_number.insert(number, index as u16);
             self.entries.push(PortEntry {
                 port: Rc::new(Port {
                     number,
-                    overflow_queue,
-                    raw_socket: self.raw_socket.clone(),
                     rtp_socket,
                     rtcp_socket,
                 }),
@@ -418,6 +369,15 @@ fn list_routes(port_index: usize, remote: Option<&RemoteMedia>) -> impl Iterator
             .into_iter()
             .zip([remote.rtp_address, remote.rtcp_address])
     })
+}
+
+fn convert_address(address: &SockaddrStorage) -> Option<SocketAddr> {
+    match address.as_sockaddr_in() {
+        Some(address) => Some((address.ip(), address.port()).into()),
+        None => address
+            .as_sockaddr_in6()
+            .map(|address| (address.ip(), address.port()).into()),
+    }
 }
 
 #[cfg(test)]

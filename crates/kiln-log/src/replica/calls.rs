@@ -16,9 +16,7 @@ use crate::frame_buffer::EVICTED_BLOCK_FRAMES;
 use crate::incarnation::Origin;
 use crate::run::{Payload, Run};
 use crate::stored_log::StoredLog;
-use crate::wire::{
-    Body, COMPRESSED_TAG, CleanStop, Message, SPILL_TAG, decode_message, decompress_controls,
-};
+use crate::wire::{Body, CleanStop, Message, SPILL_TAG, decode_message};
 use crate::{ProtocolError, ReplicaSettings};
 
 /// About five minutes of calls at 40,000 concurrent calls in one group.
@@ -134,18 +132,10 @@ impl Backing for ReplayedJournal {
 impl Replay {
     /// Applies the next blob of the journals.
     pub fn apply_blob(&mut self, kind: JournalKind, location: Location, blob: &[u8]) {
-        let mut apply_message = |message| self.apply_message(kind, location, message);
-        let result = match blob {
-            [SPILL_TAG, ..] => Ok(()),
-            [COMPRESSED_TAG, block @ ..] => decompress_controls(block).and_then(|bodies| {
-                bodies
-                    .into_iter()
-                    .map(Message::Control)
-                    .try_for_each(apply_message)
-            }),
-            _ => decode_message(Bytes::copy_from_slice(blob)).and_then(&mut apply_message),
-        };
-        if let Err(error) = result {
+        if blob.first() != Some(&SPILL_TAG)
+            && let Err(error) = decode_message(Bytes::copy_from_slice(blob))
+                .and_then(|message| self.apply_message(kind, location, message))
+        {
             tracing::warn!(?kind, ?location, %error, "skipped an invalid journal entry");
         }
     }

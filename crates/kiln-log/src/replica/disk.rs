@@ -5,14 +5,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use kiln_protocol::Timestamp;
 use kiln_store::{Event, JournalPair, Location, Position};
-use prost::Message;
 use zerocopy::IntoBytes;
 
 use super::HEARTBEAT_INTERVAL;
 use crate::extent::{AddressMap, Extents};
-use crate::wire::{
-    BatchHeader, Body, COMPRESSED_TAG, CallState, Control, SPILL_TAG, encode_control,
-};
+use crate::wire::{BatchHeader, Body, CallState, SPILL_TAG, encode_control};
 
 /// The longest time that archived data stays in the active segment of a journal with little traffic.
 const SEAL_INTERVAL: Duration = Duration::from_secs(60);
@@ -22,8 +19,6 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const OVERLOAD_DURATION: Duration = Duration::from_millis(1500);
 /// For this long afterwards, one slow sync overloads it again.
 const OVERLOAD_HOLD: Duration = Duration::from_secs(4);
-/// Checkpoints of many calls are compressed together, because their records are alike.
-const CHECKPOINT_BLOCK_BYTES: usize = 128 << 10;
 
 /// The lowest segments that any call needs.
 pub(super) struct NeededSegments {
@@ -37,8 +32,6 @@ pub(super) struct Disk {
     /// Totals of appended bytes.
     pub entry_bytes: u64,
     pub checkpoint_bytes: u64,
-    /// Checkpoints that are not yet compressed and appended.
-    checkpoint_block: Vec<u8>,
     /// Applies once the checkpoint journal is synced to the position.
     pending_deletion: Option<(Position, NeededSegments)>,
     seal_deadlines: [Timestamp; 2],
@@ -60,7 +53,6 @@ impl Disk {
             addresses,
             entry_bytes: 0,
             checkpoint_bytes: 0,
-            checkpoint_block: Vec::new(),
             pending_deletion: None,
             seal_deadlines: [now; 2],
             checked_position: Position::default(),
@@ -127,25 +119,8 @@ impl Disk {
     }
 
     pub fn append_checkpoint(&mut self, body: Body) {
-        (Control { body: Some(body) })
-            .encode_length_delimited(&mut self.checkpoint_block)
-            .expect("a Vec has no capacity limit");
-        if self.checkpoint_block.len() >= CHECKPOINT_BLOCK_BYTES {
-            self.append_checkpoint_block();
-        }
-    }
-
-    fn append_checkpoint_block(&mut self) {
-        if !self.checkpoint_block.is_empty() {
-            let block = lz4_flex::block::compress_prepend_size(&self.checkpoint_block);
-            let location = self
-                .journals
-                .checkpoints
-                .append(&[&[COMPRESSED_TAG], &block]);
-            self.checkpoint_bytes += u64::from(location.length);
-            self.checkpoint_block.clear();
-            self.checkpoint_block.shrink_to(CHECKPOINT_BLOCK_BYTES * 2);
-        }
+        let location = self.journals.checkpoints.append(&[&encode_control(body)]);
+        self.checkpoint_bytes += u64::from(location.length);
     }
 
     /// Returns the next completion of either journal.
@@ -215,7 +190,6 @@ impl Disk {
 
     /// Deletes the segments below `needed` once the checkpoints that replace them are synced.
     pub fn schedule_deletion(&mut self, needed: NeededSegments) {
-        self.append_checkpoint_block();
         self.pending_deletion = Some((self.journals.checkpoints.commit(), needed));
     }
 

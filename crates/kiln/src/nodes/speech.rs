@@ -44,7 +44,6 @@ pub(super) fn run_worker(
         load_settings(&context.config)?,
         open_store(&context.config)?,
     );
-    crate::heap::enable_huge_pages();
     let node = context.start_node()?;
     let handle = node.handle();
     let wake_worker = move || handle.wake();

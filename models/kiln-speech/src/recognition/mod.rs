@@ -1,10 +1,7 @@
 //! Speech recognition.
 
-mod conformer;
-mod decoder;
-mod features;
-mod layers;
-mod parakeet;
+mod digits;
+mod moonshine;
 mod silero;
 mod stream;
 #[cfg(test)]
@@ -19,8 +16,7 @@ use kiln_audio::{FRAME_BYTES, SAMPLE_RATE_HZ};
 use kiln_protocol::node::Stage;
 use kiln_protocol::worker::{Request, StreamAudio, request, response};
 
-use self::decoder::{DecodedWord, Dictation};
-use self::parakeet::{Inference, Parakeet};
+use self::moonshine::{Decoding, Hints, Moonshine};
 use self::silero::Detection;
 use self::stream::{Backend, Stream};
 use crate::executor::{Engine, Job};
@@ -32,10 +28,10 @@ const STREAMS_PER_THREAD: u32 = 6;
 /// A recording is transcribed in parts that this many silent frames separate.
 const SEPARATOR_FRAMES: usize = 25;
 
-/// Parakeet and the Silero voice detector.
+/// Moonshine base and the Silero voice detector.
 #[derive(Clone)]
 pub struct Recognizer {
-    parakeet: Arc<Parakeet>,
+    moonshine: Arc<Moonshine>,
     detector: Arc<rten::Model>,
 }
 
@@ -43,7 +39,7 @@ impl Recognizer {
     /// Loads the models from `store`.
     pub fn load(store: &ModelStore) -> Result<Self> {
         Ok(Self {
-            parakeet: Arc::new(Parakeet::load(store)?),
+            moonshine: Arc::new(Moonshine::load(store)?),
             detector: Arc::new(silero::load_detector()?),
         })
     }
@@ -97,7 +93,7 @@ impl Recognizer {
 }
 
 impl Backend for Recognizer {
-    type Inference = Inference;
+    type Decoding = Decoding;
 
     fn detect_speech(
         &self,
@@ -108,16 +104,12 @@ impl Backend for Recognizer {
         detection.scan_samples(&self.detector, runner, samples)
     }
 
-    fn start_inference(&self, samples: &[f32]) -> Inference {
-        self.parakeet.start_inference(samples)
+    fn encode_audio(&self, runner: &Runner, samples: &[f32], hints: Hints) -> Result<Decoding> {
+        self.moonshine.encode_audio(runner, samples, hints)
     }
 
-    fn advance_inference(
-        &self,
-        inference: &mut Inference,
-        dictation: Dictation,
-    ) -> Option<Vec<DecodedWord>> {
-        self.parakeet.advance_inference(inference, dictation)
+    fn decode_token(&self, runner: &Runner, decoding: &mut Decoding) -> Result<Option<String>> {
+        self.moonshine.decode_token(runner, decoding)
     }
 }
 

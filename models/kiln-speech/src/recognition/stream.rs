@@ -9,39 +9,33 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use kiln_audio::g711::decode_frame;
 use kiln_audio::{FRAME_BYTES, SILENT_FRAME};
-use kiln_protocol::dialogue::AnswerKind;
 use kiln_protocol::worker::{AsrRequest, StreamAudio, Transcript, Word, response};
 
-use super::decoder::{DecodedWord, Dictation};
-use super::parakeet::{MAX_PASS_FRAMES, convert_position_to_frame};
+use super::moonshine::Hints;
 use super::silero::{Detection, WINDOW_SAMPLES};
 use crate::executor::{Job, Progress, StepContext};
 use crate::runtime::Runner;
 
 /// Two minutes, which exceeds a controller's longest utterance.
 const MAX_STREAM_FRAMES: usize = 6_000;
+const MAX_SEGMENT_FRAMES: usize = 400;
 /// The quiet frames that make a pause.
 const PAUSE_FRAMES: usize = 4;
 /// A final leaves at most this many quiet frames at its end undecoded.
 const MAX_UNDECODED_FRAMES: usize = 8;
-/// The new audio that starts a partial in mid-speech, or twice the decoded audio if that is more.
+/// The new audio that starts a partial in mid-speech, or half of the decoded audio if that is more.
 const MIN_PARTIAL_FRAMES: usize = 40;
 /// How long work in mid-speech yields to work that a reply waits for.
 const MID_SPEECH_SLACK: Duration = Duration::from_secs(1);
 const SPEECH_PROBABILITY: f32 = 0.5;
-/// Noise often passes `SPEECH_PROBABILITY` for a moment, and sometimes this.
-const LIKELY_PROBABILITY: f32 = 0.8;
-/// Either model alone is believed at this probability.
-const CERTAIN_PROBABILITY: f32 = 0.95;
-/// The model has no evidence of its own. With this score a reply meets the latency goal, unless the
-/// last words suggest an unfinished clause. See `journal/recognizer.md`.
-const END_OF_TURN_SCORE: f32 = 0.9;
+/// Noise often passes `SPEECH_PROBABILITY` for a moment, so only this is a verdict of speech.
+const CERTAIN_PROBABILITY: f32 = 0.8;
 /// The weakest sounds of speech have this share of the energy of its peaks.
 const SPEECH_ENERGY_RANGE: f32 = 0.000_5;
 
 /// The models behind a stream.
 pub(super) trait Backend: Send {
-    type Inference: Send;
+    type Decoding: Send;
 
     fn detect_speech(
         &self,
@@ -50,22 +44,27 @@ pub(super) trait Backend: Send {
         detection: &mut Detection,
     ) -> Result<()>;
 
-    fn start_inference(&self, samples: &[f32]) -> Self::Inference;
-
-    /// Returns the words after the last step.
-    fn advance_inference(
+    fn encode_audio(
         &self,
-        inference: &mut Self::Inference,
-        dictation: Dictation,
-    ) -> Option<Vec<DecodedWord>>;
+        runner: &Runner,
+        samples: &[f32],
+        hints: Hints,
+    ) -> Result<Self::Decoding>;
+
+    /// Returns the text after its last token.
+    fn decode_token(
+        &self,
+        runner: &Runner,
+        decoding: &mut Self::Decoding,
+    ) -> Result<Option<String>>;
 }
 
 /// One decoding of the frames from `Stream::settled_end` to `end`.
-struct Pass<Inference> {
+struct Pass<Decoding> {
     end: usize,
     /// The words will not be revised.
     is_segment: bool,
-    inference: Inference,
+    decoding: Decoding,
 }
 
 /// One utterance. Frame indexes count from its start, except in `words`.
@@ -78,7 +77,7 @@ pub(super) struct Stream<B: Backend> {
     detection: Detection,
     is_finalized: bool,
     deadline: Instant,
-    pass: Option<Pass<B::Inference>>,
+    pass: Option<Pass<B::Decoding>>,
     words: Vec<Word>,
     /// The end of the frames that `words` describes.
     decoded_end: usize,
@@ -150,17 +149,15 @@ impl<B: Backend> Stream<B> {
         Some(start..speech_indexes.next_back().unwrap_or(start) + 1)
     }
 
-    /// Returns the detector's highest probability of speech in `frames`.
-    fn find_max_probability(&self, frames: Range<usize>) -> f32 {
-        let [start, end] =
-            [frames.start, frames.end].map(|index| index * FRAME_BYTES / WINDOW_SAMPLES);
-        let probabilities = &self.detection.probabilities[start..end];
-        probabilities.iter().copied().fold(0.0, f32::max)
-    }
-
     /// Returns whether `frames` have speech, or `None` if the detector is unsure.
     fn judge_speech(&self, frames: Range<usize>) -> Option<bool> {
-        match self.find_max_probability(frames) {
+        let [start, end] =
+            [frames.start, frames.end].map(|index| index * FRAME_BYTES / WINDOW_SAMPLES);
+        match self.detection.probabilities[start..end]
+            .iter()
+            .copied()
+            .fold(0.0, f32::max)
+        {
             ..SPEECH_PROBABILITY => Some(false),
             CERTAIN_PROBABILITY.. => Some(true),
             _ => None,
@@ -177,10 +174,10 @@ impl<B: Backend> Stream<B> {
 
     /// Returns the quietest point in the second half of the next segment, once that is full.
     fn find_segment_end(&self) -> Option<usize> {
-        let start = self.settled_end + MAX_PASS_FRAMES / 2;
+        let start = self.settled_end + MAX_SEGMENT_FRAMES / 2;
         let energies = self
             .frame_energies
-            .get(start..self.settled_end + MAX_PASS_FRAMES)?;
+            .get(start..self.settled_end + MAX_SEGMENT_FRAMES)?;
         let window_energies = energies
             .windows(2 * PAUSE_FRAMES)
             .map(|window| window.iter().sum::<f32>());
@@ -195,46 +192,42 @@ impl<B: Backend> Stream<B> {
         if self.is_complete_at(end) {
             return !self.is_complete_at(self.decoded_end);
         }
-        end - self.decoded_end >= MIN_PARTIAL_FRAMES.max(2 * (self.decoded_end - self.settled_end))
+        end - self.decoded_end >= MIN_PARTIAL_FRAMES.max((self.decoded_end - self.settled_end) / 2)
             && self.find_speech(self.decoded_end..end).is_some()
     }
 
-    fn start_pass(&mut self, end: usize, is_segment: bool) {
+    fn start_pass(&mut self, runner: &Runner, end: usize, is_segment: bool) -> Result<()> {
+        // Audio that the detector rejects is decoded too, so both models must miss a word to lose it.
+        let hints = Hints {
+            has_speech: self.judge_speech(self.settled_end..end) == Some(true),
+            options: self.options,
+        };
         let samples = &self.samples[self.settled_end * FRAME_BYTES..end * FRAME_BYTES];
         self.pass = Some(Pass {
             end,
             is_segment,
-            inference: self.backend.start_inference(samples),
+            decoding: self.backend.encode_audio(runner, samples, hints)?,
         });
+        Ok(())
     }
 
-    fn get_dictation(&self) -> Dictation {
-        match self.options.expected_answer() {
-            AnswerKind::Digits => Dictation::Expected,
-            _ if self.options.may_dictate_number() => Dictation::Possible,
-            _ => Dictation::Unlikely,
-        }
-    }
-
-    /// Replaces the unsettled words.
-    fn apply_words(&mut self, pass: &Pass<B::Inference>, mut words: Vec<DecodedWord>) {
+    /// Replaces the unsettled words. The model gives no times, so words share the speech by length.
+    fn apply_text(&mut self, pass: &Pass<B::Decoding>, text: &str) {
         let frames = self.settled_end..pass.end;
-        if !are_words_credible(&words, self.find_max_probability(frames.clone())) {
-            words.clear();
-        }
+        // The detector is late at an onset, and an answer must not seem later than it was.
+        let speech = frames.start..self.find_speech(frames.clone()).unwrap_or(frames).end;
+        let total_length: usize = text.split_whitespace().map(str::len).sum();
         self.words.truncate(self.settled_word_count);
-        // A token comes late in its sound, and an answer must not seem later than it was.
-        let mut start = frames.start;
-        for word in words {
-            let end = (frames.start + convert_position_to_frame(word.positions.end + 1))
-                .max(start + 1)
-                .min(frames.end);
+        let mut offset = 0;
+        for word in text.split_whitespace() {
+            let start = speech.start + speech.len() * offset / total_length;
+            offset += word.len();
+            let end = speech.start + (speech.len() * offset).div_ceil(total_length);
             self.words.push(Word {
-                text: word.text,
-                first_frame: self.convert_to_call_frame(start.min(end.saturating_sub(1))),
+                text: word.to_owned(),
+                first_frame: self.convert_to_call_frame(start),
                 end_frame: self.convert_to_call_frame(end),
             });
-            start = end;
         }
         self.decoded_end = pass.end;
         if pass.is_segment {
@@ -255,22 +248,24 @@ impl<B: Backend> Stream<B> {
             words: self.words.clone(),
             is_final,
             has_speech: self.judge_speech(0..end).filter(|_| is_final),
-            end_of_turn_score: is_final
-                .then_some(END_OF_TURN_SCORE)
-                .filter(|_| !self.words.is_empty()),
+            end_of_turn_score: self
+                .words
+                .last()
+                .filter(|_| is_final)
+                .map(|word| score_ending(&word.text)),
         })
     }
 }
 
-/// Parakeet hears a word such as "yeah" in much noise, which must not approve a payout. Audio that the
-/// detector rejects is decoded too, so both models must doubt a word to lose it.
-fn are_words_credible(words: &[DecodedWord], speech_probability: f32) -> bool {
-    let min_probability = match speech_probability {
-        ..LIKELY_PROBABILITY => CERTAIN_PROBABILITY,
-        CERTAIN_PROBABILITY.. => 0.0,
-        _ => SPEECH_PROBABILITY,
-    };
-    words.iter().any(|word| word.probability >= min_probability)
+/// Estimates from the model's punctuation whether the turn has ended. See `journal/real-speech.md`.
+fn score_ending(last_word: &str) -> f32 {
+    if last_word.ends_with("...") || last_word.ends_with([',', '-']) {
+        0.2
+    } else if last_word.ends_with(['.', '?', '!']) {
+        0.75
+    } else {
+        0.4
+    }
 }
 
 impl<B: Backend> Job for Stream<B> {
@@ -292,12 +287,11 @@ impl<B: Backend> Job for Stream<B> {
                 self.deadline += MID_SPEECH_SLACK;
             }
         } else if let Some(mut pass) = self.pass.take() {
-            let dictation = self.get_dictation();
-            if let Some(words) = self
+            if let Some(text) = self
                 .backend
-                .advance_inference(&mut pass.inference, dictation)
+                .decode_token(context.runner, &mut pass.decoding)?
             {
-                self.apply_words(&pass, words);
+                self.apply_text(&pass, &text);
                 context
                     .outputs
                     .extend((!self.is_finalized).then(|| self.build_transcript()));
@@ -308,9 +302,9 @@ impl<B: Backend> Job for Stream<B> {
             context.outputs.push(self.build_transcript());
             return Ok(Progress::Finished);
         } else if let Some(end) = self.find_segment_end() {
-            self.start_pass(end, true);
+            self.start_pass(context.runner, end, true)?;
         } else if self.needs_pass() {
-            self.start_pass(self.count_frames(), false);
+            self.start_pass(context.runner, self.count_frames(), false)?;
         } else {
             return Ok(Progress::AwaitingAudio);
         }

@@ -7,15 +7,13 @@ use super::silero::WINDOW_SAMPLES;
 use super::*;
 
 const LOUD_SAMPLE: u8 = 0xA0;
-/// A negative sample, which the detector rejects.
-const NOISE_SAMPLE: u8 = 0x20;
 
 /// Records the length of each pass in frames.
 #[derive(Clone, Default)]
 struct RunCounter(Arc<Mutex<Vec<usize>>>);
 
 impl Backend for RunCounter {
-    type Inference = Vec<DecodedWord>;
+    type Decoding = String;
 
     fn detect_speech(&self, _: &Runner, samples: &[f32], detection: &mut Detection) -> Result<()> {
         let windows = samples.chunks_exact(WINDOW_SAMPLES);
@@ -25,28 +23,18 @@ impl Backend for RunCounter {
         Ok(())
     }
 
-    fn start_inference(&self, samples: &[f32]) -> Vec<DecodedWord> {
+    fn encode_audio(&self, _: &Runner, samples: &[f32], _: Hints) -> Result<String> {
         self.0.lock().push(samples.len() / FRAME_BYTES);
-        let ends =
-            (1..samples.len()).filter(|index| samples[index - 1] != 0.0 && samples[*index] == 0.0);
-        ends.map(|end| DecodedWord {
-            text: "yes".into(),
-            positions: 0..(1..)
-                .take_while(|position| {
-                    parakeet::convert_position_to_frame(*position) * FRAME_BYTES < end
-                })
+        Ok("word. ".repeat(
+            samples
+                .split(|sample| *sample == 0.0)
+                .filter(|run| !run.is_empty())
                 .count(),
-            probability: 0.9,
-        })
-        .collect()
+        ))
     }
 
-    fn advance_inference(
-        &self,
-        words: &mut Vec<DecodedWord>,
-        _: Dictation,
-    ) -> Option<Vec<DecodedWord>> {
-        Some(words.clone())
+    fn decode_token(&self, _: &Runner, text: &mut String) -> Result<Option<String>> {
+        Ok(Some(text.clone()))
     }
 }
 
@@ -111,16 +99,6 @@ fn final_without_speech_is_decoded_and_has_a_verdict() {
         run_stream([build_audio(0, 0, 48, false), build_audio(48, 0, 5, true)]);
     assert_eq!(pass_lengths, [53]);
     assert_eq!(transcripts[0].has_speech, Some(false));
-}
-
-#[test]
-fn unsure_word_in_noise_is_discarded() {
-    let mut message = build_audio(0, 0, 10, true);
-    message.audio = [&[NOISE_SAMPLE; 10 * FRAME_BYTES], &message.audio[..]]
-        .concat()
-        .into();
-    let (transcripts, _) = run_stream([message]);
-    assert_eq!(transcripts[0].words, []);
 }
 
 #[test]
