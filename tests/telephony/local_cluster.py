@@ -37,11 +37,13 @@ def find_free_port() -> int:
 
 
 @contextmanager
-def start_process(command: list[str], output_path: Path) -> Iterator[subprocess.Popen[bytes]]:
+def start_process(
+    command: list[str], output_path: Path, stdin: int = subprocess.DEVNULL
+) -> Iterator[subprocess.Popen[bytes]]:
     """Run `command` in the directory of `output_path`, and print its output at the end."""
     with output_path.open("wb") as output:
         process = subprocess.Popen(
-            command, cwd=output_path.parent, stdin=subprocess.DEVNULL, stdout=output, stderr=output
+            command, cwd=output_path.parent, stdin=stdin, stdout=output, stderr=output
         )
         try:
             yield process

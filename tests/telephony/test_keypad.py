@@ -2,12 +2,11 @@
 
 import math
 import struct
-import wave
 from pathlib import Path
 
-from local_cluster import SIP_PORT_OFFSET, start_cluster
+from local_cluster import SIP_PORT_OFFSET, start_cluster, wait_until
+from softphone import append_silence, place_call, write_wav
 from test_sipp import HANG_UP, run_scenario, start_call
-from test_softphone import place_call
 
 POLICY_NUMBER = "4821930775"
 GREETING_SECONDS = 12
@@ -30,14 +29,12 @@ def test_tones_are_keys(tmp_path: Path) -> None:
     samples = [0] * 8000 * GREETING_SECONDS
     for key in POLICY_NUMBER:
         samples += generate_tone(key, 960) + [0] * 1413
-    samples += [0] * 8000 * 8
-    with wave.open(str(tmp_path / "kiara.wav"), "wb") as output:
-        output.setparams((1, 2, 8000, 0, "NONE", ""))
-        output.writeframes(struct.pack(f"<{len(samples)}h", *samples))
+    audio = tmp_path / "keys.wav"
+    write_wav(audio, append_silence(struct.pack(f"<{len(samples)}h", *samples)))
     with start_cluster(tmp_path) as cluster:
         address = cluster.get_gateway_address(SIP_PORT_OFFSET)
-        with place_call(tmp_path, address, "udp", "audio_codecs=PCMA"):
-            pass
+        with place_call(tmp_path, address, "udp", "audio_codecs=PCMA", audio):
+            wait_until(lambda: '"policy_number":' in cluster.read_transcript(), 120)
         check_policy_lookup(cluster.read_transcript())
 
 

@@ -17,7 +17,7 @@ from local_cluster import (
     start_process,
     wait_until,
 )
-from test_softphone import place_call
+from softphone import place_call
 
 KAMAILIO_CONFIG = """#!KAMAILIO
 listen=udp:127.0.0.1:{port}
@@ -161,7 +161,9 @@ def test_no_sample_is_lost_when_the_gateway_is_killed(tmp_path: Path) -> None:
         with (
             start_process(proxy_command, proxy_log),
             socket.socket(type=socket.SOCK_DGRAM) as recorder,
-            place_call(tmp_path, f"127.0.0.1:{port}", "udp", "audio_codecs=PCMU"),
+            place_call(
+                tmp_path, f"127.0.0.1:{port}", "udp", "audio_codecs=PCMU", tmp_path / "kiara.wav"
+            ) as phone,
         ):
             start_time = time.monotonic()
             kill_time = start_time + loud_indexes[len(loud_indexes) // 2] / 8000
@@ -171,6 +173,7 @@ def test_no_sample_is_lost_when_the_gateway_is_killed(tmp_path: Path) -> None:
             time.sleep(max(0, kill_time - time.monotonic()))
             cluster.send_signal(first_gateway, signal.SIGKILL)
             assert time.monotonic() < start_time + loud_indexes[-1] / 8000, "the speech has ended"
+            wait_until(phone.has_ended, 180)
         run_kiln(tmp_path, "calls", "export", call_id, "call.wav")
     assert proxy_log.read_text().count("answered") >= 2
     is_complete = speech.tobytes() in read_first_channel(tmp_path / "call.wav").tobytes()

@@ -1,8 +1,6 @@
-"""baresip plays Kiara's call from a WAV file."""
+"""Kiara calls from baresip."""
 
 import signal
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 
 from local_cluster import (
@@ -13,25 +11,8 @@ from local_cluster import (
     run_kiln,
     start_cluster,
     start_process,
-    wait_until,
 )
-
-BARESIP_CONFIG = """
-sip_listen 127.0.0.1:0
-net_interface 127.0.0.1
-rtp_ports 40000-60000
-audio_source aufile,{directory}/kiara.wav
-audio_player aubridge,unused
-snd_path {directory}
-module_path /usr/lib/baresip/modules
-module g711.so
-module aufile.so
-module aubridge.so
-module sndfile.so
-module srtp.so
-module_app account.so
-module_app menu.so
-"""
+from softphone import Phone, place_call
 
 KAMAILIO_CONFIG = """#!KAMAILIO
 listen=udp:127.0.0.1:{port}
@@ -56,45 +37,19 @@ request_route {{
 """
 
 
-@contextmanager
-def place_call(
-    directory: Path, address: str, transport: str, account_parameters: str
-) -> Iterator[Path]:
-    """Dial `address` and yield the path of baresip's output; then wait for the end of the call."""
-    if not (directory / "kiara.wav").exists():
-        run_kiln(directory, "wav", "encode", "kiara", "kiara.wav")
-    (directory / "config").write_text(BARESIP_CONFIG.format(directory=directory))
-    account = f"<sip:+15550100142@127.0.0.1;transport={transport}>;regint=0;{account_parameters}\n"
-    (directory / "accounts").write_text(account)
-    command = [
-        "baresip",
-        "-4",
-        "-f",
-        str(directory),
-        "-e",
-        f"/dial sip:claims@{address};transport={transport}",
-    ]
-    output_path = directory / "baresip.log"
-    with start_process(command, output_path):
-        wait_until(lambda: b"Call established" in output_path.read_bytes(), 20)
-        yield output_path
-        wait_until(lambda: b"terminated" in output_path.read_bytes(), 180)
-
-
-def check_payout(cluster: Cluster) -> None:
-    """Assert that the claim was paid once and that the phone heard the confirmation."""
+def complete_claim(phone: Phone, cluster: Cluster) -> None:
+    """Assert that the claim is paid once, and that the phone hears the confirmation."""
+    phone.converse_until(phone.has_ended)
     assert cluster.count_payments() == 1
-    recordings = sorted(cluster.directory.glob("dump-*-dec.wav"))
-    assert "reference" in run_kiln(cluster.directory, "wav", "decode", str(recordings[-1]))
+    assert "reference" in phone.read_heard_text().partition("has been paid")[2]
 
 
 def test_claim_is_paid_over_udp_with_pcma(tmp_path: Path) -> None:
     with start_cluster(tmp_path) as cluster:
         with place_call(
             tmp_path, cluster.get_gateway_address(SIP_PORT_OFFSET), "udp", "audio_codecs=PCMA"
-        ):
-            pass
-        check_payout(cluster)
+        ) as phone:
+            complete_claim(phone, cluster)
 
 
 def test_claim_is_paid_over_tls_with_srtp(tmp_path: Path) -> None:
@@ -108,9 +63,8 @@ def test_claim_is_paid_over_tls_with_srtp(tmp_path: Path) -> None:
     with start_cluster(tmp_path, *settings) as cluster:
         with place_call(
             tmp_path, cluster.get_gateway_address(SIP_TLS_PORT_OFFSET), "tls", "mediaenc=srtp-mand"
-        ):
-            pass
-        check_payout(cluster)
+        ) as phone:
+            complete_claim(phone, cluster)
 
 
 def test_call_through_kamailio_survives_the_loss_of_its_gateway(tmp_path: Path) -> None:
@@ -124,14 +78,13 @@ def test_call_through_kamailio_survives_the_loss_of_its_gateway(tmp_path: Path) 
         proxy_log = tmp_path / "kamailio.log"
         with (
             start_process(command, proxy_log),
-            place_call(tmp_path, f"127.0.0.1:{port}", "udp", "audio_codecs=PCMU"),
+            place_call(tmp_path, f"127.0.0.1:{port}", "udp", "audio_codecs=PCMU") as phone,
         ):
-            # A recording cannot answer a repeated question, so the fault follows the approval.
-            wait_until(lambda: cluster.count_payments() > 0, 180)
+            phone.converse_until(lambda: cluster.count_payments() > 0)
             cluster.send_signal(cluster.list_nodes("gateway")[0], signal.SIGKILL)
+            phone.converse_until(phone.has_ended)
         assert cluster.count_payments() == 1
         relayed = proxy_log.read_text()
         assert relayed.count("relayed ACK") >= 2
         assert "relayed BYE" in relayed
-        recording = sorted(tmp_path.glob("dump-*-dec.wav"))[-1]
-        assert "goodbye" in run_kiln(tmp_path, "wav", "decode", str(recording)).lower()
+        assert "goodbye" in phone.read_heard_text().lower()
