@@ -28,6 +28,9 @@ const BUSY_RANK_INTERVALS: u32 = 40;
 const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
 /// How long a closed call is left to each healthy replica of a lower rank.
 const CLOSED_CALL_DELAY: Duration = Duration::from_secs(5);
+/// A replica that has stored nothing for this long no longer keeps its peers from its backlog, and
+/// uploads that have had no response for this long count as an error.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) enum ArchiveJob {
     Pack(Vec<CallId>),
@@ -38,6 +41,16 @@ pub(super) enum ArchiveJob {
     UploadCheck(CallId, Timestamp),
     Read(ConnectionId, Box<ReadReply>),
     Sequence(ConnectionId, Box<SequenceRequest>),
+}
+
+impl ArchiveJob {
+    /// Whether the job's failure shows an outage. Other requests can fail because of one damaged object.
+    fn is_upload(&self) -> bool {
+        matches!(
+            self,
+            Self::Pack(_) | Self::Manifest(_) | Self::UploadCheck(..)
+        )
+    }
 }
 
 /// This replica's turn among the uploaders of a call.
@@ -82,6 +95,12 @@ pub(super) struct Archiver {
     next_request_id: u64,
     /// The latest response was a failure.
     is_failing: bool,
+    /// That failure was of a lookup, so the next successful lookup shows the end of an outage.
+    has_failed_lookup: bool,
+    /// When the archive last stored data or ended an outage.
+    progress_at: Option<Timestamp>,
+    /// Since when uploads have been in flight without a response or a counted timeout.
+    waiting_since: Option<Timestamp>,
     /// A call for which this replica ranks first has evicted data.
     has_backlog: bool,
 }
@@ -91,24 +110,44 @@ impl Archiver {
         self.requests.pop_front()
     }
 
-    pub fn finish_request(&mut self, request_id: u64, is_failure: bool) -> Option<ArchiveJob> {
+    pub fn finish_request(
+        &mut self,
+        request_id: u64,
+        is_failure: bool,
+        now: Timestamp,
+    ) -> Option<ArchiveJob> {
         let job = self.jobs.remove(&request_id)?;
-        // Other requests can fail because of one damaged object.
-        if matches!(
-            job,
-            ArchiveJob::Pack(_) | ArchiveJob::Manifest(_) | ArchiveJob::UploadCheck(..)
-        ) {
+        if job.is_upload() {
+            let is_lookup = matches!(job, ArchiveJob::UploadCheck(..));
+            if !is_failure && (!is_lookup || self.has_failed_lookup) {
+                self.progress_at = Some(now);
+            }
             self.is_failing = is_failure;
+            self.has_failed_lookup = is_failure && is_lookup;
+            self.waiting_since = None;
         }
         Some(job)
+    }
+
+    /// Returns `true` once for each [`PROGRESS_TIMEOUT`] in which no upload got a response.
+    pub fn poll_timeout_error(&mut self, now: Timestamp) -> bool {
+        if !self.jobs.values().any(ArchiveJob::is_upload) {
+            return false;
+        }
+        self.waiting_since.get_or_insert(now);
+        (self.waiting_since)
+            .take_if(|time| now >= *time + PROGRESS_TIMEOUT)
+            .is_some()
     }
 
     pub fn is_failing(&self) -> bool {
         self.is_failing
     }
 
-    pub fn is_uploading_backlog(&self) -> bool {
-        self.has_backlog && !self.is_failing
+    /// Peers leave such a replica's calls to it, so this needs evidence of progress.
+    pub fn is_uploading_backlog(&self, now: Timestamp) -> bool {
+        let has_progress = (self.progress_at).is_some_and(|time| now < time + PROGRESS_TIMEOUT);
+        self.has_backlog && !self.is_failing && has_progress
     }
 
     pub fn try_submit_lookup(&mut self, request: Request, job: ArchiveJob) -> Option<u64> {

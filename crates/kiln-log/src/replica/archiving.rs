@@ -30,7 +30,10 @@ impl Replica {
         response: Option<Response>,
         now: Timestamp,
     ) {
-        let Some(job) = self.archiver.finish_request(request_id, response.is_none()) else {
+        let Some(job) = self
+            .archiver
+            .finish_request(request_id, response.is_none(), now)
+        else {
             return;
         };
         if self.phase == Phase::Stopped {
@@ -97,6 +100,7 @@ impl Replica {
     }
 
     pub(super) fn archive_due_calls(&mut self, now: Timestamp) {
+        self.statistics.archive_errors += u64::from(self.archiver.poll_timeout_error(now));
         let usage = self.disk.journals.usage();
         let conditions = Conditions {
             is_deferring: self.disk.is_behind(now)

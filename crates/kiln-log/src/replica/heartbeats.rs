@@ -186,7 +186,7 @@ impl Replica {
             has_capacity: is_serving && self.has_disk_capacity(),
             is_degraded: !is_serving || self.disk.journals.usage().is_over_limit() || !is_ready,
             is_recovery_blocked: !is_ready && self.peers.count_reachable(now) < PEER_COUNT,
-            is_uploading_backlog: self.archiver.is_uploading_backlog(),
+            is_uploading_backlog: self.archiver.is_uploading_backlog(now),
         }
     }
 }

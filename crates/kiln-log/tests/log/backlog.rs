@@ -194,3 +194,25 @@ fn hundreds_of_closed_calls_are_recovered_and_archived_once_after_an_outage() {
         .sum();
     assert!(frame_count < 6600, "{frame_count} uploads of 6000 frames");
 }
+
+#[test]
+fn peers_archive_the_calls_of_a_replica_whose_requests_hang() {
+    for restarts in [false, true] {
+        let mut cluster = Cluster::start(1);
+        let owners = [(); 9].map(|()| cluster.open_call(WRITERS[0]));
+        cluster.stream_entries(&owners, 1000);
+        cluster.hung_archive_slot = Some(0);
+        if restarts {
+            cluster.kill_node(0, false);
+            cluster.start_node(0);
+        }
+        // The outage gives every replica a backlog.
+        cluster.archive.is_unavailable = true;
+        cluster.stream_entries(&owners, 14_000);
+        cluster.archive.is_unavailable = false;
+        for owner in owners {
+            cluster.finish_call(owner);
+        }
+        assert!(cluster.get_replica(0).statistics().archive_errors > 0);
+    }
+}

@@ -90,6 +90,8 @@ pub struct Cluster {
     /// The shortest time between two packs, of any replicas.
     pub pack_interval: Duration,
     next_pack_at: Timestamp,
+    /// The archive answers no request of this slot.
+    pub hung_archive_slot: Option<usize>,
     pub max_delay_ms: u64,
     pub declares_replay_starts: bool,
     /// If present, collects every delivered message.
@@ -116,6 +118,7 @@ impl Cluster {
             sync_probabilities: [1.0; 3],
             pack_interval: Duration::ZERO,
             next_pack_at: Timestamp::ZERO,
+            hung_archive_slot: None,
             max_delay_ms: 0,
             declares_replay_starts: false,
             captured_messages: None,
@@ -447,6 +450,7 @@ impl Cluster {
         for (slot, request_id, operation) in std::mem::take(&mut self.archive_operations) {
             let next_operation = match operation {
                 operation if self.rng.random_bool(0.9) => operation,
+                operation if slot.is_some() && slot == self.hung_archive_slot => operation,
                 ArchiveOperation::Execute(Request::PutPack { .. })
                     if self.now < self.next_pack_at =>
                 {
