@@ -436,8 +436,8 @@ impl Scheduler {
     /// Counts a late `tool` request against its worker. If that worker is avoided, the request
     /// fails, so that the call repeats it on a healthy one with the same idempotency key.
     fn check_late_tool_job(&mut self, job_index: usize, now: Timestamp) {
-        let pool = &mut self.pools[Stage::Tool as usize];
         let job = &mut self.jobs[job_index];
+        let pool = &mut self.pools[job.pool_index];
         pool.record_wait(&mut job.dispatches[0], false, now);
         let worker = &pool.workers[job.dispatches[0].worker_index];
         if job.budget.last_worker.is_some() {

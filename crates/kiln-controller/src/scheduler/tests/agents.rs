@@ -70,3 +70,23 @@ fn call_keeps_its_version_and_overflows_only_to_a_newer_one() {
     // After a rollback, an older version is better than none.
     assert!(fixture.start_agent_request("booking", 9).is_some());
 }
+
+#[test]
+fn late_tool_request_counts_only_in_the_pool_of_its_agent() {
+    // With 0 default workers, the agent's worker index is out of the default pool's range.
+    for default_worker_count in [0, 1] {
+        let mut fixture = Fixture::new(
+            Stage::Tool,
+            default_worker_count,
+            SchedulerSettings::default(),
+        );
+        fixture.connect_agent_worker(1, "booking", 0);
+        assert_eq!(fixture.start_agent_request("booking", 0), Some(1));
+        fixture.advance_time(20_000);
+        let [default_rate, agent_rate] = [None, Some("booking")].map(|name| {
+            let pool_index = fixture.scheduler.get_pool_index(Stage::Tool, name);
+            fixture.scheduler.pools[pool_index].failure_rate
+        });
+        assert!(default_rate == 0.0 && agent_rate > 0.0);
+    }
+}
