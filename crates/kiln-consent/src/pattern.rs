@@ -11,6 +11,9 @@
 //! | `^`, `$` | The start and the end of the input |
 //! | `~a`, `!a` | No word, where `a` does not follow; where `a` does not precede |
 //! | `#` | In a grammar of consent, a number of the terms |
+//!
+//! A grammar of consent marks its fillers in the [`Input`]. Every pattern may skip those after any
+//! of its words, so a filler cannot break up a phrase or hide one from `~`, `!`, `^` or `$`.
 
 use std::collections::BTreeMap;
 use std::iter::Peekable;
@@ -83,6 +86,8 @@ pub struct Input {
     filter: WordFilter,
     /// The words that `#` matches.
     pub(crate) number_offsets: Offsets,
+    /// The words that a match may skip.
+    pub(crate) filler_offsets: Offsets,
 }
 
 impl Input {
@@ -96,7 +101,14 @@ impl Input {
             filter: WordFilter::new(&word_hashes).merge_with(WordFilter::ALWAYS),
             word_hashes,
             number_offsets: 0,
+            filler_offsets: 0,
         }
+    }
+
+    /// Adds to `offsets` those that only fillers separate from them.
+    fn skip_fillers(&self, offsets: Offsets) -> Offsets {
+        // The carry of the addition propagates to the end of each run of fillers.
+        offsets | (((offsets & self.filler_offsets) + self.filler_offsets) ^ self.filler_offsets)
     }
 
     fn get_all_offsets(&self) -> Offsets {
@@ -216,19 +228,19 @@ impl Pattern {
     fn match_node(&self, input: &Input, starts: Offsets) -> Offsets {
         let end: Offsets = 1 << input.word_hashes.len();
         match &self.node {
-            Node::Word(hash) => {
-                filter_offsets(starts & !end, |offset| input.word_hashes[offset] == *hash) << 1
-            }
-            Node::WordSet(hashes) => {
+            Node::Word(hash) => input.skip_fillers(
+                filter_offsets(starts & !end, |offset| input.word_hashes[offset] == *hash) << 1,
+            ),
+            Node::WordSet(hashes) => input.skip_fillers(
                 filter_offsets(starts & !end, |offset| {
                     let hash = input.word_hashes[offset];
                     self.required_words.may_contain(hash) && hashes.binary_search(&hash).is_ok()
-                }) << 1
-            }
-            Node::AnyWord => (starts & !end) << 1,
-            Node::NumberInTerms => (starts & input.number_offsets) << 1,
+                }) << 1,
+            ),
+            Node::AnyWord => input.skip_fillers((starts & !end) << 1),
+            Node::NumberInTerms => input.skip_fillers((starts & input.number_offsets) << 1),
             Node::AnyWords => (end << 1) - (1 << starts.trailing_zeros()),
-            Node::Start => starts & 1,
+            Node::Start => input.skip_fillers(starts & 1),
             Node::End => starts & end,
             Node::Sequence(parts) if !parts.iter().all(|part| part.may_match(input)) => 0,
             Node::Sequence(parts) => parts
@@ -245,11 +257,13 @@ impl Pattern {
                 }
                 reached
             }
-            Node::NotBefore(part) if part.find_ends(input, starts) == 0 => starts,
-            Node::NotBefore(_) if starts.is_power_of_two() => 0,
-            Node::NotBefore(part) => {
-                filter_offsets(starts, |offset| part.find_ends(input, 1 << offset) == 0)
+            Node::NotBefore(part) if part.find_ends(input, input.skip_fillers(starts)) == 0 => {
+                starts
             }
+            Node::NotBefore(_) if starts.is_power_of_two() => 0,
+            Node::NotBefore(part) => filter_offsets(starts, |offset| {
+                part.find_ends(input, input.skip_fillers(1 << offset)) == 0
+            }),
             Node::NotAfter(part) => starts & !part.find_ends(input, input.get_all_offsets()),
         }
     }

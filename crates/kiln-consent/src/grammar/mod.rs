@@ -91,6 +91,10 @@ impl Grammar {
         input.number_offsets = filter_offsets((1 << words.len()) - 1, |offset| {
             words[offset].starts_with(char::is_numeric) && terms.contains(&words[offset])
         });
+        input.filler_offsets = (self.filler.iter())
+            .flat_map(|filler| filler.iter_matches(&input))
+            .flatten()
+            .fold(0, |offsets, offset| offsets | 1 << offset);
         let find_ends = |rule: &Option<Arc<Pattern>>, starts: Offsets| {
             rule.as_ref()
                 .map_or(0, |pattern| pattern.find_ends(&input, starts))

@@ -1,6 +1,7 @@
 //! The phrase grammar.
 
 use kiln_consent::{Grammar, PhraseClass};
+use rand::prelude::*;
 
 const TERMS: &str = "Our settlement offer is 2400 pounds.";
 const APPROVALS: &str = "yes|yeah|sure|okay|yep|Yeah, that's fine, thanks.|yes thank you|yes no problem|\
@@ -129,4 +130,127 @@ fn possible_sarcasm_neither_approves_nor_withdraws() {
         "yeah right thanks|mm-mm|uh-uh thanks|uh oh",
         PhraseClass::Other,
     );
+}
+
+/// Model-labelled answers to "Please stay on the line. TERMS Do you approve?", one on each line.
+const EVERYDAY_APPROVALS: &str = include_str!("answers/approvals.txt");
+const EVERYDAY_NON_APPROVALS: &str = include_str!("answers/non_approvals.txt");
+const FILLERS: [&str; 14] = [
+    "um", "er", "erm", "uh", "ah", "oh", "hmm", "well", "like", "you know", "actually", "and",
+    "mate", "sir",
+];
+
+#[track_caller]
+fn assert_approves(answers: impl Iterator<Item = impl AsRef<str>>, expected: bool) {
+    let mismatches: Vec<_> = answers
+        .filter(|text| (classify_answer(text.as_ref()) == PhraseClass::Approval) != expected)
+        .map(|text| text.as_ref().to_owned())
+        .collect();
+    assert!(
+        mismatches.is_empty(),
+        "expected approval = {expected}: {mismatches:?}"
+    );
+}
+
+/// Returns a copy of `text` for each word index below `end_index`, with `insertion` at that index.
+fn iter_insertions(text: &str, insertion: &str, end_index: usize) -> impl Iterator<Item = String> {
+    let words: Vec<_> = text.split(' ').collect();
+    (0..end_index).map(move |index| {
+        [&words[..index], &[insertion], &words[index..]]
+            .concat()
+            .join(" ")
+    })
+}
+
+#[test]
+fn everyday_approvals_approve() {
+    assert_approves(EVERYDAY_APPROVALS.lines(), true);
+}
+
+#[test]
+fn everyday_non_approvals_do_not_approve() {
+    assert_approves(EVERYDAY_NON_APPROVALS.lines(), false);
+}
+
+#[test]
+fn fillers_never_turn_a_non_approval_into_an_approval() {
+    let mut rng = SmallRng::seed_from_u64(1);
+    let answers = EVERYDAY_NON_APPROVALS.lines().flat_map(|text| [text; 30]);
+    let answers = answers.map(|text| {
+        let mut words: Vec<_> = text.split(' ').collect();
+        for _ in 0..rng.random_range(1..=3) {
+            words.insert(
+                rng.random_range(0..=words.len()),
+                FILLERS.choose(&mut rng).unwrap(),
+            );
+        }
+        words.join(" ")
+    });
+    assert_approves(answers, false);
+}
+
+#[test]
+fn hesitation_before_any_word_keeps_an_approval() {
+    // A hesitation inside a filler of several words is not recognized.
+    let answers = (EVERYDAY_APPROVALS.lines())
+        .filter(|text| {
+            !["i mean", "you know", "straight away"]
+                .iter()
+                .any(|filler| text.contains(filler))
+        })
+        .flat_map(|text| iter_insertions(text, "um", text.split(' ').count()))
+        // A hesitation that only fillers follow leaves the sentence unfinished.
+        .filter(|text| {
+            !["um then", "um mate", "um love", "um pal", "um well"]
+                .iter()
+                .any(|end| text.ends_with(end))
+        });
+    assert_approves(answers, true);
+}
+
+#[test]
+fn hesitation_keeps_a_refusal() {
+    for text in [
+        "don't pay it",
+        "i've changed my mind",
+        "not yet",
+        "yes hang on no",
+    ] {
+        for answer in iter_insertions(text, "er", text.split(' ').count() + 1) {
+            assert_eq!(classify_answer(&answer), PhraseClass::Refusal, "{answer}");
+        }
+    }
+}
+
+#[test]
+fn acknowledgements_in_any_order_never_approve() {
+    let receipts = [
+        "okay",
+        "alright",
+        "sure",
+        "fine",
+        "right",
+        "great",
+        "yeah",
+        "yes",
+        "of course",
+    ];
+    let acknowledgements = [
+        "i see",
+        "i understand",
+        "got it",
+        "i'll hold",
+        "thanks for your time",
+        "carry on",
+    ];
+    let mut rng = SmallRng::seed_from_u64(2);
+    let answers = (0..5000).map(|_| {
+        let mut phrases = vec![*acknowledgements.choose(&mut rng).unwrap()];
+        phrases.extend(receipts.choose_multiple(&mut rng, 2));
+        phrases.extend(FILLERS.choose(&mut rng));
+        phrases.extend(["thank you", "bye"].choose(&mut rng));
+        phrases.shuffle(&mut rng);
+        phrases.join(" ")
+    });
+    assert_approves(answers, false);
 }
