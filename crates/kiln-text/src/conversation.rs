@@ -247,6 +247,7 @@ impl Conversation {
             .collect::<Vec<_>>()
             .join(" ");
         (self.call.ending, self.call.input.state) = (plan.ending(), plan.next_state);
+        self.call.input.state_version = plan.agent_version.or(input.state_version);
         self.labels.extend(plan.labels);
         self.call.closing_actions = plan.closing_actions;
         let mut has_result = false;

@@ -364,4 +364,35 @@ mod tests {
             assert!(format!("{error:#}").contains(message), "{error:#}");
         }
     }
+
+    #[test]
+    fn versioned_agent_does_not_migrate_its_own_state() {
+        struct Counter;
+
+        impl Agent for Counter {
+            type State = u32;
+            const VERSION: u32 = 2;
+
+            fn migrate_state(_: u32, _: serde_json::Value) -> serde_json::Value {
+                100.into()
+            }
+
+            fn prompts(&self) -> Prompts {
+                Prompts::with_greeting("Hello.")
+            }
+
+            fn build_reply(&self, turn_count: &mut u32, _: &StepInput) -> Reply {
+                *turn_count += 1;
+                Reply::new(turn_count.to_string())
+            }
+        }
+
+        let mut conversation =
+            Conversation::start(AnyAgent::from_synchronous(Counter), Toolbox::default(), "");
+        for _ in 0..3 {
+            futures::executor::block_on(conversation.play_turn(&Turn::Speech("hello".into())))
+                .unwrap();
+        }
+        assert_eq!(conversation.events.last(), Some(&Event::Agent("3".into())));
+    }
 }

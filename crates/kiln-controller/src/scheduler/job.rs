@@ -12,7 +12,6 @@ use super::Scheduler;
 use super::failure_budget::{FailureBudget, FailureCause};
 use super::latency::Quantiles;
 use super::worker::Health;
-use super::worker::Worker;
 
 /// The low bits of a wire request id are the job's index.
 pub(super) const JOB_INDEX_BITS: u32 = 24;
@@ -225,16 +224,18 @@ impl Scheduler {
 
     /// Dispatches waiting jobs, most important first, while the stage has a worker for them.
     pub(super) fn dispatch_waiting_jobs(&mut self, pool_index: usize, now: Timestamp) {
-        while self.pools[pool_index].get_available_count() > 0
-            && let Some((position, &job_index)) = self.pools[pool_index]
-                .waiting_jobs
-                .iter()
-                .enumerate()
-                .min_by_key(|(_, index)| self.jobs[**index].request.priority)
-            && self.dispatch_job(job_index, false, now)
-        {
-            self.pools[pool_index].waiting_jobs.remove(position);
-            self.jobs[job_index].state = JobState::Started;
+        if self.pools[pool_index].get_available_count() > 0 {
+            let mut job_indexes = std::mem::take(&mut self.pools[pool_index].waiting_jobs);
+            job_indexes.sort_by_key(|index| self.jobs[*index].request.priority);
+            // A job that waits for a newer version of its agent must not block the others.
+            job_indexes.retain(|&job_index| {
+                let is_dispatched = self.dispatch_job(job_index, false, now);
+                if is_dispatched {
+                    self.jobs[job_index].state = JobState::Started;
+                }
+                !is_dispatched
+            });
+            self.pools[pool_index].waiting_jobs = job_indexes;
         }
         while let Some(&(_, job_index)) = self.pools[pool_index].deferred_jobs.first()
             && self.pools[pool_index].is_below(self.settings.deferral_utilization)
@@ -250,29 +251,11 @@ impl Scheduler {
         }
         let pool = &self.pools[job.pool_index];
         let has_copy = |index| job.find_dispatch(index).is_some();
-        // A call stays with its version while that has room, so that the first new worker is not
-        // swamped. It returns to an older version only if no other is connected, as after a rollback.
-        if pool.has_versions
-            && let Some(version) = job.get_agent_version()
-            && pool
-                .workers
-                .iter()
-                .any(|(_, worker)| worker.agent_version >= version && worker.is_available())
+        if let Some(version) = job.get_agent_version()
+            && (pool.has_versions || version > 0)
+            && !pool.is_rolled_back(version, now)
         {
-            let is_preferred = |worker: &Worker| {
-                worker.agent_version == version
-                    && worker.has_spare_slots()
-                    && job.budget.last_worker != Some(worker.connection)
-            };
-            return pool
-                .choose_worker(now, |index| {
-                    has_copy(index) || !is_preferred(&pool.workers[index])
-                })
-                .or_else(|| {
-                    pool.choose_worker(now, |index| {
-                        has_copy(index) || pool.workers[index].agent_version < version
-                    })
-                });
+            return pool.choose_versioned_worker(job, version, now);
         }
         let owes_transcript = |index| {
             job.stage == Stage::Asr
@@ -297,7 +280,11 @@ impl Scheduler {
 
     /// Sends a copy of the job to a worker that has none. Returns false if there is no such worker.
     fn dispatch_job(&mut self, job_index: usize, is_hedge: bool, now: Timestamp) -> bool {
-        let Some(worker_index) = self.choose_worker(&self.jobs[job_index], now) else {
+        let job = &self.jobs[job_index];
+        let Some(worker_index) = self.choose_worker(job, now) else {
+            if let Some(version) = job.get_agent_version() {
+                self.pools[job.pool_index].record_missing_version(version, now);
+            }
             return false;
         };
         let job = &mut self.jobs[job_index];

@@ -1,7 +1,7 @@
 //! Requests reach only the workers of their agent, in a version that can read their state.
 
-use kiln_protocol::dialogue::AgentId;
-use kiln_protocol::worker::AgentDescription;
+use kiln_protocol::dialogue::{AgentId, Plan, StepInput};
+use kiln_protocol::worker::{AgentDescription, ReplyWords};
 
 use super::*;
 
@@ -20,6 +20,7 @@ impl Fixture {
             load: Some(self.build_load()),
             agent: Some(AgentDescription {
                 id,
+                prompts: [("greeting".into(), "Hello.".into())].into(),
                 ..Default::default()
             }),
             ..Default::default()
@@ -31,9 +32,21 @@ impl Fixture {
 
     /// Returns the worker that gets the request, if any does.
     fn start_agent_request(&mut self, name: &str, version: u32) -> Option<u32> {
+        self.submit_agent_request(name, version);
+        self.requests.pop_front().map(|received| received.worker)
+    }
+
+    fn submit_agent_request(&mut self, name: &str, version: u32) {
+        let kind = match self.stage {
+            Stage::Tool => request::Kind::Tool(Default::default()),
+            _ => request::Kind::Reasoning(StepInput {
+                state: "{}".into(),
+                ..Default::default()
+            }),
+        };
         let request = Request {
             request_id: self.scheduler.jobs.len() as u64,
-            kind: Some(request::Kind::Tool(Default::default())),
+            kind: Some(kind),
             agent: Some(AgentId {
                 name: name.into(),
                 version,
@@ -43,7 +56,6 @@ impl Fixture {
         self.scheduler
             .start_request(CALL_INDEX, request, Urgency::Unknown, self.now);
         self.run_iteration();
-        self.requests.pop_front().map(|received| received.worker)
     }
 }
 
@@ -58,7 +70,7 @@ fn agent_without_workers_neither_borrows_nor_blocks_others() {
 
 #[test]
 fn call_keeps_its_version_and_overflows_only_to_a_newer_one() {
-    let mut fixture = Fixture::new(Stage::Tool, 0, SchedulerSettings::default());
+    let mut fixture = Fixture::new(Stage::Reasoning, 0, SchedulerSettings::default());
     for version in 0..3 {
         fixture.connect_agent_worker(version, "booking", version);
     }
@@ -67,8 +79,81 @@ fn call_keeps_its_version_and_overflows_only_to_a_newer_one() {
         workers[0] == 1 && workers.contains(&2) && !workers.contains(&0),
         "{workers:?}"
     );
-    // After a rollback, an older version is better than none.
-    assert!(fixture.start_agent_request("booking", 9).is_some());
+}
+
+#[test]
+fn tool_request_stays_on_the_version_that_planned_it_until_that_is_gone() {
+    let mut fixture = Fixture::new(Stage::Tool, 0, SchedulerSettings::default());
+    for version in 0..3 {
+        fixture.connect_agent_worker(version, "booking", version);
+    }
+    assert_eq!(
+        [1; 5].map(|version| fixture.start_agent_request("booking", version)),
+        [Some(1); 5]
+    );
+    fixture.advance_time(1);
+    fixture.disconnect_worker(1);
+    assert_eq!(fixture.start_agent_request("booking", 1), Some(2));
+}
+
+#[test]
+fn call_waits_for_its_version_to_restart_without_blocking_older_calls() {
+    let mut fixture = Fixture::new(Stage::Reasoning, 0, SchedulerSettings::default());
+    for version in [2, 0] {
+        fixture.submit_agent_request("booking", version);
+    }
+    for version in [0, 2] {
+        fixture.connect_agent_worker(version, "booking", version);
+        fixture.advance_time(100);
+        let received = fixture.take_request();
+        assert_eq!(
+            (received.worker, received.request.agent.unwrap().version),
+            (version, version)
+        );
+    }
+    // A later restart has its own delay.
+    fixture.scheduler.remove_call(CALL_INDEX, fixture.now);
+    fixture.advance_time(30_000);
+    fixture.disconnect_worker(2);
+    assert_eq!(fixture.start_agent_request("booking", 2), None);
+}
+
+#[test]
+fn rollback_serves_a_newer_call_after_a_delay_and_keeps_its_version() {
+    let mut fixture = Fixture::new(Stage::Reasoning, 0, SchedulerSettings::default());
+    fixture.connect_agent_worker(0, "booking", 1);
+    assert_eq!(fixture.start_agent_request("booking", 2), None);
+    fixture.advance_time(30_000);
+    fixture.take_responses();
+    fixture.submit_agent_request("booking", 2);
+    let build_words = |version| {
+        let plan = Plan {
+            agent_version: Some(version),
+            ..Default::default()
+        };
+        response::Kind::Words(ReplyWords {
+            plan: Some(plan),
+            ..Default::default()
+        })
+    };
+    let received = fixture.take_request();
+    fixture.send_response(&received, build_words(1));
+    assert_eq!(
+        fixture.scheduler.poll_response().unwrap().response.kind,
+        Some(build_words(2))
+    );
+}
+
+#[test]
+fn agent_that_has_lost_its_tool_workers_takes_no_call() {
+    let mut fixture = Fixture::new(Stage::Reasoning, 0, SchedulerSettings::default());
+    fixture.connect_agent_worker(0, "booking", 0);
+    assert!(fixture.scheduler.has_agent_capacity("booking"));
+    fixture.stage = Stage::Tool;
+    fixture.connect_agent_worker(1, "booking", 0);
+    assert!(fixture.scheduler.has_agent_capacity("booking"));
+    fixture.disconnect_worker(1);
+    assert!(!fixture.scheduler.has_agent_capacity("booking"));
 }
 
 #[test]
