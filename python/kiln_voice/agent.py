@@ -12,10 +12,14 @@ from .proto.dialogue_pb2 import AgentId
 from .proto.node_pb2 import STAGE_REASONING, STAGE_TOOL
 from .proto.worker_pb2 import AgentDescription, ReplyWords, Response, ToolResponse, WordLists
 from .step import Step
-from .worker import Job, Worker, log_exception
+from .worker import Job, Worker, log_exception, raise_if_cancelled
 
 # The controller's limit for an attempt is 35 s.
 TOOL_TIMEOUT_S = 30.0
+# Well below the controller's `progress_timeout_ms`.
+KEEPALIVE_INTERVAL_S = 0.5
+# After a word, these let a step wait for 10 s.
+MAX_KEEPALIVE_COUNT = 20
 
 
 @dataclass(frozen=True)
@@ -36,6 +40,21 @@ class NeedsOperator(Exception):
 
 StepFunction = Callable[[Step], Awaitable[None]]
 Tool = Callable[[ToolCall], Awaitable[Any]]
+
+
+async def add_keepalives(texts: asyncio.Queue[str | None]) -> AsyncGenerator[str, None]:
+    """Yields `texts` up to `None`, and "" at intervals while the step waits after a word."""
+    remaining_count = 0
+    while True:
+        try:
+            async with asyncio.timeout(KEEPALIVE_INTERVAL_S if remaining_count else None):
+                text = await texts.get()
+            remaining_count = MAX_KEEPALIVE_COUNT
+        except TimeoutError:
+            text, remaining_count = "", remaining_count - 1
+        if text is None:
+            return
+        yield text
 
 
 class Agent:
@@ -90,7 +109,7 @@ class Agent:
         task = asyncio.ensure_future(self.run_step(step))
         task.add_done_callback(lambda _task: texts.put_nowait(None))
         try:
-            while text := await texts.get():
+            async for text in add_keepalives(texts):
                 yield Response(words=ReplyWords(text=text, can_continue=self.can_continue))
             await task
         finally:
@@ -115,6 +134,7 @@ class Agent:
             status, body = worker_pb2.TOOL_STATUS_REJECTED, json.dumps({"error": str(error)})
         except NeedsOperator:
             status = worker_pb2.TOOL_STATUS_NEEDS_OPERATOR
-        except Exception as error:
+        except (Exception, asyncio.CancelledError) as error:
+            raise_if_cancelled()
             log_exception(f"the tool {request.tool}", error)
         yield Response(tool=ToolResponse(status=status, body=body))

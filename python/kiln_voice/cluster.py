@@ -6,6 +6,7 @@ import contextlib
 import logging
 import random
 import signal
+import socket
 import ssl
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -21,8 +22,19 @@ RECONNECT_DELAY_S = 0.5
 DRAIN_TIMEOUT_S = 35.0
 # A node sends its member list only after a change, so a silent one may be frozen.
 DIRECTORY_LIFETIME_S = 10.0
+# A peer that loses power closes no connection. These end it 9 s after its last packet at most.
+TCP_OPTIONS = {"TCP_KEEPIDLE": 5, "TCP_KEEPINTVL": 1, "TCP_KEEPCNT": 4, "TCP_USER_TIMEOUT": 4000}
 
 ConnectionHandler = Callable[[asyncio.StreamReader, asyncio.StreamWriter], Awaitable[None]]
+
+
+def enable_keepalive(writer: asyncio.StreamWriter) -> None:
+    connection = writer.get_extra_info("socket")
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for name, value in TCP_OPTIONS.items():
+        # Only Linux has them all.
+        if hasattr(socket, name):
+            connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
 
 
 class ClusterClient:
@@ -109,6 +121,7 @@ class ClusterClient:
                     server_hostname="kiln-node" if self.tls else None,
                 )
             with contextlib.closing(writer):
+                enable_keepalive(writer)
                 write_message(writer, hello)
                 await handler(reader, writer)
         except (OSError, EOFError, DecodeError) as error:

@@ -52,8 +52,12 @@ class Step:
         """Returns whether `phrase` was played in full since the caller's previous turn."""
 
         def normalize_text(text: str) -> str:
-            return " {} ".format(" ".join(re.findall(r"\w+", text.lower())))
+            # Punctuation inside a word counts, so "2,400" does not contain "400".
+            words = (re.sub(r"^[\W_]+|[\W_]+$", "", word) for word in text.lower().split())
+            return " {} ".format(" ".join(filter(None, words)))
 
+        if normalize_text(phrase).isspace():
+            return False
         for reply in self.input.heard:
             word_count = reply.word_count_before_turn if before_turn else reply.heard_word_count
             if normalize_text(phrase) in normalize_text(" ".join(reply.text.split()[:word_count])):

@@ -47,10 +47,16 @@ Handler = Callable[[Job], AsyncGenerator[Response, None]]
 JobKey = tuple[asyncio.StreamWriter, int]
 
 
-def log_exception(subject: str, error: Exception) -> None:
+def log_exception(subject: str, error: BaseException) -> None:
     """Logs the type and the stack of `error`. Its text may quote the caller, so it is omitted."""
     stack = "".join(traceback.format_tb(error.__traceback__))
     logger.error("%s raised %s\n%s", subject, type(error).__name__, stack)
+
+
+def raise_if_cancelled() -> None:
+    """Raises if the current task is cancelled. Awaiting another cancelled task is only an error."""
+    if (task := asyncio.current_task()) and task.cancelling():
+        raise asyncio.CancelledError
 
 
 def is_fenced(request: Request, fence: Fence) -> bool:
@@ -163,7 +169,8 @@ class Worker:
                 async for response in responses:
                     self.send_response(key, response)
                     await key[0].drain()
-        except Exception as error:
+        except (Exception, asyncio.CancelledError) as error:
+            raise_if_cancelled()
             log_exception("the handler", error)
             self.send_response(
                 key, Response(failure=Failure(reason=worker_pb2.FAILURE_REASON_ERROR))

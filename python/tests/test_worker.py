@@ -2,10 +2,13 @@
 
 import asyncio
 import json
+import socket
 
-from kiln_voice import Agent, Job, Rejected
+from kiln_voice import Agent, Job, Rejected, Step
+from kiln_voice.cluster import ClusterClient, build_argument_parser
 from kiln_voice.proto import node_pb2, worker_pb2
 from kiln_voice.proto.common_pb2 import CallId, Epoch
+from kiln_voice.proto.dialogue_pb2 import StepInput
 from kiln_voice.proto.worker_pb2 import Fence, FromWorker, Request, Response, ToWorker
 from kiln_voice.worker import Worker
 
@@ -130,3 +133,68 @@ def test_only_a_rejection_is_a_definite_failure():
             agent.invoke_tool, tool={"tool": tool, "arguments": arguments}
         )
         assert worker_pb2.ToolStatus.Name(response.tool.status) == f"TOOL_STATUS_{expected}"
+
+
+async def await_cancelled_future(_argument):
+    future = asyncio.get_running_loop().create_future()
+    future.cancel()
+    await future
+
+
+def test_cancelled_error_of_user_code_gets_a_response():
+    agent = Agent("test", await_cancelled_future, greeting="", tools={"a": await_cancelled_future})
+
+    async def run_request(handler, **fields):
+        controller = Controller()
+        controller.worker.handler = handler
+        await controller.send_message(requests=[build_request(1, **fields)])
+        await controller.finish_jobs()
+        [response] = controller.responses
+        return response.WhichOneof("kind")
+
+    assert asyncio.run(run_request(agent.stream_reply)) == "failure"
+    tool = {"tool": "a", "arguments": "{}"}
+    assert asyncio.run(run_request(agent.invoke_tool, tool=tool)) == "tool"
+
+
+def test_step_that_waits_after_a_word_sends_keepalives(monkeypatch):
+    monkeypatch.setattr("kiln_voice.agent.KEEPALIVE_INTERVAL_S", 0.001, raising=False)
+
+    async def run_test():
+        may_finish, texts = asyncio.Event(), []
+
+        async def run_step(step):
+            step.say_text("Wait.")
+            await may_finish.wait()
+            step.say_fragment("Done.")
+
+        async for response in Agent("test", run_step, greeting="").stream_reply(Job(Request())):
+            texts.append(response.words.text)
+            if texts.count("") == 20:
+                may_finish.set()
+        return texts
+
+    assert asyncio.run(asyncio.wait_for(run_test(), 30)) == ["Wait.", *[""] * 20, "Done."]
+
+
+def test_has_heard_matches_only_whole_words():
+    heard = [{"text": "It is 2,400 pounds, or 7.50 more.", "heard_word_count": 7}]
+    step = Step(StepInput(heard=heard), {}, "", print)
+    assert step.has_heard("2,400 Pounds")
+    assert not any(step.has_heard(phrase) for phrase in ["400 pounds", "50 more", "is 2", ""])
+
+
+def test_connection_detects_a_peer_that_lost_power():
+    options = []
+
+    async def read_options(_reader, writer):
+        connection = writer.get_extra_info("socket")
+        options.append(connection.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE))
+        for option in [socket.TCP_KEEPIDLE, socket.TCP_USER_TIMEOUT]:
+            options.append(connection.getsockopt(socket.IPPROTO_TCP, option))
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        address = f"127.0.0.1:{server.getsockname()[1]}"
+        client = ClusterClient(build_argument_parser(None).parse_args([address]), [])
+        asyncio.run(client.run_connection(address, node_pb2.SERVICE_WORKER, "test", read_options))
+    assert options == [1, 5, 4000]
