@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 use kiln_agent::{
-    ActionResult, ActionStatus, AgentError, Consent, Ending, Prompts, Reply, Speech, StepInput,
-    StreamingAgent, Trigger,
+    Action, ActionResult, ActionStatus, AgentError, Consent, Ending, Prompts, Reply, Speech,
+    StepInput, StreamingAgent, Trigger,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -17,7 +17,7 @@ const MAX_HISTORY_BYTES: usize = 16 << 10;
 const MAX_COMPLETION_COUNT: usize = 2;
 /// Actions between two turns of the caller.
 const MAX_ACTION_COUNT: u32 = 6;
-const ENDING_TOOLS: [(&str, Ending, &str); 2] = [
+pub(crate) const ENDING_TOOLS: [(&str, Ending, &str); 2] = [
     (
         "end_call",
         Ending::HangUp,
@@ -52,6 +52,22 @@ pub struct State {
     action_count: u32,
     /// Tool calls in the whole call, which gives each its id.
     exchange_count: u32,
+    /// A step since the caller's last turn has planned an ending.
+    is_ending: bool,
+}
+
+/// What the valid tool calls of one completion do.
+#[derive(Default)]
+struct PlannedCalls {
+    actions: Vec<Action>,
+    consent: Option<(Action, Consent)>,
+    ending: Option<Ending>,
+    has_invalid_call: bool,
+}
+
+fn find_ending(call: &FunctionCall) -> Option<Ending> {
+    let tool = ENDING_TOOLS.iter().find(|(name, ..)| *name == call.name);
+    tool.map(|(_, ending, _)| *ending)
 }
 
 impl LanguageModelAgent {
@@ -92,16 +108,60 @@ impl LanguageModelAgent {
         request
     }
 
-    /// Returns the reply that performs `call`. An error is a message for the model.
-    fn plan_call(&self, state: &mut State, call: &FunctionCall, has_spoken: bool) -> Result<Reply> {
-        let build_reply = |default_text| Reply::new(if has_spoken { "" } else { default_text });
-        if let Some(&(_, ending, _)) = ENDING_TOOLS.iter().find(|(name, ..)| *name == call.name) {
-            return Ok(build_reply(if ending == Ending::HangUp {
-                "Goodbye."
-            } else {
-                &self.prompts.transfer
-            })
-            .with_ending(ending));
+    /// Returns the reply that performs the valid ones of `calls`, if any. The model is told of the others.
+    fn plan_calls(
+        &self,
+        state: &mut State,
+        mut calls: Vec<FunctionCall>,
+        has_spoken: bool,
+    ) -> Option<Reply> {
+        // An ending depends on the other calls, and a transfer takes precedence over a hang-up.
+        calls.sort_by_key(|call| find_ending(call).map(|ending| ending != Ending::Transfer));
+        let mut planned = PlannedCalls::default();
+        for mut call in calls {
+            if let Err(error) = self.plan_call(state, &call, &mut planned) {
+                planned.has_invalid_call = true;
+                // Servers refuse a history with malformed arguments.
+                call.arguments = "{}".into();
+                state.add_exchange(&call, json!({"error": error.to_string()}));
+            }
+        }
+        let default_text = match planned.ending {
+            Some(Ending::HangUp) => "Goodbye.",
+            Some(_) => &self.prompts.transfer,
+            None if planned.consent.is_some() => "",
+            None if planned.actions.is_empty() => return None,
+            None => &self.prompts.filler,
+        };
+        let reply = Reply::new(if has_spoken { "" } else { default_text })
+            .with_ending(planned.ending.unwrap_or(Ending::Continue));
+        let reply = planned.actions.into_iter().fold(reply, Reply::with_action);
+        Some(match planned.consent {
+            Some((action, consent)) => reply.request_consent(action, consent),
+            None => reply,
+        })
+    }
+
+    /// Adds `call` to `planned`. An error is a message for the model.
+    fn plan_call(
+        &self,
+        state: &mut State,
+        call: &FunctionCall,
+        planned: &mut PlannedCalls,
+    ) -> Result<()> {
+        if let Some(ending) = find_ending(call) {
+            ensure!(
+                !planned.has_invalid_call && planned.consent.is_none() && planned.ending.is_none(),
+                "not done, because another tool call of this reply failed or is unfinished"
+            );
+            (planned.ending, state.is_ending) = (Some(ending), true);
+            let call = FunctionCall {
+                arguments: "{}".into(),
+                ..call.clone()
+            };
+            let status = "it happens after your reply, unless the caller speaks again";
+            state.add_exchange(&call, json!({"status": status}));
+            return Ok(());
         }
         let tool = self
             .settings
@@ -119,17 +179,25 @@ impl LanguageModelAgent {
                 .all(|pending| pending.name != call.name),
             "this tool is still running"
         );
+        if tool.consent.is_some() {
+            ensure!(!state.is_ending, "the call is ending");
+            ensure!(
+                planned.consent.is_none(),
+                "the caller can approve only one tool call at a time"
+            );
+        }
         let action = tool.build_action(&call.name, &call.arguments, &state.trusted_values)?;
         state.action_count += 1;
         state.pending_calls.push(call.clone());
         // Until this call succeeds, no other tool may use the result of an earlier one.
         state.trusted_values[&call.name] = Value::Null;
-        Ok(match &tool.consent {
+        match &tool.consent {
             Some(templates) => {
-                Reply::new("").request_consent(action, Consent::from_templates(templates.clone()))
+                planned.consent = Some((action, Consent::from_templates(templates.clone())))
             }
-            None => build_reply(&self.prompts.filler).with_action(action),
-        })
+            None => planned.actions.push(action),
+        }
+        Ok(())
     }
 }
 
@@ -155,13 +223,15 @@ impl StreamingAgent for LanguageModelAgent {
                 .iter()
                 .all(|result| result.spoken_text.is_some())
         {
-            return Ok(Reply::new(
-                self.settings
-                    .follow_up
-                    .as_deref()
-                    .unwrap_or("Is there anything else?"),
-            ));
+            let follow_up = self
+                .settings
+                .follow_up
+                .as_deref()
+                .unwrap_or("Is there anything else?");
+            return Ok(Reply::new(if state.is_ending { "" } else { follow_up }));
         }
+        // Whether the model has said something that no invalid tool call has followed.
+        let mut has_answered = !speech.get_text().trim().is_empty();
         for _ in 0..MAX_COMPLETION_COUNT {
             let mut request = self.build_request(state);
             if !speech.get_text().trim().is_empty()
@@ -171,18 +241,19 @@ impl StreamingAgent for LanguageModelAgent {
                 messages.push(json!({"role": "user", "content": "(Continue your reply from where it stopped, without repeating it.)"}));
                 speech.say_text(" ");
             }
-            let call = self.client.stream_completion(&request, speech).await?;
-            let Some(mut call) = call else { break };
-            match self.plan_call(state, &call, !speech.get_text().trim().is_empty()) {
-                Ok(reply) => return Ok(reply),
-                Err(error) => {
-                    // Servers refuse a history with malformed arguments.
-                    call.arguments = "{}".into();
-                    state.add_exchange(&call, json!({"error": error.to_string()}));
-                }
+            let text_length = speech.get_text().len();
+            let calls = self.client.stream_completion(&request, speech).await?;
+            if calls.is_empty() {
+                has_answered |= !speech.get_text()[text_length..].trim().is_empty();
+                break;
+            }
+            has_answered = false;
+            if let Some(reply) = self.plan_calls(state, calls, !speech.get_text().trim().is_empty())
+            {
+                return Ok(reply);
             }
         }
-        Ok(Reply::new(if speech.get_text().trim().is_empty() {
+        Ok(Reply::new(if !has_answered && !state.is_ending {
             self.settings
                 .apology
                 .as_deref()
@@ -207,7 +278,7 @@ impl State {
                     .take(reply.heard_word_count as usize)
             });
             self.add_message("assistant", heard_words.collect::<Vec<_>>().join(" "));
-            self.action_count = 0;
+            (self.action_count, self.is_ending) = (0, false);
         }
         let warning = if input.has_gap {
             " (The line lost part of this. Ask the caller to repeat it.)"

@@ -14,15 +14,68 @@ use crate::{Settings, build_client_builder, read_secret};
 const DEFAULT_TIMEOUT_MS: u32 = 10_000;
 /// Bounds the memory of a response that never ends.
 const MAX_RESPONSE_BYTES: usize = 4 << 20;
+/// Bounds the history that one completion can add.
+const MAX_CALL_COUNT: usize = 32;
 
 /// A tool call as the model wrote it.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct FunctionCall {
     pub name: String,
     pub arguments: String,
 }
 
+/// The tool calls of one completion, with the `index` and `id` under which each is streamed.
+#[derive(Default)]
+struct CallAccumulator(Vec<(u64, String, FunctionCall)>);
+
+impl CallAccumulator {
+    /// Servers differ: indexes may start at any number or repeat, and ids may be absent.
+    fn apply_delta(&mut self, delta: &Value) {
+        let index = delta["index"].as_u64().unwrap_or(0);
+        let [id, name] = [&delta["id"], &delta["function"]["name"]]
+            .map(|value| value.as_str().unwrap_or_default());
+        let position = (self.0.iter())
+            .rposition(|(call_index, call_id, _)| {
+                *call_index == index && (name.is_empty() || id.is_empty() || call_id == id)
+            })
+            // Without an id, a name after complete arguments starts the next call.
+            .filter(|position| {
+                name.is_empty()
+                    || !id.is_empty()
+                    || serde_json::from_str::<Value>(&self.0[*position].2.arguments).is_err()
+            });
+        let position = position.unwrap_or_else(|| {
+            self.0.push((index, id.into(), FunctionCall::default()));
+            self.0.len() - 1
+        });
+        let call = &mut self.0[position].2;
+        if call.name != name {
+            call.name += name;
+        }
+        match &delta["function"]["arguments"] {
+            Value::Null => {}
+            Value::String(text) => call.arguments += text,
+            value => call.arguments += &value.to_string(),
+        }
+    }
+
+    /// Returns the distinct calls in order.
+    fn into_calls(self) -> Vec<FunctionCall> {
+        let mut calls = Vec::new();
+        for (_, _, mut call) in self.0 {
+            if call.arguments.is_empty() {
+                call.arguments = "{}".into();
+            }
+            if !calls.contains(&call) {
+                calls.push(call);
+            }
+        }
+        calls
+    }
+}
+
 pub(crate) struct ChatClient {
+    timeout: Duration,
     http: reqwest::Client,
     url: String,
     api_key: Option<String>,
@@ -37,6 +90,7 @@ impl ChatClient {
                 .into(),
         );
         Ok(Self {
+            timeout,
             http: build_client_builder(&settings.url)
                 .connect_timeout(timeout)
                 .read_timeout(timeout)
@@ -46,13 +100,14 @@ impl ChatClient {
         })
     }
 
-    /// Streams the completion of `request` to `speech`, and returns its first tool call.
+    /// Streams the completion of `request` to `speech`, and returns its tool calls.
     /// No error quotes the response, which may repeat the caller's words.
     pub async fn stream_completion(
         &self,
         request: &Value,
         speech: &mut Speech,
-    ) -> Result<Option<FunctionCall>> {
+    ) -> Result<Vec<FunctionCall>> {
+        speech.extend_timeout(self.timeout);
         let mut builder = self.http.post(&self.url).json(request);
         if let Some(api_key) = &self.api_key {
             builder = builder.bearer_auth(api_key);
@@ -68,7 +123,7 @@ impl ChatClient {
                 Ok(chunk.map(|chunk| (chunk.clone(), (response, byte_count + chunk.len()))))
             });
         let mut events = std::pin::pin!(chunks.eventsource());
-        let (mut call, mut is_finished) = (FunctionCall::default(), false);
+        let (mut calls, mut is_finished) = (CallAccumulator::default(), false);
         // Reading to the end lets the next request reuse the connection.
         while let Some(event) = events.next().await {
             let data = match event {
@@ -78,6 +133,7 @@ impl ChatClient {
                 }
                 Err(_) => bail!("the response of {} is not an event stream", self.url),
             };
+            speech.extend_timeout(self.timeout);
             if data == "[DONE]" {
                 is_finished = true;
                 continue;
@@ -91,13 +147,16 @@ impl ChatClient {
                 .as_array()
                 .into_iter()
                 .flatten();
-            for delta in deltas
-                .filter(|delta| delta["index"].as_u64().unwrap_or(0) == 0)
-                .take(1)
-            {
-                call.name += delta["function"]["name"].as_str().unwrap_or_default();
-                call.arguments += delta["function"]["arguments"].as_str().unwrap_or_default();
+            for delta in deltas {
+                // The text before a tool call is complete, so its last word need not wait.
+                speech.say_text(" ");
+                calls.apply_delta(delta);
             }
+            ensure!(
+                calls.0.len() <= MAX_CALL_COUNT,
+                "{} sent over {MAX_CALL_COUNT} tool calls",
+                self.url
+            );
             is_finished |= choice["finish_reason"].is_string();
         }
         ensure!(
@@ -105,9 +164,6 @@ impl ChatClient {
             "the response of {} ended before its `finish_reason`",
             self.url
         );
-        if call.arguments.is_empty() {
-            call.arguments = "{}".into();
-        }
-        Ok((!call.name.is_empty()).then_some(call))
+        Ok(calls.into_calls())
     }
 }

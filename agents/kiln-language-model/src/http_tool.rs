@@ -15,6 +15,14 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A result is logged, and sent to the model in every later step.
 const MAX_RESULT_BYTES: usize = 8 << 10;
 
+/// The default `success_values`.
+const SUCCESS_VALUES: &str = "ok success succeeded successful done complete completed paid settled confirmed booked true 200 201";
+/// Further defaults for a tool without `consent`. For a payment, these may precede the outcome.
+const CREATION_VALUES: &str =
+    "created open opened new active received accepted approved submitted sent saved updated";
+const FAILURE_VALUES: &str = "failed failure error declined rejected canceled cancelled false";
+const PENDING_VALUES: &str = "pending processing queued in_progress in_transit";
+
 /// Builds the tools of `settings`. A tool whose `url` is a path goes to `base_url` with `base_token`.
 pub fn build_toolbox(
     settings: &Settings,
@@ -99,29 +107,74 @@ impl HttpTool {
     }
 }
 
+/// What the body of a response says about the request.
+#[derive(Clone, Copy, PartialEq)]
+enum BodyOutcome {
+    Success,
+    Failure,
+    Pending,
+    Unknown,
+}
+
+fn classify_body(tool: &ToolSettings, result: &Value) -> BodyOutcome {
+    let is_set = |value: &Value| {
+        ![
+            json!(null),
+            json!(false),
+            json!(0),
+            json!(""),
+            json!([]),
+            json!({}),
+        ]
+        .contains(value)
+    };
+    if result.is_null() {
+        return BodyOutcome::Unknown;
+    } else if is_set(&result["error"]) || result["success"] == false || result["ok"] == false {
+        return BodyOutcome::Failure;
+    } else if !tool.is_write() {
+        // A read's other fields may describe what was read.
+        return BodyOutcome::Success;
+    }
+    let status = match &result["status"] {
+        _ if is_set(&result["errors"]) || *result == false => return BodyOutcome::Failure,
+        Value::Null => return BodyOutcome::Success,
+        Value::String(text) => text.clone(),
+        value => value.to_string(),
+    };
+    let is_status = |value: &str| value.eq_ignore_ascii_case(&status);
+    let is_listed = |values: &str| values.split(' ').any(is_status);
+    let is_success = match &tool.success_values {
+        Some(values) => values.iter().any(|value| is_status(value)),
+        None => is_listed(SUCCESS_VALUES) || (tool.consent.is_none() && is_listed(CREATION_VALUES)),
+    };
+    if is_success {
+        BodyOutcome::Success
+    } else if is_listed(PENDING_VALUES) {
+        BodyOutcome::Pending
+    } else if is_listed(FAILURE_VALUES) {
+        BodyOutcome::Failure
+    } else {
+        BodyOutcome::Unknown
+    }
+}
+
 fn parse_response(tool: &ToolSettings, status: u16, body: &[u8]) -> ToolOutcome {
     let result: Value = match body.len() {
         0 => json!({}),
         1..=MAX_RESULT_BYTES => serde_json::from_slice(body).unwrap_or_default(),
         _ => Value::Null,
     };
-    // A write's `status` describes the write. A read's may describe what was read.
-    let write_status = tool.business_key.as_ref().and(result["status"].as_str());
-    let reports_failure = result.is_null()
-        || !result["error"].is_null()
-        || matches!(
-            write_status,
-            Some("failed" | "error" | "declined" | "rejected")
-        );
-    match status {
-        200 | 201 if matches!(write_status, Some("pending" | "processing")) => ToolOutcome::Retry,
-        200 | 201 | 204 if !reports_failure => ToolOutcome::Succeeded(result.to_string()),
+    match (status, classify_body(tool, &result)) {
+        (200 | 201 | 204, BodyOutcome::Success) => ToolOutcome::Succeeded(result.to_string()),
+        (200 | 201, BodyOutcome::Pending) => ToolOutcome::Retry,
+        (200 | 201, BodyOutcome::Unknown) => ToolOutcome::NeedsOperator,
         _ if tool.rejection_statuses.contains(&status) => ToolOutcome::Rejected(result.to_string()),
-        202 | 401 | 403 | 408 | 409 | 425 | 429 | 500.. => ToolOutcome::Retry,
+        (202 | 401 | 403 | 408 | 409 | 425 | 429 | 500.., _) => ToolOutcome::Retry,
         // The error may be a proxy's, which says nothing about an earlier attempt.
-        _ if tool.business_key.is_some() || (status < 300 && result.is_null()) => {
-            ToolOutcome::NeedsOperator
-        }
+        _ if tool.is_write() => ToolOutcome::NeedsOperator,
+        // A redirect may follow a request that was applied.
+        (..=399, BodyOutcome::Success | BodyOutcome::Unknown) => ToolOutcome::NeedsOperator,
         _ => ToolOutcome::Rejected(result.to_string()),
     }
 }
@@ -149,6 +202,44 @@ mod tests {
                 parse_response(&tool, status, body.as_bytes()),
                 expected,
                 "{status} {body}"
+            );
+        }
+    }
+
+    #[test]
+    fn outcome_follows_the_body_in_any_spelling() {
+        const READ: &str = "";
+        const WRITE: &str = "idempotency_key = 'key'";
+        const PAYOUT: &str = "business_key = 'key'\nconsent = {}";
+        const CUSTOM: &str =
+            "business_key = 'key'\nsuccess_values = ['disbursed']\nrejection_statuses = [200]";
+        for (settings, status, body, expected) in [
+            (PAYOUT, 200, r#"{"status":"PAID"}"#, "Succeeded"),
+            (PAYOUT, 200, r#"{"status":"FAILED"}"#, "NeedsOperator"),
+            (PAYOUT, 200, r#"{"status":"canceled"}"#, "NeedsOperator"),
+            (PAYOUT, 200, r#"{"status":"on_hold"}"#, "NeedsOperator"),
+            (PAYOUT, 201, r#"{"status":"created"}"#, "NeedsOperator"),
+            (PAYOUT, 200, r#"{"status":402}"#, "NeedsOperator"),
+            (PAYOUT, 200, r#"{"success":false}"#, "NeedsOperator"),
+            (PAYOUT, 200, r#"{"errors":[{}]}"#, "NeedsOperator"),
+            (PAYOUT, 200, r#"{"status":"PENDING"}"#, "Retry"),
+            (PAYOUT, 200, r#"{"error":"","errors":[]}"#, "Succeeded"),
+            (CUSTOM, 200, r#"{"status":"Disbursed"}"#, "Succeeded"),
+            (CUSTOM, 200, r#"{"status":"Declined"}"#, "Rejected"),
+            (CUSTOM, 200, r#"{"status":"ok"}"#, "NeedsOperator"),
+            (WRITE, 201, r#"{"status":"open"}"#, "Succeeded"),
+            (WRITE, 404, "<html>", "NeedsOperator"),
+            (READ, 201, r#"{"error":false}"#, "Succeeded"),
+            (READ, 200, r#"{"status":"cancelled"}"#, "Succeeded"),
+            (READ, 200, r#"{"ok":false}"#, "Rejected"),
+            (READ, 303, "", "NeedsOperator"),
+            (READ, 404, "{}", "Rejected"),
+        ] {
+            let tool = toml::from_str(&format!("description = ''\nurl = '/'\n{settings}")).unwrap();
+            let outcome = format!("{:?}", parse_response(&tool, status, body.as_bytes()));
+            assert!(
+                outcome.starts_with(expected),
+                "{settings}: {status} {body} is {outcome}"
             );
         }
     }

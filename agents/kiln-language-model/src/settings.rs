@@ -9,6 +9,8 @@ use kiln_protocol::dialogue::{Action, ConsentRequest};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
+use crate::agent::ENDING_TOOLS;
+
 /// The configuration of a language-model agent.
 #[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -43,9 +45,18 @@ pub(crate) struct ToolSettings {
     pub idempotency_key: Option<String>,
     /// The templates of the request for consent.
     pub consent: Option<BTreeMap<String, String>>,
-    /// The HTTP statuses which prove that a request with a business key had no effect.
+    /// The HTTP statuses which prove that a write had no effect.
     #[serde(default)]
     pub rejection_statuses: Vec<u16>,
+    /// Replaces the values of a response's `status` field which prove that a write took effect.
+    pub success_values: Option<Vec<String>>,
+}
+
+impl ToolSettings {
+    /// Returns whether the tool has a key, and so a lasting effect.
+    pub fn is_write(&self) -> bool {
+        self.business_key.is_some() || self.idempotency_key.is_some()
+    }
 }
 
 /// It serializes to its JSON schema.
@@ -81,6 +92,11 @@ impl Settings {
         );
         Prompts::from_texts(&self.prompts).context("`prompts`")?;
         for (name, tool) in &self.tools {
+            ensure!(
+                name != "caller_number"
+                    && ENDING_TOOLS.iter().all(|(reserved, ..)| reserved != name),
+                "`tool.{name}`: the name is reserved"
+            );
             self.validate_tool(tool)
                 .with_context(|| format!("`tool.{name}`"))?;
         }
@@ -126,12 +142,9 @@ impl Settings {
         let Some(templates) = &tool.consent else {
             return Ok(());
         };
-        let arguments: Map<_, _> = tool
-            .parameters
-            .keys()
-            .chain(tool.arguments.keys())
-            .map(|name| (name.clone(), 1.into()))
-            .collect();
+        // Every type of parameter can be read out. A template's value is unknown until the call.
+        let parameters = tool.parameters.keys().map(|name| (name.clone(), 1.into()));
+        let arguments: Map<_, _> = parameters.chain(tool.arguments.clone()).collect();
         let action = Action {
             arguments: Value::from(arguments).to_string(),
             business_key: tool.business_key.clone(),

@@ -71,10 +71,10 @@ impl ToolSettings {
         }
         let mut action = Action::new(name, arguments.into());
         if let Some(template) = &self.business_key {
-            action = action.with_business_key(render_text(template, trusted_values)?);
+            action = action.with_business_key(render_key(template, trusted_values)?);
         }
         if let Some(template) = &self.idempotency_key {
-            action = action.with_idempotency_key(render_text(template, trusted_values)?);
+            action = action.with_idempotency_key(render_key(template, trusted_values)?);
         }
         Ok(action)
     }
@@ -83,7 +83,7 @@ impl ToolSettings {
 fn find_value<'a>(values: &'a Value, path: &str) -> Option<&'a Value> {
     values
         .pointer(&format!("/{}", path.replace('.', "/")))
-        .filter(|value| !value.is_null() && *value != "")
+        .filter(|value| !value.is_null() && (*value != "" || path == "caller_number"))
 }
 
 /// A template that is one placeholder keeps the type of its value.
@@ -95,6 +95,16 @@ fn render_value(template: &str, values: &Value) -> Result<Value> {
         Some(value) => Ok(value.clone()),
         None => render_text(template, values).map(Value::from),
     }
+}
+
+/// Callers who withhold their number would share a key, and each would get another's result.
+fn render_key(template: &str, values: &Value) -> Result<String> {
+    let caller_number = values["caller_number"].as_str().unwrap_or_default();
+    ensure!(
+        caller_number.contains(char::is_numeric) || !template.contains("{caller_number}"),
+        "this tool needs the caller's number, which is withheld; offer a transfer"
+    );
+    render_text(template, values)
 }
 
 fn render_text(template: &str, values: &Value) -> Result<String> {

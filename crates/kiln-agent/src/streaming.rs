@@ -1,6 +1,7 @@
 //! Agents that await and stream their replies, such as those built on a language model.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use kiln_protocol::dialogue::AgentId;
@@ -71,6 +72,7 @@ pub struct Speech {
     /// The bytes of `text` that the platform has.
     sent_length: usize,
     send_words: Box<dyn FnMut(String) + Send>,
+    on_timeout_extended: Box<dyn FnMut(Duration) + Send>,
 }
 
 impl Speech {
@@ -85,7 +87,23 @@ impl Speech {
             sent_length: text.len(),
             text,
             send_words: Box::new(send_words),
+            on_timeout_extended: Box::new(drop),
         }
+    }
+
+    /// Passes the argument of each [`Self::extend_timeout`] to `listener`.
+    #[must_use]
+    pub fn with_timeout_listener(
+        mut self,
+        listener: impl FnMut(Duration) + Send + 'static,
+    ) -> Self {
+        self.on_timeout_extended = Box::new(listener);
+        self
+    }
+
+    /// Lets the step run for `timeout` from now without a word. Otherwise it has 10 s from its start or its last word.
+    pub fn extend_timeout(&mut self, timeout: Duration) {
+        (self.on_timeout_extended)(timeout);
     }
 
     /// Returns the reply so far. After a failover, it starts with the words that are already logged.

@@ -86,7 +86,7 @@ pub enum ScriptError {
     UnknownTemplate(String),
     /// The template with this name cannot be rendered.
     #[error(
-        "consent template {0:?} is empty, or has a placeholder that is not a string or number in `arguments`"
+        "consent template {0:?} is empty, or has a placeholder that is not a string, number or boolean in `arguments`"
     )]
     InvalidTemplate(&'static str),
     /// The replacement grammar does not parse.
@@ -228,6 +228,8 @@ fn find_field(value: &Value, path: &str) -> Option<String> {
     {
         Value::String(text) => Some(text.clone()),
         Value::Number(number) => Some(number.to_string()),
+        // As "yes" or "no", its echo could pass for the caller's answer.
+        Value::Bool(value) => Some(value.to_string()),
         _ => None,
     }
 }

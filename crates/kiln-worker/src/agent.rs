@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Instant;
 
 use kiln_agent::{AnyAgent, Speech};
 use kiln_net::NodeHandle;
@@ -12,6 +13,7 @@ use rustc_hash::FxHashMap;
 use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 
+use crate::keepalive::Keepalive;
 use crate::{JobEvent, JobId, Model, build_failure};
 
 /// A slot costs one task, which mostly waits for a language model.
@@ -86,14 +88,25 @@ impl Model for AgentModel {
                 ..Default::default()
             })
         };
+        let keepalive = Keepalive::new(Instant::now());
+        let (word_keepalive, timeout_keepalive) = (keepalive.clone(), keepalive.clone());
         let mut speech = Speech::new(request.reply_prefix(), move |text| {
+            word_keepalive.record_words(Instant::now());
             queue.push_event(job_id, Some(build_words(text, None)))
+        })
+        .with_timeout_listener(move |timeout| {
+            timeout_keepalive.extend_timeout(timeout, Instant::now())
         });
         let task = self.runtime.spawn(async move {
             let Some(request::Kind::Reasoning(input)) = &request.kind else {
                 unreachable!("the worker checks the request's stage")
             };
-            let response = match agent.run_step(input, &mut speech).await {
+            let send_keepalive = || guard.0.push_event(job_id, Some(build_words(String::new(), None)));
+            let result = tokio::select! {
+                result = agent.run_step(input, &mut speech) => result,
+                never = keepalive.run_timer(send_keepalive) => match never {},
+            };
+            let response = match result {
                 Ok((text, plan)) => build_words(text, Some(plan)),
                 Err(error) => {
                     tracing::warn!(call_id = %request.call_id, turn = request.turn, %error, "dialogue step failed");

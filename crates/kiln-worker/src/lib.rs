@@ -7,6 +7,7 @@ mod agent;
 mod clock_offset;
 mod dialer;
 mod driver;
+mod keepalive;
 mod model;
 mod slot_time;
 mod subset;

@@ -1,6 +1,7 @@
 //! The example agent against a model that misbehaves.
 
 mod mock_model;
+mod tool_calls;
 
 use std::sync::Arc;
 

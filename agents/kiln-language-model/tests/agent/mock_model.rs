@@ -17,13 +17,20 @@ pub struct MockModel {
 
 impl MockModel {
     pub async fn start() -> Self {
+        Self::start_with(build_deltas).await
+    }
+
+    /// `build_deltas` takes the request's messages, and returns the deltas and whether the response then stalls.
+    pub async fn start_with(
+        build_deltas: impl Fn(&[Value]) -> (Vec<Value>, bool) + Clone + Send + Sync + 'static,
+    ) -> Self {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (url, stall_token) = (
             format!("http://{}/v1", listener.local_addr().unwrap()),
             Arc::new(()),
         );
         let weak_token = Arc::downgrade(&stall_token);
-        let handler = async move |Json(request): Json<Value>| {
+        let handler = move |Json(request): Json<Value>| async move {
             let (deltas, stalls) = build_deltas(request["messages"].as_array().unwrap());
             let token = weak_token.upgrade().filter(|_| stalls);
             let last_choice = stream::once(async move {

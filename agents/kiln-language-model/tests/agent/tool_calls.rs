@@ -1,0 +1,200 @@
+//! What the model's tool calls become, in the forms in which servers stream them.
+
+use kiln_agent::{ActionResult, ActionStatus, Ending, Plan, Trigger};
+use serde_json::{Value, json};
+
+use super::*;
+
+const TOOLS: &str = r#"
+    model = "mock"
+    instructions = ""
+    prompts.greeting = "Hello."
+    [tool.open]
+    description = ""
+    url = "/"
+    parameters.room = { type = "string", is_optional = true }
+    arguments.caller = "{caller_number}"
+    [tool.book]
+    description = ""
+    url = "/"
+    business_key = "book{caller_number}"
+    parameters.is_urgent.type = "boolean"
+    consent = { terms = "Urgent: {is_urgent}.", announcement = "Booking." }
+"#;
+
+fn build_delta(
+    index: Option<u32>,
+    id: Option<&str>,
+    name: &str,
+    arguments: impl Into<Value>,
+) -> Value {
+    json!({"tool_calls": [{"index": index, "id": id, "function": {"name": name, "arguments": arguments.into()}}]})
+}
+
+/// Returns the whole reply and the plan.
+async fn run_step(model: &MockModel, input: &StepInput) -> (String, Plan) {
+    let settings = toml::from_str(&format!("url = {:?}{TOOLS}", model.url)).unwrap();
+    let agent = AnyAgent::from_streaming(LanguageModelAgent::new(settings).unwrap());
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let mut speech = Speech::new("", move |words| sender.send(words).unwrap());
+    let (last_words, plan) = agent.run_step(input, &mut speech).await.unwrap();
+    (
+        receiver
+            .try_iter()
+            .chain([last_words])
+            .collect::<Vec<_>>()
+            .join(" "),
+        plan,
+    )
+}
+
+/// Runs a turn in which every completion is `deltas`.
+async fn run_turn(caller_number: &str, deltas: Vec<Value>) -> (String, Plan) {
+    let input = StepInput {
+        caller_number: caller_number.into(),
+        transcript: "help".into(),
+        ..Default::default()
+    };
+    run_step(
+        &MockModel::start_with(move |_| (deltas.clone(), false)).await,
+        &input,
+    )
+    .await
+}
+
+#[tokio::test]
+async fn every_streamed_call_is_planned() {
+    let (start, end) = (r#"{"room":"#, r#""hall"}"#);
+    let whole = format!("{start}{end}");
+    for deltas in [
+        vec![
+            build_delta(Some(1), Some("a"), "transfer_call", ""),
+            build_delta(Some(2), Some("b"), "open", start),
+            build_delta(Some(1), None, "", "{}"),
+            build_delta(Some(2), None, "", end),
+        ],
+        vec![
+            build_delta(Some(0), Some("a"), "open", start),
+            build_delta(Some(0), Some("a"), "open", end),
+            build_delta(Some(0), Some("b"), "transfer_call", "{}"),
+        ],
+        vec![
+            build_delta(None, None, "open", json!({"room": "hall"})),
+            build_delta(None, None, "open", whole),
+            build_delta(None, None, "end_call", "{}"),
+            build_delta(None, None, "transfer_call", "{}"),
+        ],
+    ] {
+        let (_, plan) = run_turn("+1", deltas).await;
+        let arguments: Vec<_> = plan
+            .actions
+            .iter()
+            .map(|action| &action.arguments)
+            .collect();
+        assert_eq!(arguments, [r#"{"caller":"+1","room":"hall"}"#]);
+        assert_eq!(plan.ending(), Ending::Transfer);
+    }
+}
+
+#[tokio::test]
+async fn invalid_call_after_text_gets_the_apology_and_no_ending() {
+    let deltas = vec![
+        json!({"content": "I am opening it."}),
+        build_delta(Some(0), None, "open", "{"),
+        build_delta(Some(1), None, "end_call", "{}"),
+    ];
+    let (reply, plan) = run_turn("+1", deltas).await;
+    assert!(reply.ends_with("How else can I help?"), "{reply}");
+    assert_eq!(plan.ending(), Ending::Continue);
+}
+
+#[tokio::test]
+async fn boolean_parameter_is_read_out_in_the_terms() {
+    let (_, plan) = run_turn(
+        "+1",
+        vec![build_delta(None, None, "book", r#"{"is_urgent":true}"#)],
+    )
+    .await;
+    let script = kiln_consent::Script::new(&plan.consent.unwrap()).unwrap();
+    assert_eq!(script.render(kiln_agent::Template::Terms), "Urgent: true.");
+}
+
+#[tokio::test]
+async fn withheld_number_is_an_argument_but_never_a_key() {
+    for caller_number in ["", "anonymous"] {
+        let (_, plan) = run_turn(caller_number, vec![build_delta(None, None, "open", "")]).await;
+        assert_eq!(plan.actions.len(), 1);
+        let (_, plan) = run_turn(
+            caller_number,
+            vec![build_delta(None, None, "book", r#"{"is_urgent":true}"#)],
+        )
+        .await;
+        assert_eq!(plan.consent, None);
+    }
+}
+
+#[tokio::test]
+async fn result_step_sees_the_transfer_and_requests_no_consent() {
+    let deltas = vec![
+        build_delta(Some(0), None, "open", ""),
+        build_delta(Some(1), None, "transfer_call", ""),
+    ];
+    let (_, plan) = run_turn("+1", deltas).await;
+    let model = MockModel::start_with(|messages| {
+        assert!(json!(messages).to_string().contains("transfer_call"));
+        (
+            vec![build_delta(None, None, "book", r#"{"is_urgent":true}"#)],
+            false,
+        )
+    });
+    let input = StepInput {
+        caller_number: "+1".into(),
+        state: plan.next_state,
+        trigger: Trigger::ActionResult.into(),
+        results: vec![ActionResult {
+            tool: "open".into(),
+            status: ActionStatus::Succeeded.into(),
+            ..Default::default()
+        }],
+        ..Default::default()
+    };
+    let (reply, plan) = run_step(&model.await, &input).await;
+    assert_eq!((reply.as_str(), plan.consent), ("", None));
+}
+
+#[tokio::test]
+async fn tool_call_deltas_complete_the_sentence_and_extend_the_timeout() {
+    let deltas = vec![
+        json!({"content": "One moment."}),
+        build_delta(None, None, "open_claim", "{"),
+    ];
+    let model = MockModel::start_with(move |_| (deltas.clone(), true)).await;
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    let timeout_sender = sender.clone();
+    let mut speech = Speech::new("", move |words| sender.send(words).unwrap())
+        .with_timeout_listener(move |timeout| timeout_sender.send(format!("{timeout:?}")).unwrap());
+    let (agent, input, mut events) = (
+        build_agent(&model, 30_000),
+        StepInput::default(),
+        Vec::new(),
+    );
+    let receive_events = async {
+        while events.len() < 5 {
+            events.extend(receiver.recv().await);
+        }
+    };
+    tokio::select! {
+        _ = agent.run_step(&input, &mut speech) => panic!("the step ended"),
+        () = receive_events => assert_eq!(events, ["30s", "30s", "One", "30s", "moment."]),
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the reply claims a payment that no tool made")]
+async fn known_issue_model_sentences_are_not_checked() {
+    let (reply, _) = run_turn("+1", vec![json!({"content": "Your claim has been paid."})]).await;
+    assert!(
+        !reply.contains("has been paid"),
+        "the reply claims a payment that no tool made"
+    );
+}
