@@ -1,7 +1,7 @@
 //! The sequence of each business key: one write-once object for each entry, with dense indexes.
 
 use kiln_consent::sequence::{Admission, check_append};
-use kiln_protocol::sequence::{Append, Entry};
+use kiln_protocol::sequence::{Append, Entry, EntryKind};
 use object_store::path::Path;
 
 use crate::envelope::encode_envelope;
@@ -20,6 +20,40 @@ impl Archive {
     /// Stores the entry of `append` unless it is stored or forbidden, and returns the sequence.
     /// [`check_append`] on that sequence gives the outcome.
     pub fn append_to_sequence(&self, append: &Append) -> Result<Vec<Entry>, Error> {
+        let mut entries = self.store_entry(append)?;
+        if append.entry.kind() == EntryKind::Request
+            && let Ok(Admission::Stored(index)) = check_append(&entries, append)
+        {
+            self.set_refusal_ages(&append.business_key, &mut entries[..index])?;
+        }
+        Ok(entries)
+    }
+
+    /// Sets `age_ms` in each refusal of `entries`, relative to the entry that follows `entries`.
+    fn set_refusal_ages(&self, business_key: &str, entries: &mut [Entry]) -> Result<(), Error> {
+        let is_refusal = |entry: &Entry| entry.kind() == EntryKind::Refusal;
+        if !entries.iter().any(is_refusal) {
+            return Ok(());
+        }
+        let objects = self
+            .list_children(&build_sequence_path(business_key))?
+            .objects;
+        let find_unix_ms = |index| {
+            let path = build_entry_path(business_key, index);
+            let object = objects.iter().find(|object| object.location == path)?;
+            u64::try_from(object.last_modified.timestamp_millis()).ok()
+        };
+        let end_unix_ms = find_unix_ms(entries.len());
+        for (index, entry) in entries.iter_mut().enumerate() {
+            if is_refusal(entry) {
+                entry.age_ms = (end_unix_ms.zip(find_unix_ms(index)))
+                    .and_then(|(end_ms, start_ms)| end_ms.checked_sub(start_ms));
+            }
+        }
+        Ok(())
+    }
+
+    fn store_entry(&self, append: &Append) -> Result<Vec<Entry>, Error> {
         let mut entries = Vec::new();
         self.read_new_entries(&append.business_key, &mut entries)?;
         // Each failed attempt means that another append succeeded.

@@ -8,6 +8,7 @@ use kiln_protocol::worker::{ToolResponse, ToolStatus};
 use kiln_protocol::{CallId, Timestamp};
 
 use crate::commit::Durable;
+use crate::history::History;
 use crate::request::Requester;
 use crate::timing::{Wakeup, to_duration};
 use crate::{CommittedAction, Context, Output, RequestBody, RequestId};
@@ -85,7 +86,9 @@ impl Actions {
         match (kind, released) {
             (Kind::StepCommitted(step), _) => {
                 let actions = step.iter_actions().take(step.plan.actions.len());
-                for (id, action) in actions.filter(|(_, action)| !action.needs_hold) {
+                for (id, action) in
+                    actions.filter(|(_, action)| !action.needs_hold && !action.needs_sequence())
+                {
                     add_action(id, action.clone(), Origin::Plan);
                 }
             }
@@ -110,7 +113,7 @@ impl Actions {
     }
 
     /// Starts the actions that `proof` authorizes.
-    pub fn handle_durable(&mut self, proof: &Durable, now: Timestamp) {
+    pub fn handle_durable(&mut self, proof: &Durable, history: &History, now: Timestamp) {
         for pending in self
             .pending
             .iter_mut()
@@ -129,7 +132,8 @@ impl Actions {
                 }
                 _ => None,
             };
-            if let Some(action) = authorized {
+            if let Some(mut action) = authorized {
+                action.agent_version = history.get_planning_version(pending.id);
                 let execution = Execution {
                     action,
                     started_at: now,

@@ -94,7 +94,7 @@ impl DurableStep {
         }
     }
 
-    /// Returns the tool request of `action` if this proof covers its step and it needs no hold.
+    /// Returns the tool request of `action` if this proof covers its step and it needs no release.
     pub fn authorize_action(
         self,
         call_id: CallId,
@@ -104,8 +104,9 @@ impl DurableStep {
         (self.covers_step(StepId {
             turn: id.turn,
             step: id.step,
-        }) && !action.needs_hold)
-            .then(|| CommittedAction::new(call_id, id, action))
+        }) && !action.needs_hold
+            && !action.needs_sequence())
+        .then(|| CommittedAction::new(call_id, id, action))
     }
 }
 
@@ -127,25 +128,32 @@ impl DurableRelease {
 
 /// A tool request whose cause is durable. Only the commit path can construct one.
 ///
-/// ```compile_fail,E0423
-/// kiln_call::CommittedAction(kiln_protocol::worker::ToolRequest::default());
+/// ```compile_fail,E0451
+/// kiln_call::CommittedAction { request: Default::default(), agent_version: 0 };
 /// ```
 #[derive(Clone, Debug)]
-pub struct CommittedAction(ToolRequest);
+pub struct CommittedAction {
+    request: ToolRequest,
+    pub(crate) agent_version: u32,
+}
 
 impl CommittedAction {
     fn new(call_id: CallId, id: ActionId, action: &Action) -> Self {
-        Self(ToolRequest {
+        let request = ToolRequest {
             tool: action.tool.clone(),
             arguments: action.arguments.clone(),
             idempotency_key: action.build_idempotency_key(call_id, id),
             is_background: action.is_background,
             ..Default::default()
-        })
+        };
+        Self {
+            request,
+            agent_version: 0,
+        }
     }
 
     /// Returns the request for a `tool` worker.
     pub fn into_request(self) -> ToolRequest {
-        self.0
+        self.request
     }
 }

@@ -9,12 +9,13 @@ use kiln_protocol::dialogue::{
     Action, ActionId, ActionResult, ActionStatus, AnswerKind, Ending, Expectation, StepInput,
     Trigger,
 };
-use kiln_protocol::hash_transcript;
 use kiln_protocol::record::{
     ConsentStepKind, PlayoutPosition, Record, StepCommitted, UtteranceFinalized, Word, record::Kind,
 };
+use kiln_protocol::{Message, hash_transcript};
 
 use crate::commit::{StepId, count_words};
+use crate::consent::find_unspoken_request;
 use crate::heard::{PlayedPrompts, Reply};
 use crate::policy::PauseStatistics;
 use crate::timing::FRAME_MS;
@@ -22,10 +23,14 @@ use crate::timing::FRAME_MS;
 /// Speech that begins before the caller has heard more words than this continues the last turn.
 const MAX_WORDS_BEFORE_CONTINUATION: u32 = 2;
 const MAX_GAPS: usize = 16;
+/// A new owner receives all of a call's records in one message of at most 60 MiB. The rest of that
+/// is left for the records of the transfer.
+const MAX_RECORD_BYTES: usize = 48 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct History {
     pub caller_number: String,
+    record_bytes: usize,
     pub last_step: StepId,
     /// The last step, with its logged words, while it has no plan.
     pub open_step: Option<Box<StepCommitted>>,
@@ -36,9 +41,16 @@ pub(crate) struct History {
     /// Labels the audio of every step of the last turn.
     pub transcript_hash: u32,
     state: String,
+    /// The version of the agent that wrote `state`.
+    pub state_version: Option<u32>,
+    /// The same for the state in the last step's input.
+    input_state_version: Option<u32>,
+    /// The steps whose plans changed `state_version`.
+    version_changes: Vec<(StepId, u32)>,
     expectation: Expectation,
+    /// Only a turn of the caller or a failed transfer cancels it.
     pub ending: Ending,
-    /// The plans that have ended the call since its start or its last failed transfer.
+    /// The consecutive turns whose plans have announced an ending.
     pub ending_count: u32,
     /// Those of the agent's last plan.
     pub closing_actions: Vec<Action>,
@@ -106,6 +118,7 @@ pub(crate) fn order_key_presses<T>(words: &mut Vec<T>, locate_word: impl Fn(&T) 
 
 impl History {
     pub fn apply_record(&mut self, record: &Record) {
+        self.record_bytes += record.encoded_len();
         self.prompts.apply_record(record, &self.replies);
         match &record.kind {
             Some(Kind::CallOpened(opened)) => self.caller_number.clone_from(&opened.caller_number),
@@ -166,6 +179,17 @@ impl History {
         }
     }
 
+    /// Checks that the log has space for `subject`, whose `byte_count` a later step's input may repeat.
+    pub fn check_log_space(&self, subject: &str, byte_count: usize) -> Result<(), String> {
+        if self.record_bytes + 2 * byte_count <= MAX_RECORD_BYTES {
+            return Ok(());
+        }
+        Err(format!(
+            "{subject} has {byte_count} bytes, and the call's records have {} of at most {MAX_RECORD_BYTES}",
+            self.record_bytes
+        ))
+    }
+
     pub fn add_gap(&mut self, gap: Range<u32>) {
         if self.gaps.len() == MAX_GAPS {
             let oldest = self.gaps.remove(0);
@@ -220,9 +244,12 @@ impl History {
             .revocable_turn
             .take()
             .filter(|_| commit.continues_previous_turn());
+        self.input_state_version =
+            (revoked_turn.as_ref()).map_or(self.state_version, |(input, _)| input.state_version);
         if commit.step == 0 {
             let expectation = revoked_turn.map_or(self.expectation, |(_, expectation)| expectation);
             let mut whole_input = input.clone();
+            whole_input.state_version = self.input_state_version;
             if commit.omits_input_state() {
                 whole_input.state.clone_from(&self.state);
             }
@@ -282,9 +309,21 @@ impl History {
         }
         self.lacks_plan = false;
         self.state.clone_from(&plan.next_state);
+        let version =
+            (plan.agent_version.or(self.input_state_version)).filter(|version| *version > 0);
+        if std::mem::replace(&mut self.state_version, version) != version {
+            (self.version_changes).push((self.last_step, version.unwrap_or(0)));
+        }
         self.expectation = plan.expectation;
-        self.ending = plan.ending();
-        self.ending_count += u32::from(self.ending != Ending::Continue);
+        if commit.step == 0 || self.ending == Ending::Continue {
+            self.ending = plan.ending();
+            self.ending_count = match self.ending {
+                Ending::Continue => 0,
+                _ => self.ending_count + 1,
+            };
+        } else if plan.ending() == Ending::Transfer {
+            self.ending = Ending::Transfer;
+        }
         if commit.consent.is_none() || plan.consent.is_some() {
             self.closing_actions.clone_from(&plan.closing_actions);
         }
@@ -293,11 +332,7 @@ impl History {
             (commit.input.results.iter())
                 .all(|result| result.id != *id || result.status() == ActionStatus::Delayed)
         });
-        // A step for the withdrawal that follows the last request would replace the transfer.
-        let transfer = commit
-            .consent
-            .filter(|step| step.kind() == ConsentStepKind::Transfer);
-        self.background_ids.extend(transfer.map(|step| step.id));
+        self.background_ids.extend(find_unspoken_request(commit));
         let actions = commit.iter_actions().take(plan.actions.len());
         self.background_ids.extend(
             actions
@@ -306,6 +341,19 @@ impl History {
         );
         self.results
             .retain(|result| !commit.input.results.contains(result));
+    }
+
+    /// Returns the version of the agent that planned action `id`.
+    pub fn get_planning_version(&self, id: ActionId) -> u32 {
+        let mut changes = self.version_changes.iter();
+        changes
+            .rfind(|(step_id, _)| (step_id.turn, step_id.step) <= (id.turn, id.step))
+            .map_or(0, |(_, version)| *version)
+    }
+
+    /// Returns whether the caller's last turn is committed without a plan.
+    pub fn has_unplanned_turn(&self) -> bool {
+        self.lacks_plan && self.last_step.step == 0
     }
 
     /// Returns whether `results` has one that starts a step by itself.
@@ -428,6 +476,8 @@ impl History {
         StepInput {
             caller_number: self.caller_number.clone(),
             state: self.state.clone(),
+            state_version: self.state_version,
+            pending_ending: (self.ending != Ending::Continue).then_some(self.ending.into()),
             trigger: Trigger::ActionResult.into(),
             heard: self
                 .prompts

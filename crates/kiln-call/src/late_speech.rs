@@ -8,7 +8,7 @@ use kiln_protocol::frame::{CallerFrame, SILENCE, parse_packed};
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{LateTranscript, Record, SourceAligned, SourceStarted, Word};
 use kiln_protocol::worker::Transcript;
-use kiln_protocol::{Audio, Timestamp};
+use kiln_protocol::{Audio, Timestamp, UNKNOWN_WORD};
 
 use crate::recognizer::Recognizer;
 use crate::request::Requester;
@@ -18,7 +18,7 @@ use crate::{Context, Output, RequestBody, RequestId};
 /// A backlog arrives in several records, and a word must not be split between two requests.
 const BATCH_DELAY: Duration = Duration::from_millis(200);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
-/// After this many requests in one term, the audio stays in the log without a transcript.
+/// After this many requests in one term, the audio is logged as an unrecognized word.
 const MAX_ATTEMPT_COUNT: u32 = 10;
 const MAX_REQUEST_FRAME_COUNT: u32 = to_frame_count(20_000);
 /// A word at a change of source is partly late, so the recognizer also gets this much on each side.
@@ -163,27 +163,36 @@ impl LateSpeech {
         }
     }
 
-    /// Starts or repeats the request that is due.
+    /// Starts or repeats the request that is due. Returns the record for audio whose requests all failed.
     pub fn advance_request(
         &mut self,
         requester: &mut Requester,
         wakeup: &mut Wakeup,
         context: &mut Context,
-    ) {
-        let Some((&(source, first_frame), &(position, _))) = self.frames.first_key_value() else {
-            return;
-        };
+    ) -> Option<LateTranscript> {
+        let (&(source, first_frame), &(position, _)) = self.frames.first_key_value()?;
         if !wakeup.has_passed(
             *self.due_at.get_or_insert(context.now + BATCH_DELAY),
             context.now,
         ) {
-            return;
+            return None;
         }
-        context
-            .outputs
-            .extend(self.request.take().map(|(id, ..)| Output::Abort(id)));
-        if self.attempt_count == MAX_ATTEMPT_COUNT {
-            return self.frames.clear();
+        if let Some((id, source, position, sequences)) = self.request.take() {
+            context.outputs.push(Output::Abort(id));
+            if self.attempt_count == MAX_ATTEMPT_COUNT {
+                (self.due_at, self.attempt_count) = (None, 0);
+                let word = Word {
+                    text: UNKNOWN_WORD.into(),
+                    first_frame: sequences.start,
+                    end_frame: sequences.end,
+                };
+                return Some(LateTranscript {
+                    source,
+                    position,
+                    end_sequence: sequences.end,
+                    words: vec![word],
+                });
+            }
         }
         // The stream's frame indexes are the sequence numbers plus `CONTEXT_FRAME_COUNT`.
         let earlier_audio = self
@@ -231,6 +240,7 @@ impl LateSpeech {
         self.request = Some((id, source, position, sequences));
         self.attempt_count += 1;
         wakeup.wake_at(*self.due_at.insert(context.now + REQUEST_TIMEOUT));
+        None
     }
 
     /// Returns the record for `transcript`, if it is the final one of this component's request.

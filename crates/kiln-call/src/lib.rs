@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `line`, `recognizer` | Split the caller's frames into utterances and obtain their transcripts |
 //! | `policy` | Decide how long a pause must be to end the turn |
-//! | `history`, `heard` | The state that the log records imply |
+//! | `history`, `heard`, `due_prompt` | The state that the log records imply |
 //! | `commit` | The proof of durability that audio and tool requests need |
 //! | `playout` | Pace the agent's audio |
 //! | `consent` | Follow each request for consent to its outcome |
@@ -20,6 +20,7 @@ mod call;
 mod commit;
 mod consent;
 mod context;
+mod due_prompt;
 mod heard;
 mod history;
 mod late_speech;

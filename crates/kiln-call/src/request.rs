@@ -36,6 +36,9 @@ pub struct StageRequest {
     pub expected_answer: AnswerKind,
     /// For `asr`, the caller may dictate digits unasked.
     pub may_dictate_number: bool,
+    /// For `reasoning`, the version of the agent that wrote the state. For `tool`, the version that
+    /// planned the action.
+    pub agent_version: u32,
     /// The stage and its input.
     pub body: RequestBody,
 }
@@ -172,6 +175,11 @@ impl Requester {
             reply_due,
             expected_answer: self.expected_answer,
             may_dictate_number: context.prompts.lexicon.number_length > 0,
+            agent_version: match &body {
+                RequestBody::Reasoning { input, .. } => input.state_version(),
+                RequestBody::Tool(action) => action.agent_version,
+                _ => 0,
+            },
             body,
         })));
         id

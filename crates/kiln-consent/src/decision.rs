@@ -18,8 +18,11 @@ const MAX_TIMING_ERROR_FRAMES: u32 = to_frame_count(200);
 /// The frames that the line may lose in any second around a spoken approval. One more could hide
 /// most of an 80 ms word.
 pub const MAX_LOST_FRAMES: u32 = to_frame_count(60) - 1;
-/// The same around an approval by key, and while the terms play.
+/// The same before an approval by key, and while the terms play.
 const MAX_LOST_FRAMES_WITH_KEY: u32 = to_frame_count(400) - 1;
+/// After an approval by key, [`MAX_LOST_FRAMES`] applies to each window of this length. No word is
+/// hidden, but scattered losses do not add up.
+const WORD_WINDOW_FRAMES: u32 = to_frame_count(200);
 
 /// What the evidence allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,7 +141,7 @@ pub fn decide_text(script: &Script, turns: &[&str]) -> Verdict {
     decide(&evidence, 0, u32::MAX)
 }
 
-fn find_timing_defect(request: &Request, answer: &Turn) -> Option<Defect> {
+pub(crate) fn find_timing_defect(request: &Request, answer: &Turn) -> Option<Defect> {
     let first_frame = answer.frames.start;
     let is_echo = || {
         let words = split_words(&answer.text);
@@ -205,7 +208,12 @@ fn find_audio_defect(evidence: &Evidence, answer: &Turn) -> Option<Defect> {
         .is_some()
         || (evidence.has_failed_source && evidence.is_line_closed)
         || exceeds_loss_limit(iter_lost(terms_frame), MAX_LOST_FRAMES_WITH_KEY)
-        || (answer.keys.is_empty() && exceeds_loss_limit(iter_lost(first_frame), MAX_LOST_FRAMES));
+        || (answer.keys.is_empty() && exceeds_loss_limit(iter_lost(first_frame), MAX_LOST_FRAMES))
+        || exceeds_window_limit(
+            iter_lost(answer.frames.start),
+            MAX_LOST_FRAMES,
+            WORD_WINDOW_FRAMES,
+        );
     is_audio_missing.then_some(Defect::MissingAudio)
 }
 
@@ -228,9 +236,17 @@ pub fn exceeds_loss_limit(
     losses: impl Iterator<Item = Range<u32>> + Clone,
     max_frame_count: u32,
 ) -> bool {
+    exceeds_window_limit(losses, max_frame_count, SECOND_FRAMES)
+}
+
+fn exceeds_window_limit(
+    losses: impl Iterator<Item = Range<u32>> + Clone,
+    max_frame_count: u32,
+    window_frame_count: u32,
+) -> bool {
     losses.clone().any(|first| {
         let to_mask =
-            |frame: u32| (1u64 << frame.saturating_sub(first.start).min(SECOND_FRAMES)) - 1;
+            |frame: u32| (1u64 << frame.saturating_sub(first.start).min(window_frame_count)) - 1;
         let mask = (losses.clone()).fold(0, |mask, loss| {
             mask | to_mask(loss.end) & !to_mask(loss.start)
         });

@@ -9,8 +9,9 @@ use kiln_protocol::record::{
     UtteranceFinalized, record::Kind,
 };
 
+use crate::decision::find_timing_defect;
 use crate::grammar::split_words;
-use crate::{Grammar, PhraseClass, Script, Template, to_frame_count};
+use crate::{Defect, Grammar, PhraseClass, Script, Template, to_frame_count};
 
 /// The key that [`Template::KeyQuestion`] invites.
 const APPROVAL_KEY: char = '1';
@@ -67,6 +68,8 @@ pub struct Evidence {
     /// No step has committed the last of `turns`.
     pub(crate) is_turn_open: bool,
     pub(crate) is_answer_echo: bool,
+    /// An answer to an earlier request sounded like an approval.
+    has_earlier_approval: bool,
     /// The length of `turns` when the caller was asked to confirm silence with the key.
     pub(crate) key_request_turn_count: Option<usize>,
     pub(crate) missing: Vec<(MissingCause, Range<u32>)>,
@@ -87,6 +90,7 @@ impl Evidence {
             turns: Vec::new(),
             is_turn_open: false,
             is_answer_echo: false,
+            has_earlier_approval: false,
             key_request_turn_count: None,
             missing: Vec::new(),
             has_failed_source: false,
@@ -132,6 +136,11 @@ impl Evidence {
     /// Returns the turn that no step has committed.
     pub fn get_open_turn(&self) -> Option<&Turn> {
         self.turns.last().filter(|_| self.is_turn_open)
+    }
+
+    /// Returns whether the request was repeated after words that sounded like an approval of its terms.
+    pub fn has_earlier_approval(&self) -> bool {
+        self.has_earlier_approval
     }
 
     /// Returns whether the terms have played, before which no answer can approve.
@@ -215,6 +224,15 @@ impl Evidence {
         };
         match consent.kind() {
             ConsentStepKind::Request => {
+                self.has_earlier_approval |= !self.is_answer_echo
+                    && self.turns.iter().any(|turn| {
+                        turn.class == PhraseClass::Approval
+                            && request
+                                .terms_end_frame
+                                .is_some_and(|frame| frame <= turn.frames.start)
+                            && find_timing_defect(request, turn)
+                                .is_none_or(|defect| defect == Defect::EarlyAnswer)
+                    });
                 let words: Vec<_> = step.reply.split(' ').collect();
                 let first_index = (words.len())
                     .saturating_sub(consent.question_word_count as usize + ECHOED_TERMS_WORD_COUNT);

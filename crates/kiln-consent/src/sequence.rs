@@ -3,9 +3,14 @@
 //! A writer reads the entries, applies [`check_append`] and stores its entry at the next index
 //! unless that index is taken. No request is sent before its release is stored.
 
+use std::time::Duration;
+
 use kiln_protocol::CallId;
 use kiln_protocol::dialogue::{Action, ActionId};
 use kiln_protocol::sequence::{Append, Entry, EntryKind};
+
+/// An object store's modification times have a resolution of one second.
+const MAX_AGE_ERROR: Duration = Duration::from_secs(2);
 
 /// Why an entry cannot be appended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -70,6 +75,20 @@ pub fn find_effective_release(entries: &[Entry]) -> Option<&Entry> {
             && (has_entry(EntryKind::Success)
                 || !(has_entry(EntryKind::Rejection) || has_entry(EntryKind::Dismissal)))
     })
+}
+
+/// Returns whether every refusal in `entries`, which precede `request`, is older than the request
+/// for consent that the call made at most `elapsed` ago. Only durations are compared, so the clocks
+/// of the archive and the call need not agree.
+pub fn are_refusals_older(entries: &[Entry], request: &Entry, elapsed: Option<Duration>) -> bool {
+    let min_age = elapsed.map(|elapsed| elapsed + elapsed / 1_000 + MAX_AGE_ERROR);
+    (entries.iter())
+        .filter(|entry| entry.kind() == EntryKind::Refusal)
+        .all(|refusal| {
+            refusal.call_id == request.call_id
+                || (refusal.age_ms.zip(min_age))
+                    .is_some_and(|(age_ms, min_age)| Duration::from_millis(age_ms) > min_age)
+        })
 }
 
 /// Decides whether `append` may follow `entries`.

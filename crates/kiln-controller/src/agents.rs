@@ -12,12 +12,10 @@ use kiln_protocol::{DEFAULT_AGENT, Timestamp, normalize_dialled_number};
 use crate::prompts::PromptSynthesis;
 use crate::scheduler::Scheduler;
 
-/// The agent of one call. The default value is version 0 of the default agent.
+/// The agent of one call. The default value is the default agent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct CallAgent {
     index: u32,
-    /// The version that wrote the call's last plan.
-    version: u32,
 }
 
 #[derive(Default)]
@@ -76,7 +74,6 @@ impl Agents {
             });
         CallAgent {
             index: index as u32,
-            version: 0,
         }
     }
 
@@ -115,28 +112,22 @@ impl Agents {
 
     /// Updates a call's `agent` from its next record.
     pub fn apply_record(&mut self, agent: &mut CallAgent, record: &Record) {
-        match &record.kind {
-            Some(record::Kind::CallOpened(opened)) => {
-                *agent = self.get_agent(opened.agent.as_deref().unwrap_or(DEFAULT_AGENT))
-            }
-            Some(record::Kind::StepCommitted(step)) => {
-                agent.version = step.plan.agent_version.unwrap_or(agent.version)
-            }
-            _ => {}
+        if let Some(record::Kind::CallOpened(opened)) = &record.kind {
+            *agent = self.get_agent(opened.agent.as_deref().unwrap_or(DEFAULT_AGENT))
         }
     }
 
-    /// Addresses a call's `reasoning` or `tool` request to its agent.
-    pub fn address_request(&self, agent: CallAgent, mut request: Request) -> Request {
+    /// Addresses a call's `reasoning` or `tool` request to `version` of its agent.
+    pub fn address_request(&self, agent: CallAgent, version: u32, mut request: Request) -> Request {
         match &mut request.kind {
-            _ if agent == CallAgent::default() => return request,
-            Some(request::Kind::Reasoning(input)) => input.state_version = Some(agent.version),
+            _ if agent == CallAgent::default() && version == 0 => return request,
+            Some(request::Kind::Reasoning(input)) => input.state_version = Some(version),
             Some(request::Kind::Tool(_)) => {}
             _ => return request,
         }
         request.agent = Some(AgentId {
             name: self.agents[agent.index as usize].name.clone(),
-            version: agent.version,
+            version,
         });
         request
     }
@@ -176,7 +167,6 @@ impl Agents {
         self.select_prompts(
             CallAgent {
                 index: index as u32,
-                version: 0,
             },
             active_prompts,
         );

@@ -17,6 +17,14 @@ impl Action {
         let key = self.idempotency_key.as_ref().or(self.business_key.as_ref());
         key.cloned().unwrap_or_else(|| id.format_with_call(call_id))
     }
+
+    /// Returns whether the action needs a release in the sequence of `business_key` even without a
+    /// request for consent, because the external system deduplicates by another key.
+    pub fn needs_sequence(&self) -> bool {
+        (self.business_key.as_ref())
+            .zip(self.idempotency_key.as_ref())
+            .is_some_and(|(business_key, idempotency_key)| business_key != idempotency_key)
+    }
 }
 
 impl StepCommitted {

@@ -295,3 +295,27 @@ fn concurrent_appends_store_every_request_and_one_release() {
     );
     assert_eq!(archive.read_sequence("other"), Ok(vec![]));
 }
+
+#[test]
+fn reply_to_a_request_has_the_ages_of_the_earlier_refusals() {
+    use kiln_protocol::sequence::{Append, Entry, EntryKind};
+    let (_root, _, archive) = create_archive();
+    let append_entry = |kind: EntryKind, index| {
+        let entry = Entry {
+            kind: kind.into(),
+            call_id: CallId::new(1, 0, index),
+            ..Default::default()
+        };
+        let append = Append {
+            business_key: "key".into(),
+            entry,
+            known_length: 0,
+        };
+        let entries = archive.append_to_sequence(&append).unwrap();
+        Vec::from_iter(entries.iter().map(|entry| entry.age_ms.is_some()))
+    };
+    assert_eq!(append_entry(EntryKind::Refusal, 0), [false]);
+    assert_eq!(append_entry(EntryKind::Request, 1), [true, false]);
+    assert_eq!(append_entry(EntryKind::Refusal, 2), [false; 3]);
+    assert_eq!(append_entry(EntryKind::Request, 1), [true, false, false]);
+}

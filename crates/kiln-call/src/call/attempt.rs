@@ -1,11 +1,11 @@
 //! Starts, cancels and commits attempts at a dialogue step.
 
-use kiln_protocol::Timestamp;
-use kiln_protocol::dialogue::{ActionStatus, Plan, StepInput};
+use kiln_protocol::dialogue::{Ending, Plan, StepInput};
 use kiln_protocol::record::{
     AttemptTiming, ConsentStep, EpochCause, RevisionCause, StepCommitted, TurnWait, record::Kind,
 };
 use kiln_protocol::worker::ReplyWords;
+use kiln_protocol::{Message, Timestamp};
 
 use super::Call;
 use super::consent_steps::Route;
@@ -195,15 +195,7 @@ impl Call {
                     step: last_step.step + 1,
                 };
                 let mut input = self.history.build_result_input(self.playout.played);
-                if input
-                    .results
-                    .iter()
-                    .any(|result| result.status() == ActionStatus::Refused)
-                {
-                    input
-                        .transcript
-                        .clone_from(&self.consents.speech.refusal_text);
-                }
+                (input.transcript).clone_from(&self.consents.speech.refusal_text);
                 self.start_attempt(id, input, Urgency::COMMITTED, context);
             }
             true if self.can_commit_attempt(context) && self.recognizer.is_caller_silent() => {
@@ -308,13 +300,16 @@ impl Call {
         if attempt.reply.len() > MAX_REPLY_BYTES {
             self.fail_attempt(context);
         } else if let Some(plan) = &mut attempt.plan {
-            match self
-                .consents
-                .build_planned_request(attempt.id, plan, self.line.frame_count)
-            {
+            let byte_count = plan.encoded_len() + attempt.input.encoded_len();
+            match (self.history.check_log_space("the step", byte_count)).and_then(|()| {
+                (self.consents).build_planned_request(attempt.id, plan, self.line.frame_count)
+            }) {
                 Ok(reply) => {
-                    attempt.consent_step =
-                        reply.map(|reply| reply.complete_step(&mut attempt.reply, plan))
+                    // The call ends after this reply, so the caller could not answer a request.
+                    let is_ending =
+                        attempt.id.step > 0 && attempt.input.pending_ending() != Ending::Continue;
+                    attempt.consent_step = (reply.filter(|_| !is_ending))
+                        .map(|reply| reply.complete_step(&mut attempt.reply, plan))
                 }
                 Err(cause) => self.start_failure_transfer(&cause, context),
             }

@@ -28,9 +28,9 @@ impl Call {
     pub fn handle_sequence(&mut self, append: &Append, entries: &[Entry], context: &mut Context) {
         let consent = self.consents.find_consent(append.entry.action_id);
         let has_pending_sound = !self.recognizer.is_idle();
-        if let Some(kind) = consent
-            .and_then(|consent| consent.interpret_sequence(append, entries, has_pending_sound))
-            && self.consents.sequence_client.finish_append(append)
+        if let Some(kind) = consent.and_then(|consent| {
+            consent.interpret_sequence(append, entries, has_pending_sound, context.now)
+        }) && self.consents.sequence_client.finish_append(append)
         {
             self.append_record(kind, context);
             self.advance_state(context);
@@ -132,9 +132,16 @@ impl Call {
             self.append_record(kind, context);
         }
         let append = self.consents.find_next_append(self.has_input_ended());
+        // A release cannot be revoked, so the agent first judges the caller's newest words.
+        let is_paused = append.as_ref().is_some_and(|append| {
+            append.entry.kind() == EntryKind::Release
+                && (self.consents.find_consent(append.entry.action_id))
+                    .is_some_and(PendingConsent::needs_approval)
+                && self.may_object()
+        });
         self.consents
             .sequence_client
-            .drive_append(append, &mut self.wakeup, context);
+            .drive_append(append, is_paused, &mut self.wakeup, context);
     }
 
     fn log_evidence(&mut self, context: &mut Context) {
@@ -173,6 +180,13 @@ impl Call {
         self.phase.is_line_closed() && self.recognizer.is_idle()
     }
 
+    /// Returns whether the caller has words, or a sound that may be words, that no plan has answered.
+    fn may_object(&self) -> bool {
+        !self.recognizer.is_caller_silent()
+            || self.history.iter_turn_utterances().next().is_some()
+            || self.history.has_unplanned_turn()
+    }
+
     pub(super) fn decide_consent(&self, consent: &PendingConsent, context: &Context) -> Verdict {
         let is_complete = self.recognizer.is_caller_silent()
             && self.client == Client::Streaming
@@ -199,10 +213,23 @@ impl Call {
     /// Returns the next record about the consent at `index`, other than a step.
     fn poll_consent(&mut self, index: usize, context: &Context) -> Option<Kind> {
         let has_input_ended = self.has_input_ended();
+        let may_object = self.may_object();
         let consent = &mut self.consents.pending[index];
-        if let Some(EntryKind::Refusal | EntryKind::Release) =
-            consent.find_unstored_entry(has_input_ended)
+        if consent.is_refusal_stored {
+            return Some(Kind::ActionFinished(
+                consent.build_result(ActionStatus::Refused),
+            ));
+        } else if has_input_ended
+            && may_object
+            && consent.needs_approval()
+            && matches!(consent.stage, Stage::Releasing { .. })
+            && !consent.is_refused(true)
         {
+            return Some(Kind::ActionFinished(
+                consent.build_result(ActionStatus::Parked),
+            ));
+        }
+        if consent.is_refused(has_input_ended) || matches!(consent.stage, Stage::Releasing { .. }) {
             let notice_at = *consent.storing_since.get_or_insert(context.now)
                 + to_duration(context.settings.action_delay_notice_ms);
             return (!consent.is_reported_delayed
@@ -216,20 +243,20 @@ impl Call {
             Stage::Withdrawn if self.consents.has_later_request(index) => return None,
             Stage::Deciding | Stage::Withdrawn if has_input_ended => {
                 let mut turns = evidence.get_turns().iter();
-                if consent.was_approved || turns.any(|turn| turn.class == PhraseClass::Approval) {
+                if consent.may_be_approved()
+                    || turns.any(|turn| turn.class == PhraseClass::Approval)
+                {
                     ActionStatus::Parked
                 } else {
                     ActionStatus::Withdrawn
                 }
             }
-            Stage::Deciding if self.consents.speech.transferred_id == Some(id) => {
-                ActionStatus::Withdrawn
-            }
+            Stage::Deciding if consent.is_unspoken => ActionStatus::Withdrawn,
             Stage::Deciding if is_agent_judged && evidence.get_open_turn().is_some() => {
                 ActionStatus::Withdrawn
             }
             Stage::Deciding => match self.decide_consent(consent, context) {
-                Verdict::Approved if is_agent_judged => {
+                Verdict::Approved if !consent.has_sequence() => {
                     return Some(Kind::ActionReleased(ActionReleased { id }));
                 }
                 Verdict::Approved => return Some(Kind::HoldCompleted(HoldCompleted { id })),

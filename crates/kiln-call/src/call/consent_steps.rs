@@ -80,7 +80,12 @@ impl Call {
 
     /// Adds to `turn` what an open request changes about it.
     pub(super) fn apply_consent_to_turn(&self, turn: &mut OpenTurn, context: &Context) {
-        if let Route::Withdraw(result) = self.route_turn(context) {
+        let route = self.route_turn(context);
+        let refusal_text = &self.consents.speech.refusal_text;
+        if !refusal_text.is_empty() && route.get_consent_step().is_none() {
+            turn.input.refusal_transcript = Some(refusal_text.clone());
+        }
+        if let Route::Withdraw(result) = route {
             turn.input.results.push(result);
         }
         let answer = self

@@ -10,6 +10,7 @@ use kiln_protocol::record::{
 };
 
 use super::{Call, Client};
+use crate::due_prompt::DuePrompt;
 use crate::timing::to_duration;
 use crate::{Context, Output, PromptKind, RequestId};
 
@@ -17,9 +18,12 @@ use crate::{Context, Output, PromptKind, RequestId};
 const APOLOGY_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long the client may take to report a hang-up or the result of a transfer.
 const END_CALL_TIMEOUT: Duration = Duration::from_secs(90);
+/// How long the result of a ringing transfer may take without a client. Twilio rings for up to 25 s,
+/// and reports a success only when the transferred call ends.
+const RINGING_TIMEOUT: Duration = Duration::from_secs(45);
 /// How long the caller may keep the call on hold.
 const CARRIER_HOLD_TIMEOUT: Duration = Duration::from_secs(15 * 60);
-/// After this many farewells that were talked over, the next ending does not wait for its own.
+/// After this many consecutive farewells that were talked over, the next ending does not wait for its own.
 const MAX_INTERRUPTED_ENDINGS: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -72,14 +76,58 @@ impl Call {
     pub fn handle_transfer_failure(&mut self, context: &mut Context) {
         // A new owner may get the report of a transfer that the previous owner asked for.
         let is_expected = match self.phase {
-            Phase::Ending { .. } => true,
+            Phase::Ending { .. } | Phase::Apologizing { .. } => true,
             Phase::Talking => self.history.ending == Ending::Transfer,
             _ => false,
         };
         if is_expected {
             self.append_record(Kind::TransferFailed(TransferFailed {}), context);
-            self.pending_prompt = Some(PromptKind::TransferFailed);
+            // The wait for the next stream starts now.
+            self.last_frame_at = context.now;
+            if let Client::Suspended { since } = &mut self.client {
+                *since = context.now;
+            }
             self.wakeup.wake_at_frame(0);
+        }
+    }
+
+    /// Handles the stop of the owner's stream, which is a hang-up unless another stream follows.
+    pub fn handle_stream_stop(&mut self) {
+        self.has_stream_stopped = true;
+    }
+
+    /// Returns whether the caller is on hold for a transfer, or about to be, so that the agent has
+    /// no speech to miss.
+    pub(super) fn is_in_transfer(&self) -> bool {
+        match self.phase {
+            Phase::Ending { reason, .. } => reason != CloseReason::AgentHungUp,
+            _ => {
+                self.line.is_on_hold
+                    && (self.is_transfer_announced()
+                        || self.due_prompt.get_unstarted_kind() == Some(PromptKind::TransferFailed))
+            }
+        }
+    }
+
+    fn is_transfer_announced(&self) -> bool {
+        self.history.ending == Ending::Transfer
+            || self.due_prompt.get_started_kind() == Some(PromptKind::Transfer)
+    }
+
+    /// Continues the ending that a prompt of an earlier owner began to announce.
+    pub(super) fn restore_ending(&mut self, context: &Context) {
+        match self.due_prompt.get_started_kind() {
+            _ if self.phase != Phase::Talking => {}
+            Some(PromptKind::Transfer) => {
+                let timeout_at = context.now + APOLOGY_TIMEOUT;
+                self.phase = Phase::Apologizing { timeout_at };
+            }
+            Some(PromptKind::Goodbye) => self.silence.note_goodbye(context),
+            // The failure may have been the earlier owner's alone.
+            _ if self.due_prompt.get_unstarted_kind() == Some(PromptKind::Transfer) => {
+                self.due_prompt = DuePrompt::default()
+            }
+            _ => {}
         }
     }
 
@@ -115,10 +163,22 @@ impl Call {
             Client::Suspended { since } => since,
             _ => self.last_frame_at,
         };
-        let timeout_at =
-            served_at.max(context.last_outage_at) + to_duration(context.settings.resume_timeout_ms);
+        let resume_timeout = to_duration(context.settings.resume_timeout_ms);
+        // A gateway logs hold frames while the transfer's target rings.
+        let (timeout, reason) = if self.is_transfer_announced() && self.line.is_on_hold {
+            let reason = match self.due_prompt.get_started_kind() {
+                Some(PromptKind::Transfer) => CloseReason::PlatformFailure,
+                _ => CloseReason::Transferred,
+            };
+            (resume_timeout.max(RINGING_TIMEOUT), reason)
+        } else if self.has_stream_stopped {
+            (resume_timeout, CloseReason::CallerHungUp)
+        } else {
+            (resume_timeout, CloseReason::Lost)
+        };
+        let timeout_at = served_at.max(context.last_outage_at) + timeout;
         if !self.phase.is_line_closed() && self.wakeup.has_passed(timeout_at, context.now) {
-            self.close_line(CloseReason::Lost, context);
+            self.close_line(reason, context);
         }
         if let Phase::Ending { reason, timeout_at } = self.phase
             && self.wakeup.has_passed(timeout_at, context.now)
@@ -165,7 +225,7 @@ impl Call {
         );
         context.metrics.platform_failures += 1;
         self.raise_epoch(EpochCause::CallEnding, context.now, context);
-        self.queue_prompt(PromptKind::Transfer, context);
+        self.queue_due_prompt(false, context);
         self.phase = Phase::Apologizing {
             timeout_at: context.now + APOLOGY_TIMEOUT,
         };
@@ -243,6 +303,7 @@ impl Call {
             self.append_record(Kind::StepCommitted(step), context);
         }
         if self.actions.is_empty()
+            && self.consents.pending.is_empty()
             && self.late_speech.is_idle()
             && self.wakeup.has_passed(self.log_open_until, context.now)
         {

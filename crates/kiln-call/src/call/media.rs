@@ -66,7 +66,9 @@ impl Call {
         let frame_count = self.line.frame_count;
         // Twilio's copy of a stream has no key presses.
         let is_typing = (self.history.utterances.last()).is_some_and(|last| last.is_keypad);
-        if matches!(kind, Kind::LegStarted(started) if is_typing || !started.is_continuous()) {
+        if matches!(kind, Kind::LegStarted(started) if is_typing || !started.is_continuous())
+            && !self.is_in_transfer()
+        {
             // The current utterance goes on, because a short gap may fall inside a word.
             // The previous source can no longer report a loss in its suppressed frames.
             self.log_gap(self.line.get_unverified_start()..frame_count, context);

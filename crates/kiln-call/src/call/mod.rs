@@ -31,6 +31,7 @@ use self::turn::Wait;
 use crate::actions::Actions;
 use crate::commit::{Durable, DurableStep};
 use crate::consent::Consents;
+use crate::due_prompt::DuePrompt;
 use crate::history::History;
 use crate::late_speech::LateSpeech;
 use crate::line::Line;
@@ -77,6 +78,9 @@ pub struct Call {
     silence: Silence,
     late_speech: LateSpeech,
     repeat_requests: RepeatRequests,
+    due_prompt: DuePrompt,
+    /// The owner's stream has stopped, and no other has followed.
+    has_stream_stopped: bool,
     /// A prompt to queue once the client is streaming.
     pending_prompt: Option<PromptKind>,
 }
@@ -134,6 +138,8 @@ impl Call {
             silence: Silence::default(),
             late_speech: LateSpeech::default(),
             repeat_requests: RepeatRequests::default(),
+            due_prompt: DuePrompt::default(),
+            has_stream_stopped: false,
             pending_prompt: None,
         }
     }
@@ -220,9 +226,19 @@ impl Call {
     fn handle_tool_response(
         &mut self,
         id: RequestId,
-        response: ToolResponse,
+        mut response: ToolResponse,
         context: &mut Context,
     ) {
+        if let Err(cause) = self
+            .history
+            .check_log_space("the tool's result", response.body.len())
+            && !response.body.is_empty()
+        {
+            response.body = format!(r#"{{"error": "{cause}"}}"#);
+            if response.status() == ToolStatus::Succeeded {
+                response.set_status(ToolStatus::NeedsOperator);
+            }
+        }
         if let Some(outcome) = self.actions.handle_response(id, response, context) {
             self.append_record(outcome, context);
         }
@@ -236,9 +252,13 @@ impl Call {
 
     fn apply_durable_record(&mut self, receipt: Receipt, context: &mut Context) {
         let proof = receipt.into_proof();
-        self.actions.handle_durable(&proof, context.now);
+        self.actions
+            .handle_durable(&proof, &self.history, context.now);
         match proof {
-            Durable::Step(step) => self.durable_step = Some(step),
+            Durable::Step(step) => {
+                self.consents.handle_durable_step(step);
+                self.durable_step = Some(step)
+            }
             Durable::Words(words) => {
                 self.durable_step = self.durable_step.map(|step| step.add_words(words))
             }
@@ -272,8 +292,11 @@ impl Call {
                 &mut self.wakeup,
             );
             self.log_final_utterances(context);
-            self.late_speech
-                .advance_request(&mut self.requester, &mut self.wakeup, context);
+            while let Some(late) =
+                (self.late_speech).advance_request(&mut self.requester, &mut self.wakeup, context)
+            {
+                self.append_record(Kind::LateTranscript(late), context);
+            }
             self.detect_lost_client(context);
             self.advance_actions(context);
             self.advance_consents(context);
@@ -302,7 +325,9 @@ impl Call {
     }
 
     fn advance_conversation(&mut self, context: &mut Context) {
-        if let Some(kind) = self.pending_prompt.take() {
+        if let Some(kind) = self.pending_prompt.take()
+            && self.due_prompt.get_unstarted_kind().is_none()
+        {
             self.queue_prompt(kind, context);
         }
         let mut turn = self.assess_turn(context);
@@ -314,6 +339,7 @@ impl Call {
             self.advance_attempt(turn.as_ref(), context);
             self.advance_silence(turn.as_ref(), context);
         }
+        self.queue_due_prompt(turn.is_some(), context);
         self.advance_synthesis(turn.as_ref(), context);
         self.advance_playout(turn.as_ref(), context);
         self.advance_ending(turn.is_some(), context);
@@ -339,6 +365,9 @@ impl Call {
             ..Default::default()
         });
         self.apply_record(&record, context);
+        if let Some(Kind::StepCommitted(step)) = &record.kind {
+            self.consents.note_request_time(step, context.now);
+        }
         context.outputs.push(Output::Append { record, receipt });
     }
 
@@ -346,6 +375,7 @@ impl Call {
         self.history.apply_record(record);
         self.late_speech.apply_record(record);
         self.repeat_requests.apply_record(record, &context.prompts);
+        self.due_prompt.apply_record(record, &context.prompts);
         if let Some(kind) = &record.kind {
             let released = self
                 .consents

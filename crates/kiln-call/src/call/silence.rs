@@ -7,6 +7,7 @@ use kiln_protocol::record::{ConsentStepKind, EpochCause};
 
 use super::Call;
 use super::turn::{OpenTurn, Wait};
+use crate::due_prompt::DuePrompt;
 use crate::timing::to_duration;
 use crate::{Context, PromptKind};
 
@@ -66,6 +67,10 @@ impl Silence {
         self.late_since = None;
     }
 
+    pub fn note_goodbye(&mut self, context: &Context) {
+        self.reprompt_count = context.settings.max_reprompts + 1;
+    }
+
     /// Returns whether the last prompt was the goodbye.
     pub fn has_said_goodbye(&self, context: &Context) -> bool {
         self.reprompt_count > context.settings.max_reprompts
@@ -83,6 +88,7 @@ impl Call {
                 context,
             );
         }
+        self.queue_due_prompt(turn.is_some(), context);
         if self.line.is_on_hold
             || self.playout.is_running()
             || self.playout.clips.iter().any(|clip| clip.step_id.is_none())
@@ -103,6 +109,9 @@ impl Call {
             self.choose_reprompt(silent_since, context)
         };
         if let Some(kind) = prompt {
+            if kind == PromptKind::Goodbye {
+                self.due_prompt = DuePrompt::new(kind);
+            }
             self.queue_prompt(kind, context);
             self.silence.counted_from = context.now;
             self.wakeup.wake_at_frame(self.line.frame_count + 1);

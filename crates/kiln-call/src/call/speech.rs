@@ -101,6 +101,17 @@ impl Call {
         }
     }
 
+    /// Queues the due prompt, again if an epoch raise has discarded it.
+    pub(super) fn queue_due_prompt(&mut self, has_open_turn: bool, context: &Context) {
+        let is_queued = |clip: &Clip| clip.step_id.is_none() && clip.start_index.is_none();
+        if let Some(kind) = self.due_prompt.get_unstarted_kind()
+            && !(kind == PromptKind::Goodbye && has_open_turn)
+            && !self.playout.clips.iter().any(is_queued)
+        {
+            self.queue_prompt(kind, context);
+        }
+    }
+
     pub(super) fn handle_audio_chunk(
         &mut self,
         id: RequestId,

@@ -109,6 +109,7 @@ impl Call {
         }
         call.requester.turn = call.history.last_step.turn;
         call.needs_takeover_epoch = true;
+        call.restore_ending(context);
         call.line = Line::new(log.first_frame, context.now);
         call.recognizer.restore_detector(log.records);
         call.late_speech
@@ -127,12 +128,18 @@ impl Call {
     /// Starts the conversation with a client whose first frames have arrived.
     pub(super) fn start_streaming(&mut self, played: PlayoutPosition, context: &mut Context) {
         self.client = Client::Streaming;
+        self.has_stream_stopped = false;
         self.line.reset_clock(context.now);
         self.playout.update_position(played, self.line.frame_count);
         if std::mem::take(&mut self.needs_takeover_epoch) {
             self.raise_epoch(EpochCause::Takeover, context.now, context);
             // Otherwise the caller would never learn that some words were missed.
-            if self.recognizer.is_idle() && self.repeat_requests.is_prompt_unheard {
+            // A reply that is due comes first, since each takeover would restart the prompt.
+            if self.recognizer.is_idle()
+                && self.repeat_requests.is_prompt_unheard
+                && self.history.iter_turn_utterances().next().is_none()
+                && !self.has_unfinished_speech()
+            {
                 self.pending_prompt = Some(PromptKind::SayAgain);
             }
         }

@@ -1,4 +1,4 @@
-//! The call's actions that need consent, as its log records describe them.
+//! The call's actions that need consent or a release in a sequence, as its log records describe them.
 //!
 //! `kiln-consent` has the rules. This module keeps the state between a request and its outcome, and
 //! `call::consent` acts on it.
@@ -8,7 +8,7 @@ mod pending;
 mod sequence_client;
 mod speech;
 
-use kiln_consent::{Evidence, PhraseClass, Script};
+use kiln_consent::{Evidence, Script};
 use kiln_protocol::dialogue::{Action, ActionId, ActionResult, ActionStatus, Ending, Plan};
 use kiln_protocol::record::{ConsentStepKind, EpochCause, Record, StepCommitted, record::Kind};
 use kiln_protocol::sequence::{Append, EntryKind};
@@ -18,8 +18,8 @@ use self::losses::Losses;
 pub(crate) use self::pending::{PendingConsent, Stage};
 use self::sequence_client::SequenceClient;
 use self::speech::Speech;
-pub(crate) use self::speech::TemplateReply;
-use crate::commit::StepId;
+pub(crate) use self::speech::{TemplateReply, find_unspoken_request};
+use crate::commit::{DurableStep, StepId};
 
 #[derive(Debug)]
 pub(crate) struct Consents {
@@ -68,8 +68,10 @@ impl Consents {
 
     /// Returns whether the call or an operator may yet judge what the caller says now.
     pub fn needs_evidence(&self) -> bool {
-        (self.pending.iter())
-            .any(|consent| !matches!(consent.stage, Stage::Sent | Stage::StoringResult(_)))
+        self.pending.iter().any(|consent| {
+            consent.needs_approval()
+                && !matches!(consent.stage, Stage::Sent | Stage::StoringResult(_))
+        })
     }
 
     /// Returns whether the dialogue is waiting for a decision or for the sequence.
@@ -77,6 +79,7 @@ impl Consents {
         self.pending.iter().any(|consent| {
             matches!(consent.stage, Stage::Deciding | Stage::Releasing { .. })
                 && !consent.is_reported_delayed
+                && (consent.needs_approval() || !consent.action.is_background())
         })
     }
 
@@ -120,6 +123,16 @@ impl Consents {
         Some(consent.build_append(self.call_id, kind))
     }
 
+    /// Notes that this owner has committed `step` at `now`.
+    pub fn note_request_time(&mut self, step: &StepCommitted, now: Timestamp) {
+        if let Some(consent) = (step.consent)
+            .filter(|step| step.kind() == ConsentStepKind::Request)
+            .and_then(|step| self.find_consent_mut(step.id))
+        {
+            consent.requested_at = Some(now);
+        }
+    }
+
     /// Notes that the `HoldCompleted` record of action `id` is synced on a quorum.
     pub fn handle_durable_hold(&mut self, id: ActionId) {
         if let Some(PendingConsent {
@@ -128,6 +141,19 @@ impl Consents {
         }) = self.find_consent_mut(id)
         {
             *is_durable = true;
+        }
+    }
+
+    /// Notes that the steps of `proof`, which release the actions that need no approval, are synced.
+    pub fn handle_durable_step(&mut self, proof: DurableStep) {
+        for consent in &mut self.pending {
+            let ActionId { turn, step, .. } = consent.id;
+            if consent.stage == (Stage::Releasing { is_durable: false })
+                && !consent.needs_approval()
+                && proof.covers_step(StepId { turn, step })
+            {
+                consent.stage = Stage::Releasing { is_durable: true };
+            }
         }
     }
 
@@ -144,6 +170,14 @@ impl Consents {
             }
         }
         match record.kind.as_ref()? {
+            Kind::StepCommitted(step)
+                if step.step == 0
+                    && step.plan.consent.is_none()
+                    && (step.consent.and_then(|step| self.find_consent(step.id)))
+                        .is_some_and(|consent| consent.is_refused(false)) =>
+            {
+                self.speech.add_refusal_words(&step.input.transcript)
+            }
             Kind::TransferFailed(_) => self.speech.reset_request_count(),
             Kind::ConsentPlayed(_) => self.speech.advance_mark(),
             Kind::EpochRaised(raised) if raised.cause() == EpochCause::StageFailure => {
@@ -171,7 +205,7 @@ impl Consents {
     fn add_step(&mut self, step: &StepCommitted, sound_end_frame: u32) {
         let plan = &step.plan;
         if step.consent.is_none() || plan.consent.is_some() {
-            self.speech.add_agent_step(&step.input);
+            self.speech.add_agent_step(step);
             self.pending
                 .iter_mut()
                 .for_each(|consent| consent.controls_dialogue = false);
@@ -192,6 +226,10 @@ impl Consents {
                 let Ok(script) = Script::new(request) else {
                     continue;
                 };
+                for earlier in &mut self.pending {
+                    earlier.is_refused_by_plan |=
+                        request.is_refused() && has_same_effect(&earlier.action, action);
+                }
                 self.pending.push(PendingConsent {
                     notification: request.notification.clone(),
                     is_refused_by_plan: request.is_refused(),
@@ -207,7 +245,17 @@ impl Consents {
                 let evidence = Evidence::for_hold(id, step, sound_end_frame);
                 self.pending
                     .push(PendingConsent::new(id, action, evidence, None));
+            } else if action.needs_sequence() {
+                let evidence = Evidence::for_hold(id, step, sound_end_frame);
+                self.pending.push(PendingConsent {
+                    stage: Stage::Releasing { is_durable: false },
+                    ..PendingConsent::new(id, action, evidence, None)
+                });
             }
+        }
+        if let Some(consent) = find_unspoken_request(step).and_then(|id| self.find_consent_mut(id))
+        {
+            consent.is_unspoken = true;
         }
         let consent = step.consent.and_then(|step| {
             self.pending
@@ -238,28 +286,29 @@ impl Consents {
             .position(|consent| consent.id == result.id)?;
         let consent = &mut self.pending[index];
         consent.controls_dialogue = false;
-        match (result.status(), &consent.script) {
-            (ActionStatus::Delayed, _) => consent.is_reported_delayed = true,
-            (ActionStatus::Withdrawn, _) if consent.was_approved => {
+        match result.status() {
+            ActionStatus::Delayed => consent.is_reported_delayed = true,
+            ActionStatus::Withdrawn if consent.may_be_approved() => {
                 consent.stage = Stage::Withdrawn
             }
-            (ActionStatus::Succeeded, Some(_)) => {
+            ActionStatus::Succeeded if consent.has_sequence() => {
                 consent.stage = Stage::StoringResult(EntryKind::Success)
             }
-            (ActionStatus::Rejected, Some(_)) => {
+            ActionStatus::Rejected if consent.has_sequence() => {
                 consent.stage = Stage::StoringResult(EntryKind::Rejection)
             }
-            (ActionStatus::Parked, _) => {
+            ActionStatus::Parked => {
                 let consent = self.pending.remove(index);
                 self.remove_withdrawn(|earlier| has_same_effect(earlier, &consent.action));
                 return consent.notification;
             }
-            (ActionStatus::Refused, _) => {
+            ActionStatus::Refused => {
                 let consent = self.pending.remove(index);
-                let mut turns = consent.evidence.get_turns().iter();
-                let refusal = turns.find(|turn| turn.class == PhraseClass::Refusal);
-                self.speech.refusal_text =
-                    refusal.map(|turn| turn.text.clone()).unwrap_or_default();
+                for later in &mut self.pending[index..] {
+                    later.is_refusal_stored |= consent.is_refused_by_plan
+                        && later.is_refused_by_plan
+                        && has_same_effect(&later.action, &consent.action);
+                }
                 self.speech.reset_request_count();
                 self.remove_withdrawn(|earlier| has_same_effect(earlier, &consent.action));
             }

@@ -25,18 +25,24 @@ pub(crate) enum Stage {
 pub(crate) struct PendingConsent {
     pub id: ActionId,
     pub action: Action,
-    /// `None` if the agent asked in its own words and set `needs_hold`.
+    /// `None` if the agent asked in its own words and set `needs_hold`, or did not ask.
     pub script: Option<Script>,
     pub notification: Option<Action>,
     pub evidence: Evidence,
     pub stage: Stage,
     /// Templates answer the caller, and the agent's other results wait.
     pub controls_dialogue: bool,
-    /// The plan itself reported a refusal.
+    /// Its plan or a later one reported a refusal.
     pub is_refused_by_plan: bool,
+    /// That refusal is stored as the entry of an earlier action.
+    pub is_refusal_stored: bool,
+    /// The call is about to end, so the request was not put to the caller.
+    pub is_unspoken: bool,
     /// A hold has begun, even if the request was repeated since.
     pub was_approved: bool,
     pub sequence_length: Option<u32>,
+    /// When the request was committed, unless an earlier owner did that.
+    pub requested_at: Option<Timestamp>,
     /// When this owner began to store the refusal or the release.
     pub storing_since: Option<Timestamp>,
     pub is_reported_delayed: bool,
@@ -52,12 +58,29 @@ impl PendingConsent {
             stage: Stage::Deciding,
             controls_dialogue: script.is_some(),
             is_refused_by_plan: false,
+            is_refusal_stored: false,
+            is_unspoken: false,
             was_approved: script.is_none(),
             script,
             sequence_length: None,
+            requested_at: None,
             storing_since: None,
             is_reported_delayed: false,
         }
+    }
+
+    /// Returns `false` for an action that only waits for its release in the sequence.
+    pub fn needs_approval(&self) -> bool {
+        self.script.is_some() || self.action.needs_hold
+    }
+
+    pub fn has_sequence(&self) -> bool {
+        self.script.is_some() || self.action.needs_sequence()
+    }
+
+    /// Returns whether the caller approved, even if the evidence of that had a defect.
+    pub fn may_be_approved(&self) -> bool {
+        self.was_approved || self.evidence.has_earlier_approval()
     }
 
     /// Returns whether the sequence must store a refusal. The open turn counts once the caller's
@@ -76,7 +99,9 @@ impl PendingConsent {
     pub fn find_unstored_entry(&self, has_input_ended: bool) -> Option<EntryKind> {
         match self.stage {
             _ if self.is_refused(has_input_ended) => Some(EntryKind::Refusal),
-            Stage::Deciding if self.script.is_some() && self.sequence_length.is_none() => {
+            Stage::Deciding | Stage::Releasing { .. }
+                if self.script.is_some() && self.sequence_length.is_none() =>
+            {
                 Some(EntryKind::Request)
             }
             Stage::Releasing { is_durable: true } => Some(EntryKind::Release),
@@ -89,7 +114,11 @@ impl PendingConsent {
         Append {
             business_key: self.action.business_key().into(),
             entry: sequence::build_entry(kind, call_id, self.id, &self.action),
-            known_length: self.sequence_length.unwrap_or(0),
+            known_length: match self.script {
+                Some(_) => self.sequence_length.unwrap_or(0),
+                // No refusal can follow a request that the platform did not make.
+                None => u32::MAX,
+            },
         }
     }
 
@@ -99,6 +128,7 @@ impl PendingConsent {
         append: &Append,
         entries: &[Entry],
         has_pending_sound: bool,
+        now: Timestamp,
     ) -> Option<Kind> {
         let id = self.id;
         let finish_action = |status| Kind::ActionFinished(self.build_result(status));
@@ -117,10 +147,10 @@ impl PendingConsent {
                 // Once the answer has begun, an earlier entry may be a refusal that follows it.
                 let is_timely = !self.was_approved && !self.evidence.has_played_terms()
                     || !has_pending_sound && self.evidence.get_turns().is_empty();
-                let has_refusal = entries[..index]
-                    .iter()
-                    .any(|entry| entry.kind() == EntryKind::Refusal);
-                let length = if is_timely || !has_refusal {
+                let elapsed = self.requested_at.map(|requested_at| now - requested_at);
+                let length = if is_timely
+                    || sequence::are_refusals_older(&entries[..index], &append.entry, elapsed)
+                {
                     index as u32 + 1
                 } else {
                     0

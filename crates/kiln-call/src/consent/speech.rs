@@ -57,6 +57,17 @@ impl TemplateReply {
     }
 }
 
+/// Returns the action whose request for consent `step` omits, because the call is about to end.
+pub(crate) fn find_unspoken_request(step: &StepCommitted) -> Option<ActionId> {
+    match (step.consent, &step.plan.consent) {
+        (Some(consent), _) => (consent.kind() == ConsentStepKind::Transfer).then_some(consent.id),
+        (None, Some(request)) if !request.is_refused() => {
+            step.iter_actions().last().map(|(id, _)| id)
+        }
+        (None, _) => None,
+    }
+}
+
 /// A word whose playout the evidence needs.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct PendingMark {
@@ -74,11 +85,9 @@ pub(crate) struct Speech {
     /// The business key of the last request, and its requests since the last decision.
     requested_key: String,
     request_count: u32,
-    /// The action for which the last step announced a transfer.
-    pub transferred_id: Option<ActionId>,
     /// The outcome that precedes the agent's last reply.
     outcome_text: String,
-    /// The caller's words behind the last `Refused` result.
+    /// The caller's words from a refusal on, which templates answered and the agent has not received.
     pub refusal_text: String,
 }
 
@@ -116,12 +125,22 @@ impl Speech {
             ConsentStepKind::Announcement => self
                 .marks
                 .push(build_mark(ConsentMark::Announcement, word_count)),
-            ConsentStepKind::Transfer => self.transferred_id = Some(consent.id),
-            ConsentStepKind::Acknowledgement => {}
+            ConsentStepKind::Acknowledgement | ConsentStepKind::Transfer => {}
         }
     }
 
-    pub fn add_agent_step(&mut self, input: &StepInput) {
+    pub fn add_refusal_words(&mut self, transcript: &str) {
+        if !self.refusal_text.is_empty() {
+            self.refusal_text.push(' ');
+        }
+        self.refusal_text.push_str(transcript);
+    }
+
+    pub fn add_agent_step(&mut self, step: &StepCommitted) {
+        let input = &step.input;
+        if !step.is_abandoned() {
+            self.refusal_text.clear();
+        }
         let text = self.build_outcome_text(input);
         if !text.is_empty() || input.trigger() != Trigger::ActionResult {
             self.outcome_text = text;

@@ -3,8 +3,10 @@
 use kiln_call::PromptKind;
 use kiln_models::script::ScriptFrame;
 use kiln_protocol::frame::CallerFrame;
-use kiln_protocol::record::CloseReason;
+use kiln_protocol::record::{CloseReason, record::Kind};
+use kiln_protocol::worker::response;
 
+use crate::host::Delivery;
 use crate::host::stages::get_prompt_text;
 use crate::session::{Session, assert_contains};
 
@@ -160,6 +162,79 @@ fn silent_caller_is_prompted_after_a_stall_at_the_end_of_a_reply() {
                 session.host.frames.len() < 700,
                 "{delay_ms} ms, {stall_ms} ms"
             );
+        }
+    }
+}
+
+/// Each cancels the live epoch.
+const TAKEOVERS: [fn(&mut Session); 2] = [
+    |session| session.host.take_over(true, false),
+    |session| {
+        let host = &mut session.host;
+        host.call
+            .resume_playout(Default::default(), true, &mut host.context)
+    },
+];
+
+fn start_after_failed_transfer() -> Session {
+    let mut session = Session::start_with_open_claim();
+    session.say_sentence("i want to speak to a person");
+    wait_for_end_request(&mut session);
+    (session.host).append_media_record(Kind::LegStarted(Default::default()));
+    session.send_frames(ScriptFrame::Silence, CallerFrame::ON_HOLD, 5_000);
+    let host = &mut session.host;
+    host.call.handle_transfer_failure(&mut host.context);
+    session
+}
+
+#[test]
+fn failed_transfer_is_announced_in_full_despite_a_takeover_or_a_turn() {
+    let expected = get_prompt_text(PromptKind::TransferFailed);
+    let say_hello: fn(&mut Session) = |session| session.say_sentence("hello");
+    for disturb_call in TAKEOVERS.into_iter().chain([say_hello]) {
+        for delay_ms in (20..6_000).step_by(500) {
+            let mut session = start_after_failed_transfer();
+            let start = session.get_time();
+            session.send_silence(delay_ms);
+            disturb_call(&mut session);
+            session.send_silence(12_000);
+            let text = session.get_heard_text(start);
+            assert_eq!(text.matches(&expected).count(), 1, "{delay_ms} ms: {text}");
+        }
+    }
+}
+
+#[test]
+fn legs_around_a_failed_transfer_are_no_gaps() {
+    let mut session = start_after_failed_transfer();
+    session.send_frames(ScriptFrame::Silence, CallerFrame::ON_HOLD, 100);
+    (session.host).append_media_record(Kind::LegStarted(Default::default()));
+    TAKEOVERS[1](&mut session);
+    assert_eq!(
+        session.listen_to_reply(),
+        get_prompt_text(PromptKind::TransferFailed)
+    );
+    assert!(!(session.iter_records()).any(|kind| matches!(kind, Kind::GapDetected(_))));
+}
+
+#[test]
+fn ending_that_a_prompt_announces_follows_all_of_it_despite_a_takeover() {
+    for disturb_call in TAKEOVERS {
+        for (kind, expected) in [
+            (PromptKind::Goodbye, CloseReason::AgentHungUp),
+            (PromptKind::Transfer, CloseReason::PlatformFailure),
+        ] {
+            let mut session = Session::start_after_greeting();
+            if kind == PromptKind::Transfer {
+                let is_words = |response: &_| matches!(response, response::Kind::Words(_));
+                session.inject_fault(is_words, u32::MAX, Delivery::Drop);
+                session.say_sentence("hello");
+            }
+            let text = get_prompt_text(kind);
+            let first_words: Vec<_> = text.split(' ').take(3).collect();
+            session.wait_for_words(&first_words.join(" "));
+            disturb_call(&mut session);
+            assert_eq!(wait_for_end_request(&mut session), (expected, text));
         }
     }
 }

@@ -5,7 +5,8 @@ use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::{LateFrames, LegStarted, record::Kind};
 use zerocopy::{FromZeros, IntoBytes};
 
-use crate::session::{Session, assert_contains};
+use crate::host::Delivery;
+use crate::session::{Session, assert_contains, is_final_transcript};
 
 /// Logs the frames at `positions` of an 18-frame word as late, before log index `position`.
 fn append_late_word(session: &mut Session, position: u32, positions: std::ops::Range<u8>) {
@@ -114,4 +115,16 @@ fn word_from_before_an_offer_is_requested_after_its_outcome() {
     session.say_sentence("yes");
     session.wait_for_words("say that again?");
     assert!(session.is_payout_released());
+}
+
+#[test]
+fn late_audio_without_a_transcript_is_logged_as_an_unknown_word_and_requested() {
+    let mut session = start_with_late_word();
+    session.host.context.settings.reprompt_delay_ms = 60_000;
+    session.inject_fault(is_final_transcript, u32::MAX, Delivery::Drop);
+    session.send_silence(29_000);
+    assert_contains(&session.listen_to_reply(), "say that again?");
+    assert!(session.iter_records().any(
+        |kind| matches!(kind, Kind::LateTranscript(late) if late.words[0].text == kiln_protocol::UNKNOWN_WORD)
+    ));
 }

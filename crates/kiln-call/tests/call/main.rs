@@ -1,5 +1,6 @@
 //! Conversations with one call in virtual time. Each ends with a run of the history checker.
 
+mod agent_plans;
 mod barge_in;
 mod consent;
 mod endings;

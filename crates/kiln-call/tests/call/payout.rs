@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kiln_check::WordKind;
+use kiln_consent::MAX_REQUEST_COUNT;
 use kiln_models::script::ScriptFrame::Silence;
 use kiln_protocol::dialogue::ActionStatus::{Delayed, Parked, Refused, Succeeded, Withdrawn};
 use kiln_protocol::frame::CallerFrame;
@@ -20,6 +21,19 @@ fn hold_starts_after_a_backchannel_that_ends_the_approval() {
     session.send_silence(2_900);
     session.withdraw_approval();
     assert_eq!(session.finish_call(), 0);
+}
+
+#[test]
+fn stalled_uplink_cannot_hide_an_objection() {
+    let mut session = Session::start_at_approval();
+    session.send_silence(2_000);
+    session.host.is_uplink_stalled = true;
+    session.withdraw_approval();
+    session.send_silence(4_000);
+    session.host.is_uplink_stalled = false;
+    session.listen_to_reply();
+    assert_eq!(session.finish_call(), 0);
+    assert_eq!(session.list_payout_statuses(), [Refused]);
 }
 
 #[test]
@@ -165,17 +179,20 @@ fn withdrawal_after_the_outcome_is_answered_and_noted() {
 
 #[test]
 fn gap_in_every_offer_ends_in_a_transfer() {
-    for says_yes in [false, true] {
+    // A "yes" that interrupts a repetition uses up a second request.
+    for (loss_ms, answer_delay_ms, offer_count) in [
+        (600, None, MAX_REQUEST_COUNT),
+        (600, Some(0), MAX_REQUEST_COUNT),
+        (600, Some(1_400), MAX_REQUEST_COUNT / 2),
+        (2_000, Some(0), MAX_REQUEST_COUNT),
+    ] {
         let mut session = Session::start_with_open_claim();
         session.say_sentence("i would like the payout");
-        for _ in 0..kiln_consent::MAX_REQUEST_COUNT {
+        for _ in 0..offer_count {
             session.wait_for_words("offer is");
-            session.send_frames(
-                Silence,
-                CallerFrame::LOST,
-                if says_yes { 2_000 } else { 600 },
-            );
-            if says_yes {
+            session.send_frames(Silence, CallerFrame::LOST, loss_ms);
+            if let Some(delay_ms) = answer_delay_ms {
+                session.send_silence(delay_ms);
                 session.say_sentence("yes");
             }
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiln_protocol::dialogue::ActionStatus::{Parked, Succeeded};
-use kiln_protocol::record::CloseReason;
+use kiln_protocol::record::{CloseReason, SegmentStarted, record::Kind};
 
 use crate::session::{Session, assert_contains};
 
@@ -188,4 +188,28 @@ fn greeting_that_the_caller_interrupted_is_not_played_by_a_new_gateway() {
         .resume_playout(Default::default(), true, &mut host.context);
     let reply = session.take_turn("two six three seven eight nine zero");
     assert!(!reply.contains("Hello"), "{reply}");
+}
+
+#[test]
+fn repeated_takeovers_do_not_keep_a_request_to_repeat_ahead_of_a_reply() {
+    let mut session = Session::start_after_greeting();
+    session.say_sentence(crate::session::POLICY_NUMBER);
+    session.wait_for_words("One");
+    // The log of an owner that began the request before the reply.
+    let prompt = (session.host.context.prompts).get_prompt(kiln_call::PromptKind::SayAgain);
+    let segment = SegmentStarted {
+        epoch: session.host.call.get_epoch(),
+        text: prompt.text.clone(),
+        word_frame_counts: prompt.word_frame_counts.clone(),
+        is_fixed_prompt: true,
+        ..Default::default()
+    };
+    (session.host).append_media_record(Kind::SegmentStarted(segment));
+    let start = session.get_time();
+    session.send_silence(20);
+    for _ in 0..16 {
+        session.host.take_over(true, false);
+        session.send_silence(1_500);
+    }
+    assert_contains(&session.get_heard_text(start), "happened?");
 }

@@ -141,6 +141,7 @@ impl Controller {
                     index,
                     self.agents.address_request(
                         self.calls[index].agent,
+                        request.agent_version,
                         request.into_message(self.calls[index].call_id, request_id),
                     ),
                     urgency,

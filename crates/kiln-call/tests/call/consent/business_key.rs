@@ -163,3 +163,105 @@ fn refusal_after_the_hold_wins_only_if_it_is_stored_first() {
         assert_eq!(session.settle_call(), [expected]);
     }
 }
+
+/// Starts a call whose hold has completed while the archive is down.
+fn start_with_unstored_release() -> Session {
+    let mut session = start_in_hold();
+    session.host.archive.is_unavailable = true;
+    session.send_silence(4_000);
+    session
+}
+
+#[test]
+fn release_waits_until_the_agent_has_judged_the_last_words() {
+    for delay_ms in (0..2_000).step_by(100) {
+        let mut session = start_with_unstored_release();
+        session.take_turn("hello");
+        session.send_silence(delay_ms);
+        let start = session.get_time();
+        session.send_word_part("cancellation", 0..9);
+        session.host.archive.is_unavailable = false;
+        session.send_word_part("cancellation", 9..18);
+        session.wait_for_words("Anything else?");
+        assert_eq!(session.settle_call(), [Refused, Refused], "{delay_ms} ms");
+        let text = session.get_heard_text(start);
+        assert_eq!(text.matches("That is cancelled.").count(), 1, "{text}");
+    }
+}
+
+#[test]
+fn hang_up_after_words_that_no_step_judged_parks_an_unstored_release() {
+    let mut session = start_with_unstored_release();
+    session.say_sentence("my account is closed");
+    session.send_silence(100);
+    session.host.archive.is_unavailable = false;
+    assert_eq!(session.close_call(CloseReason::CallerHungUp), [Parked]);
+    assert_eq!(session.count_requests("test_notify"), 1);
+}
+
+#[test]
+fn refusal_that_is_older_than_the_request_does_not_void_an_approval_in_an_outage() {
+    // The archive returns 25 to 30 s after the request.
+    for (age_ms, expected) in [
+        (40_000, vec![Delayed, Succeeded]),
+        (25_000, vec![Delayed, Withdrawn, Parked]),
+    ] {
+        let first = start_call();
+        refuse_on_redial(&first);
+        let mut redial = start_redial(&start_redial(&first));
+        redial.host.refusal_age_ms = Some(age_ms);
+        redial.host.archive.is_unavailable = true;
+        redial.take_turn("payout");
+        redial.say_sentence("yes");
+        redial.wait_for_words("Anything else?");
+        redial.host.archive.is_unavailable = false;
+        assert_eq!(redial.close_call(CloseReason::CallerHungUp), expected);
+    }
+}
+
+#[test]
+fn earlier_refusal_of_the_same_call_does_not_void_an_approval_in_an_outage() {
+    let mut session = start_after_request();
+    session.take_turn("no");
+    session.host.archive.is_unavailable = true;
+    session.take_turn("payout");
+    session.say_sentence("yes");
+    session.send_silence(6_000);
+    session.host.take_over(true, false);
+    session.host.archive.is_unavailable = false;
+    assert_eq!(session.settle_call(), [Refused, Succeeded]);
+}
+
+#[test]
+fn action_without_consent_is_unique_by_its_business_key() {
+    for takeover_ms in (0..1_000).step_by(20) {
+        let mut first = start_call();
+        first.say_sentence("first offer");
+        first.send_silence(takeover_ms);
+        first.host.take_over(false, false);
+        assert_eq!(first.settle_call(), [Succeeded]);
+        let mut redial = start_redial(&first);
+        redial.say_sentence("second offer");
+        assert_eq!(redial.settle_call(), [Duplicate]);
+    }
+}
+
+#[test]
+fn agent_receives_the_words_of_a_refusal_once() {
+    let refusal = "no i have closed that account";
+    for sequence_ms in [30, 1_500, 20_000] {
+        for pause_ms in (600..2_000).step_by(100) {
+            let mut session = start_after_request();
+            session.host.sequence_delay = Duration::from_millis(sequence_ms);
+            session.say_sentence(refusal);
+            session.send_silence(pause_ms);
+            session.say_sentence("it was last month");
+            session.send_silence(25_000);
+            let words = session.list_refusal_words();
+            assert!(
+                words.len() == 1 && words[0].starts_with(refusal),
+                "{sequence_ms} ms, {pause_ms} ms: {words:?}"
+            );
+        }
+    }
+}

@@ -2,7 +2,7 @@
 
 use kiln_consent::Defect;
 use kiln_models::script::ScriptFrame::Silence;
-use kiln_protocol::dialogue::ActionStatus::{Parked, Refused, Succeeded};
+use kiln_protocol::dialogue::ActionStatus::{Parked, Refused, Succeeded, Withdrawn};
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::LegStarted;
 
@@ -10,6 +10,14 @@ use super::*;
 use crate::session::assert_contains;
 
 const KEY_REQUEST: &str = "2400 pounds. To approve, press 1.";
+
+fn start_after_key_request() -> Session {
+    let mut session = start_call();
+    session.send_frames(Silence, CallerFrame::LOST, 60);
+    session.send_silence(3_000);
+    assert_contains(&session.take_turn("payout"), KEY_REQUEST);
+    session
+}
 
 #[test]
 fn losses_add_up_within_a_second() {
@@ -24,16 +32,85 @@ fn losses_add_up_within_a_second() {
 }
 
 #[test]
-fn recent_loss_invites_a_key_which_tolerates_under_400_ms() {
-    for (loss_ms, expected) in [(380, Succeeded), (400, Parked)] {
-        let mut session = start_call();
-        session.send_frames(Silence, CallerFrame::LOST, 60);
-        session.send_silence(3_000);
-        assert_contains(&session.take_turn("payout"), KEY_REQUEST);
+fn recent_loss_invites_a_key_which_tolerates_no_loss_that_may_hide_a_word() {
+    for (loss_ms, loss_count, expected) in [
+        (40, 10, Succeeded),
+        (60, 1, Parked),
+        (380, 1, Parked),
+        (400, 1, Parked),
+    ] {
+        let mut session = start_after_key_request();
         session.send_frame(Silence, 0, b'1');
         assert!(session.wait_for_agent() < 700);
+        for _ in 0..loss_count {
+            session.send_frames(Silence, CallerFrame::LOST, loss_ms);
+            session.send_silence(160);
+        }
+        assert_eq!(session.settle_call(), [expected], "{loss_ms} ms");
+    }
+}
+
+#[test]
+fn key_tolerates_an_earlier_loss_under_400_ms() {
+    for (loss_ms, is_paid) in [(380, true), (400, false)] {
+        let mut session = start_after_key_request();
         session.send_frames(Silence, CallerFrame::LOST, loss_ms);
-        assert_eq!(session.settle_call(), [expected]);
+        session.send_silence(100);
+        session.send_frame(Silence, 0, b'1');
+        assert_eq!(session.settle_call() == [Succeeded], is_paid);
+    }
+}
+
+#[test]
+fn no_loss_hides_a_withdrawal_after_a_key() {
+    for delay_ms in [100, 1_500, 2_900] {
+        for lost_frames in [0..2, 1..3, 2..4, 0..3, 1..4, 0..4] {
+            let mut session = start_after_key_request();
+            session.send_frame(Silence, 0, b'1');
+            session.send_silence(delay_ms);
+            for (index, frame) in build_frames("no:4").into_iter().enumerate() {
+                let flags = CallerFrame::LOST * u8::from(lost_frames.contains(&index));
+                session.send_frame(frame, flags, 0);
+            }
+            let statuses = session.settle_call();
+            assert!(
+                !statuses.contains(&Succeeded),
+                "{delay_ms} ms, {lost_frames:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn approval_with_a_defect_is_parked_if_the_repeated_request_gets_no_decision() {
+    for (words, expected) in [
+        (None, vec![Parked]),
+        (Some("hello"), vec![Withdrawn, Parked]),
+    ] {
+        let mut session = start_after_request();
+        session.send_frames(Silence, CallerFrame::LOST, 60);
+        assert_contains(&session.take_turn("yes please"), KEY_REQUEST);
+        words.map(|words| session.take_turn(words));
+        assert_eq!(session.close_call(CloseReason::CallerHungUp), expected);
+        assert_eq!(session.count_requests("test_notify"), 1);
+    }
+}
+
+#[test]
+fn yes_pays_only_after_terms_that_played_without_a_loss() {
+    for loss_ms in [400, 600] {
+        for delay_ms in (0..7_000).step_by(100) {
+            let mut session = start_call();
+            session.say_sentence("payout");
+            session.wait_for_words("Our");
+            let start = session.get_time();
+            session.send_frames(Silence, CallerFrame::LOST, loss_ms);
+            session.send_silence(delay_ms);
+            let terms_count = session.get_heard_text(start).matches("pounds.").count();
+            session.say_sentence("yes");
+            let is_paid = session.settle_call() == [Succeeded];
+            assert!(!is_paid || terms_count == 2, "{loss_ms} ms, {delay_ms} ms");
+        }
     }
 }
 

@@ -46,10 +46,15 @@ impl Agent for PayoutAgent {
             "payout" | "please confirm the amount" => {
                 Reply::new("").request_consent(payout, consent)
             }
-            "cancellation" => Reply::new("One moment.").cancel_action(payout, consent),
+            "cancellation" | "hello cancellation" => {
+                Reply::new("One moment.").cancel_action(payout, consent)
+            }
             "invalid" => Reply::new("").request_consent(payout, Consent::new("{price}", "Paying.")),
             "wait" => Reply::new("Of course.").with_reprompt_delay(Duration::from_secs(60)),
             "note" => Reply::new("Noted.").with_action(build_action("test_note").in_background()),
+            "first offer" | "second offer" => {
+                Reply::new("Paying.").with_action(payout.with_idempotency_key(&input.transcript))
+            }
             "question" => Reply::new("Shall I pay 2400 pounds?"),
             "yes" if input.has_heard_before_turn("pay 2400 pounds") => {
                 Reply::new("One moment.").with_action(payout.with_hold())
@@ -106,6 +111,16 @@ impl Session {
             .iter()
             .filter(|request| request.tool == tool)
             .count()
+    }
+
+    /// Lists the words of refusals that the agent's steps have received.
+    fn list_refusal_words(&self) -> Vec<&str> {
+        let texts = self.iter_records().filter_map(|kind| match kind {
+            Kind::StepCommitted(step) if step.step > 0 => Some(step.input.transcript.as_str()),
+            Kind::StepCommitted(step) => Some(step.input.refusal_transcript()),
+            _ => None,
+        });
+        texts.filter(|text| !text.is_empty()).collect()
     }
 
     /// Ends the call, lets its log close and returns the statuses of its results.

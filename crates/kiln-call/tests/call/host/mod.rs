@@ -82,6 +82,10 @@ pub struct Host {
     pub records: Vec<(Timestamp, Record)>,
     pub played_frames: Vec<PlayedFrame>,
     pub end_requests: Vec<(Timestamp, CloseReason)>,
+    /// The stage and the `agent_version` of each request.
+    pub agent_versions: Vec<(Stage, u32)>,
+    /// The archive's clock is real, so this replaces each `Entry::age_ms`.
+    pub refusal_age_ms: Option<u64>,
     pub close_reason: Option<CloseReason>,
     played: PlayoutPosition,
     last_frame_due_at: Timestamp,
@@ -138,6 +142,8 @@ impl Host {
             )],
             played_frames: Vec::new(),
             end_requests: Vec::new(),
+            agent_versions: Vec::new(),
+            refusal_age_ms: None,
             close_reason: None,
             played: PlayoutPosition::default(),
             last_frame_due_at: Timestamp::ZERO,
@@ -389,6 +395,7 @@ impl Host {
             Output::Start(request) => {
                 let (wire_id, stage) = (to_wire_id(request.id), request.get_stage());
                 self.requests.insert(wire_id, (stage, None));
+                self.agent_versions.push((stage, request.agent_version));
                 if let Some(delay) = self.hedge_delays[stage as usize] {
                     self.schedule_event(delay, Event::Hedge(wire_id, request.clone()));
                 }
@@ -425,7 +432,10 @@ impl Host {
             }
             Output::AppendToSequence { .. } if self.archive.is_unavailable => {}
             Output::AppendToSequence { append, .. } => {
-                let entries = self.archive.archive.append_to_sequence(&append).unwrap();
+                let mut entries = self.archive.archive.append_to_sequence(&append).unwrap();
+                for entry in &mut entries {
+                    entry.age_ms = entry.age_ms.and(self.refusal_age_ms);
+                }
                 self.schedule_event(self.sequence_delay, Event::Sequence(term, append, entries));
             }
             Output::EndCall(reason) => self.end_requests.push((now, reason)),

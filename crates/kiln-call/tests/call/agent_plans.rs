@@ -1,0 +1,193 @@
+//! What the platform keeps of an agent's plans: the ending, the version and the limit on their size.
+
+use kiln_agent::{Action, Agent, Consent, Ending, Prompts, Reply, StepInput, Trigger};
+use kiln_protocol::dialogue::ActionStatus;
+use kiln_protocol::node::Stage;
+use kiln_protocol::record::{CloseReason, record::Kind};
+use kiln_protocol::worker::response;
+
+use crate::host::Delivery;
+use crate::session::{Session, assert_contains, is_tool_response};
+
+/// The state is the caller's last request, which says how to report the result of a lookup.
+struct LookupAgent;
+
+impl Agent for LookupAgent {
+    type State = String;
+
+    fn prompts(&self) -> Prompts {
+        Prompts::with_greeting("Hello.")
+    }
+
+    fn build_reply(&self, state: &mut String, input: &StepInput) -> Reply {
+        let action = Action::new("test_lookup", Default::default());
+        if input.trigger() == Trigger::ActionResult {
+            let reply = Reply::new("It is found.");
+            return match state.as_str() {
+                "offer" => reply.request_consent(
+                    action.with_business_key("key"),
+                    Consent::new("It costs a pound.", "Paying."),
+                ),
+                "finish" => reply.with_ending(Ending::HangUp),
+                _ => reply,
+            };
+        }
+        match input.transcript.as_str() {
+            "person" => Reply::new("I am transferring you.").with_ending(Ending::Transfer),
+            "goodbye" => {
+                Reply::new("Thank you for your call, goodbye.").with_ending(Ending::HangUp)
+            }
+            request @ ("lookup" | "offer" | "finish") => {
+                *state = request.into();
+                Reply::new("Checking.").with_action(action)
+            }
+            _ => Reply::new("I see what you mean by that."),
+        }
+    }
+}
+
+fn start_call() -> Session {
+    let mut session = Session::start_after_greeting();
+    session.host.stages.set_agent(LookupAgent);
+    session
+}
+
+fn start_with_slow_lookup(request: &str) -> Session {
+    let mut session = start_call();
+    session.inject_fault(is_tool_response, 1, Delivery::Delay(7_000));
+    session.take_turn(request);
+    session
+}
+
+#[test]
+fn result_does_not_cancel_an_announced_ending() {
+    for (words, expected) in [
+        ("person", CloseReason::Transferred),
+        ("goodbye", CloseReason::AgentHungUp),
+    ] {
+        for request in ["lookup", "offer", "finish"] {
+            for has_takeover in [false, true] {
+                let mut session = start_with_slow_lookup(request);
+                let start = session.get_time();
+                session.take_turn(words);
+                if has_takeover {
+                    session.host.take_over(true, false);
+                }
+                session.wait_until(|session| !session.host.end_requests.is_empty());
+                let text = session.get_heard_text(start);
+                assert!(
+                    !text.contains("pound") && !text.contains("there?"),
+                    "{text}"
+                );
+                assert_eq!(session.host.end_requests[0].1, expected, "{text}");
+                assert_eq!(text.matches("It is found.").count(), 1, "{text}");
+                session.finish_call();
+            }
+        }
+    }
+}
+
+#[test]
+fn turn_that_cancels_an_ending_is_told_of_it() {
+    let mut session = start_with_slow_lookup("lookup");
+    session.take_turn("person");
+    session.take_turn("no wait");
+    let input = &session.get_last_turn().input;
+    assert_eq!(input.pending_ending(), Ending::Transfer);
+    session.wait_for_words("still there?");
+    assert_eq!(session.host.end_requests, []);
+}
+
+#[test]
+fn farewell_plays_in_full_after_earlier_ones_were_withdrawn() {
+    let mut session = start_call();
+    for _ in 0..4 {
+        session.say_sentence("goodbye");
+        session.wait_for_words("for your");
+        session.take_turn("one more thing");
+    }
+    assert_contains(&session.take_turn("goodbye"), "your call, goodbye.");
+    assert_eq!(session.host.end_requests[0].1, CloseReason::AgentHungUp);
+}
+
+fn set_agent_version(session: &mut Session, version: u32) {
+    session.host.rewrite_response = Box::new(move |response| {
+        if let response::Kind::Words(words) = response
+            && let Some(plan) = &mut words.plan
+        {
+            plan.agent_version = Some(version);
+        }
+    });
+}
+
+#[test]
+fn continued_turn_has_the_version_of_the_state_that_it_returns_to() {
+    for has_takeover in [false, true] {
+        let mut session = start_call();
+        set_agent_version(&mut session, 1);
+        session.take_turn("hello");
+        set_agent_version(&mut session, 2);
+        session.say_sentence("my kitchen flooded");
+        session.wait_for_agent();
+        if has_takeover {
+            session.host.take_over(true, false);
+        }
+        session.take_turn("last night");
+        let turn = session.get_last_turn();
+        assert!(turn.continues_previous_turn());
+        assert_eq!(turn.input.state_version, Some(1));
+        session.take_turn("hello");
+        assert_eq!(session.get_last_turn().input.state_version, Some(2));
+    }
+}
+
+#[test]
+fn retried_action_has_the_version_that_planned_it() {
+    let mut session = start_call();
+    set_agent_version(&mut session, 1);
+    session.inject_fault(is_tool_response, 1, Delivery::Drop);
+    session.take_turn("lookup");
+    set_agent_version(&mut session, 2);
+    session.take_turn("hello");
+    session.host.take_over(true, false);
+    session.wait_for_words("It is found.");
+    let mut versions = session.host.agent_versions;
+    versions.retain(|(stage, _)| *stage == Stage::Tool);
+    assert_eq!(versions, [(Stage::Tool, 1); 2]);
+}
+
+#[test]
+fn state_that_would_overfill_the_log_transfers_the_call() {
+    let mut session = start_call();
+    session.host.rewrite_response = Box::new(|response| {
+        if let response::Kind::Words(words) = response
+            && let Some(plan) = &mut words.plan
+        {
+            plan.next_state = format!("\"{}\"", "x".repeat(25 << 20));
+        }
+    });
+    assert_contains(&session.take_turn("hello"), "cannot continue");
+    assert!(session.iter_records().any(
+        |kind| matches!(kind, Kind::PlatformFailed(failed) if failed.cause.starts_with("the step has 262"))
+    ));
+}
+
+#[test]
+fn result_that_would_overfill_the_log_parks_the_action() {
+    let mut session = start_call();
+    session.host.rewrite_response = Box::new(|response| {
+        if let response::Kind::Tool(response) = response {
+            response.body = format!("\"{}\"", "x".repeat(25 << 20));
+        }
+    });
+    session.take_turn("lookup");
+    let result = session.iter_records().find_map(|kind| match kind {
+        Kind::ActionFinished(result) => Some(result),
+        _ => None,
+    });
+    assert_eq!(result.unwrap().status(), ActionStatus::Parked);
+    assert_contains(
+        &result.unwrap().body,
+        "the tool's result has 26214402 bytes",
+    );
+}
