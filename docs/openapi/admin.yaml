@@ -86,7 +86,7 @@ paths:
     get:
       operationId: listAccesses
       x-role: administrator
-      summary: Who listened to, exported or erased calls, oldest first
+      summary: Who read, listened to, exported or erased calls, oldest first
       parameters:
         - { name: call_id, in: query, schema: { $ref: "#/components/schemas/CallId" } }
         - { name: since, in: query, description: "Without `call_id`, the default is 7 days ago", schema: { type: string, format: date-time } }
@@ -134,10 +134,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [succeeded, failures, is_truncated]
+                required: [succeeded, failures, unavailable_log_groups, is_truncated]
                 properties:
                   succeeded: { type: array, description: Action ids, items: { type: string } }
                   failures: { type: array, description: Descriptions, items: { type: string } }
+                  unavailable_log_groups: { type: array, description: "While there is one, no action is executed", items: { type: integer } }
                   is_truncated: { type: boolean }
         default: { $ref: "#/components/responses/Error" }
   /actions/{id}/resolution:
@@ -260,7 +261,7 @@ components:
             properties:
               at: { type: string, format: date-time }
               operator: { type: string }
-              kind: { enum: [listen, export, erase] }
+              kind: { enum: [read, listen, export, erase] }
               call_id: { $ref: "#/components/schemas/CallId" }
     WebhookEvent:
       type: object

@@ -166,14 +166,20 @@ def test_webhook_is_signed_masked_and_retried(call_id: str) -> None:
 def test_access_log_names_who_listened_exported_and_erased(
     page: Page, console: Console, tokens: dict[str, str], call_id: str
 ) -> None:
-    earlier_count = len(console.read_json("operators", "audit")["accesses"])
     open_call(page, CALLER)
+    token = console.add_operator("reader", "viewer")
+    earlier_count = len(console.read_json("operators", "audit")["accesses"])
+    for _ in range(2):
+        console.send_request(f"calls/{call_id}", token)
+    console.run_command("calls", "show", call_id, "--operator=operator-1")
     for role, suffix in zip(ROLES, ["recording", "recording", "export/json"], strict=False):
         console.send_request(f"calls/{call_id}/{suffix}", tokens[role])
     console.run_command("calls", "export", call_id, "call.wav", "--operator=operator-1")
     console.send_request("erasures", tokens["administrator"], {"caller": CALLER})
     accesses = console.read_json("operators", "audit")["accesses"]
     assert [(access["operator"], access["kind"]) for access in accesses[earlier_count:]] == [
+        ("reader", "read"),
+        ("operator-1 (command)", "read"),
         ("listener@example.com", "listen"),
         ("approver@example.com", "export"),
         ("operator-1 (command)", "export"),

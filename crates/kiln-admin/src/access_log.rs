@@ -1,4 +1,4 @@
-//! Who listened to, exported or erased a call.
+//! Who read, listened to, exported or erased a call.
 //!
 //! An entry is stored before the access, under its day and under its call. It holds no caller's data,
 //! so it outlives an erasure.
@@ -16,6 +16,8 @@ const MAX_DAY_COUNT: u64 = 3660;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AccessKind {
+    /// Requested the transcript.
+    Read,
     /// Requested the recording.
     Listen,
     /// Requested the call or its recording as a file.

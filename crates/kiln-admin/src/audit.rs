@@ -95,12 +95,18 @@ impl Admin {
             action.needs_audio_review |= !is_closed && !action.is_sent;
             action.needs_audio_review &= action.state == ActionState::Parked;
             action.is_batch_eligible = is_batch_due
+                && !self.precedes_rollback(call_id)
                 && action.state == ActionState::Parked
                 && action.obstacle.is_none()
                 && !action.is_sent
                 && !action.needs_audio_review;
         }
         Ok(actions)
+    }
+
+    /// Returns whether the archive has lost calls that followed `call_id`, and their refusals.
+    pub(crate) fn precedes_rollback(&self, call_id: CallId) -> bool {
+        call_id.unix_ms() < self.safeguards.lock().rollback_unix_ms
     }
 
     fn read_audit_documents(&self, action: &mut ActionDetail) -> Result<(), Error> {
@@ -139,6 +145,15 @@ impl ActionDetail {
             return;
         } else if self.is_sent {
             self.park_reason = Some(ParkReason::OutcomeUnknown);
+            // Another request could be the first that takes effect.
+            let is_refused = (entries.iter().enumerate()).any(|(index, entry)| {
+                entry.kind() == EntryKind::Refusal
+                    && match self.release.known_length {
+                        0 => entry.call_id > self.call_id,
+                        known_length => index >= known_length as usize,
+                    }
+            });
+            self.obstacle = is_refused.then(|| Obstacle::Refused.to_string());
             return;
         }
         let is_refused = self

@@ -1,5 +1,7 @@
 //! Erasure of recordings and transcripts on request.
 
+use std::collections::BTreeSet;
+
 use kiln_archive::{ERASURE_STREAM, MAX_WRITE_DURATION, Manifest, Marker};
 use kiln_net::read_unix_ms;
 use kiln_protocol::CallId;
@@ -28,7 +30,7 @@ pub struct ErasureReport {
     pub erased_calls: Vec<CallId>,
     /// Calls that cannot be erased until they are archived.
     pub live_calls: Vec<CallId>,
-    /// Calls that cannot be erased until their parked actions are resolved.
+    /// Calls that cannot be erased until a parked action is resolved: their own, or one that they forbid.
     pub unresolved_calls: Vec<CallId>,
     /// Log groups without a reachable quorum, which may hold more calls.
     pub unavailable_log_groups: Vec<u16>,
@@ -83,9 +85,17 @@ impl Admin {
             damaged_objects: list.damaged_objects,
             ..ErasureReport::default()
         };
+        let forbidding_ids = match list.calls.first() {
+            Some(newest) => self.list_forbidding_calls(newest.id)?,
+            None => BTreeSet::new(),
+        };
         for call in list.calls {
             record_access(call.id)?;
             let result = match self.reader.archive().read_manifest(call.id) {
+                Ok(Some(_)) if forbidding_ids.contains(&call.id) => {
+                    report.unresolved_calls.push(call.id);
+                    continue;
+                }
                 Ok(Some(manifest)) => self.erase_manifest(manifest, &mut report),
                 Ok(None) => self
                     .read_log(call.id)
@@ -104,8 +114,14 @@ impl Admin {
         let archive = self.reader.archive();
         let mut report = ErasureReport::default();
         match archive.read_manifest(call_id) {
+            Ok(Some(manifest))
+                if manifest.erased_unix_ms.is_none()
+                    && self.list_forbidding_calls(call_id)?.contains(&call_id) =>
+            {
+                report.unresolved_calls.push(call_id)
+            }
             Ok(Some(manifest)) => self.erase_manifest(manifest, &mut report)?,
-            Ok(None) if !self.was_archived(call_id)? => {
+            Ok(None) if !self.was_archived(call_id)? && !self.is_orphaned(call_id)? => {
                 self.read_log(call_id)?;
                 report.live_calls.push(call_id);
             }
@@ -148,6 +164,34 @@ impl Admin {
         Error::from_damage(damaged_objects)
     }
 
+    /// Like [`Self::reapply_decisions`], and erases again the calls that a restore has brought back.
+    /// It skips `checked_ids`, and adds to them.
+    pub fn reapply_erasures(&self, checked_ids: &mut BTreeSet<CallId>) -> Result<(), Error> {
+        self.reapply_decisions()?;
+        let mut call_ids = self.safeguards.lock().list_erased_calls();
+        call_ids.retain(|call_id| !checked_ids.contains(call_id));
+        let mut report = ErasureReport::default();
+        for call_id in call_ids {
+            let result = match self.reader.archive().read_manifest(call_id) {
+                Ok(Some(manifest)) if manifest.erased_unix_ms.is_none() => {
+                    self.erase_manifest(manifest, &mut report)
+                }
+                Ok(None) if self.is_orphaned(call_id)? => self.erase_manifest(
+                    Manifest {
+                        call_id,
+                        ..Default::default()
+                    },
+                    &mut report,
+                ),
+                result => result
+                    .map(|_| _ = checked_ids.insert(call_id))
+                    .map_err(Error::from),
+            };
+            Error::collect_damage(result, &mut report.damaged_objects)?;
+        }
+        Error::from_damage(report.damaged_objects)
+    }
+
     /// Whether an operator still needs the call's evidence.
     pub(crate) fn has_unresolved_action(&self, manifest: &Manifest) -> Result<bool, Error> {
         if !manifest.needs_operator() {
@@ -157,6 +201,12 @@ impl Admin {
         Ok(actions
             .iter()
             .any(|action| action.state == ActionState::Parked))
+    }
+
+    /// Whether only the call's audio remains, as after a restore of a backup that was made during it.
+    fn is_orphaned(&self, call_id: CallId) -> Result<bool, Error> {
+        Ok(self.reader.read_call(call_id)?.is_none()
+            && self.reader.archive().has_orphaned_audio(call_id)?)
     }
 
     fn was_archived(&self, call_id: CallId) -> Result<bool, Error> {
@@ -191,6 +241,7 @@ impl Admin {
                 read_unix_ms(),
                 keep_payment_records,
             )?;
+            self.restore_guard.record_erasure(call_id)?;
             report.erased_calls.push(call_id);
         }
         Ok(())

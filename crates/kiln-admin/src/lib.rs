@@ -10,6 +10,7 @@ pub mod detail;
 mod erasure;
 mod error;
 mod index;
+mod later_calls;
 mod masking;
 mod monitoring;
 mod operators;
@@ -17,6 +18,7 @@ mod parked;
 mod prometheus;
 mod recording;
 mod resolution;
+mod restore_guard;
 mod retention;
 mod search;
 mod settings;
@@ -27,7 +29,7 @@ mod verify;
 mod webhook;
 
 use std::path::Path;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use kiln_log::{CallLog, LogReader};
 use kiln_protocol::CallId;
@@ -42,12 +44,15 @@ pub use monitoring::spawn_monitoring_endpoint;
 pub use operators::{Operator, Role};
 pub use parked::{ActionList, ActionQuery};
 pub use resolution::{Batch, BatchReport, Decision, Resolution};
+pub use restore_guard::{RestoreGuard, Safeguards};
 pub use search::{CallList, CallListing, CallQuery, CallState};
 pub use settings::Settings;
-pub use tool_runner::{ClusterTools, ToolRunner};
+pub use tool_runner::{ClusterTools, ToolAttempt, ToolRunner};
 pub use verify::ArchiveReport;
 pub use webhook::Webhook;
 
+/// The search index's subdirectory of the data directory. It is a cache, and can be deleted.
+pub const INDEX_DIRECTORY: &str = "search-index";
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// Runs the console's server and every outgoing request.
@@ -65,23 +70,38 @@ pub struct Admin {
     reader: LogReader,
     index: index::SearchIndex,
     live_calls: search::LiveCallCache,
+    restore_guard: RestoreGuard,
+    /// As of the last [`Self::reapply_decisions`].
+    safeguards: parking_lot::Mutex<Arc<Safeguards>>,
 }
 
 impl Admin {
-    /// Opens the search index in `index_directory`, creating it if needed. The index is a cache:
-    /// it can be deleted, and processes can share it.
+    /// Keeps the search index and this host's [`RestoreGuard`] under `data_directory`, which
+    /// processes can share.
     pub fn open(
         settings: Settings,
         reader: LogReader,
-        index_directory: &Path,
+        data_directory: &Path,
     ) -> Result<Self, Error> {
-        let index = index::SearchIndex::open(index_directory, reader.archive().clone())?;
+        let archive = reader.archive().clone();
         Ok(Self {
             settings,
             reader,
-            index,
+            index: index::SearchIndex::open(
+                &data_directory.join(INDEX_DIRECTORY),
+                archive.clone(),
+            )?,
             live_calls: Default::default(),
+            restore_guard: RestoreGuard::new(archive, data_directory),
+            safeguards: Default::default(),
         })
+    }
+
+    /// Puts back the revocations and resolutions that a restore has undone.
+    pub fn reapply_decisions(&self) -> Result<(), Error> {
+        let safeguards = self.restore_guard.synchronize_decisions()?;
+        *self.safeguards.lock() = Arc::new(safeguards);
+        Ok(())
     }
 
     fn read_json<T: DeserializeOwned>(

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Admin, Error};
 
-const COLLECTION: &str = "operators";
+pub(crate) const COLLECTION: &str = "operators";
 const MAX_NAME_LENGTH: usize = 254;
 /// The identity of `console.token`.
 pub(crate) const SHARED_TOKEN_NAME: &str = "console.token";
@@ -91,6 +91,7 @@ impl Admin {
 
     /// Returns the operators, ordered by name.
     pub fn list_operators(&self) -> Result<Vec<Operator>, Error> {
+        self.reapply_decisions()?;
         let mut operators =
             Vec::from_iter(self.read_operators(&OperatorTable::new())?.into_values());
         operators.sort_by(|left, right| left.name.cmp(&right.name));
@@ -119,6 +120,7 @@ impl Admin {
         let mut table = self.read_operators(&OperatorTable::new())?;
         table.retain(|_, operator| operator.name.eq_ignore_ascii_case(name));
         for hash in table.keys() {
+            self.restore_guard.record_revocation(hash)?;
             self.reader.archive().delete_document(COLLECTION, hash)?;
         }
         Ok(table.len())

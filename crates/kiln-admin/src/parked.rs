@@ -5,6 +5,7 @@ use serde::Serialize;
 
 use crate::detail::{ActionDetail, ActionState, decode_records};
 use crate::index::Term;
+use crate::later_calls::LaterFinding;
 use crate::search::validate_limit;
 use crate::{Admin, CallListing, CallQuery, Error};
 
@@ -71,11 +72,26 @@ impl Admin {
                     .is_none_or(|text| matches_search(call, text))
         });
         list.calls.reverse();
-        let results = list.calls.chunks(CALLS_PER_READ).flat_map(|calls| {
-            self.reader
-                .archive()
-                .map_concurrently(calls, |call| self.read_call_actions(call.id))
-        });
+        let first_call = list.calls.first().filter(|_| query.is_batch_only);
+        let snapshot = first_call
+            .map(|call| self.take_call_snapshot(call.id))
+            .transpose()?;
+        let read_actions = |call: &CallListing| {
+            let mut actions = self.read_call_actions(call.id)?;
+            for action in actions.iter_mut().filter(|action| action.is_batch_eligible) {
+                if let Some(snapshot) = &snapshot {
+                    // The execution reports an uncertainty, which is temporary.
+                    let finding = self.check_later_calls(action, snapshot)?;
+                    action.is_batch_eligible =
+                        matches!(finding, None | Some(LaterFinding::Uncertain(_)));
+                }
+            }
+            Ok(actions)
+        };
+        let results = list
+            .calls
+            .chunks(CALLS_PER_READ)
+            .flat_map(|calls| self.reader.archive().map_concurrently(calls, read_actions));
         let (mut actions, mut resolved_ids, mut next_after) = (Vec::new(), Vec::new(), None);
         for (call, result) in list.calls.iter().zip(results) {
             let Some(call_actions) = Error::collect_damage(result, &mut list.damaged_objects)?

@@ -1,32 +1,30 @@
 //! A call as a two-channel WAV file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use kiln_agent::spoken::{find_digit_runs, split_words};
 use kiln_audio::{Frame, SILENT_FRAME};
 use kiln_protocol::CallId;
 use kiln_protocol::frame::list_late_frames;
 use kiln_protocol::record::Record;
 use kiln_protocol::record::record::Kind;
 
-use crate::detail::{Playback, decode_records};
-use crate::masking::Mask;
-use crate::{Admin, Error};
+use crate::detail::{ActionState, Playback, decode_records, to_milliseconds};
+use crate::masking::{Mask, has_untranscribed_late_frames, list_untranscribed_frames};
+use crate::{Admin, Error, Role};
 
 impl Admin {
     /// Returns a WAV file with the caller's audio on the left channel, and the agent's audio that
     /// was played on the right. Release 0.1.0 did not log the latter, so its calls have silence there.
     /// Late frames follow the end, so that every other frame keeps the time that the transcript gives it.
     pub fn export_recording(&self, call_id: CallId) -> Result<Vec<u8>, Error> {
-        self.build_recording(call_id, false)
+        self.build_recording(call_id, Role::Administrator)
     }
 
-    /// If `is_masked`, card and bank numbers are silent on both channels, because each may echo the other.
-    pub(crate) fn build_recording(
-        &self,
-        call_id: CallId,
-        is_masked: bool,
-    ) -> Result<Vec<u8>, Error> {
+    /// Like [`Self::export_recording`], as an operator with `role` may hear it. Card and bank numbers
+    /// are silent on both channels, because each may echo the other.
+    pub fn build_recording(&self, call_id: CallId, role: Role) -> Result<Vec<u8>, Error> {
         let log = self.read_log(call_id)?;
         let frames = self.require_frames(&log)?;
         let playback = Playback::new(&frames);
@@ -59,33 +57,66 @@ impl Admin {
                 }
             }
         }
-        if is_masked {
+        if role != Role::Administrator {
+            let late_index = frames.len() as u32;
+            let mut ranges = list_untranscribed_frames(&records, late_index);
+            ranges.extend(has_untranscribed_late_frames(&records).then_some(late_index..u32::MAX));
+            // An approver must hear whether the caller withdrew in speech that has no transcript.
+            let review_frame = match role {
+                Role::Approver => self.find_review_frame(call_id, &records)?,
+                _ => None,
+            };
+            for range in ranges {
+                let end = range.end.min(review_frame.unwrap_or(u32::MAX));
+                silence_frames(&mut caller_channel, range.start..end);
+            }
             if let Some(end_frame) = find_transcribed_end(&records) {
                 caller_channel.truncate(end_frame as usize);
                 agent_channel.truncate(end_frame as usize);
             }
-            for range in list_masked_frames(&records, &playback, frames.len() as u32) {
-                for channel in [&mut caller_channel, &mut agent_channel] {
-                    let frames = channel
-                        .iter_mut()
-                        .take(range.end as usize)
-                        .skip(range.start as usize);
-                    frames.for_each(|frame| *frame = SILENT_FRAME);
-                }
+            for range in list_masked_frames(&records, &playback, late_index) {
+                silence_frames(&mut caller_channel, range.clone());
+                silence_frames(&mut agent_channel, range);
             }
         }
         kiln_audio::wav::encode_wav(&[caller_channel.as_flattened(), agent_channel.as_flattened()])
             .map_err(|error| std::io::Error::other(error).into())
     }
+
+    /// Returns where the evidence of the first action that waits for an operator begins.
+    fn find_review_frame(&self, call_id: CallId, records: &[Record]) -> Result<Option<u32>, Error> {
+        let actions = self.read_actions(call_id, records)?;
+        let lines = (actions.iter())
+            .filter(|action| action.state == ActionState::Parked)
+            .filter_map(|action| action.evidence.as_ref()?.transcript.first());
+        Ok(lines
+            .map(|line| (line.start_ms / to_milliseconds(1)) as u32)
+            .min())
+    }
+}
+
+fn silence_frames(channel: &mut [Frame], range: Range<u32>) {
+    let frames = channel.iter_mut().take(range.end as usize);
+    (frames.skip(range.start as usize)).for_each(|frame| *frame = SILENT_FRAME);
 }
 
 /// `late_index` is the index in the recording of its first late frame.
 fn list_masked_frames(records: &[Record], playback: &Playback, late_index: u32) -> Vec<Range<u32>> {
     let mask = Mask::new(records);
     let mut ranges = mask.frames.clone();
+    // A segment may hold a few digits of a number whose keyword is elsewhere in the reply.
+    let secret_steps =
+        BTreeSet::from_iter(records.iter().filter_map(|record| match &record.kind {
+            Some(Kind::StepCommitted(step)) if mask.has_secret(&step.reply) => {
+                Some(Some((step.turn, step.step)))
+            }
+            _ => None,
+        }));
     for record in records {
         if let Some(Kind::SegmentStarted(segment)) = &record.kind
-            && mask.has_secret(&segment.text)
+            && (mask.has_secret(&segment.text)
+                || (secret_steps.contains(&segment.turn.zip(segment.step))
+                    && !find_digit_runs(&split_words(&segment.text)).is_empty()))
         {
             ranges.extend(
                 playback

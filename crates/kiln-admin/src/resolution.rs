@@ -12,11 +12,13 @@ use kiln_protocol::sequence::{EntryKind, Operator};
 use kiln_protocol::worker::{Request, ToolRequest, ToolStatus, request};
 use serde::{Deserialize, Serialize};
 
-use crate::detail::{ActionDetail, ActionState, EvidenceVerdict, decode_records};
-use crate::index::{CallerNumber, Term};
+use crate::detail::{ActionDetail, ActionState, decode_records};
+use crate::later_calls::{CallSnapshot, LaterFinding};
 use crate::{ActionQuery, Admin, Error, ToolRunner};
 
 const MAX_TEXT_BYTES: usize = 2000;
+/// A batch looks for new calls again after this many actions, which run concurrently.
+const ACTIONS_PER_SNAPSHOT: usize = 64;
 
 /// What to do with a parked action.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -72,6 +74,8 @@ pub struct BatchReport {
     pub succeeded: Vec<String>,
     /// A description of each other outcome, and of each damaged object.
     pub failures: Vec<String>,
+    /// Log groups without a reachable quorum. While there is one, no action is executed.
+    pub unavailable_log_groups: Vec<u16>,
     /// More actions may be eligible.
     pub is_truncated: bool,
 }
@@ -86,14 +90,31 @@ impl Admin {
         tools: &dyn ToolRunner,
     ) -> Result<ActionDetail, Error> {
         resolution.validate()?;
+        self.reapply_decisions()?;
         let action = self.read_parked_action(action_id)?;
+        // A cached listing could omit a call that has just begun.
+        *self.live_calls.lock() = None;
+        let snapshot = (resolution.decision == Decision::Execute && action.needs_consent())
+            .then(|| self.take_call_snapshot(action.call_id))
+            .transpose()?;
+        self.apply_resolution(action, resolution, snapshot.as_ref(), tools)
+    }
+
+    /// Executing an action that needs consent needs a `snapshot`.
+    fn apply_resolution(
+        &self,
+        action: ActionDetail,
+        resolution: &Resolution,
+        snapshot: Option<&CallSnapshot>,
+        tools: &dyn ToolRunner,
+    ) -> Result<ActionDetail, Error> {
         let append_conflict = || {
             self.append_entry(&action, resolution, EntryKind::Conflict, None)
                 .map(drop)
         };
         let result = match (action.state, resolution.decision) {
             (ActionState::Parked, Decision::Execute) => {
-                self.execute_action(&action, resolution, tools)
+                self.execute_action(&action, resolution, snapshot, tools)
             }
             (ActionState::Parked, Decision::Dismiss)
                 if action.is_sent && !resolution.is_verified_unapplied =>
@@ -128,7 +149,7 @@ impl Admin {
         if let Err(Error::Conflict(_)) = result {
             append_conflict()?;
         }
-        result.and_then(|()| self.read_parked_action(action_id))
+        result.and_then(|()| self.read_parked_action(&action.id))
     }
 
     /// Executes, oldest first, the actions whose only defect is that their call ended in the hold.
@@ -145,6 +166,7 @@ impl Admin {
             has_reviewed_audio: false,
         };
         resolution.validate()?;
+        self.reapply_decisions()?;
         let list = self.list_parked_actions(&ActionQuery {
             is_batch_only: true,
             limit: batch.limit,
@@ -153,11 +175,21 @@ impl Admin {
         let mut report = BatchReport {
             succeeded: Vec::new(),
             failures: list.damaged_objects,
+            unavailable_log_groups: list.unavailable_log_groups,
             is_truncated: list.is_truncated,
         };
-        let results = (self.reader.archive()).map_concurrently(&list.actions, |action| {
-            self.resolve_action(&action.id, &resolution, tools)
-        });
+        let mut results = Vec::new();
+        for actions in list.actions.chunks(ACTIONS_PER_SNAPSHOT) {
+            let snapshot = self.take_call_snapshot(actions[0].call_id);
+            results.extend(self.reader.archive().map_concurrently(actions, |action| {
+                let snapshot = snapshot.as_ref().map_err(ToString::to_string)?;
+                self.read_parked_action(&action.id)
+                    .and_then(|action| {
+                        self.apply_resolution(action, &resolution, Some(snapshot), tools)
+                    })
+                    .map_err(|error| error.to_string())
+            }));
+        }
         for (ActionDetail { id, .. }, result) in list.actions.into_iter().zip(results) {
             match result.map(|action| (action.state, action.result.unwrap_or_default())) {
                 Ok((ActionState::Succeeded, _)) => report.succeeded.push(id),
@@ -183,6 +215,9 @@ impl Admin {
                 "invalid action id {action_id:?}: expected CALL-TURN-STEP-INDEX"
             ))
         })?;
+        let safeguards = self.safeguards.lock().clone();
+        self.restore_guard
+            .reapply_resolutions(&safeguards, action_id)?;
         let records = decode_records(&self.read_log(call_id)?.records)?;
         let actions = self.read_actions(call_id, &records)?;
         if records
@@ -205,14 +240,17 @@ impl Admin {
         &self,
         action: &ActionDetail,
         resolution: &Resolution,
+        snapshot: Option<&CallSnapshot>,
         tools: &dyn ToolRunner,
     ) -> Result<(), Error> {
-        self.check_execution(action, resolution)?;
+        self.check_execution(action, resolution, snapshot)?;
         let agent = self.read_agent(action)?;
+        // A stored release makes the action count as sent.
+        let send_request = tools.connect()?;
         if !self.append_entry(action, resolution, EntryKind::Release, None)? {
             self.append_entry(action, resolution, EntryKind::Resend, None)?;
         }
-        let response = tools.run_tool(Request {
+        let response = send_request(Request {
             call_id: action.call_id,
             agent: Some(agent),
             kind: Some(request::Kind::Tool(ToolRequest {
@@ -251,17 +289,41 @@ impl Admin {
     }
 
     /// Applies the rules that the sequence cannot.
-    fn check_execution(&self, action: &ActionDetail, resolution: &Resolution) -> Result<(), Error> {
+    fn check_execution(
+        &self,
+        action: &ActionDetail,
+        resolution: &Resolution,
+        snapshot: Option<&CallSnapshot>,
+    ) -> Result<(), Error> {
         let lifetime_hours = self.settings.idempotency_key_lifetime_hours;
         let age = Timestamp::now().duration_since(action.call_started_at);
         let cause = if let Some(obstacle) = &action.obstacle {
             obstacle.clone()
         } else if !action.is_sent && self.read_log(action.call_id)?.erased_unix_ms.is_some() {
             "its evidence was erased".to_owned()
-        } else if let Some(obstacle) = self.find_unsequenced_obstacle(action)? {
-            obstacle.to_string()
+        } else if let Some(snapshot) = snapshot.filter(|_| action.needs_consent())
+            && let Some(finding) = self.check_later_calls(action, snapshot)?
+            && !(matches!(finding, LaterFinding::NeedsReview(_)) && resolution.has_reviewed_audio)
+        {
+            match finding {
+                LaterFinding::Forbidden(call_id, obstacle) => {
+                    format!("{obstacle}; see call {call_id}")
+                }
+                LaterFinding::Uncertain(cause) => {
+                    format!("a refusal in another call cannot be ruled out: {cause}")
+                }
+                LaterFinding::NeedsReview(call_id) => format!(
+                    "the caller may have withdrawn in the later call {call_id}; listen to it, then state that you have reviewed the audio"
+                ),
+            }
         } else if action.needs_audio_review && !resolution.has_reviewed_audio {
             "its evidence does not prove consent; listen to the recording, then state that you have reviewed the audio".to_owned()
+        } else if action.needs_consent()
+            && self.precedes_rollback(action.call_id)
+            && !resolution.is_verified_unapplied
+        {
+            "the archive was restored and has lost later calls, which may have refused or paid it; check with \
+             the caller and the external system, then state that the action is verified as unapplied".to_owned()
         } else if (action.is_sent || action.needs_external_deduplication())
             && age >= SignedDuration::from_hours(lifetime_hours.into())
             && !resolution.is_verified_unapplied
@@ -275,42 +337,6 @@ impl Admin {
             return Ok(());
         };
         Err(build_conflict(action, cause))
-    }
-
-    /// A call whose agent judges approvals itself writes no sequence. For its actions, this reads
-    /// what the caller's later calls with the same labels did with the same tool.
-    fn find_unsequenced_obstacle(&self, action: &ActionDetail) -> Result<Option<Obstacle>, Error> {
-        if action.is_sent || !action.needs_external_deduplication() {
-            return Ok(None);
-        }
-        let mut list = self.find_all_calls(Term::Caller(CallerNumber(&action.caller)))?;
-        // A listing's labels are masked.
-        let mut labels = action.labels.clone();
-        crate::masking::mask_labels(&mut labels);
-        list.calls.retain(|call| {
-            call.id > action.call_id
-                && labels
-                    .iter()
-                    .all(|(name, value)| call.labels.get(name) == Some(value))
-        });
-        for call in list.calls {
-            let actions = self.read_call_actions(call.id)?;
-            for other in actions.iter().filter(|other| other.tool == action.tool) {
-                let verdict = other.evidence.as_ref().map(|evidence| evidence.verdict);
-                if other.is_sent
-                    && !matches!(other.state, ActionState::Rejected | ActionState::Dismissed)
-                {
-                    return Ok(Some(Obstacle::OtherRelease));
-                } else if other.state == ActionState::Refused
-                    || verdict == Some(EvidenceVerdict::Refused)
-                {
-                    return Ok(Some(Obstacle::Refused));
-                } else if other.idempotency_key != action.idempotency_key {
-                    return Ok(Some(Obstacle::TermsChanged));
-                }
-            }
-        }
-        Ok(None)
     }
 
     /// Appends the operator's entry. Returns `false` if the action has another entry of `kind`.
@@ -336,7 +362,13 @@ impl Admin {
         let entries = self.reader.archive().append_to_sequence(&append)?;
         let admission =
             check_append(&entries, &append).map_err(|obstacle| build_conflict(action, obstacle))?;
-        Ok(matches!(admission, Admission::Stored(index) if entries[index] == append.entry))
+        match admission {
+            Admission::Stored(index) if entries[index] == append.entry => {
+                (self.restore_guard).record_resolution(&action.id, index, &append)?;
+                Ok(true)
+            }
+            _ => Ok(false),
+        }
     }
 }
 

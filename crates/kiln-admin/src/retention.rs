@@ -16,7 +16,7 @@ const PACKS_PER_BATCH: usize = 16;
 
 impl Admin {
     /// Erases the calls that started over `retention_days` ago, and returns their number. It spares
-    /// calls that are live, damaged or have an unresolved action. Does nothing if no retention
+    /// calls that are live, damaged or have or forbid an unresolved action. Does nothing if no retention
     /// period is set.
     ///
     /// # Errors
@@ -79,12 +79,15 @@ impl Admin {
         damaged_objects: &mut Vec<String>,
     ) -> Result<usize, Error> {
         let archive = self.reader.archive();
+        let forbidding_ids = self.list_forbidding_calls(cutoff_id)?;
         let read_erasable_manifest = |call_id| {
             let Some(manifest) = archive.read_manifest(call_id)? else {
                 return Err(Error::NotFound(format!("the manifest of call {call_id}")));
             };
             manifest.check_complete()?;
-            Ok((!self.has_unresolved_action(&manifest)?).then_some(manifest))
+            let is_spared =
+                forbidding_ids.contains(&call_id) || self.has_unresolved_action(&manifest)?;
+            Ok((!is_spared).then_some(manifest))
         };
         let mut ids = list_all_ids().start..cutoff_id;
         let mut erased_count = 0;

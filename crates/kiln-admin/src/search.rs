@@ -250,7 +250,7 @@ impl Admin {
         self.find_calls(&[term], list_all_ids(), u32::MAX)
     }
 
-    fn list_live_calls(&self) -> Result<Arc<LiveCalls>, Error> {
+    pub(crate) fn list_live_calls(&self) -> Result<Arc<LiveCalls>, Error> {
         let mut cache = self.live_calls.lock();
         if let Some((live, _)) = cache
             .as_ref()

@@ -5,17 +5,22 @@ use std::time::Duration;
 use kiln_agent::Toolbox;
 use kiln_cluster::{ClusterConfig, NodeKind, Port};
 use kiln_net::{BlockingConnection, ClusterAccess};
-use kiln_protocol::node::Service;
+use kiln_protocol::node::{Service, Stage};
 use kiln_protocol::worker::{Request, Response, ToolResponse, request, response};
+
+use crate::Error;
 
 /// Exceeds the controller's limit for an attempt.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(40);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Makes one attempt at a `tool` request.
+/// Blocks until one attempt at a `tool` request has ended. The default response is an unknown outcome.
+pub type ToolAttempt<'a> = Box<dyn FnOnce(Request) -> ToolResponse + 'a>;
+
+/// Reaches the tools.
 pub trait ToolRunner: Send + Sync {
-    /// Blocks until the attempt has ended. The default response is an unknown outcome.
-    fn run_tool(&self, request: Request) -> ToolResponse;
+    /// Prepares one attempt, and sends nothing. Fails if no request could reach a tool.
+    fn connect(&self) -> Result<ToolAttempt<'_>, Error>;
 }
 
 /// Runs each request on the `tool` workers of its agent, whatever language they are written in.
@@ -38,46 +43,56 @@ impl ClusterTools {
         }
     }
 
-    fn send_request(&self, address: &str, request: &Request) -> Option<ToolResponse> {
+    fn connect_to_controller(&self, address: &str) -> Option<BlockingConnection> {
         // A frozen controller accepts connections, and would take the whole response timeout.
-        kiln_net::fetch_statuses([address], &self.access, STATUS_TIMEOUT)
+        let status = kiln_net::fetch_statuses([address], &self.access, STATUS_TIMEOUT)
             .ok()?
             .pop()?
             .ok()?;
-        let mut connection =
-            BlockingConnection::open(address, Service::Admin, &self.access).ok()?;
-        connection.send(request);
-        match connection
-            .receive::<Response>(RESPONSE_TIMEOUT)
-            .ok()?
-            .kind?
-        {
-            response::Kind::Tool(response) => Some(response),
-            _ => None,
-        }
+        (status.workers.values()).find(|load| load.stage() == Stage::Tool && !load.is_draining)?;
+        BlockingConnection::open(address, Service::Admin, &self.access).ok()
+    }
+}
+
+fn send_request(mut connection: BlockingConnection, request: &Request) -> Option<ToolResponse> {
+    connection.send(request);
+    match (connection.receive::<Response>(RESPONSE_TIMEOUT).ok()?).kind? {
+        response::Kind::Tool(response) => Some(response),
+        _ => None,
     }
 }
 
 impl ToolRunner for ClusterTools {
-    fn run_tool(&self, request: Request) -> ToolResponse {
-        self.controller_addresses.iter().find_map(|address| self.send_request(address, &request)).unwrap_or_else(|| {
-            tracing::warn!(call_id = %request.call_id, "no controller reached a tool worker of the call's agent");
-            ToolResponse::default()
-        })
+    fn connect(&self) -> Result<ToolAttempt<'_>, Error> {
+        let mut connections = (self.controller_addresses.iter())
+            .filter_map(|address| self.connect_to_controller(address))
+            .peekable();
+        connections.peek().ok_or_else(|| {
+            std::io::Error::other("no controller with a tool worker is reachable; nothing was sent")
+        })?;
+        Ok(Box::new(move |request| {
+            let response = connections.find_map(|connection| send_request(connection, &request));
+            response.unwrap_or_else(|| {
+                tracing::warn!(call_id = %request.call_id, "no controller reached a tool worker of the call's agent");
+                ToolResponse::default()
+            })
+        }))
     }
 }
 
 /// Runs the tools in this process, for any agent.
 impl ToolRunner for Toolbox {
-    fn run_tool(&self, request: Request) -> ToolResponse {
-        let Some(request::Kind::Tool(input)) = request.kind else {
-            return ToolResponse::default();
-        };
-        crate::RUNTIME.block_on(self.invoke(kiln_agent::ToolCall {
-            call_id: request.call_id.to_string(),
-            tool: input.tool,
-            arguments: input.arguments,
-            idempotency_key: input.idempotency_key,
+    fn connect(&self) -> Result<ToolAttempt<'_>, Error> {
+        Ok(Box::new(|request| {
+            let Some(request::Kind::Tool(input)) = request.kind else {
+                return ToolResponse::default();
+            };
+            crate::RUNTIME.block_on(self.invoke(kiln_agent::ToolCall {
+                call_id: request.call_id.to_string(),
+                tool: input.tool,
+                arguments: input.arguments,
+                idempotency_key: input.idempotency_key,
+            }))
         }))
     }
 }

@@ -52,7 +52,10 @@ impl Admin {
         verification
             .parked_calls
             .retain(|call_id| marked_calls.binary_search(call_id).is_err());
-        self.verify_unmarked_calls(&mut verification)?;
+        // Release 0.1.0 wrote no markers, and the next listing adds them.
+        if archive.has_all_parked_markers()? {
+            self.verify_unmarked_calls(&mut verification)?;
+        }
         self.verify_live_calls(&live, &mut verification)?;
         Ok(ArchiveReport {
             object_count: verification.object_count,

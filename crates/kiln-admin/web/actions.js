@@ -218,9 +218,8 @@ function createResolutionForm(action, onResolved) {
     !action.obstacle && createElement("button", { value: "execute", class: "primary" }, "Execute"),
     createElement("button", { value: "dismiss" }, "Dismiss"),
     action.is_sent && createElement("button", { value: "confirm" }, "Confirm as applied"),
-    action.needs_audio_review && createCheckbox("reviewed", "I have listened to the recording"),
-    (action.is_sent || action.evidence?.is_agent_judged) &&
-      createCheckbox("verified", "Verified as unapplied in the external system"),
+    createCheckbox("reviewed", "I have listened to the recording"),
+    createCheckbox("verified", "Verified as unapplied in the external system"),
   ];
   return createOperatorForm(controls, async (body, { reviewed, verified }, decision) => {
     const call = formatFields(JSON.stringify({ caller: action.caller, ...action.labels }));
@@ -247,9 +246,14 @@ function createBatchCard() {
       report = await fetchJson("actions/batch", { ...body, limit: BATCH_SIZE });
       succeededCount += report.succeeded.length;
     } while (report.is_truncated && report.succeeded.length > 0 && report.failures.length === 0);
-    return [`${succeededCount} succeeded`, ...report.failures, "Refresh to update the list."].join(
-      ". ",
-    );
+    return [
+      `${succeededCount} succeeded`,
+      ...report.failures,
+      ...report.unavailable_log_groups.map(
+        (group) => `Log group ${group} is unreachable, so actions may remain`,
+      ),
+      "Refresh to update the list.",
+    ].join(". ");
   };
   return createCard(
     "Batch",

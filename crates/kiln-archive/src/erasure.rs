@@ -39,6 +39,23 @@ impl Archive {
             .map(drop)
     }
 
+    /// Returns whether an intact pack holds audio of a call that has no manifest.
+    pub fn has_orphaned_audio(&self, call_id: CallId) -> Result<bool, Error> {
+        let [first_ms, last_ms] = self.find_upload_period(&Manifest {
+            call_id,
+            ..Default::default()
+        })?;
+        let pack_ids = self.list_packs(first_ms..=last_ms)?;
+        for parts in self.map_concurrently(&pack_ids, |&pack_id| self.list_pack_parts(pack_id)) {
+            match parts {
+                Ok(parts) if parts.iter().any(|(id, _)| *id == call_id) => return Ok(true),
+                Err(error) if !error.is_data_loss() => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(false)
+    }
+
     /// Rewrites every intact pack that holds audio of the call, with that audio zeroed. Sets
     /// `manifest.upload_unix_ms`, which the tombstone must keep for a repetition.
     pub fn erase_audio(&self, manifest: &mut Manifest) -> Result<DamagedPacks, Error> {

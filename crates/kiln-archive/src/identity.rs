@@ -52,6 +52,18 @@ impl Archive {
         self.read_id()
     }
 
+    /// [Initializes](Self::initialize) a directory that has its marker and no other object.
+    pub fn initialize_if_empty(&self) -> Result<(), Error> {
+        let Some(Ok(entries)) = self.get_directory().map(fs::read_dir) else {
+            return Ok(());
+        };
+        let names = entries.flatten().map(|entry| entry.file_name());
+        if names.filter(|name| name != "lost+found").eq([MARKER_PATH]) {
+            self.initialize()?;
+        }
+        Ok(())
+    }
+
     /// Returns the id without creating it.
     pub fn read_id(&self) -> Result<u64, Error> {
         self.read_message(&ID_PATH.into())

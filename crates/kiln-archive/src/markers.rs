@@ -58,6 +58,11 @@ impl Archive {
         Ok(allow_missing(result)?.is_some())
     }
 
+    /// Makes [`Self::has_all_parked_markers`] false.
+    pub fn invalidate_parked_markers(&self) -> Result<(), Error> {
+        self.delete_object(&PARKED_COMPLETE_PATH.into())
+    }
+
     /// Makes [`Self::has_all_parked_markers`] true.
     pub fn confirm_parked_markers(&self) -> Result<(), Error> {
         self.put_object(&PARKED_COMPLETE_PATH.into(), encode_envelope(&()).into())

@@ -6,10 +6,13 @@ use kiln_protocol::ZONE_COUNT;
 use object_store::path::Path;
 
 use crate::envelope::encode_envelope;
+use crate::error::allow_missing;
 use crate::{Archive, Error};
 
 pub(crate) const SLOTS: &str = "slots";
 pub(crate) const ACTIVE_SLOTS: &str = "active";
+/// A running replica activates its slot several times within this period.
+const ACTIVE_TIMEOUT_MS: u64 = 60_000;
 
 /// The machine that runs a log replica. It replaces the owners with lower generations.
 #[derive(Clone, PartialEq, Eq, Hash, prost::Message)]
@@ -36,6 +39,29 @@ impl Archive {
             }),
             result => result,
         }
+    }
+
+    /// Returns whether `machine` owned the slot before `owner`, which has been running lately.
+    pub fn has_running_successor(
+        &self,
+        group: u16,
+        slot: u8,
+        machine: &str,
+        owner: &SlotOwner,
+    ) -> Result<bool, Error> {
+        let mut was_owner = false;
+        for generation in (1..owner.generation).filter(|_| owner.machine != machine) {
+            match self.read_message::<SlotOwner>(&build_owner_path(group, slot, generation)) {
+                Err(error) if error.is_data_loss() => {}
+                earlier => was_owner |= earlier?.machine == machine,
+            }
+        }
+        if !was_owner {
+            return Ok(false);
+        }
+        let renewed_ms = allow_missing(self.get_modified_unix_ms(&build_active_path(group, slot)))?;
+        let now_ms = self.generate_id().unix_ms();
+        Ok(renewed_ms.is_some_and(|renewed_ms| now_ms < renewed_ms + ACTIVE_TIMEOUT_MS))
     }
 
     /// Stores `owner` unless its generation is taken.

@@ -1,9 +1,10 @@
 //! Blocking, durable access to the object store.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -30,6 +31,7 @@ static REQUEST_POOL: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
 });
 /// A smaller difference from the store's clock is not corrected. S3 reports whole seconds.
 const CLOCK_TOLERANCE_MS: i64 = 5000;
+const MAX_DURABLE_DIRECTORIES: usize = 16_384;
 
 /// A handle to the archive. Every method blocks, so call none from an async task. A write is
 /// durable when it returns.
@@ -43,9 +45,18 @@ pub struct Archive {
 }
 
 enum Backend {
-    Directory { path: PathBuf, must_exist: bool },
-    S3 { url: String },
-    Memory { next_id: AtomicU64 },
+    Directory {
+        path: PathBuf,
+        must_exist: bool,
+        /// Subdirectories whose entries in their parents this handle has synced.
+        durable_directories: Mutex<HashSet<PathBuf>>,
+    },
+    S3 {
+        url: String,
+    },
+    Memory {
+        next_id: AtomicU64,
+    },
 }
 
 fn read_unix_ms() -> i64 {
@@ -82,7 +93,14 @@ impl Archive {
         let prefix = Path::from_absolute_path(&path).map_err(|error| reject(&error))?;
         let store = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
         let must_exist = settings.must_exist;
-        Ok(Self::new(store, Backend::Directory { path, must_exist }))
+        Ok(Self::new(
+            store,
+            Backend::Directory {
+                path,
+                must_exist,
+                durable_directories: Mutex::default(),
+            },
+        ))
     }
 
     /// Creates an empty archive in memory, whose object ids are deterministic.
@@ -162,12 +180,15 @@ impl Archive {
     }
 
     pub(crate) fn put_object(&self, path: &Path, payload: PutPayload) -> Result<(), Error> {
-        self.run_operation(self.store.put(path, payload)).map(drop)
+        self.run_operation(self.store.put(path, payload))?;
+        self.sync_ancestor_entries(path)
     }
 
     /// Returns `false`, and changes nothing, if the object exists.
     pub(crate) fn put_if_absent(&self, path: &Path, payload: PutPayload) -> Result<bool, Error> {
-        self.run_operation(self.put_conditionally(path, payload, PutMode::Create))
+        let is_stored =
+            self.run_operation(self.put_conditionally(path, payload, PutMode::Create))?;
+        self.sync_ancestor_entries(path).map(|()| is_stored)
     }
 
     pub(crate) fn get_object(&self, path: &Path) -> Result<Bytes, Error> {
@@ -276,6 +297,32 @@ impl Archive {
             && let Some(parent) = directory.join(path.as_ref()).parent()
         {
             File::open(parent)?.sync_all()?;
+        }
+        self.sync_ancestor_entries(path)
+    }
+
+    /// Makes the directories above an object durable, which another process may just have created.
+    fn sync_ancestor_entries(&self, path: &Path) -> Result<(), Error> {
+        let Backend::Directory {
+            path: root,
+            durable_directories,
+            ..
+        } = &*self.backend
+        else {
+            return Ok(());
+        };
+        let lock = || durable_directories.lock().expect("no holder panics");
+        let path = root.join(path.as_ref());
+        let directories = path.ancestors().skip(1).take_while(|path| path != root);
+        for (directory, parent) in directories.zip(path.ancestors().skip(2)) {
+            if !lock().contains(directory) {
+                File::open(parent)?.sync_all()?;
+                let mut directories = lock();
+                if directories.len() == MAX_DURABLE_DIRECTORIES {
+                    directories.clear();
+                }
+                directories.insert(directory.to_owned());
+            }
         }
         Ok(())
     }

@@ -1,14 +1,17 @@
 //! Restarts supervised nodes one after another, without losing a call.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+use std::net::TcpListener;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kiln_protocol::node::{Role, Stage};
 use rustix::process::Signal;
 
+use crate::config::StartupSettings;
 use crate::supervisor_lock::{get_pid_path, read_pid};
-use crate::{Cluster, ClusterStatus, NodeKind, NodeSpec, find_supervisor};
+use crate::{Cluster, ClusterStatus, NodeKind, NodeSpec, Port, find_supervisor};
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a node waits for the peers that must serve its calls during its restart.
@@ -35,13 +38,74 @@ impl Cluster {
             .map(compute_digest)
             .collect::<Result<_>>()?;
         nodes.retain(|node| {
-            get_pid_path(&self.config, &node.name).exists()
-                && self
-                    .config
-                    .load_startup_digest(&node.name)
-                    .is_some_and(|digest| digest != digests[&node.kind])
+            let expected = StartupSettings::new(node, digests[&node.kind].clone());
+            // The supervisor restarts the console at every reload.
+            node.kind != NodeKind::Console
+                && self.is_running(node)
+                && (self.config.load_startup_settings(&node.name))
+                    .is_some_and(|settings| settings != Some(expected))
         });
         Ok(nodes)
+    }
+
+    /// Lists the nodes of `host` that have no process.
+    pub fn list_stopped_nodes(&self, host: Option<&str>) -> Vec<&NodeSpec> {
+        let mut nodes = self.list_host_nodes(host);
+        nodes.retain(|node| !self.is_running(node));
+        nodes
+    }
+
+    fn is_running(&self, node: &NodeSpec) -> bool {
+        get_pid_path(&self.config, &node.name).exists()
+    }
+
+    /// Fails if a running node of `host` could not start again where the file now puts it.
+    pub fn check_moved_nodes(&self, host: Option<&str>) -> Result<()> {
+        for node in self.list_host_nodes(host) {
+            let settings = self.config.load_startup_settings(&node.name).flatten();
+            let Some(old) = settings.filter(|_| self.is_running(node)) else {
+                continue;
+            };
+            ensure!(
+                old.zone == node.zone || node.kind.role() != Role::Log,
+                "`host.zone`: {} runs in zone {}, which is its slot in its log group, and cannot move to zone {}",
+                node.name,
+                old.zone,
+                node.zone
+            );
+            let address = node.get_listen_address(Port::Main);
+            let Some(old_address) = old.listen_address.filter(|old| *old != address) else {
+                continue;
+            };
+            match TcpListener::bind(address) {
+                Err(error)
+                    if error.kind() != ErrorKind::AddrInUse
+                        || old_address.port() != address.port() =>
+                {
+                    bail!(
+                        "{} cannot move from {old_address} to {address}: {error}; a log group's position in \
+                     `log_groups` sets its port, so change only the end of that list",
+                        node.name
+                    )
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until `nodes` have started. A new log replica only has to answer, because it is not
+    /// ready before the other hosts have started its peers.
+    pub fn wait_until_started(&self, nodes: &[&NodeSpec], timeout: Duration) -> Result<()> {
+        self.wait_for_nodes(
+            timeout,
+            || Ok(()),
+            |status, node| {
+                !nodes.contains(&node)
+                    || status.get_ready_process_id(node).is_some()
+                    || (node.kind.role() == Role::Log && status.members.contains_key(&node.name))
+            },
+        )
     }
 
     /// Drains and restarts every node of `host`, or of a cluster that runs wholly on this machine.
@@ -50,6 +114,7 @@ impl Cluster {
         host: Option<&str>,
         report: impl FnMut(&[&NodeSpec]),
     ) -> Result<()> {
+        self.check_moved_nodes(host)?;
         self.restart_listed_nodes(host, &self.list_host_nodes(host), report)
     }
 

@@ -38,6 +38,9 @@ pub(crate) struct Process {
     launch_options: LaunchOptions,
     /// When to start the process if it is not running. `None` keeps it stopped.
     start_at: Option<Instant>,
+    /// For a removed log replica, a copy of the last cluster file that has it. It holds calls, so it
+    /// is restarted from that copy until it has drained.
+    removal_file: Option<PathBuf>,
 }
 
 pub(crate) struct State {
@@ -98,11 +101,13 @@ impl Supervisor {
             past_cpu_seconds: 0.0,
             launch_options,
             start_at: None,
+            removal_file: None,
         };
         self.lock_state()
             .processes
             .entry(name.clone())
-            .or_insert(process);
+            .or_insert(process)
+            .removal_file = None;
         self.start_nodes(&[name]);
     }
 
@@ -142,7 +147,11 @@ impl Supervisor {
 
     /// Sends `signal`, keeps the nodes stopped and waits up to `timeout` for them to exit.
     fn stop_nodes(&self, names: &[String], signal: Signal, timeout: Duration) -> usize {
-        self.update_processes(names, |process| process.start_at = None);
+        self.update_processes(names, |process| {
+            process.removal_file.take_if(|_| signal != Signal::USR1);
+            // A removed replica that is not running has yet to drain.
+            process.start_at = process.removal_file.as_ref().map(|_| Instant::now());
+        });
         let signalled_count = self.signal_nodes(names, signal);
         let start = Instant::now();
         loop {
@@ -166,8 +175,8 @@ impl Supervisor {
         self.kill_nodes(&names);
     }
 
-    /// Starts the missing `expected_nodes` and asks all others to drain for good, without waiting.
-    pub fn set_nodes(&self, expected_nodes: Vec<NodeSpec>) {
+    /// Starts the missing `expected_nodes` of `config` and asks all others to drain for good, without waiting.
+    pub fn set_nodes(&self, config: &ClusterConfig, expected_nodes: Vec<NodeSpec>) {
         let mut removed_names: BTreeSet<String> =
             self.lock_state().processes.keys().cloned().collect();
         for node in expected_nodes {
@@ -176,14 +185,31 @@ impl Supervisor {
                 .lock_state()
                 .processes
                 .get(&node.name)
-                .is_some_and(|process| process.start_at.is_none());
+                .is_some_and(|process| {
+                    process.start_at.is_none() || process.removal_file.is_some()
+                });
             if is_draining {
                 // Turns the removal into a restart.
                 self.signal_nodes(std::slice::from_ref(&node.name), Signal::USR2);
             }
             self.add_node(node, LaunchOptions::default());
         }
-        self.stop_nodes(&Vec::from_iter(removed_names), Signal::USR1, Duration::ZERO);
+        let removed_names = Vec::from_iter(removed_names);
+        let previous_file =
+            std::mem::replace(&mut self.lock_state().config.file, config.file.clone());
+        self.update_processes(&removed_names, |process| {
+            if matches!(process.node.kind, NodeKind::Log { .. })
+                && process.start_at.is_some()
+                && process.removal_file.is_none()
+            {
+                let path = config.get_data_path(&format!("run/{}.toml", process.node.name));
+                match previous_file.save(&path) {
+                    Ok(()) => process.removal_file = Some(path),
+                    Err(error) => tracing::error!("{error:#}"),
+                }
+            }
+        });
+        self.stop_nodes(&removed_names, Signal::USR1, Duration::ZERO);
     }
 
     /// Makes the members reread the cluster file, and restarts the console.
@@ -268,6 +294,13 @@ impl Process {
         let _ = std::fs::remove_file(get_pid_path(config, &self.node.name));
         let status = child.wait()?;
         self.child = None;
+        if self.removal_file.is_some() {
+            self.start_at = None;
+            self.removal_file.take_if(|_| status.success());
+            if self.removal_file.is_some() {
+                bail!("ended with {status} before it had drained");
+            }
+        }
         // A process that is starting has no handler for the supervisor's signals yet.
         if status.success()
             || [Signal::TERM, Signal::HUP, Signal::USR1, Signal::USR2]
@@ -308,6 +341,9 @@ impl Process {
             .arg(&config.path);
         if let NodeKind::Worker { stage } = self.node.kind {
             command.args(["--stage", stage.name()]);
+        }
+        if let Some(path) = &self.removal_file {
+            command.arg("--removed-from").arg(path);
         }
         command
             .args(&self.launch_options.extra_arguments)

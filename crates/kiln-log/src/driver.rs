@@ -79,7 +79,7 @@ pub enum RunError {
     },
     /// Another machine has taken the slot.
     #[error(
-        "log replica {replica} is retired, because {successor:?} has replaced it; stop this host, or delete {} to make it the replacement",
+        "log replica {replica} is retired, because {successor:?} has replaced it; stop this host, or to make it the replacement, stop that one, wait a minute and delete {}",
         directory.display()
     )]
     Retired {

@@ -92,10 +92,14 @@ impl Identity {
         if owner.machine != self.machine
             && self.generation.is_some_and(|own| own < owner.generation)
         {
-            write_file(&self.directory, RETIRED_FILE, &owner.machine)?;
-            return Err(self.build_retired_error(owner.machine.clone()));
+            return self.retire_machine(owner);
         }
         Ok(())
+    }
+
+    fn retire_machine(&self, successor: &SlotOwner) -> Result<(), RunError> {
+        write_file(&self.directory, RETIRED_FILE, &successor.machine)?;
+        Err(self.build_retired_error(successor.machine.clone()))
     }
 
     fn build_retired_error(&self, successor: String) -> RunError {
@@ -128,6 +132,12 @@ impl Identity {
         loop {
             let mut owner = archive.read_slot_owner(group, slot)?;
             self.check_owner(&owner)?;
+            // A retired machine whose disk was emptied must not displace its successor.
+            if self.generation.is_none()
+                && archive.has_running_successor(group, slot, &self.machine, &owner)?
+            {
+                self.retire_machine(&owner)?;
+            }
             let own_generation = self.generation.unwrap_or(0);
             if owner.machine == self.machine && owner.generation >= own_generation {
                 if self.generation.replace(owner.generation) != Some(owner.generation) {

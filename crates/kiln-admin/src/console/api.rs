@@ -120,7 +120,10 @@ async fn get_call(
     Path(id): Path<String>,
 ) -> Response {
     run_blocking(console, move |console| {
-        read_call(console, &session, parse_parameter("id", &id)?)
+        let call_id = parse_parameter("id", &id)?;
+        let response = read_call(console, &session, call_id)?;
+        console.record_read(&session, call_id)?;
+        Ok(response)
     })
     .await
 }
@@ -179,9 +182,7 @@ fn read_recording(
     session: &Session,
     call_id: CallId,
 ) -> Result<Response, Error> {
-    let recording = console
-        .admin
-        .build_recording(call_id, session.role != Role::Administrator)?;
+    let recording = console.admin.build_recording(call_id, session.role)?;
     Ok(([(header::CONTENT_TYPE, "audio/wav")], recording).into_response())
 }
 
@@ -215,10 +216,13 @@ async fn list_actions(
             }
         }
         let mut list = console.admin.list_parked_actions(&query)?;
-        let actions = (console.admin.reader.archive())
-            .map_concurrently(&std::mem::take(&mut list.actions), |action| {
+        let actions = (console.admin.reader.archive()).map_concurrently(
+            &std::mem::take(&mut list.actions),
+            |action| {
+                console.record_read(&session, action.call_id)?;
                 encode_action(console, &session, action)
-            });
+            },
+        );
         let mut response = json!(list);
         response["actions"] = actions.into_iter().collect::<Result<_, _>>()?;
         Ok(Json(response))

@@ -1,12 +1,17 @@
 //! Identifies the operator behind a request.
 
+use std::time::{Duration, Instant};
+
 use axum::http::{HeaderMap, Method, header};
+use kiln_protocol::CallId;
 use serde::Serialize;
 
 use super::Console;
 use crate::operators::{SHARED_TOKEN_NAME, hash_token};
 use crate::settings::{get_bearer_token, has_bearer_token};
-use crate::{Error, Role};
+use crate::{AccessKind, Error, Role};
+
+const READ_ENTRY_DURATION: Duration = Duration::from_secs(600);
 
 /// An authenticated operator.
 #[derive(Clone, Serialize)]
@@ -61,10 +66,28 @@ impl Console {
         })
     }
 
+    /// Logs that `session` reads a transcript. A page that follows a live call asks every second, so one
+    /// entry covers [`READ_ENTRY_DURATION`].
+    pub(super) fn record_read(&self, session: &Session, call_id: CallId) -> Result<(), Error> {
+        let key = (session.name.clone(), call_id);
+        let mut recent_reads = self.recent_reads.lock();
+        recent_reads.retain(|_, time| time.elapsed() < READ_ENTRY_DURATION);
+        if !recent_reads.contains_key(&key) {
+            drop(recent_reads);
+            self.admin
+                .record_access(&session.name, AccessKind::Read, call_id)?;
+            self.recent_reads.lock().insert(key, Instant::now());
+        }
+        Ok(())
+    }
+
     /// While the archive is unreachable, the last table stays in use, so the overview stays readable.
     pub(super) fn refresh_operators(&self) -> Result<(), Error> {
-        let known = self.operators.lock().clone().unwrap_or_default();
-        let table = self.admin.read_operators(&known)?;
+        let known = self.operators.lock().clone();
+        if known.is_none() {
+            self.admin.reapply_decisions()?;
+        }
+        let table = self.admin.read_operators(&known.unwrap_or_default())?;
         *self.operators.lock() = Some(table);
         Ok(())
     }

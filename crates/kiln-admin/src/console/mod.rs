@@ -46,6 +46,8 @@ pub struct Console {
     operators: Mutex<Option<OperatorTable>>,
     /// The error of each job whose last run failed.
     job_errors: Mutex<BTreeMap<&'static str, String>>,
+    /// When each operator's read of a call last entered the access log.
+    recent_reads: Mutex<BTreeMap<(String, kiln_protocol::CallId), std::time::Instant>>,
     request_permits: Arc<Semaphore>,
     browser_calls: talk::BrowserCalls,
 }
@@ -60,6 +62,7 @@ impl Console {
             overview: Mutex::default(),
             operators: Mutex::default(),
             job_errors: Mutex::default(),
+            recent_reads: Mutex::default(),
             request_permits,
             browser_calls: Default::default(),
         })
@@ -83,6 +86,10 @@ impl Console {
         })?;
         self.spawn_job("index", INDEX_INTERVAL, |console| {
             console.admin.index.cover_archive()
+        })?;
+        let checked_ids = Mutex::default();
+        self.spawn_job("safeguards", INDEX_INTERVAL, move |console| {
+            console.admin.reapply_erasures(&mut checked_ids.lock())
         })?;
         self.spawn_job("erasure", RETENTION_INTERVAL, |console| {
             console.admin.finish_erasures(kiln_net::read_unix_ms())

@@ -184,6 +184,11 @@ impl ActionDetail {
         }
     }
 
+    /// Returns whether the caller can refuse it. Any other action is sent when it is planned.
+    pub(crate) fn needs_consent(&self) -> bool {
+        self.evidence.is_some() || !self.is_sent
+    }
+
     /// Returns whether calls send actions like this one without a release in the sequence.
     pub(crate) fn needs_external_deduplication(&self) -> bool {
         self.evidence

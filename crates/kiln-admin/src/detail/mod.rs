@@ -182,7 +182,7 @@ pub(crate) fn format_enum_name(name: &str) -> String {
         .to_ascii_lowercase()
 }
 
-fn join_words(words: &[Word]) -> String {
+pub(crate) fn join_words(words: &[Word]) -> String {
     words
         .iter()
         .map(|word| word.text.as_str())

@@ -47,8 +47,19 @@ impl SearchIndex {
 
     /// Indexes every manifest.
     pub fn cover_archive(&self) -> Result<(), Error> {
+        self.cover_calls(list_all_ids()).map(drop)
+    }
+
+    /// Indexes every manifest in `ids`. They stay indexed while the generation is the returned one.
+    pub fn cover_calls(&self, ids: Range<CallId>) -> Result<i64, Error> {
         self.refresh()?;
-        self.cover_search(&[], list_all_ids(), u32::MAX, self.get_cursor(GENERATION)?)
+        let generation = self.get_generation()?;
+        self.cover_search(&[], ids, u32::MAX, generation)?;
+        Ok(generation)
+    }
+
+    pub fn get_generation(&self) -> Result<i64, Error> {
+        self.get_cursor(GENERATION)
     }
 
     /// Gives a parked marker to every archived call that may need an operator.
@@ -73,7 +84,16 @@ impl SearchIndex {
         self.cover_search(&[], list_all_ids(), RECENT_CALL_COUNT, generation)?;
         let mut call_ids = self.archive.list_marked_calls(Marker::Parked)?;
         call_ids.retain(|&call_id| !is_live(call_id));
-        self.index_new_calls(&call_ids)
+        self.index_new_calls(&call_ids)?;
+        // A restore can bring back the marker of a call that this index knows as resolved.
+        self.run_transaction(|connection| {
+            let mut insert = connection.prepare(
+                "INSERT OR IGNORE INTO terms SELECT ?, id FROM terms WHERE term = ? AND id = ?",
+            )?;
+            call_ids.iter().try_for_each(|&id| {
+                (insert.execute(params![Term::Unresolved, Term::Parked, encode_id(id)])).map(drop)
+            })
+        })
     }
 
     fn cover_search(

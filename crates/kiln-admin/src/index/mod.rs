@@ -22,9 +22,9 @@ use crate::masking::mask_labels;
 use crate::{CallListing, CallState, Error};
 
 /// The name holds the schema version, so another version builds its own index.
-const FILE_NAME: &str = "calls-2.sqlite";
-/// Deleted, because erasures no longer reach it.
-const PREVIOUS_FILE_NAME: &str = "calls-1.sqlite";
+const FILE_NAME: &str = "calls-3.sqlite";
+/// Deleted, because erasures no longer reach them.
+const PREVIOUS_FILE_NAMES: [&str; 2] = ["calls-1.sqlite", "calls-2.sqlite"];
 const SCHEMA: &str = "
     PRAGMA secure_delete = ON;
     PRAGMA cache_size = -262144;
@@ -55,9 +55,11 @@ impl SearchIndex {
             .recursive(true)
             .mode(0o700)
             .create(directory)?;
-        match std::fs::remove_file(directory.join(PREVIOUS_FILE_NAME)) {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
-            result => result?,
+        for name in PREVIOUS_FILE_NAMES {
+            match std::fs::remove_file(directory.join(name)) {
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+                result => result?,
+            }
         }
         let mut connection = Connection::open(directory.join(FILE_NAME))?;
         connection.busy_timeout(Duration::from_secs(60))?;
@@ -72,7 +74,7 @@ impl SearchIndex {
 
     /// Returns the newest `limit` calls in `ids` that have all `terms`. The first term drives the
     /// query, so it should be the most selective.
-    fn find_calls(
+    pub fn find_calls(
         &self,
         terms: &[Term],
         ids: Range<CallId>,

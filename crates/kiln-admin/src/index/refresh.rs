@@ -188,8 +188,10 @@ fn apply_changes(connection: &Connection, changes: &Changes) -> rusqlite::Result
                 .iter()
                 .try_for_each(|&id| insert.execute([encode_id(id)]).map(drop));
         }
-        Changes::UnknownRemovals => connection
-            .execute_batch("DELETE FROM calls; DELETE FROM terms; DELETE FROM pending_calls")?,
+        // The calls that still exist are queued for delivery again when they are indexed.
+        Changes::UnknownRemovals => connection.execute_batch(
+            "DELETE FROM calls; DELETE FROM terms; DELETE FROM pending_calls; DELETE FROM deliveries",
+        )?,
         Changes::UnknownAdditions => {}
     }
     connection.execute("DELETE FROM covered_partitions", [])?;

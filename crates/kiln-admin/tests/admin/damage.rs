@@ -24,7 +24,7 @@ pub fn dismiss_actions(admin: &Admin, call_id: CallId) {
     }
 }
 
-fn list_parked_calls(admin: &Admin) -> BTreeSet<CallId> {
+pub fn list_parked_calls(admin: &Admin) -> BTreeSet<CallId> {
     let actions = admin
         .list_parked_actions(&Default::default())
         .unwrap()
@@ -32,7 +32,7 @@ fn list_parked_calls(admin: &Admin) -> BTreeSet<CallId> {
     actions.iter().map(|action| action.call_id).collect()
 }
 
-fn copy_directory(source: &Path, target: &Path) {
+pub fn copy_directory(source: &Path, target: &Path) {
     for path in list_files(source) {
         let copy = target.join(path.strip_prefix(source).unwrap());
         fs::create_dir_all(copy.parent().unwrap()).unwrap();

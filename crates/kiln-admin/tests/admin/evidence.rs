@@ -9,11 +9,11 @@ use kiln_protocol::sequence::EntryKind::{Refusal, Rejection, Release, Request, S
 use crate::consent_call::{ConsentCall, REQUEST};
 use crate::*;
 
-fn build_toolbox() -> Toolbox {
+pub fn build_toolbox() -> Toolbox {
     Toolbox::default().with_tool("pay", async |_| ToolOutcome::Succeeded("{}".into()))
 }
 
-fn resolve_action(
+pub fn resolve_action(
     admin: &Admin,
     id: &str,
     decision: Decision,
@@ -31,7 +31,7 @@ fn resolve_action(
         .map(|action| action.state)
 }
 
-fn read_action(admin: &Admin, call: &ConsentCall) -> ActionDetail {
+pub fn read_action(admin: &Admin, call: &ConsentCall) -> ActionDetail {
     admin.read_call(call.id).unwrap().actions.remove(0)
 }
 

@@ -53,6 +53,18 @@ fn api_over_tls_requires_the_token_and_names_invalid_input() {
     std::thread::spawn(move || console.serve(listener).unwrap());
 
     let (runtime, client) = (Runtime::new().unwrap(), create_client());
+    // The console answers 503 until it has read the operators.
+    let request = client
+        .get(format!("https://{address}/api/session"))
+        .bearer_auth("unknown");
+    let start = std::time::Instant::now();
+    while send_request(&runtime, request.try_clone().unwrap()).0 == 503 {
+        assert!(
+            start.elapsed().as_secs() < 120,
+            "the operators were never read"
+        );
+        std::thread::yield_now();
+    }
     for (path, body, expected_status, expected_text) in [
         ("overview", "", 200, "call_capacity"),
         ("calls?caller=%2B15550000001", "", 200, "archived"),

@@ -6,7 +6,10 @@ mod damage;
 mod erasure;
 mod evidence;
 mod http;
+mod later_calls;
+mod masking;
 mod resolution;
+mod restore;
 mod sample_call;
 mod webhook;
 

@@ -9,6 +9,16 @@ use kiln_protocol::node::ClusterId;
 use super::ClusterConfig;
 
 impl ClusterConfig {
+    /// Gives a configured directory that holds only its marker an id. Nodes that started without one
+    /// would join any cluster whose directory has the same path.
+    pub fn assign_archive_id(&self) -> Result<()> {
+        let settings = self.load_archive_settings()?;
+        if settings.s3.is_none() && settings.must_exist {
+            Archive::open(&settings)?.initialize_if_empty()?;
+        }
+        Ok(())
+    }
+
     /// Sends no request to S3: a node must start during an outage, and gateways need no credentials.
     pub(crate) fn load_cluster_id(&self) -> Result<ClusterId> {
         let settings = self.load_archive_settings()?;

@@ -1,12 +1,42 @@
 //! Hashes of the settings, which show that hosts differ or that a node runs with old ones.
 
+use std::net::SocketAddr;
+
 use anyhow::Result;
 use kiln_protocol::node::Stage;
+use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::ClusterConfig;
-use crate::NodeKind;
+use crate::{NodeKind, NodeSpec, Port};
+
+/// What a running node read from the cluster file when it started.
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StartupSettings {
+    digest: String,
+    pub zone: u32,
+    host_address: String,
+    /// `None` for a worker.
+    pub listen_address: Option<SocketAddr>,
+}
+
+impl StartupSettings {
+    /// `digest` is the startup digest of the node's kind.
+    pub fn new(node: &NodeSpec, digest: String) -> Self {
+        let has_listener = !matches!(node.kind, NodeKind::Worker { .. });
+        Self {
+            digest,
+            zone: node.zone,
+            host_address: if has_listener {
+                node.host_address.clone()
+            } else {
+                String::new()
+            },
+            listen_address: has_listener.then(|| node.get_listen_address(Port::Main)),
+        }
+    }
+}
 
 impl ClusterConfig {
     /// Hashes what must be equal in every host's file. It is too short to reveal a secret.
@@ -31,6 +61,7 @@ impl ClusterConfig {
                 .iter()
                 .filter_map(|host| host.workers.get(&Stage::Tool));
             hasher.update(&counts.sum::<u32>().to_le_bytes());
+            hasher.update(self.get_claims_url().unwrap_or_default().as_bytes());
         }
         if let Some(token) = self
             .file
@@ -43,14 +74,17 @@ impl ClusterConfig {
         Ok(format!("{:016x}", hasher.digest()))
     }
 
-    /// Records the settings that the node `name` starts with, for `kiln cluster reload`.
-    pub fn save_startup_digest(&self, name: &str, kind: NodeKind) -> Result<()> {
-        let path = self.get_data_path(&format!("run/{name}.settings"));
-        Ok(std::fs::write(path, self.compute_startup_digest(kind)?)?)
+    /// Records the settings that `node` starts with, for `kiln cluster reload`.
+    pub fn save_startup_settings(&self, node: &NodeSpec) -> Result<()> {
+        let settings = StartupSettings::new(node, self.compute_startup_digest(node.kind)?);
+        let path = self.get_data_path(&format!("run/{}.settings", node.name));
+        Ok(std::fs::write(path, toml::to_string(&settings)?)?)
     }
 
-    pub(crate) fn load_startup_digest(&self, name: &str) -> Option<String> {
-        std::fs::read_to_string(self.get_data_path(&format!("run/{name}.settings"))).ok()
+    /// The inner result is `None` if another release started the node.
+    pub(crate) fn load_startup_settings(&self, name: &str) -> Option<Option<StartupSettings>> {
+        let text = std::fs::read_to_string(self.get_data_path(&format!("run/{name}.settings")));
+        Some(toml::from_str(&text.ok()?).ok())
     }
 
     /// An unreadable file counts as empty. The role that needs it reports the error.

@@ -56,6 +56,9 @@ pub struct ClusterFile {
     /// The command line's changes to the file, which a reload applies again.
     #[serde(skip)]
     pub applied_overrides: Vec<super::Override>,
+    /// This is an earlier version of the file, from which a removed node runs until it has drained.
+    #[serde(skip)]
+    pub is_superseded: bool,
 }
 
 /// What serves the model stages.

@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use toml::Table;
 
 pub use self::agents::AgentSection;
+pub(crate) use self::digest::StartupSettings;
 pub(crate) use self::file::get_default_first_port;
 pub use self::file::{ClusterFile, Host, ModelKind};
 pub use self::overrides::Override;

@@ -255,8 +255,13 @@ fn replaced_machine_is_retired_and_an_old_disk_is_not() {
         fs::remove_file(directory.join("log-0/retired")).unwrap();
     }
 
+    let old_generation = read_generation("log-0");
+    fs::remove_dir_all(directory.join("log-0")).unwrap();
+    let message = wait_for_error(start_replica(&cluster, 0, directory, "archive"));
+    assert!(message.contains("is retired"), "an emptied disk: {message}");
+
     stop_replica(replacement);
-    fs::write(directory.join("new/generation"), read_generation("log-0")).unwrap();
+    fs::write(directory.join("new/generation"), old_generation).unwrap();
     let replacement = start_replica(&new_cluster, 0, directory, "archive");
     wait_until(|| read_generation("new").starts_with("2 "));
     peers

@@ -74,7 +74,7 @@ enum Command {
         /// The external system shows that the action was not applied; needed to dismiss a sent action, and after the key may have expired
         #[arg(long)]
         verified_unapplied: bool,
-        /// You have listened to the recording (`kiln calls export`); needed if the evidence has a defect
+        /// You have listened to the recording (`kiln calls export`); needed if the evidence has a defect or the caller has called again
         #[arg(long)]
         reviewed_audio: bool,
     },
@@ -99,6 +99,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
             after,
             limit,
         } => {
+            admin.reapply_decisions()?;
             let list = admin.list_parked_actions(&ActionQuery {
                 includes_resolved: all,
                 is_batch_only: batch,
@@ -150,9 +151,11 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
                         .map(|line| [line]),
                 )
             })?;
-            if !report.failures.is_empty() {
-                return Ok(ExitCode::FAILURE);
-            }
+            let status = report_omissions(&report.unavailable_log_groups, &[]);
+            return Ok(match report.failures.is_empty() {
+                true => status,
+                false => ExitCode::FAILURE,
+            });
         }
         Command::Resolve {
             id,
@@ -174,11 +177,16 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
                 is_verified_unapplied: verified_unapplied,
                 has_reviewed_audio: reviewed_audio,
             };
-            let action = admin.resolve_action(
+            let result = admin.resolve_action(
                 &id,
                 &resolution,
                 &kiln_admin::ClusterTools::new(&config, config.load_access()?),
-            )?;
+            );
+            if let Err(error @ kiln_admin::Error::Conflict(_)) = result {
+                eprintln!("error: {error}");
+                return Ok(ExitCode::FAILURE);
+            }
+            let action = result?;
             print_output(&if arguments.json {
                 format_json(&action)?
             } else {

@@ -39,6 +39,8 @@ enum Command {
         /// Print JSON, with every attempt and log record
         #[arg(long)]
         json: bool,
+        #[command(flatten)]
+        operator: OperatorArgument,
     },
     /// Write a call to a file
     Export {
@@ -117,8 +119,9 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
     let admin = open_admin(&config, load_settings(&config)?)?;
     match arguments.command {
         Command::List(arguments) => list_calls(&admin, arguments),
-        Command::Show { id, json } => {
+        Command::Show { id, json, operator } => {
             let call = admin.read_call(id)?;
+            admin.record_access(&operator.build_audit_name(), AccessKind::Read, id)?;
             print_output(&if json {
                 format_json(&call)?
             } else {
@@ -244,7 +247,7 @@ fn erase_calls(admin: &Admin, target: &ErasureTarget, operator: &str) -> Result<
     report_omissions(&report.unavailable_log_groups, &report.damaged_objects);
     for call_id in &report.unresolved_calls {
         eprintln!(
-            "warning: call {call_id} has a parked action; resolve it, then repeat the command"
+            "warning: call {call_id} has a parked action, or forbids one of an earlier call; resolve it, then repeat the command"
         );
     }
     for call_id in &report.live_calls {

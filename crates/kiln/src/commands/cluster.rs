@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use kiln_cluster::{
-    Cluster, ClusterConfig, LocalOptions, ModelKind, NodeSpec, Override, PortReservation,
+    Cluster, ClusterConfig, Host, LocalOptions, ModelKind, NodeSpec, Override, PortReservation,
     Supervisor, ensure_not_running, find_supervisor, plan_local_cluster,
 };
 use rustix::process::{Signal, kill_process};
@@ -114,7 +114,8 @@ pub(crate) fn run(
             return print_status(&load_cluster(config.find_path()?, host)?, host, json);
         }
         Command::Run { inherits_ports } => supervise_nodes(&load_checked()?, host, inherits_ports)?,
-        Command::Reload => reload_cluster(&load_checked()?, host)?,
+        // The host's supervisor shows that `--host` is valid, even if the file no longer has it.
+        Command::Reload => reload_cluster(&Cluster::load(config.find_path()?)?, host)?,
         Command::Restart => load_checked()?.restart_nodes(host, print_restart)?,
         Command::Check => println!("{} is valid.", load_checked()?.config.path.display()),
         Command::Certificates { output_directory } => {
@@ -125,12 +126,19 @@ pub(crate) fn run(
 }
 
 fn reload_cluster(cluster: &Cluster, host: Option<&str>) -> Result<()> {
-    let supervisor_pid = find_supervisor(&cluster.config, host)
-        .context("the cluster is not running on this machine")?;
+    check_settings(&cluster.config)?;
+    let supervisor_pid = find_supervisor(&cluster.config, host).with_context(|| match host {
+        Some(host) => format!("--host {host}: it is not running on this machine"),
+        None => "the cluster is not running on this machine".to_owned(),
+    })?;
+    list_host_nodes(cluster, host)?;
+    cluster.check_moved_nodes(host)?;
     let outdated_nodes = cluster.list_outdated_nodes(host)?;
+    let added_nodes = cluster.list_stopped_nodes(host);
     kill_process(supervisor_pid, Signal::HUP)?;
     println!("Added nodes are starting and removed nodes are draining.");
-    cluster.restart_listed_nodes(host, &outdated_nodes, print_restart)
+    cluster.restart_listed_nodes(host, &outdated_nodes, print_restart)?;
+    cluster.wait_until_started(&added_nodes, READY_TIMEOUT)
 }
 
 fn print_restart(nodes: &[&NodeSpec]) {
@@ -301,17 +309,32 @@ fn supervise_nodes(cluster: &Cluster, host: Option<&str>, inherits_ports: bool) 
     let _ports = (!inherits_ports)
         .then(|| PortReservation::reserve_hosts(&cluster.config.file.hosts, host))
         .transpose()?;
+    cluster.config.assign_archive_id()?;
     let supervisor = Supervisor::new(std::env::current_exe()?, cluster.config.clone(), host)?;
-    supervisor.set_nodes(nodes);
+    supervisor.set_nodes(&cluster.config, nodes);
+    let mut reserved_hosts = cluster.config.file.hosts.clone();
+    let mut added_ports = Vec::new();
     for signal in signals.forever() {
         match signal {
             // `kiln cluster reload` checks the roles' settings, because it may be a newer binary.
-            SIGHUP => match load_cluster(&cluster.config.path, host)
-                .and_then(|cluster| list_host_nodes(&cluster, host))
+            SIGHUP => match Cluster::load(&cluster.config.path)
+                .and_then(|cluster| Ok((list_host_nodes(&cluster, host)?, cluster.config)))
             {
-                Ok(nodes) => {
+                Ok((nodes, config)) => {
                     supervisor.reload_nodes();
-                    supervisor.set_nodes(nodes);
+                    supervisor.set_nodes(&config, nodes);
+                    let mut hosts = config.file.hosts;
+                    hosts.retain(|new| {
+                        let is_same = |old: &Host| {
+                            old.address == new.address && old.first_port == new.first_port
+                        };
+                        !reserved_hosts.iter().any(is_same)
+                    });
+                    match PortReservation::reserve_hosts(&hosts, host) {
+                        Ok(ports) => added_ports.push(ports),
+                        Err(error) => tracing::error!("{error:#}"),
+                    }
+                    reserved_hosts.extend(hosts);
                 }
                 Err(error) => tracing::error!("cannot reload: {error:#}"),
             },

@@ -39,7 +39,7 @@ enum Command {
     },
     /// List the operators
     List,
-    /// Print who listened to, exported or erased calls
+    /// Print who read, listened to, exported or erased calls
     Audit {
         /// Only this call
         #[arg(long, value_name = "ID")]

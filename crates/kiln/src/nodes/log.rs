@@ -37,5 +37,7 @@ pub(crate) fn run(context: &NodeContext) -> Result<()> {
     let archive = context.config.load_archive_settings()?;
     let member = context.config.build_member(&context.spec);
     kiln_log::check_not_retired(&settings, &archive, &member)?;
-    Ok(kiln_log::run(settings, &archive, context.start_node()?)?)
+    let node = context.start_node()?;
+    super::console::spawn_restore_guard(context)?;
+    Ok(kiln_log::run(settings, &archive, node)?)
 }

@@ -29,6 +29,9 @@ pub(crate) struct NodeArguments {
     /// Change a setting for this node
     #[arg(long = "set", value_name = "SECTION.KEY=VALUE")]
     overrides: Vec<Override>,
+    /// The node was removed, and only drains: a copy of the last cluster file that has it
+    #[arg(long, value_name = "FILE", hide = true)]
+    removed_from: Option<PathBuf>,
 }
 
 /// One node and its cluster.
@@ -41,7 +44,11 @@ pub(crate) struct NodeContext {
 impl NodeArguments {
     /// Finds the node that `kiln <command>` is to run.
     pub(crate) fn load_context(&self, command: &str, stage: Option<Stage>) -> Result<NodeContext> {
-        let config = ClusterConfig::load(self.config.find_path()?, &self.overrides)?;
+        let mut config = ClusterConfig::load(self.config.find_path()?, &self.overrides)?;
+        if let Some(path) = &self.removed_from {
+            config.file = ClusterConfig::load(path, &self.overrides)?.file;
+            config.file.is_superseded = true;
+        }
         let iter_candidates = || {
             config.iter_nodes().filter(|node| {
                 node.kind.command() == command
@@ -64,7 +71,7 @@ impl NodeArguments {
             );
         };
         if std::env::var_os("KILN_SUPERVISOR_PID").is_some()
-            && let Err(error) = config.save_startup_digest(&spec.name, spec.kind)
+            && let Err(error) = config.save_startup_settings(&spec)
         {
             tracing::warn!("a reload cannot detect this node's changed settings: {error:#}");
         }
@@ -94,6 +101,9 @@ impl NodeContext {
             cluster: self.config.load_access()?,
         })?;
         node.register_drain_signals()?;
+        if self.config.file.is_superseded {
+            signal_hook::low_level::raise(signal_hook::consts::SIGUSR1)?;
+        }
         if self.spec.kind.is_member() {
             reload::watch_reloads(self, node.handle(), apply_reload)?;
             let address = self.spec.get_listen_address(Port::Metrics);

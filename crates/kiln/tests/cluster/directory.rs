@@ -1,7 +1,7 @@
 //! Runs commands in a local cluster's directory.
 
 use std::path::PathBuf;
-use std::process::{Command, Output, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 const TIMEOUT: Duration = Duration::from_secs(180);
@@ -32,6 +32,12 @@ impl ClusterDirectory {
             .args(arguments.split(' '))
             .output()
             .unwrap()
+    }
+
+    pub fn spawn_command(&self, arguments: &str) -> Child {
+        let mut command = self.build_kiln_command();
+        command.args(arguments.split(' ')).stdout(Stdio::null());
+        command.spawn().unwrap()
     }
 
     /// Returns the output of a command that must succeed.

@@ -1,6 +1,6 @@
 //! Changes to a running cluster, and operators' accidents.
 
-use kiln_cluster::{ClusterConfig, ClusterFile};
+use kiln_cluster::{ClusterConfig, ClusterFile, Host};
 use kiln_net::{ClusterAccess, Node, NodeOptions, read_clock};
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 
@@ -191,4 +191,111 @@ fn gateway_grows_its_descriptor_table_before_its_first_call() {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let size = status.lines().find_map(|line| line.strip_prefix("FDSize:"));
     assert!(size.unwrap().trim().parse::<u32>().unwrap() >= 1024);
+}
+
+fn find_host<'a>(file: &'a mut ClusterFile, name: &str) -> &'a mut Host {
+    file.hosts
+        .iter_mut()
+        .find(|host| host.name == name)
+        .unwrap()
+}
+
+fn set_log_groups(directory: &ClusterDirectory, groups: &[u16]) {
+    edit_file(directory, |file| {
+        let hosts = file
+            .hosts
+            .iter_mut()
+            .filter(|host| !host.log_groups.is_empty());
+        hosts.for_each(|host| host.log_groups = groups.to_vec());
+    });
+}
+
+#[test]
+fn reload_moves_the_nodes_of_a_host_whose_address_changed() {
+    let directory = start_cluster();
+    edit_file(&directory, |file| {
+        find_host(file, "z1m0").address = "127.0.0.2".to_owned()
+    });
+    assert!(
+        directory
+            .read_output("cluster reload")
+            .contains("Restarting log-z1m0-0")
+    );
+    wait_until(|| read_status(&directory).0);
+}
+
+#[test]
+fn reload_waits_for_added_nodes_and_refuses_to_move_a_log_replica_onto_another() {
+    let directory = start_cluster();
+    set_log_groups(&directory, &[0, 1]);
+    directory.read_output("cluster reload");
+    let pid = read_pid(&directory, "log-z0m0-1");
+    let assert_refused = |cause| {
+        let output = directory.run_command("cluster reload");
+        assert!(
+            String::from_utf8_lossy(&output.stderr).contains(cause),
+            "{output:?}"
+        );
+        assert_eq!(read_pid(&directory, "log-z0m0-1"), pid);
+    };
+    set_log_groups(&directory, &[1, 0]);
+    assert_refused("change only the end");
+    set_log_groups(&directory, &[0, 1]);
+    edit_file(&directory, |file| {
+        find_host(file, "z0m0").zone = 1;
+        find_host(file, "z1m0").zone = 0;
+    });
+    assert_refused("cannot move to zone 1");
+}
+
+#[test]
+fn reload_drains_a_host_that_the_file_no_longer_has() {
+    let directory = start_cluster();
+    edit_file(&directory, |file| {
+        let mut host = find_host(file, "z0m0").clone();
+        (host.name, host.gateways, host.controllers) = ("extra".to_owned(), 0, 0);
+        (host.log_groups, host.console, host.claims_server) = (Vec::new(), false, false);
+        file.hosts.push(host);
+    });
+    directory.read_output("cluster down");
+    directory.read_output("cluster up --host=extra --no-wait");
+    let path = directory.0.path().join(".kiln/data/run/tts-extra-0.pid");
+    wait_until(|| path.exists());
+    edit_file(&directory, |file| drop(file.hosts.pop()));
+    let output = directory.run_command("cluster reload --host=extra");
+    if output.status.success() {
+        wait_until(|| !path.exists());
+    }
+    directory.read_output("cluster down --host=extra");
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn removed_log_replica_that_crashes_is_restarted_until_it_has_drained() {
+    let directory = start_cluster();
+    set_log_groups(&directory, &[0, 1]);
+    directory.read_output("cluster reload");
+    wait_until(|| read_status(&directory).0);
+    let names = ["log-z0m0-1", "log-z1m0-1", "log-z2m0-1"];
+    let pids = names.map(|name| read_pid(&directory, name));
+    pids.iter()
+        .for_each(|&pid| kill_process(pid, Signal::STOP).unwrap());
+    set_log_groups(&directory, &[0]);
+    directory.read_output("cluster reload");
+    let is_removal_pending = |pid: &Pid| {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero()));
+        !status.unwrap().contains("ShdPnd:\t0000000000000000")
+    };
+    wait_until(|| pids.iter().all(is_removal_pending));
+    pids.iter()
+        .for_each(|&pid| kill_process(pid, Signal::KILL).unwrap());
+    // The group counts as missing until two of its replicas have drained.
+    wait_until(|| directory.run_command("calls list").status.success());
+    let get_pid_path = |name| {
+        directory
+            .0
+            .path()
+            .join(format!(".kiln/data/run/{name}.pid"))
+    };
+    wait_until(|| names.iter().all(|name| !get_pid_path(name).exists()));
 }

@@ -1,6 +1,6 @@
-//! Data that release 0.1.0 (`da03fc8`) wrote opens whole.
+//! Data that releases 0.1.0 (`da03fc8`) and 0.2.0 (`54a6eee`) wrote opens whole.
 //!
-//! `data.tar.gz` has the journals, archive and ledger of a cluster of that release, killed during a
+//! Each `data.tar.gz` has the journals, archive and ledger of a cluster of that release, killed during a
 //! payout's hold. It holds that live call, a paid one, a parked one and one without a payout.
 //! `expected.json` has what the same release exported after a restart. Never regenerate either.
 
@@ -10,11 +10,7 @@ use serde_json::Value;
 
 use crate::directory::{ClusterDirectory, wait_until};
 
-const DATA_PATH: &str = concat!(
-    env!("CARGO_MANIFEST_DIR"),
-    "/tests/data/release-0.1.0/data.tar.gz"
-);
-const EXPECTED_CALLS: &str = include_str!("../data/release-0.1.0/expected.json");
+const DATA_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data");
 
 /// Objects may have gained keys. Everything else must be equal.
 fn assert_contains(actual: &Value, expected: &Value) {
@@ -48,12 +44,15 @@ fn assert_frames(directory: &ClusterDirectory, id: &str, expected: &Value) {
     );
 }
 
-pub fn extract_released_data() -> ClusterDirectory {
+pub fn extract_released_data(version: &str) -> ClusterDirectory {
     let directory = ClusterDirectory::new();
     let data_directory = directory.0.path().join(".kiln/data");
     std::fs::create_dir_all(&data_directory).unwrap();
     let status = Command::new("tar")
-        .args(["-xzf", DATA_PATH])
+        .args([
+            "-xzf",
+            &format!("{DATA_DIRECTORY}/release-{version}/data.tar.gz"),
+        ])
         .current_dir(&data_directory)
         .status();
     assert!(status.unwrap().success());
@@ -62,7 +61,21 @@ pub fn extract_released_data() -> ClusterDirectory {
 
 #[test]
 fn released_calls_open_whole_and_their_parked_payouts_are_paid_once() {
-    let directory = extract_released_data();
+    check_released_data("0.1.0");
+}
+
+#[test]
+fn calls_of_release_0_2_0_open_whole_with_the_agents_audio() {
+    let directory = check_released_data("0.2.0");
+    assert!(
+        directory
+            .read_output("operators list")
+            .contains("approver@example.com")
+    );
+}
+
+fn check_released_data(version: &str) -> ClusterDirectory {
+    let directory = extract_released_data(version);
     directory.read_output("cluster up --calls=4");
     wait_until(|| {
         let output = directory.run_command("calls list");
@@ -72,7 +85,9 @@ fn released_calls_open_whole_and_their_parked_payouts_are_paid_once() {
             == 4
     });
 
-    for expected in serde_json::from_str::<Vec<Value>>(EXPECTED_CALLS).unwrap() {
+    let expected_calls =
+        std::fs::read(format!("{DATA_DIRECTORY}/release-{version}/expected.json")).unwrap();
+    for expected in serde_json::from_slice::<Vec<Value>>(&expected_calls).unwrap() {
         let id = expected["call"]["id"].as_str().unwrap();
         assert_contains(
             &directory.read_json(&format!("calls show {id}")),
@@ -80,6 +95,14 @@ fn released_calls_open_whole_and_their_parked_payouts_are_paid_once() {
         );
         assert_frames(&directory, id, &expected);
         directory.read_output(&format!("calls export {id} {id}.wav"));
+        // Release 0.1.0 did not log the agent's audio.
+        if version != "0.1.0" {
+            let recording = std::fs::read(directory.0.path().join(format!("{id}.wav"))).unwrap();
+            assert_eq!(
+                format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&recording)),
+                expected["wav_hash"]
+            );
+        }
         assert!(
             directory
                 .read_output(&format!("wav decode {id}.wav"))
@@ -110,4 +133,5 @@ fn released_calls_open_whole_and_their_parked_payouts_are_paid_once() {
         entry["request"]["operation"] == "pay_offer" && entry["event"]["applied"]["status"] == 200
     });
     assert_eq!(payments.count(), 3);
+    directory
 }

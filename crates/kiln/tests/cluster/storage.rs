@@ -33,6 +33,17 @@ fn wait_until_all_calls_are_archived(directory: &ClusterDirectory) {
     });
 }
 
+/// Another test's cluster may have taken the ports of the stopped one, and is waited for.
+fn restart_cluster(directory: &ClusterDirectory) {
+    wait_until(|| {
+        let output = directory.run_command("cluster up");
+        let is_in_use =
+            String::from_utf8_lossy(&output.stderr).contains("in use by another cluster");
+        assert!(output.status.success() || is_in_use, "{output:?}");
+        !is_in_use
+    });
+}
+
 fn run_script(directory: &ClusterDirectory, script: &str) -> String {
     let output = Command::new("sh")
         .args(["-ec", script])
@@ -45,7 +56,7 @@ fn run_script(directory: &ClusterDirectory, script: &str) -> String {
 
 #[test]
 fn live_call_whose_packs_are_lost_is_closed_and_its_payout_is_listed() {
-    let directory = extract_released_data();
+    let directory = extract_released_data("0.1.0");
     fs::remove_dir_all(get_archive_path(&directory).join("packs")).unwrap();
     directory.read_output("cluster up --calls=4");
     wait_until_all_calls_are_archived(&directory);
@@ -61,7 +72,7 @@ fn live_call_whose_packs_are_lost_is_closed_and_its_payout_is_listed() {
 
 #[test]
 fn backup_is_verified_and_restored_and_only_the_owner_can_read_it() {
-    let directory = extract_released_data();
+    let directory = extract_released_data("0.1.0");
     run_script(&directory, "chmod -R go= .kiln");
     directory.read_output("cluster up --calls=4");
     wait_until_all_calls_are_archived(&directory);
@@ -81,7 +92,7 @@ fn backup_is_verified_and_restored_and_only_the_owner_can_read_it() {
             .read_output("archive verify --offline")
             .contains("Problems: 0.")
     );
-    directory.read_output("cluster up");
+    restart_cluster(&directory);
     assert_eq!(read_lists(), expected);
     assert_eq!(run_script(&directory, "find .kiln/data -perm /077"), "");
 }
@@ -120,6 +131,111 @@ fn log_group_that_is_dropped_without_a_drain_is_reported() {
             .contains("log_group_missing: log group 1")
     );
     assert!(read_incomplete_output(&directory, "actions list").contains("log groups [1]"));
+    assert!(
+        read_incomplete_output(&directory, "actions execute-batch --operator=test")
+            .contains("log groups [1]")
+    );
     directory.read_output("archive forget-group 1 --yes");
     directory.read_output("actions list");
+}
+
+#[test]
+fn payout_is_not_executed_while_its_caller_is_on_another_call() {
+    let directory = extract_released_data("0.2.0");
+    directory.read_output("cluster up --calls=4 --set=controller.call.resume_timeout_ms=600000");
+    wait_until(|| {
+        directory
+            .run_command("actions list")
+            .stdout
+            .starts_with(b"ID")
+    });
+    let action = directory.read_json("actions list")["actions"][0].clone();
+    let script = format!(
+        "caller_number = {}\n[[turn]]\nsay = 'Hello.'",
+        action["caller"]
+    );
+    fs::write(directory.0.path().join("redial.toml"), script).unwrap();
+    let mut caller = directory.spawn_command("call redial.toml");
+    let list_command = format!("calls list --caller={}", action["caller"].as_str().unwrap());
+    wait_until(|| {
+        directory.read_json(&list_command)["calls"]
+            .as_array()
+            .unwrap()
+            .len()
+            == 2
+    });
+    // The call stays open, and waits for its client.
+    caller.kill().unwrap();
+    caller.wait().unwrap();
+    let command = format!(
+        "actions resolve {} --execute --operator=test --reviewed-audio --verified-unapplied",
+        action["id"].as_str().unwrap()
+    );
+    assert!(read_incomplete_output(&directory, &command).contains("is in progress"));
+}
+
+#[test]
+fn log_replicas_keep_a_revocation_that_only_they_have_seen() {
+    let directory = ClusterDirectory::new();
+    directory.read_output("cluster up --calls=4");
+    let mut config = ClusterConfig::load(&directory.get_config_path(), &[]).unwrap();
+    config
+        .file
+        .hosts
+        .iter_mut()
+        .for_each(|host| host.console = false);
+    config.file.save(&config.path).unwrap();
+    // The commands run as on another host, which has its own data directory.
+    config.file.data_directory = Some("other".into());
+    config
+        .file
+        .archive
+        .insert("directory".into(), "data/archive".into());
+    config
+        .file
+        .save(&config.resolve_path("other.toml".as_ref()))
+        .unwrap();
+    let run_operators = |arguments| {
+        directory.read_output(&format!("operators --config=.kiln/other.toml {arguments}"))
+    };
+    directory.read_output("cluster reload");
+    wait_until(|| run_script(&directory, "find .kiln/data/run -name 'console-*.pid'").is_empty());
+    run_operators("add former --role=administrator");
+    run_script(&directory, "cp -a .kiln/data/archive backup");
+    run_operators("revoke former");
+    wait_until(|| {
+        !run_script(
+            &directory,
+            "find .kiln/data/safeguards -name 'revocation-*'",
+        )
+        .is_empty()
+    });
+    directory.read_output("cluster down");
+    run_script(
+        &directory,
+        "rm -r .kiln/other .kiln/data/archive; cp -a backup .kiln/data/archive",
+    );
+    restart_cluster(&directory);
+    wait_until(|| !run_operators("list").contains("former"));
+}
+
+#[test]
+fn nodes_of_a_new_shared_directory_start_with_its_id() {
+    let directory = ClusterDirectory::new();
+    run_script(&directory, "mkdir shared; touch shared/kiln-archive");
+    let setting = format!("archive.directory={}/shared", directory.0.path().display());
+    directory.read_output(&format!("cluster up --calls=4 --set={setting}"));
+    // Another cluster's directory has the same path on its own hosts.
+    let config = ClusterConfig::load(&directory.get_config_path(), &[]).unwrap();
+    let mut cluster = kiln_cluster::Cluster::load(&config.path).unwrap();
+    *cluster
+        .access
+        .id
+        .as_mut()
+        .unwrap()
+        .archive_id
+        .as_mut()
+        .unwrap() ^= 1;
+    let status = cluster.fetch_status().unwrap();
+    assert_eq!(Vec::from_iter(status.members.into_keys()), [""; 0]);
 }

@@ -1,0 +1,280 @@
+//! What other calls' logs say about a parked action that needs consent.
+//!
+//! The sequence is not enough. A refusal is logged before it is stored there, one that a hang-up cuts
+//! off, or that precedes the offer, is never stored, and a call whose agent judges approvals itself writes no sequence.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use kiln_consent::sequence::Obstacle;
+use kiln_log::{CallLog, LiveCalls};
+use kiln_protocol::CallId;
+use kiln_protocol::record::record::Kind;
+
+use crate::detail::{ActionDetail, ActionState, EvidenceVerdict, decode_records, list_actions};
+use crate::index::{CallerNumber, LabelValue, NationalNumber, Term, list_terms};
+use crate::masking::mask_labels;
+use crate::search::list_all_ids;
+use crate::{ActionQuery, Admin, Error};
+
+const POLICY_LABEL: &str = "policy";
+
+/// The live calls, and an index that held every archived call from some id on when they were listed.
+/// Searching it takes no lock that is held across archive requests, so request threads can share it.
+pub(crate) struct CallSnapshot {
+    live: Arc<LiveCalls>,
+    index_generation: i64,
+}
+
+/// What other calls mean for the execution of an action.
+pub(crate) enum LaterFinding {
+    /// This call refused, paid or replaced it.
+    Forbidden(CallId, Obstacle),
+    /// Why a refusal cannot be ruled out at present.
+    Uncertain(String),
+    /// The caller spoke in this call without approving again, and may have withdrawn in any words.
+    NeedsReview(CallId),
+}
+
+impl Admin {
+    pub(crate) fn take_call_snapshot(&self, first_id: CallId) -> Result<CallSnapshot, Error> {
+        // Live calls are listed first, so a call that is archived in between is in the index.
+        let live = self.list_live_calls()?;
+        let index_generation = self.index.cover_calls(first_id..list_all_ids().end)?;
+        Ok(CallSnapshot {
+            live,
+            index_generation,
+        })
+    }
+
+    /// Returns the gravest finding about `action`.
+    pub(crate) fn check_later_calls(
+        &self,
+        action: &ActionDetail,
+        snapshot: &CallSnapshot,
+    ) -> Result<Option<LaterFinding>, Error> {
+        let mut damaged_objects = Vec::new();
+        let logs = self.read_related_calls(action, snapshot, &mut damaged_objects)?;
+        for log in &logs {
+            if let Some(obstacle) = self.find_logged_obstacle(action, log)? {
+                return Ok(Some(LaterFinding::Forbidden(log.call_id, obstacle)));
+            }
+        }
+        if action.needs_external_deduplication() {
+            let later_ids = action.call_id..list_all_ids().end;
+            damaged_objects.extend(self.index.list_problems(later_ids)?.into_values());
+        }
+        let groups = &snapshot.live.unavailable_groups;
+        let cause = if let Some(log) = logs.iter().find(|log| !log.is_closed) {
+            format!("call {} is in progress; repeat this after it", log.call_id)
+        } else if !groups.is_empty() {
+            format!("log groups {groups:?} have no reachable quorum or are not in the cluster file")
+        } else if !damaged_objects.is_empty() {
+            damaged_objects.join("; ")
+        } else {
+            let call_id = self.find_call_to_review(action, &logs, snapshot)?;
+            return Ok(call_id.map(LaterFinding::NeedsReview));
+        };
+        Ok(Some(LaterFinding::Uncertain(cause)))
+    }
+
+    fn find_call_to_review(
+        &self,
+        action: &ActionDetail,
+        logs: &[CallLog],
+        snapshot: &CallSnapshot,
+    ) -> Result<Option<CallId>, Error> {
+        for log in logs.iter().filter(|log| log.call_id > action.call_id) {
+            let records = decode_records(&log.records)?;
+            let has_speech = records.iter().any(|record| {
+                matches!(&record.kind, Some(Kind::UtteranceFinalized(sound)) if !sound.words.is_empty() || sound.may_be_speech())
+            });
+            let mut requests = list_actions(log.call_id, &records).into_iter();
+            let request =
+                requests.rfind(|other| other.release.business_key == action.release.business_key);
+            let verdict = request.and_then(|other| Some(other.evidence?.verdict));
+            if has_speech
+                && !matches!(
+                    verdict,
+                    Some(EvidenceVerdict::Ended | EvidenceVerdict::Approved)
+                )
+            {
+                return Ok(Some(log.call_id));
+            }
+        }
+        // The caller may have used another telephone. A call with another claim is not hers.
+        let Some(policy) = action.labels.get(POLICY_LABEL) else {
+            return Ok(None);
+        };
+        let calls = self.find_later_calls(
+            action,
+            &[Term::Label(POLICY_LABEL, LabelValue(policy))],
+            snapshot,
+        )?;
+        let mut calls = calls.into_iter().filter(|(call_id, labels)| {
+            *call_id > action.call_id
+                && logs.iter().all(|log| log.call_id != *call_id)
+                && (labels.iter())
+                    .all(|(key, value)| action.labels.get(key).is_none_or(|own| own == value))
+        });
+        Ok(calls.next().map(|(call_id, _)| call_id))
+    }
+
+    /// Returns the labels of the live calls, and of the archived ones from the action's on, that have all `terms`.
+    fn find_later_calls(
+        &self,
+        action: &ActionDetail,
+        terms: &[Term],
+        snapshot: &CallSnapshot,
+    ) -> Result<BTreeMap<CallId, BTreeMap<String, String>>, Error> {
+        let archived_calls =
+            (self.index).find_calls(terms, action.call_id..list_all_ids().end, u32::MAX)?;
+        if self.index.get_generation()? != snapshot.index_generation {
+            return Err(std::io::Error::other("the search index is being rebuilt; retry").into());
+        }
+        let live_calls = snapshot.live.calls.iter().filter(|call| {
+            let has_term = |term| list_terms(&call.summary, false).any(|other| other == term);
+            terms.iter().copied().all(has_term)
+        });
+        Ok(
+            (live_calls.map(|call| (call.call_id, call.summary.labels.clone())))
+                .chain(
+                    archived_calls
+                        .into_iter()
+                        .map(|call| (call.id, call.labels)),
+                )
+                .collect(),
+        )
+    }
+
+    /// Returns the calls that forbid a parked action of a call below `end_id`. Erasing one would
+    /// allow that action again.
+    pub(crate) fn list_forbidding_calls(&self, end_id: CallId) -> Result<BTreeSet<CallId>, Error> {
+        let mut query = ActionQuery::default();
+        let mut call_ids = BTreeSet::new();
+        loop {
+            let mut list = self.list_parked_actions(&query)?;
+            (list.actions).retain(|action| action.call_id < end_id && action.needs_consent());
+            if let Some(first) = list.actions.first() {
+                let snapshot = self.take_call_snapshot(first.call_id)?;
+                for action in &list.actions {
+                    for log in self.read_related_calls(action, &snapshot, &mut Vec::new())? {
+                        let result = self.find_logged_obstacle(action, &log);
+                        let obstacle = Error::collect_damage(result, &mut Vec::new())?;
+                        call_ids.extend((obstacle != Some(None)).then_some(log.call_id));
+                    }
+                }
+            }
+            match list.next_after.filter(|&id| id < end_id) {
+                Some(id) => query.after = Some(id),
+                None => return Ok(call_ids),
+            }
+        }
+    }
+
+    /// Reads the other calls that have the action's caller or subject, or are in its sequence.
+    fn read_related_calls(
+        &self,
+        action: &ActionDetail,
+        snapshot: &CallSnapshot,
+        damaged_objects: &mut Vec<String>,
+    ) -> Result<Vec<CallLog>, Error> {
+        let mut call_ids =
+            BTreeSet::from_iter(action.related_events.iter().map(|event| event.call_id));
+        let labels = get_indexed_labels(&action.labels);
+        for terms in list_searches(action, &labels) {
+            call_ids.extend(self.find_later_calls(action, &terms, snapshot)?.into_keys());
+        }
+        call_ids.remove(&action.call_id);
+        let mut logs = Vec::new();
+        for call_id in call_ids {
+            let log = match self.reader.read_call(call_id) {
+                // The snapshot names the group.
+                Err(kiln_log::ReadError::Unavailable(group))
+                    if snapshot.live.unavailable_groups.contains(&group) =>
+                {
+                    continue;
+                }
+                result => Error::collect_damage(result.map_err(Error::from), damaged_objects)?,
+            };
+            logs.extend(log.flatten());
+        }
+        for log in &logs {
+            if log.lost_entry_count > 0 && log.erased_unix_ms.is_none() {
+                damaged_objects.push(format!("call {} has lost records", log.call_id));
+            }
+        }
+        Ok(logs)
+    }
+
+    fn find_logged_obstacle(
+        &self,
+        action: &ActionDetail,
+        log: &CallLog,
+    ) -> Result<Option<Obstacle>, Error> {
+        if log.call_id < action.call_id {
+            return Ok(None);
+        }
+        let (key, records) = (&action.release.business_key, decode_records(&log.records)?);
+        // The sequence knows whether a stored refusal preceded the approval.
+        let is_refusal_stored = (action.related_events.iter())
+            .any(|event| event.call_id == log.call_id && event.event == "refusal");
+        let is_cancelled = records.iter().any(|record| {
+            matches!(&record.kind, Some(Kind::StepCommitted(step)) if step.plan.withdrawn_keys.contains(key))
+        });
+        if is_cancelled && !is_refusal_stored {
+            return Ok(Some(Obstacle::Refused));
+        }
+        for other in self.read_actions(log.call_id, &records)? {
+            // Without a sequence, a revised offer may have another business key.
+            let has_same_subject = action.needs_external_deduplication()
+                && other.tool == action.tool
+                && other.caller == action.caller
+                && (action.labels.iter()).all(|(key, value)| other.labels.get(key) == Some(value));
+            let verdict = other.evidence.as_ref().map(|evidence| evidence.verdict);
+            let is_refused =
+                other.state == ActionState::Refused || verdict == Some(EvidenceVerdict::Refused);
+            let has_same_key = other.release.business_key == *key && other.tool == action.tool;
+            if !has_same_key && !has_same_subject {
+                continue;
+            } else if other.is_sent
+                && !matches!(other.state, ActionState::Rejected | ActionState::Dismissed)
+            {
+                return Ok(Some(Obstacle::OtherRelease));
+            } else if is_refused && !is_refusal_stored {
+                return Ok(Some(Obstacle::Refused));
+            } else if has_same_subject && other.idempotency_key != action.idempotency_key {
+                return Ok(Some(Obstacle::TermsChanged));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn get_indexed_labels(labels: &BTreeMap<String, String>) -> BTreeMap<String, String> {
+    let mut masked_labels = labels.clone();
+    mask_labels(&mut masked_labels);
+    masked_labels.retain(|key, value| labels[key] == *value);
+    masked_labels
+}
+
+/// Each search finds calls that may concern `action`.
+fn list_searches<'a>(
+    action: &'a ActionDetail,
+    labels: &'a BTreeMap<String, String>,
+) -> Vec<Vec<Term<'a>>> {
+    let to_term = |(key, value): (&'a String, &'a String)| Term::Label(key, LabelValue(value));
+    let key_labels = (labels.iter()).filter(|(_, value)| **value == action.release.business_key);
+    let mut searches = Vec::from_iter(key_labels.map(|label| vec![to_term(label)]));
+    let caller = Term::Caller(CallerNumber(&action.caller));
+    // Many callers share a name such as `anonymous`.
+    searches.push(match NationalNumber::parse(&action.caller) {
+        Some(number) => vec![Term::National(number.value)],
+        None if labels.is_empty() && !action.needs_external_deduplication() => return searches,
+        None => [caller]
+            .into_iter()
+            .chain(labels.iter().map(to_term))
+            .collect(),
+    });
+    searches
+}

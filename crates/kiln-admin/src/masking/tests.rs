@@ -1,0 +1,185 @@
+use kiln_protocol::record::{SegmentStarted, UtteranceFinalized, Word};
+use serde_json::json;
+
+use super::*;
+
+/// `|` separates utterances, and those that end in `?` are the agent's.
+fn build_records(dialogue: &str) -> Vec<Record> {
+    let build_record = |(first_frame, text): (u32, &str)| Record {
+        kind: Some(match text.ends_with('?') {
+            true => Kind::SegmentStarted(SegmentStarted {
+                text: text.into(),
+                ..Default::default()
+            }),
+            false => Kind::UtteranceFinalized(UtteranceFinalized {
+                first_frame,
+                end_frame: first_frame + 50,
+                words: text
+                    .split(' ')
+                    .map(|text| Word {
+                        text: text.into(),
+                        ..Default::default()
+                    })
+                    .collect(),
+                ..Default::default()
+            }),
+        }),
+        ..Default::default()
+    };
+    Vec::from_iter(iter_utterances(dialogue).map(build_record))
+}
+
+fn iter_utterances(dialogue: &str) -> impl Iterator<Item = (u32, &str)> {
+    (0..).step_by(100).zip(dialogue.split('|'))
+}
+
+fn mask_dialogue(dialogue: &str) -> String {
+    let mask = Mask::new(&build_records(dialogue));
+    let mask_utterance = |(first_frame, text)| {
+        let value =
+            mask.mask_value(&json!({ "start_ms": to_milliseconds(first_frame), "text": text }));
+        value["text"].as_str().unwrap().replace(PLACEHOLDER, "#")
+    };
+    Vec::from_iter(iter_utterances(dialogue).map(mask_utterance)).join("|")
+}
+
+#[test]
+fn payment_numbers_are_masked_however_they_are_said() {
+    for (dialogue, expected) in [
+        ("it's 4111-1111-1111-1111 thanks", "it's # thanks"),
+        (
+            "sort code twenty thirty forty account 12345678",
+            "sort code # account #",
+        ),
+        (
+            "the security code is three double one",
+            "the security code is #",
+        ),
+        ("five four <unk> two um nine and then oh seven", "#"),
+        ("five|four one|go on?|two nine|oh seven", "#|#|go on?|#|#"),
+        (
+            "your policy number?|4111111111111112",
+            "your policy number?|#",
+        ),
+        (
+            "your policy number?|12345678 is my account",
+            "your policy number?|# is my account",
+        ),
+        (
+            "about my claim|which account?|12345678|so one two three four?",
+            "about my claim|which account?|#|so #?",
+        ),
+        ("use GB29NWBK60161331926819 é", "use # é"),
+        ("use GB29 NWBK 6016 1331 9268 19 please", "use # please"),
+        (
+            "my bank account for the claim is 12345678",
+            "my bank account for the claim is #",
+        ),
+        (
+            "for the claim send it to 12345678",
+            "for the claim send it to #",
+        ),
+        (
+            "your policy number?|first pay me on 12345678",
+            "your policy number?|first pay me on #",
+        ),
+        ("737 on the back of my card", "# on the back of my card"),
+        ("the last digits are 737", "the last digits are #"),
+        (
+            "which card?|hang on|take your time?|737",
+            "which card?|hang on|take your time?|#",
+        ),
+        ("acct12345678 cvv737", "acct# cvv#"),
+        (
+            "4111 hang on let me look 1111 where was i 1111",
+            "# hang on let me look # where was i #",
+        ),
+    ] {
+        assert_eq!(mask_dialogue(dialogue), expected);
+    }
+}
+
+#[test]
+fn other_numbers_stay_readable() {
+    for dialogue in [
+        "your policy number?|482|1930|775|is it 4821930775?",
+        "my mobile is oh seven seven double oh nine double oh one two three",
+        "it cost one hundred and twenty thousand pounds on 3 may 2026",
+        "two rooms and one card table",
+        "call me back on 07700 900123",
+        "your ten digit policy number?|um yes it's 4821930775",
+        "i live at 221 baker street and the sofa was 1200",
+        "on the 3rd of may 2026",
+    ] {
+        assert_eq!(mask_dialogue(dialogue), dialogue);
+    }
+}
+
+#[test]
+fn labels_are_masked_by_key_or_checksum() {
+    for (key, value, is_masked) in [
+        ("policy", "4821930775", false),
+        ("claim", "claim-4111111111111111", false),
+        ("policy", "4111 1111 1111 1111", true),
+        ("sort_code", "20-30-40", true),
+        ("payee", "DE89370400440532013000", true),
+        ("destination", "GB29 NWBK 6016 1331 9268 19", true),
+        ("accountNumber", "12345678", true),
+        ("ACCOUNTNO", "12345678", true),
+        ("account_reference", "12345678", true),
+        ("claimCVV2", "737", true),
+        ("ticket", "12345678", false),
+    ] {
+        let mut labels = [(key.to_owned(), value.to_owned())].into();
+        mask_labels(&mut labels);
+        assert_eq!(labels[key], if is_masked { PLACEHOLDER } else { value });
+    }
+}
+
+#[test]
+fn tool_json_inherits_keys_and_hides_unexplained_numbers() {
+    let mask_result = |result: &Value| {
+        let value = Mask::default().mask_value(&json!({ "result": result.to_string() }));
+        value["result"].as_str().unwrap().to_owned()
+    };
+    for secret in [
+        json!({ "account": { "id": "12345678" } }),
+        json!({ "bankDetails": [{ "reference": 12345678 }] }),
+        json!([{ "card": { "last_ms": 12345678 } }]),
+        json!({ "claim": { "destination": "12345678" } }),
+        json!({ "12345678": true }),
+    ] {
+        assert!(!mask_result(&secret).contains("5678"), "{secret}");
+    }
+    let harmless = json!({
+        "bank_transfer": { "amount": 2400 },
+        "claim_id": "claim-12345678",
+        "policy_number": "4821930775",
+        "reference": 123456,
+        "reported": "2027-01-09T06:00:00Z",
+    });
+    assert_eq!(mask_result(&harmless), harmless.to_string());
+}
+
+#[test]
+fn speech_without_a_final_transcript_or_a_position_is_masked() {
+    let mask = Mask::new(&build_records("my card is|4|1|1|1"));
+    let value = mask.mask_value(&json!({
+        "attempts": [{ "transcript": "it is seven three seven" }],
+        "speech_in_hold": ["[key 4]", "[key 1]"],
+    }));
+    assert_eq!(
+        value.to_string().replace(PLACEHOLDER, "#"),
+        r#"{"attempts":[{"transcript":"it is #"}],"speech_in_hold":["[key #]","[key #]"]}"#
+    );
+}
+
+#[test]
+#[should_panic(expected = "misrecognized digits are readable")]
+fn known_issue_digits_that_are_recognized_as_other_words_are_masked() {
+    let masked = mask_dialogue("the security code is won too ate");
+    assert!(
+        !masked.contains("won too ate"),
+        "misrecognized digits are readable"
+    );
+}

@@ -1,0 +1,169 @@
+//! An operator's execution when other calls may have refused or paid the action.
+
+use kiln_admin::detail::ActionState;
+use kiln_admin::{Batch, BatchReport, ClusterTools, Decision, Resolution};
+use kiln_agent::{ToolOutcome, Toolbox};
+use kiln_protocol::sequence::EntryKind;
+
+use crate::consent_call::ConsentCall;
+use crate::evidence::{build_toolbox, read_action, resolve_action};
+use crate::*;
+
+pub fn park_approval(fixture: &Fixture, claim: u64) -> (ConsentCall, String) {
+    let mut call = ConsentCall::new(claim, 60, 900).say_turns(&["yes"]);
+    let id = call.finish_call(fixture, ActionStatus::Parked);
+    (call, id)
+}
+
+pub fn execute_batch(admin: &Admin) -> BatchReport {
+    let batch = Batch {
+        operator: "operator-1".into(),
+        note: String::new(),
+        limit: 10,
+    };
+    admin.execute_batch(batch, &build_toolbox()).unwrap()
+}
+
+#[track_caller]
+pub fn assert_not_executed(admin: &Admin, id: &str, cause: &str) {
+    let error = resolve_action(admin, id, Decision::Execute, true).unwrap_err();
+    assert!(error.to_string().contains(cause), "{error}");
+}
+
+#[test]
+fn refusal_that_a_hang_up_kept_from_the_sequence_stops_an_earlier_approval() {
+    let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+    let (_, id) = park_approval(&fixture, 1);
+    ConsentCall::new(1, 30, 900)
+        .say_turns(&["yes", "no don't pay"])
+        .finish_call(&fixture, ActionStatus::Parked);
+    assert_eq!(execute_batch(&admin).succeeded, [""; 0]);
+    assert_not_executed(&admin, &id, "refused");
+}
+
+#[test]
+fn later_refusal_and_payment_outlive_the_loss_of_their_sequence_entries() {
+    for (status, cause) in [
+        (ActionStatus::Refused, "refused"),
+        (ActionStatus::Succeeded, "already sent"),
+    ] {
+        let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+        let (_, id) = park_approval(&fixture, 1);
+        ConsentCall::new(1, 30, 900).finish_call(&fixture, status);
+        fs::remove_dir_all(fixture.root.path().join("archive/sequences")).unwrap();
+        assert_not_executed(&admin, &id, cause);
+    }
+}
+
+#[test]
+fn nothing_is_executed_while_a_log_group_is_unreachable() {
+    let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+    let (_, id) = park_approval(&fixture, 1);
+    (0..3).for_each(|slot| fixture.archive.activate_slot(1, slot).unwrap());
+    assert_not_executed(&admin, &id, "log groups [1]");
+    let report = execute_batch(&admin);
+    assert_eq!(
+        (report.succeeded, report.unavailable_log_groups),
+        (vec![], vec![1])
+    );
+    (0..3).for_each(|slot| fixture.archive.deactivate_slot(1, slot).unwrap());
+    assert_eq!(execute_batch(&admin).succeeded, [id]);
+}
+
+/// Returns a parked action without a sequence, and a later call that has paid its claim.
+fn create_unsequenced_payouts() -> (Fixture, Admin, String, CallId) {
+    let calls = [
+        make_call(1, 2, ActionStatus::Parked),
+        make_call(1, 1, ActionStatus::Succeeded),
+    ];
+    let (fixture, admin) = create_admin(&calls);
+    (
+        fixture,
+        admin,
+        format!("{}-1-0-1", calls[0].id),
+        calls[1].id,
+    )
+}
+
+#[test]
+fn call_that_forbids_a_parked_action_is_not_erased_before_that_is_resolved() {
+    let (_fixture, admin, id, later_id) = create_unsequenced_payouts();
+    assert_eq!(
+        admin.erase_call(later_id).unwrap().unresolved_calls,
+        [later_id]
+    );
+    assert_eq!(admin.erase_caller("+15550000001").unwrap().erased_calls, []);
+    assert_eq!(admin.erase_before(kiln_net::read_unix_ms()).unwrap(), 0);
+    assert_not_executed(&admin, &id, "already sent");
+    resolve_action(&admin, &id, Decision::Dismiss, false).unwrap();
+    assert_eq!(admin.erase_call(later_id).unwrap().erased_calls, [later_id]);
+}
+
+#[test]
+fn damaged_later_call_stops_an_action_that_has_no_sequence() {
+    let (fixture, admin, id, later_id) = create_unsequenced_payouts();
+    let path = format!("archive/{}", kiln_archive::build_manifest_path(later_id));
+    fs::write(fixture.root.path().join(path), "damaged").unwrap();
+    assert_not_executed(&admin, &id, "cannot be ruled out");
+}
+
+#[test]
+fn action_stays_unsent_if_no_controller_is_reachable() {
+    let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+    let (call, id) = park_approval(&fixture, 1);
+    let config = kiln_cluster::ClusterConfig {
+        path: PathBuf::new(),
+        file: Default::default(),
+    };
+    let resolution: Resolution =
+        serde_json::from_str(r#"{"decision": "execute", "operator": "test"}"#).unwrap();
+    let tools = ClusterTools::new(&config, ClusterAccess::default());
+    let result = admin.resolve_action(&id, &resolution, &tools);
+    let action = read_action(&admin, &call);
+    assert_eq!((action.state, action.is_sent), (ActionState::Parked, false));
+    assert!(result.unwrap_err().to_string().contains("nothing was sent"));
+    assert!(resolve_action(&admin, &id, Decision::Confirm, false).is_err());
+}
+
+#[test]
+fn redial_that_never_reaches_the_offer_needs_a_review() {
+    let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+    let (_, id) = park_approval(&fixture, 1);
+    let mut redial = make_call(2, 0, ActionStatus::Succeeded);
+    redial.caller = "07700900001".to_owned();
+    fixture.archive_calls(&[redial]);
+    let report = execute_batch(&admin);
+    assert_eq!((report.succeeded, report.failures), (vec![], vec![]));
+    let error = resolve_action(&admin, &id, Decision::Execute, false).unwrap_err();
+    assert!(error.to_string().contains("later call"), "{error}");
+    assert_eq!(
+        resolve_action(&admin, &id, Decision::Execute, true).unwrap(),
+        ActionState::Succeeded
+    );
+}
+
+/// Executes an action with a tool that gives no definite answer.
+fn send_without_outcome(admin: &Admin, id: &str) {
+    let tools = Toolbox::default().with_tool("pay", async |_| ToolOutcome::NeedsOperator);
+    let resolution: Resolution =
+        serde_json::from_str(r#"{"decision": "execute", "operator": "test"}"#).unwrap();
+    assert!(
+        admin
+            .resolve_action(id, &resolution, &tools)
+            .unwrap()
+            .is_sent
+    );
+}
+
+#[test]
+fn action_with_an_unknown_outcome_is_not_sent_again_after_a_refusal() {
+    let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+    let (_, id) = park_approval(&fixture, 1);
+    send_without_outcome(&admin, &id);
+    ConsentCall::new(1, 30, 900).append_entries(&fixture, &[EntryKind::Refusal]);
+    assert_not_executed(&admin, &id, "refused");
+    assert_eq!(
+        resolve_action(&admin, &id, Decision::Confirm, false).unwrap(),
+        ActionState::Succeeded
+    );
+}
