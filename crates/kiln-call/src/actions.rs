@@ -72,6 +72,12 @@ impl Actions {
             .any(|pending| !pending.is_reported_delayed && !pending.action.is_background())
     }
 
+    /// Returns whether a foreground action without a hold is unfinished, even if reported as delayed.
+    pub fn has_foreground_request(&self) -> bool {
+        (self.pending.iter())
+            .any(|pending| pending.origin == Origin::Plan && !pending.action.is_background())
+    }
+
     /// Applies a log record. `released` is what [`crate::consent::Consents::apply_record`] returned.
     pub fn apply_record(&mut self, kind: &Kind, released: Option<Action>) {
         let mut add_action = |id, action, origin| {

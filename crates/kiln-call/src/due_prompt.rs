@@ -51,6 +51,9 @@ impl DuePrompt {
                     self.has_started = true;
                 }
             }
+            Some(Kind::SegmentStarted(_)) if self.kind == Some(PromptKind::Goodbye) => {
+                *self = Self::default()
+            }
             Some(Kind::EpochRaised(raised)) if !self.is_played => {
                 let played = raised.played.unwrap_or_default();
                 self.end

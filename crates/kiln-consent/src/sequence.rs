@@ -122,6 +122,11 @@ pub fn check_append(entries: &[Entry], append: &Append) -> Result<Admission, Obs
                 .any(|kind| find_index(unverified, kind, entry).is_some());
             (is_sent || has_own(EntryKind::Success)).then_some(Obstacle::OwnRelease)
         }
+        // A tool's result is stored whatever precedes it. An operator's confirmation has none, and can lose.
+        (EntryKind::Success, None) if entry.operator.is_some() && entry.result.is_none() => {
+            (has_own(EntryKind::Dismissal).then_some(Obstacle::Dismissed))
+                .or(has_own(EntryKind::Rejection).then_some(Obstacle::OwnRelease))
+        }
         _ => None,
     };
     obstacle.map_or(Ok(Admission::Store), Err)

@@ -16,8 +16,11 @@ use crate::{Context, Output, PromptKind, RequestId};
 
 /// How long the apology before a failure transfer may take.
 const APOLOGY_TIMEOUT: Duration = Duration::from_secs(15);
-/// How long the client may take to report a hang-up or the result of a transfer.
-const END_CALL_TIMEOUT: Duration = Duration::from_secs(90);
+/// How long the client may take to report a hang-up.
+const HANG_UP_TIMEOUT: Duration = Duration::from_secs(90);
+/// The same for the result of a transfer. The SIP gateway waits 32 s for its progress, and then
+/// lets it ring for 180 s.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(240);
 /// How long the result of a ringing transfer may take without a client. Twilio rings for up to 25 s,
 /// and reports a success only when the transferred call ends.
 const RINGING_TIMEOUT: Duration = Duration::from_secs(45);
@@ -273,7 +276,11 @@ impl Call {
     }
 
     fn request_end(&mut self, reason: CloseReason, context: &mut Context) {
-        let timeout_at = context.now + END_CALL_TIMEOUT;
+        let timeout_at = context.now
+            + match reason {
+                CloseReason::AgentHungUp => HANG_UP_TIMEOUT,
+                _ => TRANSFER_TIMEOUT,
+            };
         self.phase = Phase::Ending { reason, timeout_at };
         self.wakeup.wake_at(timeout_at);
         context.outputs.push(Output::EndCall(reason));

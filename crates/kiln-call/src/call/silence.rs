@@ -34,7 +34,7 @@ pub(super) struct Silence {
     pub counted_from: Timestamp,
     /// The wait after something that may have been an answer but yielded no words.
     missed_answer: Option<Wait>,
-    /// Prompts since the caller's last words.
+    /// Prompts since the caller's last words or the last reply.
     reprompt_count: u32,
     /// When the first filler since the last reply audio was due.
     late_since: Option<Timestamp>,
@@ -65,6 +65,7 @@ impl Silence {
     pub fn note_reply(&mut self) {
         self.missed_answer = None;
         self.late_since = None;
+        self.reprompt_count = 0;
     }
 
     pub fn note_goodbye(&mut self, context: &Context) {
@@ -97,7 +98,8 @@ impl Call {
         }
         let is_agent_late = turn.is_some()
             || !self.recognizer.is_caller_silent()
-            || (self.is_result_awaited() && !self.is_consent_unanswered(context))
+            || ((self.is_result_awaited() || self.actions.has_foreground_request())
+                && !self.is_consent_unanswered(context))
             || self.has_unfinished_speech();
         let silent_since = (self.playout.next_due)
             .max(self.line.estimate_time(self.history.word_end_frame))

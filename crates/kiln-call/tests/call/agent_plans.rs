@@ -41,6 +41,7 @@ impl Agent for LookupAgent {
                 *state = request.into();
                 Reply::new("Checking.").with_action(action)
             }
+            "order" => Reply::new("Ordering.").with_action(action.with_hold()),
             _ => Reply::new("I see what you mean by that."),
         }
     }
@@ -190,4 +191,31 @@ fn result_that_would_overfill_the_log_parks_the_action() {
         &result.unwrap().body,
         "the tool's result has 26214402 bytes",
     );
+}
+
+#[test]
+fn caller_who_waits_for_a_delayed_result_is_transferred() {
+    let mut session = start_call();
+    session.inject_fault(is_tool_response, u32::MAX, Delivery::Drop);
+    let start = session.get_time();
+    session.say_sentence("lookup");
+    session.wait_until(|session| !session.host.end_requests.is_empty());
+    let text = session.get_heard_text(start);
+    assert!(!text.contains("still there?"), "{text}");
+    assert_eq!(session.host.end_requests[0].1, CloseReason::PlatformFailure);
+}
+
+#[test]
+fn reply_after_the_goodbye_restarts_the_reprompts() {
+    let mut session = start_call();
+    session.host.context.settings.action_timeout_ms = 120_000;
+    session.inject_fault(is_tool_response, 1, Delivery::Drop);
+    session.say_sentence("order");
+    session.wait_for_words("cannot hear");
+    // The new owner repeats the request, whose result arrives during the goodbye.
+    session.host.take_over(true, false);
+    session.wait_for_words("It is found.");
+    session.send_silence(2_000);
+    assert_eq!(session.host.end_requests, []);
+    session.wait_for_words("still there?");
 }

@@ -238,3 +238,14 @@ fn ending_that_a_prompt_announces_follows_all_of_it_despite_a_takeover() {
         }
     }
 }
+
+#[test]
+fn transfer_may_ring_for_three_minutes() {
+    let mut session = Session::start_with_open_claim();
+    session.say_sentence("i want to speak to a person");
+    wait_for_end_request(&mut session);
+    session.send_frames(ScriptFrame::Silence, CallerFrame::ON_HOLD, 212_000);
+    assert!(!session.host.call.is_line_closed());
+    session.send_frames(ScriptFrame::Silence, CallerFrame::ON_HOLD, 30_000);
+    assert!(session.host.call.is_line_closed());
+}
