@@ -107,6 +107,8 @@ pub(crate) struct Call {
     unsaved_state_position: Option<u32>,
     /// The audio since the caller's last sound. Elapsed time would count a delay as silence.
     caller_silence: Duration,
+    /// The agent's hang-up or transfer, while its last words play.
+    requested_end: Option<CloseReason>,
     /// Why and when the source ends.
     ending: Option<(Ending, Timestamp)>,
 }
@@ -142,6 +144,7 @@ impl Call {
             has_copy: false,
             unsaved_state_position: None,
             caller_silence: Duration::MAX,
+            requested_end: None,
             ending: None,
         }
     }
@@ -182,7 +185,7 @@ impl Call {
             // The next stream repeats the last 500 ms, which include this frame.
             ClientEvent::AgentFrame { .. } if !self.can_play() => self.update_playout(context),
             ClientEvent::AgentFrame { audio, .. } => self.media.play_frame(now, &audio),
-            ClientEvent::AudioCancelled { .. } => self.media.clear_audio(now),
+            ClientEvent::AudioCancelled { .. } => self.media.clear_audio(now, &mut self.timeline),
             ClientEvent::Acknowledged { frame_count, .. } => {
                 if self
                     .unsaved_state_position
@@ -202,20 +205,30 @@ impl Call {
             ClientEvent::Adoptable { .. } if !self.has_started => self.notify_started(Bytes::new()),
             ClientEvent::Attached { carrier_state, .. } => self.notify_started(carrier_state),
             ClientEvent::StateChanged { state, .. } => self.handle_state(now, context, state),
-            ClientEvent::EndRequested { reason, .. } if self.phase == Phase::Active => match reason
-            {
-                CloseReason::Transferred | CloseReason::PlatformFailure => {
-                    self.phase = Phase::Transferring(reason);
-                    self.notify_leg(LegEvent::TransferRequested(reason));
-                }
-                _ => self.close(now, context, reason),
-            },
+            ClientEvent::EndRequested { reason, .. } if self.phase == Phase::Active => {
+                self.requested_end = Some(reason);
+                self.advance_requested_end(now, context);
+            }
             ClientEvent::MoveRequested { .. } => self.redirect_stream(now),
             ClientEvent::Ended { outcome, .. } => self.handle_ended(now, context, outcome),
             ClientEvent::EndRequested { .. }
             | ClientEvent::Adoptable { .. }
             | ClientEvent::Resumed { .. }
             | ClientEvent::Invited(_) => {}
+        }
+    }
+
+    /// Hangs up or transfers once the carrier has played the agent's last words.
+    #[inline]
+    fn advance_requested_end(&mut self, now: Timestamp, context: &mut Context) {
+        match self.requested_end.take_if(|_| !self.media.is_playing()) {
+            None => {}
+            Some(_) if self.phase != Phase::Active => {}
+            Some(reason @ (CloseReason::Transferred | CloseReason::PlatformFailure)) => {
+                self.phase = Phase::Transferring(reason);
+                self.notify_leg(LegEvent::TransferRequested(reason));
+            }
+            Some(reason) => self.close(now, context, reason),
         }
     }
 
@@ -236,7 +249,9 @@ impl Call {
         result: Result<(), MediaEnd>,
     ) {
         self.send_frames(now, context);
-        let Err(end) = result else { return };
+        let Err(end) = result else {
+            return self.advance_requested_end(now, context);
+        };
         self.media = Media::None;
         match end {
             MediaEnd::HungUp if self.is_open() => {

@@ -89,10 +89,15 @@ impl Media {
     }
 
     /// Discards audio that the carrier has queued. RTP has no such request.
-    pub fn clear_audio(&mut self, now: Timestamp) {
+    pub fn clear_audio(&mut self, now: Timestamp, timeline: &mut Timeline) {
         if let Self::Twilio(stream) = self {
-            stream.clear_audio(now);
+            stream.clear_audio(now, timeline);
         }
+    }
+
+    /// Returns whether the carrier has yet to report that it has played the last frame.
+    pub fn is_playing(&self) -> bool {
+        matches!(self, Self::Twilio(stream) if stream.is_playing())
     }
 
     pub fn handle_timeout(

@@ -3,6 +3,7 @@
 mod api;
 mod failover;
 mod http;
+mod marks;
 mod message;
 pub(crate) mod protocol;
 mod receiver;

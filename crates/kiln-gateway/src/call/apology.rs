@@ -48,6 +48,11 @@ impl Apology {
             || (was_cut_off && packet_age > MAX_SUPPRESSED_PACKET_AGE)
     }
 
+    /// Returns whether the next step is the end of a prompt of `frame_count` frames.
+    pub fn is_at_end(&self, frame_count: usize) -> bool {
+        self.next_index == frame_count
+    }
+
     /// Returns the step that is due in a prompt of `frame_count` frames. Speech pauses the prompt,
     /// and speech that continues until `MAX_DELAY` skips the rest. So does a hold, in which nothing is heard.
     pub fn poll_step(

@@ -97,6 +97,10 @@ impl Call {
         } else {
             context.apology.len()
         };
+        if !is_deferred && apology.is_at_end(frame_count) && self.media.is_playing() {
+            apology.due_at = now + FRAME_DURATION;
+            return;
+        }
         match apology.poll_step(now, self.caller_silence, is_on_hold, frame_count) {
             None => {}
             Some(Step::Play { .. }) if is_deferred => {}

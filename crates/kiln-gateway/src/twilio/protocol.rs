@@ -6,6 +6,7 @@ use base64_simd::{AsOut, STANDARD};
 use kiln_protocol::{Audio, Timestamp};
 use smallvec::SmallVec;
 
+use super::marks::Marks;
 use super::message::{EventKind, InboundMessage};
 use super::receiver::{ChunkReceiver, ENCODED_FRAME_BYTES};
 use crate::media::MediaEnd;
@@ -15,33 +16,27 @@ use crate::timeline::Timeline;
 
 /// After this long without a message, a mark asks for an echo.
 const PROBE_DELAY: Duration = Duration::from_secs(1);
-/// A stream without a message for this long has failed.
+/// A stream without a message, or without the echo of a mark, for this long has failed.
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(10);
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
-/// The pause in the agent's audio after which a mark is sent.
-const MARK_DELAY: Duration = Duration::from_millis(60);
+/// An approval begins at least this long after the terms were sent. A caller who speaks while audio
+/// of this age is unplayed may not have heard them.
+const MAX_PLAYOUT_DELAY_IN_SPEECH: Duration = Duration::from_millis(500);
+/// Audio that is this late counts as lost, whatever the caller does.
+const MAX_PLAYOUT_DELAY: Duration = Duration::from_secs(2);
+/// The samples (500 ms) between reports of one loss, each of which may become a record.
+const LOSS_REPORT_INTERVAL: usize = 4000;
 /// What any message counts as in the limit on messages (5 ms).
 const MESSAGE_SAMPLE_COST: usize = 40;
-
-/// What is known about the audio in Twilio's playout queue.
-#[derive(Clone, Copy, PartialEq)]
-enum Playout {
-    Empty,
-    Playing {
-        last_frame_at: Timestamp,
-    },
-    /// The echo of the latest mark will show that the queue is empty.
-    Marked,
-}
 
 /// Each `send` parameter takes the parts of one text message.
 pub(crate) struct StreamProtocol {
     /// `{"streamSid":"...",`, inline for a SID of Twilio's length.
     message_prefix: SmallVec<[u8; 64]>,
     pub(super) receiver: ChunkReceiver,
-    playout: Playout,
-    mark_count: u32,
-    last_mark_at: Timestamp,
+    marks: Marks,
+    /// The position in the caller's audio from which the next playout loss is reported.
+    next_loss_report_position: usize,
     last_received_at: Timestamp,
     /// When the stream ends if Twilio does not complete our close.
     close_deadline: Option<Timestamp>,
@@ -54,9 +49,8 @@ impl StreamProtocol {
         Self {
             message_prefix: prefix.as_bytes().into(),
             receiver: ChunkReceiver::new(now),
-            playout: Playout::Empty,
-            mark_count: 0,
-            last_mark_at: now,
+            marks: Marks::default(),
+            next_loss_report_position: 0,
             last_received_at: now,
             close_deadline: None,
             message_budget: Default::default(),
@@ -81,24 +75,27 @@ impl StreamProtocol {
         let message: InboundMessage = serde_json::from_str(text).map_err(|_| MALFORMED)?;
         self.last_received_at = now;
         match message.event {
-            EventKind::Media => message
-                .media
-                .and_then(|chunk| self.receiver.handle_chunk(now, &chunk, timeline))
-                .ok_or(MALFORMED)?,
+            EventKind::Media => {
+                let chunk = message.media.ok_or(MALFORMED)?;
+                (self.receiver.handle_chunk(now, &chunk, timeline)).ok_or(MALFORMED)?;
+                if self.receiver.get_position() >= self.next_loss_report_position {
+                    self.check_playout(now, timeline.is_in_speech(), timeline);
+                }
+            }
             EventKind::Dtmf => {
                 if let digit @ ('0'..='9' | '*' | '#' | 'A'..='D') =
                     message.dtmf.ok_or(MALFORMED)?.digit
                 {
                     self.receiver.handle_key(now, digit as u8, timeline);
+                    self.check_playout(now, true, timeline);
                 }
             }
             EventKind::Mark => {
-                if self.playout == Playout::Marked
-                    && message.mark.ok_or(MALFORMED)?.name.parse() == Ok(self.mark_count)
+                if let Ok(number) = message.mark.ok_or(MALFORMED)?.name.parse()
+                    && let Some(sent_at) = self.marks.handle_echo(number)
                 {
-                    self.playout = Playout::Empty;
-                    self.receiver.handle_echo(now, self.last_mark_at, timeline);
-                    metrics.mark_delay.record(now - self.last_mark_at);
+                    self.receiver.handle_echo(now, sent_at, timeline);
+                    metrics.mark_delay.record(now - sent_at);
                 }
             }
             // After our own close, `stop` reports the end of the stream and not of the call.
@@ -109,8 +106,26 @@ impl StreamProtocol {
         Ok(())
     }
 
+    /// Reports a playout loss if an echo is overdue. An echo precedes any reaction to its audio,
+    /// because the stream is ordered, so a slow line alone causes no report.
+    fn check_playout(&mut self, now: Timestamp, is_caller_active: bool, timeline: &mut Timeline) {
+        let max_delay = match is_caller_active {
+            true => MAX_PLAYOUT_DELAY_IN_SPEECH,
+            false => MAX_PLAYOUT_DELAY,
+        };
+        if (self.marks.find_unplayed_frame()).is_some_and(|sent_at| now - sent_at >= max_delay) {
+            timeline.report_playout_loss();
+            self.next_loss_report_position = self.receiver.get_position() + LOSS_REPORT_INTERVAL;
+        }
+    }
+
+    /// Returns whether an echo will show that Twilio has played the rest of the audio.
+    pub fn is_playing(&self) -> bool {
+        self.marks.has_echo() && self.marks.find_unplayed_frame().is_some()
+    }
+
     pub fn play_frame(&mut self, now: Timestamp, audio: &Audio, send: &mut impl FnMut(&[&[u8]])) {
-        self.playout = Playout::Playing { last_frame_at: now };
+        self.marks.record_frame(now);
         let mut buffer = [0; ENCODED_FRAME_BYTES];
         let payload = STANDARD.encode(audio, buffer.as_mut_slice().as_out());
         send(&[
@@ -121,9 +136,16 @@ impl StreamProtocol {
         ]);
     }
 
-    pub fn clear_audio(&mut self, send: &mut impl FnMut(&[&[u8]])) {
-        // `clear` also echoes a pending mark, which the new state ignores.
-        if std::mem::replace(&mut self.playout, Playout::Empty) != Playout::Empty {
+    pub fn clear_audio(
+        &mut self,
+        now: Timestamp,
+        timeline: &mut Timeline,
+        send: &mut impl FnMut(&[&[u8]]),
+    ) {
+        if self.marks.find_unplayed_frame().is_some() {
+            // `clear` echoes the pending marks although their audio never plays.
+            self.check_playout(now, true, timeline);
+            self.marks.clear_frames();
             send(&[&self.message_prefix, br#""event":"clear"}"#]);
         }
     }
@@ -148,9 +170,7 @@ impl StreamProtocol {
         }
         self.receiver.handle_timeout(now, timeline);
         if now >= self.get_mark_time() {
-            (self.playout, self.last_mark_at) = (Playout::Marked, now);
-            self.mark_count += 1;
-            let name = self.mark_count.to_string();
+            let name = self.marks.add_mark(now).to_string();
             send(&[
                 &self.message_prefix,
                 br#""event":"mark","mark":{"name":""#,
@@ -166,15 +186,12 @@ impl StreamProtocol {
     }
 
     fn get_expiry_time(&self) -> Timestamp {
-        (self.close_deadline).unwrap_or(self.last_received_at + RECEIVE_TIMEOUT)
+        let awaited_at = self.marks.find_awaited_mark().unwrap_or(Timestamp::MAX);
+        (self.close_deadline).unwrap_or(self.last_received_at.min(awaited_at) + RECEIVE_TIMEOUT)
     }
 
     fn get_mark_time(&self) -> Timestamp {
-        let probe_at = self.last_received_at.max(self.last_mark_at) + PROBE_DELAY;
-        match self.playout {
-            Playout::Playing { last_frame_at } => probe_at.min(last_frame_at + MARK_DELAY),
-            Playout::Empty | Playout::Marked => probe_at,
-        }
+        self.marks.get_due_time(self.last_received_at, PROBE_DELAY)
     }
 }
 

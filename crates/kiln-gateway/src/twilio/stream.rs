@@ -125,8 +125,14 @@ impl<S: StreamSocket + ?Sized> TwilioStream<S> {
         })
     }
 
-    pub(crate) fn clear_audio(&mut self, now: Timestamp) {
-        self.send_messages(now, |protocol, mut send| protocol.clear_audio(&mut send))
+    pub(crate) fn clear_audio(&mut self, now: Timestamp, timeline: &mut Timeline) {
+        self.send_messages(now, |protocol, mut send| {
+            protocol.clear_audio(now, timeline, &mut send)
+        })
+    }
+
+    pub(crate) fn is_playing(&self) -> bool {
+        self.protocol.is_playing()
     }
 
     /// Returns whether Twilio is expected to send audio during silence too.

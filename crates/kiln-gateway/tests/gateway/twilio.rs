@@ -2,6 +2,7 @@ use base64_simd::STANDARD;
 use kiln_gateway::sign_request;
 use kiln_protocol::Epoch;
 use kiln_protocol::frame::CallerFrame;
+use kiln_protocol::ingest::SourceState;
 use kiln_protocol::ingest::controller_control::Kind;
 use kiln_protocol::record::CloseReason;
 use serde_json::{Value, json};
@@ -11,6 +12,7 @@ use tungstenite::{Message, WebSocket};
 use crate::cluster::{
     APOLOGY_SAMPLE, ByteStream, Certificate, Cluster, Gateway, connect_stream, wait_until,
 };
+use crate::controller::ControllerState;
 
 pub const VOICE_FORM: &str = "From=%2B15550100&CallSid=CA1";
 const APOLOGY_PAUSE_FRAME_COUNT: usize = 205;
@@ -694,4 +696,65 @@ fn streams_stay_open_in_a_general_outage_although_each_probe_is_answered_late() 
     stream.send_audio(20, &[2; 160]);
     cluster.lock_controller().hears_no_gateway = false;
     cluster.wait_for_controller(|state| state.list_audio().contains(&(0, 2)));
+}
+
+#[test]
+fn hang_up_and_transfer_wait_for_the_echo_of_the_last_mark() {
+    for reason in [CloseReason::AgentHungUp, CloseReason::Transferred] {
+        let mut cluster = Cluster::start();
+        let gateway = cluster.start_gateway();
+        let (mut stream, _) = Twilio::default().start_call(&cluster, &gateway);
+        let mut last_mark = None;
+        for _ in 0..2 {
+            if let Some(mark) = last_mark {
+                stream.send_json(mark);
+            }
+            cluster.lock_controller().play_frame([9; 160]);
+            stream.receive_audio().unwrap();
+            last_mark = stream.receive_event("mark");
+        }
+        cluster.lock_controller().request_end(reason);
+        // The gateway has handled the request once it has played this frame.
+        cluster.lock_controller().play_frame([8; 160]);
+        assert_eq!(stream.receive_audio(), Some(vec![8; 160]));
+        let last_mark = stream.receive_event("mark").unwrap();
+        stream.send_audio(20, &[2; 160]);
+        cluster.wait_for_controller(|state| state.frames.len() == 2);
+        // Without `transfer_to`, a transfer fails at once.
+        let has_ended = |state: &ControllerState| {
+            state.close_reason.is_some() || state.transfer_failure_count > 0
+        };
+        assert!(!has_ended(&cluster.lock_controller()));
+        stream.send_json(last_mark);
+        cluster.wait_for_controller(has_ended);
+    }
+}
+
+#[test]
+fn audio_that_is_discarded_during_an_apology_does_not_count_as_heard() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (mut stream, _) = Twilio::default().start_call(&cluster, &gateway);
+    cluster.lock_controller().play_frame([9; 160]);
+    stream.receive_audio().unwrap();
+    let mut state = SourceState {
+        owner_number: Some(0),
+        ..Default::default()
+    };
+    state.set_close_reason(CloseReason::Lost);
+    cluster
+        .lock_controller()
+        .send_control(Kind::SourceState(state));
+    // The caller's speech defers the prompt.
+    wait_until(|| gateway.node.get_status().counters["carrier_calls_stalled"] == 1);
+    (0..50).for_each(|_| cluster.lock_controller().play_frame([9; 160]));
+    wait_until(|| {
+        stream.send_json(json!({"event": "connected"}));
+        let counters = &gateway.node.get_status().counters;
+        counters["agent_frames_played"] + counters["agent_frames_dropped"] == 51
+    });
+    stream.send_audio(20, &[2; 160]);
+    cluster.wait_for_controller(|state| state.frames.len() == 2);
+    let played_count = cluster.lock_controller().frames[1].played_frame_count;
+    assert_eq!(played_count, 1);
 }

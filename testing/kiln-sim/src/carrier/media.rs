@@ -49,3 +49,8 @@ pub(super) fn parse_media_message(message: &[u8]) -> Option<Audio> {
             .expect("the payload is one frame"),
     )
 }
+
+pub(super) fn is_mark_message(message: &[u8]) -> bool {
+    let message: serde_json::Value = serde_json::from_slice(message).expect("a gateway sends JSON");
+    message["event"] == "mark"
+}

@@ -142,6 +142,9 @@ impl Carrier<'_, '_> {
         let call = self.get_call(leg.call);
         let (key, is_connected) = (call.key, matches!(call.phase, Phase::Connected { .. }));
         match reply {
+            Reply::Media(message) if is_twilio && media::is_mark_message(&message) => {
+                self.send_request(leg, Request::Media(message))
+            }
             // Like many carriers, this one plays RTP from any of the call's gateways.
             Reply::Media(bytes) if !is_twilio || leg == call.leg => {
                 let parse = if is_twilio {

@@ -1,3 +1,5 @@
+use std::collections::VecDeque;
+
 use kiln_protocol::FRAME_DURATION;
 use kiln_protocol::frame::CallerFrame;
 use serde_json::json;
@@ -8,12 +10,14 @@ use crate::fuzz::generate_mutations;
 const QUIET: [u8; 2] = [0xFE, 0x7E];
 const SPEECH: [u8; 2] = [0xA0, 0x20];
 
-/// A stream whose peer echoes marks.
+/// A stream whose peer echoes each mark after `echo_delay`.
 struct TestStream {
     protocol: StreamProtocol,
     timeline: Timeline,
     now: Timestamp,
     chunk_count: u32,
+    echo_delay: Duration,
+    marks: VecDeque<(Timestamp, String)>,
 }
 
 impl TestStream {
@@ -23,6 +27,8 @@ impl TestStream {
             timeline: Timeline::default(),
             now: Timestamp::ZERO,
             chunk_count: 0,
+            echo_delay: Duration::ZERO,
+            marks: VecDeque::new(),
         }
     }
 
@@ -53,10 +59,26 @@ impl TestStream {
                 .protocol
                 .handle_timeout(self.now, &mut self.timeline, send))
             .unwrap();
-            if let Some(mark) = mark {
+            (self.marks).extend(mark.map(|mark| (self.now + self.echo_delay, mark)));
+            while let Some((_, mark)) = self.marks.pop_front_if(|(due_at, _)| *due_at <= self.now) {
                 self.send_text(&mark).unwrap();
             }
         }
+    }
+
+    /// Plays the agent's audio while the caller sends `samples`.
+    fn play_frames(&mut self, frame_count: usize, samples: [u8; 2]) {
+        for _ in 0..frame_count {
+            self.protocol.play_frame(self.now, &[1; 160], &mut |_| {});
+            self.run_frames(1, Some(samples));
+        }
+    }
+
+    fn take_playout_loss_count(&mut self) -> usize {
+        let frames = self.timeline.drain_frames();
+        frames
+            .filter(|frame| frame.flags & CallerFrame::PLAYOUT_LOSS != 0)
+            .count()
     }
 
     /// Returns the number of frames, and of those that report a loss.
@@ -150,4 +172,64 @@ fn mutated_messages_add_a_bounded_number_of_frames() {
         assert!(stream.take_counts().0 <= 251);
     }
     assert!(accepted_count > 100);
+}
+
+#[test]
+fn answer_that_precedes_the_echo_of_its_question_reports_a_playout_loss() {
+    for (echo_delay_ms, pause_frame_count, expected_count) in [
+        (0, 25, 0),
+        (300, 25, 0),
+        (700, 25, 1),
+        (700, 45, 0),
+        (1500, 45, 1),
+    ] {
+        for is_key in [false, true] {
+            let mut stream = TestStream::new();
+            stream.echo_delay = Duration::from_millis(echo_delay_ms);
+            stream.play_frames(100, QUIET);
+            stream.run_frames(pause_frame_count, Some(QUIET));
+            if is_key {
+                (stream.send_text(r#"{"event":"dtmf","dtmf":{"digit":"1"}}"#)).unwrap();
+            }
+            stream.run_frames(15, Some(if is_key { QUIET } else { SPEECH }));
+            assert_eq!(
+                stream.take_playout_loss_count(),
+                expected_count,
+                "echo_delay_ms {echo_delay_ms}"
+            );
+        }
+    }
+}
+
+#[test]
+fn speech_over_audio_that_plays_in_time_reports_no_playout_loss() {
+    let mut stream = TestStream::new();
+    stream.echo_delay = Duration::from_millis(250);
+    stream.play_frames(1000, SPEECH);
+    assert_eq!(stream.take_playout_loss_count(), 0);
+}
+
+#[test]
+fn clear_of_overdue_audio_reports_a_playout_loss() {
+    for (echo_delay_ms, expected_count) in [(100, 0), (1000, 1)] {
+        let mut stream = TestStream::new();
+        stream.echo_delay = Duration::from_millis(echo_delay_ms);
+        stream.play_frames(100, QUIET);
+        (stream.protocol).clear_audio(stream.now, &mut stream.timeline, &mut |_| {});
+        stream.run_frames(100, Some(SPEECH));
+        assert_eq!(stream.take_playout_loss_count(), expected_count);
+    }
+}
+
+#[test]
+fn stream_that_stops_playing_reports_the_loss_and_then_times_out() {
+    let mut stream = TestStream::new();
+    stream.play_frames(50, QUIET);
+    stream.run_frames(50, Some(QUIET));
+    stream.echo_delay = Duration::MAX;
+    stream.play_frames(500, QUIET);
+    assert_eq!(stream.take_playout_loss_count(), 16);
+    let now = stream.now + Duration::from_millis(200);
+    let result = (stream.protocol).handle_timeout(now, &mut stream.timeline, &mut |_| {});
+    assert_eq!(result, Err(MediaEnd::Disconnected));
 }
