@@ -873,6 +873,11 @@ impl Merger {
             }
             for other_index in 0..self.inputs.len() {
                 self.match_pending_frames(other_index, log_index, anchor, effects);
+                let other = &mut self.inputs[other_index];
+                if self.is_on_hold && other.is_redundant {
+                    // The copy was ahead with the hold music, which the owner discards.
+                    other.pending.clear();
+                }
             }
         }
         self.trim_anchors();

@@ -251,6 +251,18 @@ fn hold_music_of_the_copy_is_not_logged() {
 }
 
 #[test]
+fn hold_music_that_the_copy_delivers_before_the_hold_is_not_logged() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "am");
+    harness.deliver(0, "~");
+    harness.wait(2000);
+    harness.deliver(COPY, "n");
+    harness.wait(2000);
+    harness.assert_log("a~", &[]);
+}
+
+#[test]
 fn transcoded_copy_is_logged_only_after_the_owner_fails_and_with_a_gap() {
     let mut harness = Harness::new(true);
     for (text, transcoded) in
