@@ -5,7 +5,7 @@ use std::time::Duration;
 /// The age of a stamp above which an agent frame is not played.
 pub const MAX_STAMP_AGE: Duration = Duration::from_millis(80);
 
-/// The time without an acknowledgement after which a call is lost.
+/// The longest outage that a call survives. After it, a call is stalled.
 pub const RESUME_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The settings of a [`crate::Client`].
@@ -31,7 +31,8 @@ impl Default for ClientSettings {
             batch_interval: Duration::from_millis(4),
             playout_lead: Duration::ZERO,
             open_timeout: Duration::from_secs(6),
-            resume_timeout: RESUME_TIMEOUT,
+            // The failover follows the outage.
+            resume_timeout: RESUME_TIMEOUT + Duration::from_secs(2),
             needs_lease: false,
         }
     }

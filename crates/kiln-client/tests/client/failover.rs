@@ -123,17 +123,17 @@ fn call_without_a_quorum_waits_for_the_resume_timeout() {
     let mut harness = Harness::new(1, 10);
     let calls = harness.open_calls(1);
     harness.controllers[0].is_log_unavailable = true;
-    harness.send_audio(&calls, timeout_frame_count - 50);
+    harness.send_audio(&calls, timeout_frame_count);
     harness.controllers[0].is_log_unavailable = false;
     harness.send_audio(&calls, 50);
-    assert_eq!(harness.logs[0].frames.len(), timeout_frame_count);
+    assert_eq!(harness.logs[0].frames.len(), timeout_frame_count + 50);
     assert!(
         (2..40).contains(&harness.logs[0].resume_counters[0]),
         "attempts must back off"
     );
 
     harness.controllers[0].is_log_unavailable = true;
-    harness.send_audio(&calls, timeout_frame_count + 5);
+    harness.send_audio(&calls, timeout_frame_count + 105);
     assert_eq!(harness.list_outcomes(), [CallOutcome::Lost]);
 }
 
