@@ -7,7 +7,6 @@ A model that had not written the changes read them. These weaken a check, and ar
 | `kiln-sim`, `is_transferred_for_answers` | A dropped call with a committed transfer that never ran | A heard announcement, a `Transferred` close and a cause on the caller's side |
 | `kiln-check`, `words.rs` | Late words during the farewell that are never asked for | That the caller had left |
 | `kiln-check`, `frames.rs` | Any speech after the farewell, if the log closes as `Lost`; an owner's gap when only a copy failed | A bound at the hang-up; the same source |
-| The gateway's Twilio tests | Audio discarded during an apology counts as heard | The assertion on `played_count` |
 | `terms_that_played`, `gap_in_every_offer` | A "yes" soon after a short loss | Its rejection |
 | `tests/independent/ingest_client.py` | An outage of 10-12 s, which drops Kiln's own client | A 10 s timeout |
 | The controller's admission tests | Refusals at 20% idle utilization | The former input and bounds |

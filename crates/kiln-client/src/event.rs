@@ -50,6 +50,8 @@ pub struct Invitation {
     pub is_owner_silent: bool,
     /// The owner still serves the call, so only a gateway with room should accept.
     pub is_optional: bool,
+    /// Do not accept: every gateway gets this call, which never had audio, to check for a duplicate.
+    pub is_duplicate_check: bool,
     pub(crate) connection_index: usize,
 }
 

@@ -261,7 +261,15 @@ impl Call {
             }
             MediaEnd::HungUp => {}
             MediaEnd::Failed => self.close(now, context, CloseReason::Lost),
-            MediaEnd::Disconnected => self.end_source(now, context),
+            MediaEnd::TimedOut if self.is_open() => {
+                self.flush_frames(now, context);
+                self.phase = Phase::Disconnected;
+                context
+                    .driver
+                    .client
+                    .report_stream_timeout(now, self.handle);
+            }
+            MediaEnd::Disconnected | MediaEnd::TimedOut => self.end_source(now, context),
         }
     }
 

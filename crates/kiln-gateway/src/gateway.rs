@@ -91,7 +91,7 @@ impl Gateway {
             removed_indexes: Vec::new(),
             admission: Admission::new(settings),
             carrier_silence: CarrierSilence::default(),
-            isolation: Isolation::default(),
+            isolation: Isolation::new(settings.twilio.account_sid.is_some()),
             is_evacuating: false,
             rng,
             polled_at: Timestamp::MAX,
@@ -446,7 +446,9 @@ impl Gateway {
             let event = match self.context.driver.client.poll_event(now) {
                 None => return,
                 Some(ClientEvent::Invited(invitation)) => {
-                    if self.drain_deadline.is_none() && (!invitation.is_optional || self.has_room())
+                    if invitation.is_duplicate_check
+                        || self.drain_deadline.is_none()
+                            && (!invitation.is_optional || self.has_room())
                     {
                         self.invitations.push(invitation);
                     }

@@ -32,6 +32,8 @@ pub(crate) enum CarrierState {
     },
     /// The next redirect dials the transfer target.
     TwilioTransfer(CloseReason),
+    /// Twilio retried the webhook, and its call continues under another id.
+    TwilioDuplicate,
     Sip(Box<SessionState>),
 }
 

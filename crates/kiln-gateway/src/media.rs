@@ -15,6 +15,8 @@ pub enum MediaEnd {
     HungUp,
     /// The stream failed or was closed, and the carrier may reconnect through any gateway.
     Disconnected,
+    /// The stream timed out, so the carrier may not see its end.
+    TimedOut,
     /// The carrier stopped sending without ending the call, or exceeded a rate limit.
     Failed,
 }

@@ -64,6 +64,16 @@ impl Signalling {
             self.sip_server.clone(),
             self.twilio_failover.clone(),
         ) {
+            (Some(CarrierState::TwilioStream { call_sid }), _, Some(failover))
+                if invitation.is_duplicate_check =>
+            {
+                self.runtime.spawn(async move {
+                    failover
+                        .check_duplicate(&call_sid, invitation.credentials)
+                        .await
+                });
+            }
+            _ if invitation.is_duplicate_check => {}
             (Some(CarrierState::Sip(state)), Some(server), _) => {
                 self.runtime.spawn(server.adopt_call(invitation, *state));
             }

@@ -138,11 +138,9 @@ impl MediaPaths {
                 Kind::LegStarted(started) if started.leg == paths.ownership.source => {
                     paths.played_source = started.leg
                 }
-                Kind::OwnerSuspected(_)
-                    if FRAME_DURATION * frame_count.saturating_sub(record.frame_count)
-                        < REDIRECT_TIMEOUT =>
-                {
-                    paths.ownership.redirect_ends_at = now + REDIRECT_TIMEOUT
+                Kind::OwnerSuspected(_) => {
+                    let age = FRAME_DURATION * frame_count.saturating_sub(record.frame_count);
+                    paths.ownership.redirect_requested_at = Some(now - age);
                 }
                 Kind::LineClosed(closed) => paths.line = Line::Closed(closed.reason()),
                 _ => {}
@@ -238,9 +236,14 @@ impl MediaPaths {
             || (self.find_source(route)).is_some_and(|source| self.is_newer_stream(source))
     }
 
-    /// Returns whether a gateway may have just asked the carrier to redirect the call.
+    /// Records that the carrier may not have seen the end of the stream on `route`.
+    pub fn record_stream_timeout(&mut self, route: Route) {
+        self.ownership.may_keep_ended_stream |= self.can_signal(route);
+    }
+
+    /// Returns whether the carrier may yet apply a gateway's request to redirect the call.
     pub fn is_redirect_possible(&self, now: Timestamp) -> bool {
-        now < self.ownership.redirect_ends_at
+        self.ownership.has_requested_redirect(now, REDIRECT_TIMEOUT)
             || self.sources.iter().any(|source| {
                 source.kind != SourceKind::Redundant
                     && source.get_number() > self.ownership.source

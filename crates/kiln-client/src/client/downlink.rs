@@ -75,16 +75,17 @@ impl<Id: Copy + Eq> Client<Id> {
             self.handle_control(now, connection_index, control);
         }
         let age = now - downlink.echoed_clock_us.map_or(now, Timestamp::from_micros);
-        for adoption in downlink
-            .adoptions
-            .iter()
-            .filter(|_| age < ADOPTION_LIFETIME)
+        let checks = downlink.unanswered_calls.iter().map(|call| (call, true));
+        let adoptions = downlink.adoptions.iter().map(|call| (call, false));
+        for (adoption, is_duplicate_check) in
+            checks.chain(adoptions.filter(|_| age < ADOPTION_LIFETIME))
         {
             self.push_event(ClientEvent::Invited(Invitation {
                 credentials: copy_credentials(adoption.call_id, &adoption.resume_token),
                 carrier_state: adoption.carrier_state.clone(),
                 is_owner_silent: adoption.is_owner_silent(),
                 is_optional: adoption.is_optional(),
+                is_duplicate_check,
                 connection_index,
             }));
         }

@@ -34,8 +34,20 @@ impl<Id: Copy + Eq> Client<Id> {
     /// Ends the source after the frames sent so far, and leaves the call open. `Ended` follows once
     /// those frames are durable.
     pub fn end_source(&mut self, now: Timestamp, handle: CallHandle) {
+        self.send_source_end(now, handle, None);
+    }
+
+    /// The same for a stream whose end the carrier may not see.
+    pub fn report_stream_timeout(&mut self, now: Timestamp, handle: CallHandle) {
+        self.send_source_end(now, handle, Some(true));
+    }
+
+    fn send_source_end(&mut self, now: Timestamp, handle: CallHandle, has_timed_out: Option<bool>) {
         self.send_last_control(now, handle, |frame_count| {
-            client_control::Kind::EndSource(EndSource { frame_count })
+            client_control::Kind::EndSource(EndSource {
+                frame_count,
+                has_timed_out,
+            })
         });
     }
 

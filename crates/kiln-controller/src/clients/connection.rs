@@ -39,6 +39,8 @@ pub(crate) struct ClientConnection {
     streams: Vec<Option<u32>>,
     controls: Vec<ControllerControl>,
     adoptions: Vec<Adopt>,
+    /// Goes with the next heartbeat at the latest.
+    pub unanswered_calls: Vec<Adopt>,
     acks: BytesMut,
     frames: BytesMut,
     flushed_at: Timestamp,
@@ -62,6 +64,7 @@ impl ClientConnection {
             streams: Vec::new(),
             controls: Vec::new(),
             adoptions: Vec::new(),
+            unanswered_calls: Vec::new(),
             acks: BytesMut::new(),
             frames: BytesMut::new(),
             flushed_at: Timestamp::ZERO,
@@ -146,6 +149,7 @@ impl ClientConnection {
             acks: self.acks.split().freeze(),
             frames: self.frames.split().freeze(),
             adoptions: std::mem::take(&mut self.adoptions),
+            unanswered_calls: std::mem::take(&mut self.unanswered_calls),
             ..status.clone()
         };
         outputs.push_message(self.connection, &downlink);

@@ -210,12 +210,20 @@ impl Controller {
                     close.frame_count,
                     (!is_redirect).then_some(close.reason()),
                 );
+                if is_redirect
+                    && paths.can_signal(route)
+                    && let Some(call) = &mut hosted.call
+                {
+                    call.handle_stream_stop();
+                }
                 _ = self.advance_paths(index);
             }
             (Kind::EndSource(end), Some(index)) => {
-                self.calls[index]
-                    .paths
-                    .end_source(route, end.frame_count, None);
+                let paths = &mut self.calls[index].paths;
+                if end.has_timed_out() {
+                    paths.record_stream_timeout(route);
+                }
+                paths.end_source(route, end.frame_count, None);
                 _ = self.advance_paths(index);
             }
             (_, Some(index)) if !self.calls[index].paths.can_signal(route) => {}

@@ -237,6 +237,9 @@ impl Controller {
                     is_owner_silent: Some(is_owner_silent),
                     ..self.calls[index].build_adoption()
                 };
+                if has_owner_failed && self.calls[index].frame_count == 0 {
+                    self.report_unanswered_call(&adoption);
+                }
                 self.invite_gateway(adoption, owner, &excluded, standby, has_owner_failed);
             }
             Effect::CloseLine(reason) => {
@@ -279,6 +282,16 @@ impl Controller {
         self.drive_call(index, |call, context| {
             call.handle_media_record(&kind, context)
         })
+    }
+
+    /// Lets any gateway object to the redirect of a call that never had audio.
+    fn report_unanswered_call(&mut self, adoption: &Adopt) {
+        for (_, client) in self.clients.iter_mut() {
+            if client.is_live && client.gateway_name.is_some() && !adoption.carrier_state.is_empty()
+            {
+                client.unanswered_calls.push(adoption.clone());
+            }
+        }
     }
 
     /// Asks the best other gateway to take a call. Without one that is better than a working owner's,

@@ -32,7 +32,7 @@ impl Agent for SilentAgent {
     }
 
     fn build_reply(&self, _: &mut (), _: &StepInput) -> Reply {
-        unreachable!("the callers of these tests do not speak")
+        Reply::new("One moment.").with_ending(kiln_protocol::dialogue::Ending::Transfer)
     }
 }
 

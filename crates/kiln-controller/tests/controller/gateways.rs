@@ -6,6 +6,7 @@ use kiln_client::{CallCredentials, CallHandle, CallOutcome, ClientEvent, ClientS
 use kiln_protocol::frame::SILENCE;
 use kiln_protocol::ingest::{SourceKind, SourceRole, Uplink};
 use kiln_protocol::node::Role;
+use kiln_protocol::record::CloseReason;
 
 use crate::cluster::Cluster;
 
@@ -15,6 +16,7 @@ pub struct Gateway {
     pub call: Option<CallHandle>,
     /// The carrier sends this gateway a frame every 20 ms.
     pub has_media: bool,
+    pub frame_flags: u8,
     pub accepts_invitations: bool,
     /// A controller has asked it to redirect the call through the carrier's API.
     pub has_redirect_request: bool,
@@ -25,6 +27,9 @@ pub struct Gateway {
     pub acknowledged_count: u32,
     pub owner_number: Option<u32>,
     is_retired: bool,
+    pub duplicate_check_count: u32,
+    pub has_end_request: bool,
+    pub close_reason: Option<CloseReason>,
     pub outcome: Option<CallOutcome>,
 }
 
@@ -40,6 +45,7 @@ impl Gateway {
             connections: Vec::new(),
             call: None,
             has_media: false,
+            frame_flags: 0,
             accepts_invitations: false,
             has_redirect_request: false,
             is_sending_blocked: false,
@@ -49,6 +55,9 @@ impl Gateway {
             acknowledged_count: 0,
             owner_number: None,
             is_retired: false,
+            duplicate_check_count: 0,
+            has_end_request: false,
+            close_reason: None,
             outcome: None,
         }
     }
@@ -151,7 +160,7 @@ impl Harness {
             }
             match gateway.call {
                 Some(call) if gateway.has_media && self.step_count.is_multiple_of(5) => {
-                    client.send_frame(now, call, &audio);
+                    client.send_flagged_frame(now, now, call, &audio, gateway.frame_flags, 0);
                     gateway.sent_count += 1;
                 }
                 Some(call) if gateway.is_retired && !gateway.has_media => {
@@ -163,6 +172,9 @@ impl Harness {
             while let Some(event) = client.poll_event(now) {
                 match event {
                     ClientEvent::Opened { credentials, .. } => self.credentials = Some(credentials),
+                    ClientEvent::Invited(invitation) if invitation.is_duplicate_check => {
+                        gateway.duplicate_check_count += 1
+                    }
                     ClientEvent::Invited(invitation)
                         if gateway.accepts_invitations && gateway.call.is_none() =>
                     {
@@ -173,12 +185,14 @@ impl Harness {
                     }
                     ClientEvent::StateChanged { state, .. } => {
                         gateway.owner_number = state.owner_number;
+                        gateway.close_reason = state.close_reason.map(|_| state.close_reason());
                         gateway.is_retired =
                             state.role() == SourceRole::Retired || state.close_reason.is_some();
                     }
                     ClientEvent::Acknowledged { frame_count, .. } => {
                         gateway.acknowledged_count = frame_count
                     }
+                    ClientEvent::EndRequested { .. } => gateway.has_end_request = true,
                     ClientEvent::Ended { outcome, .. } => {
                         (gateway.call, gateway.outcome) = (None, Some(outcome))
                     }

@@ -5,5 +5,6 @@ mod cluster;
 mod gateways;
 mod handover;
 mod ingest;
+mod redirects;
 mod sources;
 mod takeover;

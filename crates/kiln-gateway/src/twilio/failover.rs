@@ -8,6 +8,7 @@ use kiln_protocol::CallId;
 use kiln_protocol::node::Member;
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashSet;
+use slab::Slab;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -15,7 +16,7 @@ use super::api::TwilioApi;
 use super::twiml;
 use super::urls::UrlSettings;
 use crate::TwilioSettings;
-use crate::leg::MediaLink;
+use crate::leg::{CallSource, CarrierState, MediaLink};
 
 /// The time that Twilio gets to start a stream, before it is asked again.
 const STREAM_START_TIME: Duration = Duration::from_secs(2);
@@ -30,6 +31,8 @@ pub(crate) struct Failover {
     link: MediaLink,
     member: Member,
     redirected_calls: Mutex<FxHashSet<CallId>>,
+    /// The `CallSid` and the call of each two-way stream at this gateway.
+    streams: parking_lot::Mutex<Slab<(String, CallId)>>,
 }
 
 impl Failover {
@@ -46,6 +49,7 @@ impl Failover {
             link,
             member: member.clone(),
             redirected_calls: Mutex::default(),
+            streams: Default::default(),
         })
     }
 
@@ -66,6 +70,28 @@ impl Failover {
             Err(error) => tracing::warn!(%call_id, "cannot redirect a Twilio call: {error:#}"),
         }
         lock_calls().remove(&call_id);
+    }
+
+    /// Runs `stream`, which serves `call_sid` as the call `call_id`.
+    pub async fn track_stream(
+        &self,
+        call_sid: &str,
+        call_id: CallId,
+        stream: impl Future<Output = ()>,
+    ) {
+        let key = self.streams.lock().insert((call_sid.to_owned(), call_id));
+        stream.await;
+        self.streams.lock().remove(key);
+    }
+
+    /// Prevents the redirect of a call whose `call_sid` has a stream of another call here.
+    pub async fn check_duplicate(&self, call_sid: &str, credentials: CallCredentials) {
+        let is_duplicate = (self.streams.lock().iter())
+            .any(|(_, (sid, call_id))| sid == call_sid && *call_id != credentials.call_id);
+        if is_duplicate {
+            let leg = self.link.start_leg(CallSource::Adopted(credentials)).await;
+            leg.save_state(&CarrierState::TwilioDuplicate).await;
+        }
     }
 
     /// Returns the stream URL of another gateway, in another zone if possible, if copies are on.

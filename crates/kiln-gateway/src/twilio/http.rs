@@ -166,35 +166,34 @@ impl Server {
             .build_public_urls(&head)
             .ok_or(StatusCode::BAD_REQUEST)?;
         let webhooks = self.webhooks.clone();
-        let parse =
-            |call_id, token| twiml::parse_credentials(call_id, token).ok_or(StatusCode::NOT_FOUND);
         let segments: Vec<_> = self.urls.strip_prefix(head.uri.path()).split('/').collect();
+        let reconnection = match segments[..] {
+            ["", "twilio", "voice"] => None,
+            ["", "twilio", name, call_id, token] => Some(
+                (twiml::Attempt::parse(name).zip(twiml::parse_credentials(call_id, token)))
+                    .ok_or(StatusCode::NOT_FOUND)?,
+            ),
+            _ => return Err(StatusCode::NOT_FOUND),
+        };
         let answer = async {
-            match segments[..] {
+            match reconnection.clone() {
                 _ if self.link.is_unavailable() => Err(StatusCode::SERVICE_UNAVAILABLE),
-                ["", "twilio", "voice"] => webhooks.answer_call(&form, &urls).await,
-                ["", "twilio", name, call_id, token] if twiml::parse_wait_count(name).is_some() => {
-                    Ok(webhooks
-                        .reconnect_call(parse(call_id, token)?, &form, &urls, name == "retry")
-                        .await)
-                }
-                ["", "twilio", "transferred", call_id, token] => Ok(webhooks
-                    .finish_transfer(parse(call_id, token)?, &form, &urls)
+                None => webhooks.answer_call(&form, &urls).await,
+                Some((attempt, credentials)) => Ok(webhooks
+                    .reconnect_call(credentials, &form, &urls, attempt)
                     .await),
-                _ => Err(StatusCode::NOT_FOUND),
             }
         };
         let document = tokio::select! {
             biased;
             () = self.link.wait_until_cut_off() => {
-                // Every gateway may be cut off, and Twilio hangs up after a few 503s.
-                let ["", "twilio", name, call_id, token] = segments[..] else {
-                    return Err(StatusCode::SERVICE_UNAVAILABLE);
-                };
-                let wait_count =
-                    twiml::parse_wait_count(name).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+                // Every gateway may be cut off, and Twilio hangs up after a few 503s. A call that
+                // has ended needs only its record, which another gateway may be able to write.
+                let (attempt, credentials) = (reconnection.as_ref())
+                    .filter(|_| !form.has_dial_succeeded())
+                    .ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
                 let transfer_to = self.webhooks.transfer_to.as_deref();
-                twiml::build_wait(&urls, &parse(call_id, token)?, wait_count, transfer_to)
+                twiml::build_wait(&urls, credentials, *attempt, transfer_to)
             }
             document = answer => document?,
         };

@@ -166,7 +166,7 @@ impl StreamProtocol {
         send: &mut impl FnMut(&[&[u8]]),
     ) -> Result<(), MediaEnd> {
         if now >= self.get_expiry_time() {
-            return Err(MediaEnd::Disconnected);
+            return Err(MediaEnd::TimedOut);
         }
         self.receiver.handle_timeout(now, timeline);
         if now >= self.get_mark_time() {

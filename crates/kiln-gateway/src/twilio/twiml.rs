@@ -14,6 +14,10 @@ const RETRY_POLICY: &str = "#rc=5&rp=ct,rt,5xx&ct=1000&rt=5000";
 const IMMEDIATE_WAIT_COUNT: u32 = 3;
 /// The later redirects take 8 s, as long as two that wait for a controller.
 const MAX_WAIT_COUNT: u32 = IMMEDIATE_WAIT_COUNT + 8;
+/// The webhook that gets a dial's outcome.
+const DIAL_ACTION: &str = "transferred";
+/// Starts the names of the redirects that follow a failed dial.
+const AFTER_DIAL_PREFIX: &str = "returned-";
 /// How long Twilio rings a transfer target.
 pub(super) const DIAL_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -73,20 +77,54 @@ fn build_stream(url: &str, attributes: &str, parameters: &[(&str, String)]) -> S
     )
 }
 
-/// Makes the last attempt to reconnect.
-pub(super) fn build_retry(urls: &PublicUrls, credentials: &CallCredentials) -> String {
-    format!(
-        "<Response><Redirect>{}</Redirect></Response>",
-        build_action(urls, "retry", credentials)
-    )
+/// What the name of a webhook says about the attempt to reconnect a call.
+#[derive(Clone, Copy)]
+pub(super) struct Attempt {
+    /// A dial has ended, and the log may not have its outcome.
+    pub follows_dial: bool,
+    pub is_last: bool,
+    /// How many gateways that were cut off have passed on the redirect.
+    wait_count: u32,
 }
 
-/// Returns how many gateways that were cut off have passed on the redirect to the webhook `name`.
-pub(super) fn parse_wait_count(name: &str) -> Option<u32> {
-    match name {
-        "reconnect" | "retry" => Some(0),
-        _ => name.strip_prefix("wait")?.parse().ok(),
+impl Attempt {
+    pub fn parse(name: &str) -> Option<Self> {
+        let (follows_dial, name) = match name.strip_prefix(AFTER_DIAL_PREFIX) {
+            Some(name) => (true, name),
+            None => (name == DIAL_ACTION, name),
+        };
+        let wait_count = match name {
+            "reconnect" | "retry" | DIAL_ACTION => 0,
+            _ => name.strip_prefix("wait")?.parse().ok()?,
+        };
+        Some(Self {
+            follows_dial,
+            is_last: name == "retry",
+            wait_count,
+        })
     }
+
+    /// Returns the name of the webhook for the next attempt, whose kind is `name`.
+    fn build_next_name(self, name: &str) -> String {
+        let prefix = if self.follows_dial {
+            AFTER_DIAL_PREFIX
+        } else {
+            ""
+        };
+        format!("{prefix}{name}")
+    }
+}
+
+/// Makes the last attempt to reconnect.
+pub(super) fn build_retry(
+    urls: &PublicUrls,
+    credentials: &CallCredentials,
+    attempt: Attempt,
+) -> String {
+    format!(
+        "<Response><Redirect>{}</Redirect></Response>",
+        build_action(urls, &attempt.build_next_name("retry"), credentials)
+    )
 }
 
 /// Passes a redirect on: at once while another gateway is likely to work, then once a second, and
@@ -94,15 +132,16 @@ pub(super) fn parse_wait_count(name: &str) -> Option<u32> {
 pub(super) fn build_wait(
     urls: &PublicUrls,
     credentials: &CallCredentials,
-    wait_count: u32,
+    attempt: Attempt,
     transfer_to: Option<&str>,
 ) -> String {
-    let pause = match wait_count {
+    let pause = match attempt.wait_count {
         ..IMMEDIATE_WAIT_COUNT => "",
         IMMEDIATE_WAIT_COUNT..MAX_WAIT_COUNT => PAUSE,
         _ => return build_apology(transfer_to, credentials.call_id),
     };
-    let action = build_action(urls, &format!("wait{}", wait_count + 1), credentials);
+    let name = attempt.build_next_name(&format!("wait{}", attempt.wait_count + 1));
+    let action = build_action(urls, &name, credentials);
     format!("<Response>{pause}<Redirect>{action}</Redirect></Response>")
 }
 
@@ -120,7 +159,7 @@ pub(super) fn build_dial(urls: &PublicUrls, number: &str, credentials: &CallCred
     format!(
         r#"<Response><Dial timeout="{}" action="{}">{}</Dial></Response>"#,
         DIAL_TIMEOUT.as_secs(),
-        build_action(urls, "transferred", credentials),
+        build_action(urls, DIAL_ACTION, credentials),
         build_dial_noun(number, credentials.call_id)
     )
 }

@@ -10,7 +10,7 @@ use kiln_protocol::CallId;
 use kiln_protocol::record::CloseReason;
 use rustc_hash::FxHashMap;
 use tokio::sync::{oneshot, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::message::Start;
 use super::urls::PublicUrls;
@@ -45,8 +45,20 @@ impl Form {
             .to_owned()
     }
 
-    fn has_caller_hung_up(&self) -> bool {
-        self.get_field("CallStatus") == Some("completed")
+    pub fn has_dial_succeeded(&self) -> bool {
+        matches!(
+            self.get_field("DialCallStatus"),
+            Some("completed" | "answered")
+        )
+    }
+
+    /// Returns why the call has ended, if it has.
+    fn find_close_reason(&self) -> Option<CloseReason> {
+        match self.has_dial_succeeded() {
+            true => Some(CloseReason::Transferred),
+            false => (self.get_field("CallStatus") == Some("completed"))
+                .then_some(CloseReason::CallerHungUp),
+        }
     }
 }
 
@@ -96,28 +108,43 @@ impl Webhooks {
         }
     }
 
-    /// Answers the redirect that follows the end of a stream, on any gateway.
+    /// Answers the redirect that follows the end of a stream or of a dial, on any gateway. After a
+    /// failed dial, the caller returns to the agent.
     pub async fn reconnect_call(
         self: Arc<Self>,
         credentials: CallCredentials,
         form: &Form,
         urls: &PublicUrls,
-        is_last_attempt: bool,
+        attempt: twiml::Attempt,
     ) -> String {
+        let deadline = Instant::now() + ADOPTION_TIMEOUT;
         let mut leg = self.adopt_call(&credentials).await;
-        if form.has_caller_hung_up() {
-            leg.send_command(Command::Close(CloseReason::CallerHungUp))
-                .await;
+        if let Some(reason) = form.find_close_reason() {
+            leg.send_command(Command::Close(reason)).await;
             return twiml::HANG_UP.to_owned();
         }
-        let state = match timeout(ADOPTION_TIMEOUT, leg.wait_until_started()).await {
+        if attempt.follows_dial {
+            leg.send_command(Command::FailTransfer).await;
+            let call_sid = form.get_call_sid();
+            leg.save_state(&CarrierState::TwilioStream { call_sid })
+                .await;
+        }
+        let state = match timeout_at(deadline, leg.wait_until_started()).await {
             Ok(result) => result.map(|call| CarrierState::decode(&call.carrier_state)),
-            Err(_) if is_last_attempt => Err(LegOutcome::Failed),
-            Err(_) => return twiml::build_retry(urls, &credentials),
+            Err(_) if attempt.is_last => Err(LegOutcome::Failed),
+            Err(_) => return twiml::build_retry(urls, &credentials, attempt),
         };
         match (state, &self.transfer_to) {
-            (Ok(Some(CarrierState::TwilioTransfer(reason))), Some(number)) => {
-                tokio::spawn(hold_during_dial(leg, reason));
+            (Ok(Some(CarrierState::TwilioTransfer(reason))), Some(number))
+                if !attempt.follows_dial =>
+            {
+                if reason == CloseReason::Transferred {
+                    // Without a quorum, the caller is better served by the dial than by a wait.
+                    _ = timeout_at(deadline, log_dial_start(&mut leg)).await;
+                    tokio::spawn(hold_during_dial(leg));
+                } else {
+                    leg.send_command(Command::Close(reason)).await;
+                }
                 twiml::build_dial(urls, number, &credentials)
             }
             (Ok(_), _) => self.connect_stream(leg, credentials, urls, None),
@@ -126,36 +153,6 @@ impl Webhooks {
             }
             (Err(_), _) => twiml::HANG_UP.to_owned(),
         }
-    }
-
-    /// Answers the report of a dial's outcome. After a failure, the caller returns to the agent.
-    pub async fn finish_transfer(
-        self: Arc<Self>,
-        credentials: CallCredentials,
-        form: &Form,
-        urls: &PublicUrls,
-    ) -> String {
-        let mut leg = self.adopt_call(&credentials).await;
-        if matches!(
-            form.get_field("DialCallStatus"),
-            Some("completed" | "answered")
-        ) {
-            leg.send_command(Command::Close(CloseReason::Transferred))
-                .await;
-        } else if form.has_caller_hung_up() {
-            leg.send_command(Command::Close(CloseReason::CallerHungUp))
-                .await;
-        } else {
-            leg.send_command(Command::FailTransfer).await;
-            leg.save_state(&CarrierState::TwilioStream {
-                call_sid: form.get_call_sid(),
-            })
-            .await;
-            if leg.wait_until_started().await.is_ok() {
-                return self.connect_stream(leg, credentials, urls, None);
-            }
-        }
-        twiml::HANG_UP.to_owned()
     }
 
     /// Gives a started stream to its call, which another gateway's webhook may have opened.
@@ -202,8 +199,9 @@ impl Webhooks {
         credentials: &CallCredentials,
     ) {
         let (sender, has_copy) = watch::channel(false);
+        let control = self.control_call(leg, stream, sender);
         tokio::join!(
-            self.control_call(leg, stream, sender),
+            (self.failover).track_stream(call_sid, credentials.call_id, control),
             self.failover.maintain_copy(call_sid, credentials, has_copy)
         );
     }
@@ -329,17 +327,23 @@ fn build_new_source(
     })
 }
 
+/// Puts the call on hold, and waits until a frame of the hold is durable. From then on, the controller
+/// waits for the dial's outcome even if this gateway fails.
+async fn log_dial_start(leg: &mut Leg) {
+    leg.send_command(Command::StartTransfer).await;
+    leg.save_state(&CarrierState::TwilioTransfer(CloseReason::Transferred))
+        .await;
+    while !matches!(
+        leg.next_event().await,
+        LegEvent::StateSaved | LegEvent::Ended(_)
+    ) {}
+}
+
 /// Keeps the call open while Twilio rings the target. Twilio reports a success only when the
 /// transferred call ends, so a dial with no failure by its timeout counts as a success.
-async fn hold_during_dial(mut leg: Leg, reason: CloseReason) {
-    if reason == CloseReason::Transferred {
-        leg.send_command(Command::StartTransfer).await;
-        if timeout(twiml::DIAL_TIMEOUT + DIAL_MARGIN, leg.wait_until_ended())
-            .await
-            .is_ok()
-        {
-            return;
-        }
+async fn hold_during_dial(mut leg: Leg) {
+    if (timeout(twiml::DIAL_TIMEOUT + DIAL_MARGIN, leg.wait_until_ended()).await).is_err() {
+        leg.send_command(Command::Close(CloseReason::Transferred))
+            .await;
     }
-    leg.send_command(Command::Close(reason)).await;
 }

@@ -15,6 +15,7 @@ use kiln_protocol::{Audio, CallId, Epoch, Message};
 use zerocopy::IntoBytes;
 
 pub const CALL_ID: CallId = CallId::from_u128(42);
+const OTHER_CALL_ID: CallId = CallId::from_u128(43);
 const TOKEN: Bytes = Bytes::from_static(b"secret");
 
 struct Link {
@@ -69,6 +70,8 @@ pub struct ControllerState {
     /// The gateway that gets the invitations. Default: any healthy one.
     pub adopter_name: Option<String>,
     pub next_frame_index: u32,
+    /// The `call_sid` of each unanswered call to which a gateway has attached.
+    pub duplicate_sids: Vec<Bytes>,
     /// The `hears_carrier` of each report.
     pub carrier_verdicts: Vec<Option<bool>>,
 }
@@ -112,6 +115,19 @@ impl ControllerState {
         match self.paths.as_ref().and_then(MediaPaths::get_feed_route) {
             Some(route) => self.links.0[route.client_index as usize].health = GatewayHealth::Down,
             None => _ = self.send_invitation(true),
+        }
+    }
+
+    /// Tells every gateway that a call of `call_sid` has had no audio. Its id is [`OTHER_CALL_ID`].
+    pub fn report_unanswered_call(&mut self, call_sid: &str) {
+        let state = format!(r#"{{"twilio_stream":{{"call_sid":"{call_sid}"}}}}"#);
+        for link in &mut self.links.0 {
+            link.downlink.unanswered_calls.push(Adopt {
+                call_id: OTHER_CALL_ID,
+                resume_token: call_sid.to_owned().into(),
+                carrier_state: state.clone().into(),
+                ..Default::default()
+            });
         }
     }
 
@@ -246,6 +262,10 @@ impl ControllerState {
                     call_id: CALL_ID,
                     resume_token: TOKEN,
                 }));
+            }
+            (Request::Resume(resume), _) if resume.call_id == OTHER_CALL_ID => {
+                self.duplicate_sids.push(resume.resume_token);
+                return Err(RefusalReason::CallClosed);
             }
             (Request::Resume(resume), _)
                 if ![TOKEN, Bytes::new()].contains(&resume.resume_token) =>

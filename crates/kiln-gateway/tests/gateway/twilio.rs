@@ -304,6 +304,9 @@ fn transfer_dials_from_any_gateway_and_a_failure_returns_to_the_agent() {
 
         let dial = twilio.post_form(&gateways[1], &redirect, VOICE_FORM);
         assert!(dial.contains("<Number>+15550142</Number>"), "{dial}");
+        // The log shows the dial before Twilio starts it.
+        let last_frame = *cluster.lock_controller().frames.last().unwrap();
+        assert!(last_frame.has_flag(CallerFrame::ON_HOLD));
         let twiml = twilio.post_form(
             &gateways[0],
             extract_text(&dial, "action=\"", '#'),
@@ -757,4 +760,46 @@ fn audio_that_is_discarded_during_an_apology_does_not_count_as_heard() {
     cluster.wait_for_controller(|state| state.frames.len() == 2);
     let played_count = cluster.lock_controller().frames[1].played_frame_count;
     assert_eq!(played_count, 1);
+}
+
+#[test]
+fn failed_dial_is_reported_after_an_outage() {
+    for is_cut_off in [false, true] {
+        let (mut cluster, twilio) = (Cluster::start(), Twilio::default());
+        cluster.settings.twilio.transfer_to = Some("+15550142".to_owned());
+        let gateways = [(); 2].map(|()| cluster.start_gateway());
+        let (mut stream, redirect) = twilio.start_call(&cluster, &gateways[0]);
+        (cluster.lock_controller()).request_end(CloseReason::Transferred);
+        cluster
+            .wait_for_controller(|state| state.carrier_state.starts_with(br#"{"twilio_transfer""#));
+        stream.send_audio(20, &[1; 160]);
+        assert_eq!(stream.receive_audio(), None);
+        let dial = twilio.post_form(&gateways[0], &redirect, VOICE_FORM);
+
+        cluster.lock_controller().is_log_stalled = true;
+        if is_cut_off {
+            cluster.lock_controller().gateway_without_quorum = gateways[1].name.clone();
+        }
+        let action = extract_text(&dial, "action=\"", '#');
+        let twiml = twilio.post_form(&gateways[1], action, "DialCallStatus=busy");
+        assert!(twiml.contains("<Response><Redirect>"), "{twiml}");
+        // Only the next webhook can report the failure.
+        cluster.lock_controller().gateway_without_quorum = gateways[1].name.clone();
+        cluster.lock_controller().is_log_stalled = false;
+        let redirect = extract_text(&twiml, "<Redirect>", '#');
+        let twiml = twilio.post_form(&gateways[0], redirect, VOICE_FORM);
+        assert!(twiml.contains("<Connect>"), "{twiml}");
+        cluster.wait_for_controller(|state| state.transfer_failure_count > 0);
+    }
+}
+
+#[test]
+fn gateway_objects_to_the_call_of_a_retried_webhook() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let _stream = Twilio::default().start_call(&cluster, &gateway);
+    for call_sid in ["CA2", "CA1"] {
+        cluster.lock_controller().report_unanswered_call(call_sid);
+    }
+    cluster.wait_for_controller(|state| state.duplicate_sids == ["CA1"]);
 }

@@ -26,8 +26,11 @@ const RETURN_DELAY: Duration = Duration::from_secs(1);
 /// The interval after the first invitation. It doubles three times.
 const INVITATION_INTERVAL: Duration = Duration::from_millis(500);
 
-/// How long after an invitation the redirect that it causes may stop a stream.
-pub(super) const REDIRECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The least time between two requests to redirect a call.
+const REDIRECT_INTERVAL: Duration = Duration::from_millis(2500);
+/// How long after an invitation the redirect that it causes may stop a stream. The timeout of the
+/// gateway's request does not cancel it at the carrier.
+pub(super) const REDIRECT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Whether the call needs another owner.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -57,12 +60,12 @@ pub(super) struct Ownership {
     unheard_since: Option<Timestamp>,
     next_invitation_at: Option<Timestamp>,
     invitation_count: u32,
-    /// This controller has asked the owner to give up the call.
-    has_requested_move: bool,
+    /// The owner was asked to close its stream, or that timed out. The carrier may not see its end.
+    pub may_keep_ended_stream: bool,
     /// The `record_count` of the `OwnerSuspected` that the due invitation waits for.
     suspicion_record_count: Option<u32>,
-    /// Until this time, a stopped stream is not a hang-up.
-    pub redirect_ends_at: Timestamp,
+    /// When a gateway was last told to have the carrier redirect the call.
+    pub redirect_requested_at: Option<Timestamp>,
 }
 
 impl Ownership {
@@ -77,10 +80,15 @@ impl Ownership {
             unheard_since: None,
             next_invitation_at: None,
             invitation_count: 0,
-            has_requested_move: false,
+            may_keep_ended_stream: false,
             suspicion_record_count: None,
-            redirect_ends_at: Timestamp::ZERO,
+            redirect_requested_at: None,
         }
+    }
+
+    /// Returns whether a redirect was requested in the `period` before `now`.
+    pub fn has_requested_redirect(&self, now: Timestamp, period: Duration) -> bool {
+        (self.redirect_requested_at).is_some_and(|time| now - time < period)
     }
 
     pub fn shorten_lease_wait(&mut self, idle_duration: Duration) {
@@ -197,7 +205,7 @@ impl Ownership {
         match condition {
             Condition::Serving if is_playing => {
                 (self.next_invitation_at, self.invitation_count) = (None, 0);
-                self.has_requested_move = false;
+                self.may_keep_ended_stream = false;
                 self.suspicion_record_count = None;
                 return Timestamp::MAX;
             }
@@ -229,12 +237,12 @@ impl Ownership {
             .iter()
             .find(|source| source.get_number() == self.source);
         let condition = self.assess_owner(now, sources, gateways);
-        self.has_requested_move |= condition != Condition::Failed;
+        self.may_keep_ended_stream |= condition != Condition::Failed;
         // A carrier redirects by itself if the owner's process has died or has closed the stream, and
         // another redirect would restart that one. But the end of the stream may not have reached it.
         let open_owner = owner.filter(|owner| owner.phase == Phase::Open);
         let is_live = open_owner.map(|owner| gateways.is_live(&owner.identity));
-        let is_redirect_overdue = (self.has_requested_move || is_live == Some(None))
+        let is_redirect_overdue = (self.may_keep_ended_stream || is_live == Some(None))
             && self.invitation_count >= 2
             && !sources.iter().any(|source| {
                 source.kind != SourceKind::Redundant
@@ -246,9 +254,10 @@ impl Ownership {
         let keeps_stream =
             is_live == Some(Some(false)) || open_owner.is_some_and(|owner| owner.route.is_some());
         // A log without a frame may belong to a retried webhook, whose caller is in another call.
+        // That call's gateway gets time to say so.
         let is_owner_silent = condition == Condition::Failed
-            && merger.get_mark().frame_count > 0
-            && now + REDIRECT_TIMEOUT / 2 >= self.redirect_ends_at
+            && (merger.get_mark().frame_count > 0 || self.invitation_count >= 3)
+            && !self.has_requested_redirect(now, REDIRECT_INTERVAL)
             && (keeps_stream || is_redirect_overdue);
         if is_owner_silent {
             // The record shows that this controller still hosts the call, and warns its successor.
@@ -258,7 +267,7 @@ impl Ownership {
             if durable_record_count < record_count {
                 return Timestamp::MAX;
             }
-            self.redirect_ends_at = now + REDIRECT_TIMEOUT;
+            self.redirect_requested_at = Some(now);
         }
         let mut copies = sources
             .iter()

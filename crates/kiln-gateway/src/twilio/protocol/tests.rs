@@ -130,7 +130,7 @@ fn stream_that_echoes_nothing_is_disconnected() {
         &mut stream.timeline,
         &mut |_| {},
     );
-    assert_eq!(result, Err(MediaEnd::Disconnected));
+    assert_eq!(result, Err(MediaEnd::TimedOut));
 }
 
 #[test]
@@ -231,5 +231,5 @@ fn stream_that_stops_playing_reports_the_loss_and_then_times_out() {
     assert_eq!(stream.take_playout_loss_count(), 16);
     let now = stream.now + Duration::from_millis(200);
     let result = (stream.protocol).handle_timeout(now, &mut stream.timeline, &mut |_| {});
-    assert_eq!(result, Err(MediaEnd::Disconnected));
+    assert_eq!(result, Err(MediaEnd::TimedOut));
 }

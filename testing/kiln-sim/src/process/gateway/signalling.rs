@@ -266,6 +266,10 @@ impl Signalling {
     /// Handles the invitations and the calls' events, and sends the replies.
     pub fn handle_events(&mut self, context: &mut Context, gateway: &mut Gateway) {
         while let Some(invitation) = gateway.poll_invitation() {
+            // Each of this carrier's attempts is a call of its own.
+            if invitation.is_duplicate_check {
+                continue;
+            }
             let call = u64::from_le_bytes(
                 invitation.carrier_state[..]
                     .try_into()
