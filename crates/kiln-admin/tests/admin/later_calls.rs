@@ -167,3 +167,30 @@ fn action_with_an_unknown_outcome_is_not_sent_again_after_a_refusal() {
         ActionState::Succeeded
     );
 }
+
+#[test]
+fn of_a_racing_confirmation_and_dismissal_only_one_succeeds() {
+    let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+    for claim in 1..=10 {
+        let (call, id) = park_approval(&fixture, claim);
+        send_without_outcome(&admin, &id);
+        let resolve = |decision: &str| {
+            let json = serde_json::json!({ "decision": decision, "operator": "test", "is_verified_unapplied": true });
+            let result = admin.resolve_action(
+                &id,
+                &serde_json::from_value(json).unwrap(),
+                &Toolbox::default(),
+            );
+            result.ok().map(|action| action.state)
+        };
+        let states = std::thread::scope(|scope| {
+            let threads =
+                ["dismiss", "confirm"].map(|decision| scope.spawn(move || resolve(decision)));
+            threads.map(|thread| thread.join().unwrap())
+        });
+        assert_eq!(
+            Vec::from_iter(states.into_iter().flatten()),
+            [read_action(&admin, &call).state]
+        );
+    }
+}
