@@ -9,6 +9,8 @@ before each step after the first.
 
 **Fix.** It keeps both.
 
+They also keep a business key unique without consent, as calls do (`business_key_is_unique_without_consent`).
+
 **Cost.** None.
 
 **Test.** `versioned_agent_does_not_migrate_its_own_state` in `kiln-text`.

@@ -52,7 +52,8 @@ pub struct State {
     action_count: u32,
     /// Tool calls in the whole call, which gives each its id.
     exchange_count: u32,
-    /// A step since the caller's last turn has planned an ending.
+    /// An ending follows this step's reply.
+    #[serde(skip)]
     is_ending: bool,
 }
 
@@ -278,8 +279,11 @@ impl State {
                     .take(reply.heard_word_count as usize)
             });
             self.add_message("assistant", heard_words.collect::<Vec<_>>().join(" "));
-            (self.action_count, self.is_ending) = (0, false);
+            self.action_count = 0;
         }
+        self.is_ending =
+            input.trigger() == Trigger::ActionResult && input.pending_ending() != Ending::Continue;
+        self.add_message("user", input.refusal_transcript().into());
         let warning = if input.has_gap {
             " (The line lost part of this. Ask the caller to repeat it.)"
         } else {

@@ -274,7 +274,11 @@ impl Conversation {
             self.play_text(reply, false);
         }
         for action in &plan.actions {
-            let result = self.run_action(action).await;
+            let result = if action.needs_sequence() {
+                self.release_action(action).await
+            } else {
+                self.run_action(action).await
+            };
             self.call.input.results.push(result);
             has_result |= !action.is_background();
         }
@@ -301,23 +305,32 @@ impl Conversation {
         OpenRequest { action, script, .. }: OpenRequest,
         is_approved: bool,
     ) {
-        let business_key = action.business_key().to_owned();
-        let mut result = match is_approved {
-            _ if self.released_keys.contains(&business_key) => {
-                build_result(&action, ActionStatus::Duplicate)
-            }
-            true => self.run_action(&action).await,
-            false => build_result(&action, ActionStatus::Refused),
+        let mut result = if is_approved || self.is_released(&action) {
+            self.release_action(&action).await
+        } else {
+            build_result(&action, ActionStatus::Refused)
         };
-        if matches!(
-            result.status(),
-            ActionStatus::Succeeded | ActionStatus::Parked
-        ) {
-            self.released_keys.push(business_key);
-        }
         result.spoken_text = script.render_outcome(result.status(), &result.body);
         self.call.input.results.push(result);
         self.call.request_count = 0;
+    }
+
+    fn is_released(&self, action: &Action) -> bool {
+        self.released_keys
+            .iter()
+            .any(|key| key == action.business_key())
+    }
+
+    /// Runs `action`, unless its business key has been released.
+    async fn release_action(&mut self, action: &Action) -> ActionResult {
+        if self.is_released(action) {
+            return build_result(action, ActionStatus::Duplicate);
+        }
+        let result = self.run_action(action).await;
+        if result.status() != ActionStatus::Rejected {
+            self.released_keys.push(action.business_key().into());
+        }
+        result
     }
 
     async fn run_action(&mut self, action: &Action) -> ActionResult {

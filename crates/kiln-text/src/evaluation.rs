@@ -302,6 +302,9 @@ mod tests {
                 "order" => {
                     Reply::new("").request_consent(action, Consent::new("One lamp.", "Ordering."))
                 }
+                "first" | "second" => {
+                    Reply::new("").with_action(action.with_idempotency_key(&input.transcript))
+                }
                 _ => Reply::new("Next?"),
             }
         }
@@ -363,6 +366,25 @@ mod tests {
             .unwrap_err();
             assert!(format!("{error:#}").contains(message), "{error:#}");
         }
+    }
+
+    #[test]
+    fn business_key_is_unique_without_consent() {
+        let toolbox = Toolbox::default().with_tool("order", async |_: ToolCall| {
+            ToolOutcome::Succeeded("{}".into())
+        });
+        let mut conversation = Conversation::start(AnyAgent::from_synchronous(Shop), toolbox, "");
+        for text in ["first", "second"] {
+            futures::executor::block_on(conversation.play_turn(&Turn::Speech(text.into())))
+                .unwrap();
+        }
+        let events = conversation.events.iter();
+        assert_eq!(
+            events
+                .filter(|event| matches!(event, Event::Tool(..)))
+                .count(),
+            1
+        );
     }
 
     #[test]

@@ -149,6 +149,7 @@ async fn result_step_sees_the_transfer_and_requests_no_consent() {
     });
     let input = StepInput {
         caller_number: "+1".into(),
+        pending_ending: Some(plan.ending),
         state: plan.next_state,
         trigger: Trigger::ActionResult.into(),
         results: vec![ActionResult {
@@ -187,6 +188,18 @@ async fn tool_call_deltas_complete_the_sentence_and_extend_the_timeout() {
         _ = agent.run_step(&input, &mut speech) => panic!("the step ended"),
         () = receive_events => assert_eq!(events, ["30s", "30s", "One", "30s", "moment."]),
     }
+}
+
+#[tokio::test]
+async fn model_sees_a_refusal_that_precedes_the_turn() {
+    let model =
+        MockModel::start_with(|messages| (vec![json!({"content": messages[1]["content"]})], false));
+    let input = StepInput {
+        refusal_transcript: Some("no it is closed".into()),
+        transcript: "hello".into(),
+        ..Default::default()
+    };
+    assert_eq!(run_step(&model.await, &input).await.0, "no it is closed");
 }
 
 #[tokio::test]

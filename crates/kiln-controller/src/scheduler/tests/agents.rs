@@ -175,3 +175,16 @@ fn late_tool_request_counts_only_in_the_pool_of_its_agent() {
         assert!(default_rate == 0.0 && agent_rate > 0.0);
     }
 }
+
+#[test]
+#[should_panic(expected = "an older worker received newer state without a rollback")]
+fn known_issue_long_outage_of_a_version_passes_for_a_rollback() {
+    let mut fixture = Fixture::new(Stage::Reasoning, 0, SchedulerSettings::default());
+    fixture.connect_agent_worker(1, "booking", 1);
+    fixture.submit_agent_request("booking", 2);
+    fixture.advance_time(35_000);
+    assert!(
+        fixture.start_agent_request("booking", 2).is_none(),
+        "an older worker received newer state without a rollback"
+    );
+}
