@@ -227,6 +227,7 @@ impl ActionDetail {
             }
         };
         self.result = Some(result.body.clone()).filter(|body| !body.is_empty());
+        self.is_sent &= self.state != ActionState::Duplicate;
         self.finished_ms = Some(at_ms);
     }
 }

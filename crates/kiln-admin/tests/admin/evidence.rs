@@ -235,3 +235,30 @@ fn list_is_paged_oldest_first_and_a_batch_executes_only_old_clean_approvals() {
         3
     );
 }
+
+#[test]
+fn duplicate_of_an_action_without_consent_is_not_shown_as_sent() {
+    use kiln_protocol::Message;
+    use kiln_protocol::record::{Record, record::Kind};
+
+    let call = make_call(1, 0, ActionStatus::Duplicate);
+    let mut manifest = Manifest {
+        frame_count: 0,
+        ..call.build_manifest()
+    };
+    manifest.records.retain_mut(|logged| {
+        let mut record = Record::decode(logged.body.clone()).unwrap();
+        if let Some(Kind::StepCommitted(step)) = &mut record.kind {
+            (step.plan.actions.iter_mut()).for_each(|action| action.needs_hold = false);
+        }
+        logged.body = record.encode_to_vec().into();
+        !matches!(record.kind, Some(Kind::ActionReleased(_)))
+    });
+    let (fixture, admin) = create_admin(&[]);
+    fixture.archive.put_manifest(&manifest).unwrap();
+    let action = admin.read_call(call.id).unwrap().actions.remove(1);
+    assert_eq!(
+        (action.state, action.is_sent),
+        (ActionState::Duplicate, false)
+    );
+}
