@@ -219,3 +219,20 @@ fn reply_after_the_goodbye_restarts_the_reprompts() {
     assert_eq!(session.host.end_requests, []);
     session.wait_for_words("still there?");
 }
+
+#[test]
+#[should_panic(expected = "the hang-up preceded the end of the farewell")]
+fn known_issue_fourth_farewell_in_a_row_plays_in_full() {
+    let mut session = start_call();
+    for _ in 0..3 {
+        session.say_sentence("goodbye");
+        session.wait_for_words("for your");
+    }
+    session.say_sentence("goodbye");
+    let start = session.get_time();
+    session.wait_until(|session| !session.host.end_requests.is_empty());
+    assert!(
+        session.get_heard_text(start).ends_with("goodbye."),
+        "the hang-up preceded the end of the farewell"
+    );
+}

@@ -265,3 +265,24 @@ fn agent_receives_the_words_of_a_refusal_once() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "an old refusal voided the approval")]
+fn known_issue_old_refusal_does_not_void_an_approval_after_a_takeover_in_an_outage() {
+    let first = start_call();
+    refuse_on_redial(&first);
+    let mut redial = start_redial(&start_redial(&first));
+    redial.host.refusal_age_ms = Some(3_600_000);
+    redial.host.archive.is_unavailable = true;
+    redial.take_turn("payout");
+    redial.say_sentence("yes");
+    redial.wait_for_words("Anything else?");
+    redial.host.take_over(true, false);
+    redial.host.archive.is_unavailable = false;
+    let statuses = redial.close_call(CloseReason::CallerHungUp);
+    assert_eq!(
+        statuses,
+        [Delayed, Succeeded],
+        "an old refusal voided the approval"
+    );
+}

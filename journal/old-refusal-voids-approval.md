@@ -1,0 +1,34 @@
+# An old refusal voided an approval in an archive outage
+
+## Found
+
+An independent test of payouts, by a model. "Not yet" on one call, then an approval on a redial while the
+archive was down: parked, as refused.
+
+## Cause
+
+A call learns which entries precede the answer by storing its request first. In an outage it cannot, and then
+counted every refusal. A slow append with any noise on the line had the same effect.
+
+## Fix
+
+The request is now stored before the release even if the hold is over. The reply has each refusal's age
+relative to that entry, from the archive's modification times. A refusal is ignored if it is the call's own,
+or 2 s older than the time since the offer on the owner's monotonic clock.
+
+Timestamps in entries were rejected, because no promise depends on synchronized clocks, and old entries have
+none. Reading the length at the claim's lookup only helps in an outage that starts during the call.
+
+## Cost and what is open
+
+One more listing for a request that follows a refusal. The archive's clock must not step forward between a
+concurrent call's refusal and the request's entry.
+
+A new owner has no bound on the time since the offer, so after a takeover in the outage the approval is still
+parked: `known_issue_old_refusal_does_not_void_an_approval_after_a_takeover_in_an_outage`.
+
+## Tests
+
+`refusal_that_is_older_than_the_request_does_not_void_an_approval_in_an_outage`,
+`earlier_refusal_of_the_same_call_does_not_void_an_approval_in_an_outage`,
+`reply_to_a_request_has_the_ages_of_the_earlier_refusals`.
