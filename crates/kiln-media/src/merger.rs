@@ -100,7 +100,6 @@ pub struct Merger {
     rank_gaps: Vec<(u32, u32)>,
     /// The frames before this index were logged by an earlier controller, and have no anchors.
     first_restored_index: u32,
-    late_frame_count: usize,
     /// No wait starts before this time.
     waits_start_at: Timestamp,
 }
@@ -134,7 +133,6 @@ impl Merger {
             gap_anchors: Vec::new(),
             rank_gaps: Vec::new(),
             first_restored_index: 0,
-            late_frame_count: 0,
             waits_start_at: Timestamp::ZERO,
         }
     }

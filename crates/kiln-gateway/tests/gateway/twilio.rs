@@ -803,3 +803,15 @@ fn gateway_objects_to_the_call_of_a_retried_webhook() {
     }
     cluster.wait_for_controller(|state| state.duplicate_sids == ["CA1"]);
 }
+
+#[test]
+#[should_panic(expected = "access logs would have the resume token")]
+fn known_issue_webhook_urls_hold_no_resume_token() {
+    let mut cluster = Cluster::start();
+    let twiml = Twilio::default().post_form(&cluster.start_gateway(), "/twilio/voice", VOICE_FORM);
+    let token = extract_text(&twiml, "\"token\" value=\"", '"');
+    assert!(
+        !extract_text(&twiml, "<Redirect>", '#').contains(token),
+        "access logs would have the resume token"
+    );
+}

@@ -9,9 +9,6 @@ use super::input::{Alignment, Input};
 use super::{Merger, OVERLAP_FRAME_COUNT};
 use crate::Effect;
 
-/// Records stay in the replicas' memory, so only two minutes of a call's late audio are kept.
-const MAX_LATE_FRAME_COUNT: usize = 6000;
-
 impl Merger {
     /// Returns the position of a copy after the loss that its pending frames start with. A gateway
     /// limits the placeholders of one loss, so the loss also covers the logged audio after them.
@@ -133,10 +130,8 @@ impl Merger {
                 None => pending.frame.flags == 0 && !input.is_redundant,
             })
             .map(|pending| pending.frame)
-            .take(MAX_LATE_FRAME_COUNT.saturating_sub(self.late_frame_count))
             .collect();
         if !frames.is_empty() {
-            self.late_frame_count += frames.len();
             let late = LateFrames {
                 source: input.source,
                 position: input.position,

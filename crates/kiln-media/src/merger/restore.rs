@@ -119,7 +119,6 @@ impl Merger {
             }
             Kind::LateFrames(late) => {
                 let frames = parse_packed::<CallerFrame>(&late.frames).ok()?;
-                self.late_frame_count += frames.len();
                 let index = self.find_input(late.source)?;
                 let input = &mut self.inputs[index];
                 input.next_sequence = frames.last()?.sequence + 1;

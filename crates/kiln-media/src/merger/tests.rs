@@ -665,3 +665,32 @@ fn backlog_of_a_new_copy_that_precedes_the_anchors_is_not_late() {
     harness.deliver(COPY, &audio);
     harness.assert_log(&audio, &[]);
 }
+
+#[test]
+fn late_frames_are_logged_whatever_their_number() {
+    let mut harness = Harness::new(false);
+    harness.deliver(0, "a");
+    harness.replace_owner();
+    harness.deliver(SUCCESSOR, "c");
+    harness.wait(300);
+    harness.deliver(0, &"b".repeat(7000));
+    let late_count: usize = harness.late.iter().map(|(_, text)| text.len()).sum();
+    assert_eq!(late_count, 7000);
+}
+
+#[test]
+#[should_panic(expected = "a late frame repeats a logged one")]
+fn known_issue_late_frames_repeat_no_logged_frame_after_a_takeover() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "abc");
+    harness.deliver(COPY, "a");
+    harness.replace_owner();
+    harness.deliver(SUCCESSOR, "ef");
+    harness.wait(300);
+    harness.restore_merger();
+    harness.deliver(COPY, "bcd");
+    harness.wait(300);
+    assert_eq!(harness.log, "abc|ef");
+    let late = String::from_iter(harness.late.into_iter().map(|(_, text)| text));
+    assert_eq!(late, "d", "a late frame repeats a logged one");
+}
