@@ -189,6 +189,9 @@ pub struct Claim {
     pub offer: Option<Offer>,
     /// The first payment of any of the claim's offers.
     pub payment: Option<Payment>,
+    /// The response's payment has the status `pending`, so `payment` is `None`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_payment_pending: bool,
 }
 
 impl Claim {

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use kiln_agent::{ToolCall, ToolOutcome, Toolbox};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -55,6 +56,7 @@ pub fn build_toolbox(settings: ToolSettings) -> Result<Toolbox, ClientError> {
         client: ClaimsClient::new(&settings.url, settings.token)?,
         limiter: Limiter::new(settings.max_in_flight.get().into()),
         resume_times: Mutex::new([Instant::now(); Operation::ALL.len()]),
+        key_resume_times: Mutex::default(),
         next_warning_time: Mutex::new(Instant::now()),
     });
     Ok(build_toolbox_with(move |request| {
@@ -91,34 +93,57 @@ pub fn build_request(call: ToolCall) -> Option<Request> {
 struct RequestSender {
     client: ClaimsClient,
     limiter: Limiter,
-    /// For each operation, the end of its last `Retry-After` delay.
+    /// For each operation, the end of the last `Retry-After` delay that reported an overload.
     resume_times: Mutex<[Instant; Operation::ALL.len()]>,
+    /// By idempotency key, the end of the request's own `Retry-After` delay.
+    key_resume_times: Mutex<FxHashMap<String, Instant>>,
     next_warning_time: Mutex<Instant>,
 }
 
 impl RequestSender {
-    /// Holds a permit for as long as the claims system may be executing `request`.
-    async fn run_attempt(&self, request: &Request) -> ToolOutcome {
-        let (operation, started_at) = (request.operation, Instant::now());
-        let resume_time = lock_mutex(&self.resume_times)[operation as usize];
-        if resume_time > started_at {
-            sleep_until(resume_time).await;
+    /// Waits out a `Retry-After` delay before and after `request`, since the next attempt may go to
+    /// another worker.
+    async fn run_attempt(self: &Arc<Self>, request: &Request) -> ToolOutcome {
+        let resume_time = lock_mutex(&self.resume_times)[request.operation as usize];
+        wait_until(self.get_key_resume_time(request).max(Some(resume_time))).await;
+        let outcome = self.send_with_permit(request).await;
+        if matches!(outcome, ToolOutcome::Retry) {
+            wait_until(self.get_key_resume_time(request)).await;
         }
-        let _permit = self.limiter.acquire_permit(Priority::from(operation)).await;
+        outcome
+    }
+
+    fn get_key_resume_time(&self, request: &Request) -> Option<Instant> {
+        lock_mutex(&self.key_resume_times)
+            .get(&request.idempotency_key)
+            .copied()
+    }
+
+    /// Holds a permit for as long as the claims system may be executing `request`.
+    async fn send_with_permit(self: &Arc<Self>, request: &Request) -> ToolOutcome {
+        let operation = request.operation;
+        let permit = self.limiter.acquire_permit(Priority::from(operation)).await;
         let response = match operation {
             // The attempt's timeout must not close the connection of a payout early.
-            Operation::PayOffer if started_at.elapsed() + RESPONSE_TIMEOUT > ATTEMPT_TIMEOUT => {
-                None
+            Operation::PayOffer => {
+                let (sender, request) = (Arc::clone(self), request.clone());
+                let task = tokio::spawn(async move {
+                    let _permit = permit;
+                    timeout(ATTEMPT_TIMEOUT, sender.poll_response(&request, false))
+                        .await
+                        .ok()?
+                });
+                task.await.ok().flatten()
             }
-            Operation::PayOffer => self.poll_response(request).await,
             _ => {
                 let [first_hedge, second_hedge] = HEDGE_DELAYS.map(|delay| async move {
                     sleep(delay).await;
-                    let response = self.poll_response(request).await;
+                    wait_until(self.get_key_resume_time(request)).await;
+                    let response = self.poll_response(request, true).await;
                     response.filter(|response| (200..300).contains(&response.status))
                 });
                 tokio::select! {
-                    response = self.poll_response(request) => response,
+                    response = self.poll_response(request, false) => response,
                     Some(response) = first_hedge => Some(response),
                     Some(response) = second_hedge => Some(response),
                 }
@@ -129,17 +154,28 @@ impl RequestSender {
         })
     }
 
-    /// Sends `request` until the claims system no longer reports it as running.
-    async fn poll_response(&self, request: &Request) -> Option<Response> {
+    /// Sends `request` until the claims system no longer reports it as running. A hedge takes a
+    /// permit for each request, at the priority of a lookup because it may free a background permit.
+    async fn poll_response(&self, request: &Request, is_hedge: bool) -> Option<Response> {
         let mut poll_interval = MIN_POLL_INTERVAL;
         loop {
+            let permit = match is_hedge {
+                true => Some(self.limiter.acquire_permit(Priority::Lookup).await),
+                false => None,
+            };
             let (response, retry_delay) =
                 (self.client.fetch_response(request, RESPONSE_TIMEOUT).await)
                     .inspect_err(|error| {
                         self.log_warning(&format!("claims.url does not answer: {error}"))
                     })
                     .ok()?;
+            drop(permit);
             let retry_delay = retry_delay.unwrap_or_default().min(MAX_RETRY_DELAY);
+            if !retry_delay.is_zero() {
+                let (mut times, now) = (lock_mutex(&self.key_resume_times), Instant::now());
+                times.retain(|_, time| *time > now);
+                times.insert(request.idempotency_key.clone(), now + retry_delay);
+            }
             match response.status {
                 409 => {
                     sleep(poll_interval.max(retry_delay)).await;
@@ -165,6 +201,12 @@ impl RequestSender {
             *next_warning_time = Instant::now() + WARNING_INTERVAL;
             tracing::warn!("{message}; requests are being retried");
         }
+    }
+}
+
+async fn wait_until(time: Option<Instant>) {
+    if let Some(time) = time.filter(|time| *time > Instant::now()) {
+        sleep_until(time).await;
     }
 }
 

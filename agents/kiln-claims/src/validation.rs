@@ -122,7 +122,10 @@ fn validate_claim(body: &Value) -> Result<Claim, Defect> {
         is_valid_key(&claim.claim_id),
         "`claim_id` is not a valid key",
     )?;
-    if claim.payment.is_some() {
+    claim.is_payment_pending = body["payment"]["status"] == "pending";
+    if claim.is_payment_pending {
+        claim.payment = None;
+    } else if claim.payment.is_some() {
         validate_payment(&body["payment"])?;
     }
     for field in ["cover", "offer", "payment"] {
@@ -142,7 +145,7 @@ fn validate_claim(body: &Value) -> Result<Claim, Defect> {
             "`offer_id` is not a valid key",
         )?,
         // Without a status, only an offer or a payment shows that the claim was accepted.
-        None if body["status"].is_null() && claim.payment.is_none() => {
+        None if body["status"].is_null() && body["payment"].is_null() => {
             claim.status = ClaimStatus::UnderReview
         }
         None => {}

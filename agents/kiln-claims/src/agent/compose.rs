@@ -30,20 +30,20 @@ const PAUSE_DURATION: Duration = Duration::from_secs(90);
 impl Step<'_> {
     pub(super) fn compose_reply(mut self) -> Reply {
         self.open_claim_if_described();
-        let has_payout_action = self.cancels_payout || self.state.payout == Payout::Offered;
-        let payout = self
+        let cancellation = self.start_cancellation();
+        let is_cancelling = self
             .state
-            .get_claim()
-            .filter(|_| has_payout_action)
-            .and_then(build_payout);
-        if self.cancels_payout && payout.is_some() {
-            self.state.payout = Payout::Requested;
-            self.state.is_transfer_due = self.closing == Closing::End(Ending::Transfer);
-            self.closing = Closing::NextQuestion;
+            .iter_claims()
+            .any(|(_, payout)| payout == Payout::Cancelling);
+        if is_cancelling {
             self.notices
                 .retain(|notice| *notice != Notice::PayoutOutcome);
+        } else {
+            self.count_question();
         }
-        self.count_question();
+        self.conclude_dialogue(is_cancelling);
+        self.look_up_claim_if_asked();
+        self.name_claim();
         if self.state.has_policy() && self.state.read_back == ReadBack::Accepted {
             self.state.dictations = Default::default();
         }
@@ -55,7 +55,8 @@ impl Step<'_> {
         if matches!(self.closing, Closing::End(_)) {
             self.send_details();
         }
-        let mut sentences = vec![std::mem::take(&mut self.remark)];
+        let mut sentences = std::mem::take(&mut self.preface);
+        sentences.push(std::mem::take(&mut self.remark));
         for &notice in &self.notices {
             if let Some(sentence) = notice.build_sentence(self.state) {
                 sentences.insert(
@@ -82,19 +83,16 @@ impl Step<'_> {
             (_, AnswerKind::Digits) => reply.expect_digits(POLICY_DIGITS as u32),
             (_, kind) => reply.expect_answer(kind),
         };
-        if self.state.read_back == ReadBack::Accepted {
-            reply = (self.build_detail_notes().into_iter()).fold(reply, Reply::with_closing_action);
-        }
+        reply = (self.build_closing_notes().into_iter()).fold(reply, Reply::with_closing_action);
         reply = self.actions.into_iter().fold(reply, Reply::with_action);
-        match payout {
-            Some((action, consent)) if self.cancels_payout => {
-                reply = reply.cancel_action(action, consent)
-            }
-            Some((action, consent)) if requests_consent => {
-                (self.state.payout, self.state.has_stated_offer) = (Payout::Requested, true);
-                reply = reply.request_consent(action, consent);
-            }
-            _ => {}
+        reply = (self.withdrawn_claim_id.into_iter()).fold(reply, Reply::with_withdrawal);
+        if let Some((action, consent)) = cancellation {
+            reply = reply.cancel_action(action, consent);
+        } else if requests_consent
+            && let Some((action, consent)) = self.state.get_claim().and_then(build_payout)
+        {
+            (self.state.payout, self.state.has_stated_offer) = (Payout::Requested, true);
+            reply = reply.request_consent(action, consent);
         }
         if self.state.has_policy() {
             reply = reply.with_label("policy", &self.state.policy_number);
@@ -103,6 +101,22 @@ impl Step<'_> {
             reply = reply.with_label("claim", &claim.claim_id);
         }
         reply
+    }
+
+    /// Starts the statements about a claim with its description, if the caller may mean another.
+    fn name_claim(&mut self) {
+        let index = (self.notices.iter()).position(|notice| {
+            matches!(
+                notice,
+                Notice::Status | Notice::Cover | Notice::PayoutOutcome
+            )
+        });
+        if let Some(index) = index.filter(|_| self.state.has_several_losses)
+            && !self.notices[..index].contains(&Notice::Description)
+        {
+            self.notices.retain(|notice| *notice != Notice::Description);
+            self.notices.insert(index, Notice::Description);
+        }
     }
 
     fn count_question(&mut self) {
@@ -166,7 +180,12 @@ impl Step<'_> {
             (Closing::RepeatRequest, Phase::AwaitingDescription, None) => {
                 ("Could you say that again?", Description)
             }
-            _ if state.payout == Payout::Offered && state.topics.is_empty() => ("", YesNo),
+            _ if state.payout == Payout::Offered && !state.is_awaiting_result() => {
+                let question = state
+                    .get_blocking_doubt()
+                    .map(|doubt| doubt.build_question(state));
+                return (question.unwrap_or_default(), YesNo);
+            }
             (Closing::RepeatRequest, ..) => ("Could you say that again?", Open),
             _ if state.is_awaiting_result() => (ACKNOWLEDGEMENT, Open),
             (_, Phase::AwaitingPolicy, None | Some(Confirmation::Loss(_))) => {

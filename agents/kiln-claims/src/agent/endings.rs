@@ -1,13 +1,13 @@
 //! Emergencies, hang-ups and transfers.
 
-use kiln_agent::Ending;
+use kiln_agent::{Agent, Ending, HeardHistory, Trigger};
 
 use super::compose::TRANSFER_ANNOUNCEMENT;
-use super::numbers::CARD_DIGITS;
-use super::state::{Confirmation, Notice, Payout, Phase};
-use super::{Closing, Step};
+use super::details::redact_text;
+use super::state::{Conclusion, Confirmation, Notice, Payout, Phase};
+use super::{Closing, KinrossAgent, Step};
 use crate::api::NoteKind;
-use crate::language::number::redact_numbers;
+use crate::language::loss::is_loss;
 use crate::language::{Rule, Utterance};
 
 /// Consecutive failed turns after which the call is transferred.
@@ -20,45 +20,94 @@ impl Step<'_> {
         self.remark = "This sounds like an emergency. Please get to safety, hang up and call the \
             emergency services on 999 now. Your claim can wait."
             .into();
-        self.notices.clear();
-        self.state.confirmation = None;
-        self.close_offer();
+        // The caller's next turn gets these, as statements that went unheard.
+        self.state.stated_notices = std::mem::take(&mut self.notices);
         (self.closing, self.is_emergency) = (Closing::Pause, true);
     }
 
-    /// Applies the words with which the caller refused a payout, such as "no, that is too low".
-    pub(super) fn apply_refusal_reason(&mut self) {
-        let utterance = Utterance::parse(&self.input.transcript);
-        if utterance.matches(Rule::Emergency) {
-            self.refer_to_emergency_services();
-        } else if !self.input.has_gap {
-            self.apply_ending(&utterance);
-        }
-    }
-
-    /// Ends the agent's part of the call if `utterance` requires it, and returns whether it does.
-    pub(super) fn apply_ending(&mut self, utterance: &Utterance) -> bool {
+    /// Returns the ending that `utterance` asks for. Call it once for each turn.
+    pub(super) fn find_ending(&mut self, utterance: &Utterance) -> Option<Ending> {
         // A recording with short pauses arrives as one turn.
         let announcements = utterance.iter_matches(Rule::Recording);
         self.state.recording_count +=
             announcements.take(MAX_RECORDING_COUNT as usize).count() as u32;
-        if let Some(kind) = self.find_handover_reason(utterance) {
-            self.hand_over(kind, utterance);
-        } else if utterance.matches(Rule::Transfer) {
-            self.state.transfer_request = redact_numbers(utterance, *CARD_DIGITS.start());
-            self.closing = Closing::End(Ending::Transfer);
-        } else if utterance.matches(Rule::Goodbye)
-            || self.state.recording_count >= MAX_RECORDING_COUNT
-        {
-            if matches!(self.state.payout, Payout::Offered | Payout::Requested) {
-                self.close_offer();
-                self.add_notice(Notice::PayoutOutcome);
-            }
-            self.closing = Closing::End(Ending::HangUp);
+        if utterance.matches(Rule::Transfer) {
+            Some(Ending::Transfer)
         } else {
-            return false;
+            (utterance.matches(Rule::Goodbye) || self.state.recording_count >= MAX_RECORDING_COUNT)
+                .then_some(Ending::HangUp)
         }
-        true
+    }
+
+    /// Ends the agent's part of the call, unless the rest of `utterance` needs an answer first.
+    pub(super) fn apply_ending(&mut self, ending: Ending, utterance: &Utterance) {
+        let state = &*self.state;
+        let has_unassigned_loss = is_loss(utterance)
+            && match state.phase {
+                Phase::ClaimOpen(_) | Phase::OpeningClaim => state.confirmation.is_some(),
+                _ => !self.is_claim_ready(),
+            };
+        if ending == Ending::Transfer {
+            self.state.transfer_request = redact_text(utterance);
+        } else if self.closing == Closing::End(Ending::Transfer) || has_unassigned_loss {
+            return;
+        } else if state.payout == Payout::Offered && utterance.matches(Rule::LeadingYes) {
+            return self.remark = "Before you go, I need a clear yes or no.".into();
+        } else if matches!(state.payout, Payout::Offered | Payout::Requested) {
+            self.add_notice(Notice::PayoutOutcome);
+        }
+        self.closing = Closing::End(ending);
+    }
+
+    /// Keeps the referral, the transfer or the hang-up that a late result follows.
+    pub(super) fn restore_conclusion(&mut self) {
+        let has_transfer_failed = || {
+            self.input
+                .has_heard(&KinrossAgent.prompts().transfer_failed)
+        };
+        match self.state.conclusion {
+            Some(Conclusion::Emergency) => {
+                self.refer_to_emergency_services();
+                self.remark =
+                    "Please call the emergency services on 999 now. Your claim can wait.".into();
+            }
+            Some(Conclusion::Transfer) if !has_transfer_failed() => {
+                self.closing = Closing::End(Ending::Transfer)
+            }
+            Some(Conclusion::HangUp) if self.closing == Closing::NextQuestion => {
+                self.closing = Closing::End(Ending::HangUp)
+            }
+            _ => {}
+        }
+    }
+
+    /// Drops the questions and the offer if the reply ends the dialogue, and delays a hang-up or a
+    /// transfer until each cancellation has an outcome.
+    pub(super) fn conclude_dialogue(&mut self, is_cancelling: bool) {
+        let state = &mut *self.state;
+        if self.is_emergency {
+            (state.is_transfer_due, state.is_hang_up_due) = (false, false);
+        } else if state.is_transfer_due || self.closing == Closing::End(Ending::Transfer) {
+            self.closing = Closing::End(Ending::Transfer);
+        } else if state.is_hang_up_due && self.input.trigger() == Trigger::ActionResult {
+            self.closing = Closing::End(Ending::HangUp);
+        }
+        state.conclusion = match self.closing {
+            _ if self.is_emergency => Some(Conclusion::Emergency),
+            Closing::End(Ending::Transfer) => Some(Conclusion::Transfer),
+            Closing::End(_) => Some(Conclusion::HangUp),
+            _ => None,
+        };
+        state.is_transfer_due = is_cancelling && state.conclusion == Some(Conclusion::Transfer);
+        state.is_hang_up_due = is_cancelling && state.conclusion == Some(Conclusion::HangUp);
+        if state.is_transfer_due || state.is_hang_up_due {
+            (state.conclusion, self.closing) = (None, Closing::NextQuestion);
+        } else if state.conclusion.is_none() {
+            return;
+        }
+        state.topics.clear();
+        state.confirmation = None;
+        self.close_offer();
     }
 
     /// Goes on with a transfer that the caller talked over, unless `utterance` objects or makes a request.
@@ -67,13 +116,14 @@ impl Step<'_> {
         transfer_request: &str,
         utterance: &Utterance,
     ) {
-        let is_interrupted = self.input.heard.last().is_some_and(|reply| {
-            reply.text.ends_with(TRANSFER_ANNOUNCEMENT)
-                && (reply.heard_word_count as usize) < reply.text.split(' ').count()
-        });
+        let is_interrupted = self.input.pending_ending() == Ending::Transfer
+            || self.input.heard.last().is_some_and(|reply| {
+                reply.text.ends_with(TRANSFER_ANNOUNCEMENT)
+                    && (reply.heard_word_count as usize) < reply.text.split(' ').count()
+            });
         if is_interrupted
             && matches!(self.closing, Closing::NextQuestion | Closing::RepeatRequest)
-            && !self.state.is_awaiting_result()
+            && !self.has_new_request()
             && !utterance.matches(Rule::OfferRefusal)
         {
             // "Somebody ... forced the door" is no request, and a gap may hide an objection.
@@ -88,6 +138,14 @@ impl Step<'_> {
                 self.closing = Closing::End(Ending::Transfer);
             }
         }
+    }
+
+    /// Returns whether this turn has asked for something. An ending left no question or offer open.
+    fn has_new_request(&self) -> bool {
+        let state = &*self.state;
+        !state.topics.is_empty()
+            || self.is_claim_ready()
+            || (state.phase == Phase::VerifyingPolicy && !self.actions.is_empty())
     }
 
     pub(super) fn find_handover_reason(&self, utterance: &Utterance) -> Option<NoteKind> {
@@ -120,9 +178,12 @@ impl Step<'_> {
     pub(super) fn hand_over(&mut self, kind: NoteKind, utterance: &Utterance) {
         let blocks_payout = matches!(kind, NoteKind::BankDetails | NoteKind::ThirdParty);
         self.add_note(kind, utterance);
-        // The refusal also keeps an operator from executing an approval that is parked.
-        self.cancels_payout = self.state.payout == Payout::Offered
-            || (blocks_payout && self.state.payout == Payout::Idle);
+        self.cancel_current_payout();
+        if blocks_payout || self.state.get_claim().is_none() {
+            self.cancel_unsent_payouts();
+        }
+        self.state.is_cancellation_due |= self.state.phase == Phase::OpeningClaim;
+        self.is_handover = true;
         self.state.is_payout_blocked |= blocks_payout;
         self.remark = match kind {
             NoteKind::BankDetails => "A person must check your bank details.",

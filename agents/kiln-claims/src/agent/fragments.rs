@@ -39,6 +39,8 @@ impl Step<'_> {
         if is_applied {
             return;
         }
+        // The caller is asked for these words again.
+        self.is_text_stored = true;
         if self.is_unclear_policy_correction(utterance) {
             self.state.phase = Phase::AwaitingPolicy;
         }
@@ -53,6 +55,7 @@ impl Step<'_> {
             return false;
         } else if number.value.len() == POLICY_DIGITS {
             self.apply_policy_number(utterance, &number.value);
+            self.is_text_stored = true;
             return true;
         }
         let words = &utterance.words[number.range.start..];

@@ -3,8 +3,11 @@
 //! A step applies the action results ([`results`]), then the caller's turn ([`turn`]), and then
 //! composes the reply from the new state ([`compose`]). The platform decides on consent.
 
+mod answers;
 mod compose;
+mod details;
 mod dictations;
+mod doubts;
 mod endings;
 mod fragments;
 mod losses;
@@ -12,6 +15,7 @@ mod numbers;
 mod payout;
 mod read_back;
 mod results;
+mod selection;
 mod state;
 mod turn;
 
@@ -44,11 +48,15 @@ impl Agent for KinrossAgent {
             previous_digit_count: state.partial_digits.len(),
             state,
             input,
+            preface: Vec::new(),
             remark: String::new(),
             notices: Vec::new(),
             actions: Vec::new(),
+            withdrawn_claim_id: None,
             closing: Closing::NextQuestion,
-            cancels_payout: false,
+            is_refusal_stored: false,
+            is_text_stored: false,
+            is_handover: false,
             is_emergency: false,
         };
         let is_caller_turn = matches!(input.trigger(), Trigger::Speech | Trigger::Keypad);
@@ -59,9 +67,16 @@ impl Agent for KinrossAgent {
             step.apply_result(result);
         }
         if is_caller_turn {
-            step.apply_turn();
-        } else if !input.transcript.is_empty() {
-            step.apply_refusal_reason();
+            match input.refusal_transcript() {
+                "" => step.apply_turn(),
+                // The turn may be the rest of the refusal's sentence.
+                refusal => step.apply_refusal_reason(&format!("{refusal} {}", input.transcript)),
+            }
+        } else {
+            step.restore_conclusion();
+            if !input.transcript.is_empty() {
+                step.apply_refusal_reason(&input.transcript);
+            }
         }
         step.compose_reply()
     }
@@ -71,14 +86,22 @@ impl Agent for KinrossAgent {
 struct Step<'a> {
     state: &'a mut State,
     input: &'a StepInput,
-    /// The direct response to the caller's words; the reply's first sentence.
+    /// Names the claim of each outcome that the platform says before this reply.
+    preface: Vec<String>,
+    /// The direct response to the caller's words.
     remark: String,
     /// The results that the reply states.
     notices: Vec<Notice>,
     actions: Vec<Action>,
+    /// A claim that was dropped while its offer was open.
+    withdrawn_claim_id: Option<String>,
     closing: Closing,
-    /// The caller refused the payout in words that the platform's grammar did not judge.
-    cancels_payout: bool,
+    /// A result of this step reports a stored refusal of the current claim's payout.
+    is_refusal_stored: bool,
+    /// A description or a note has the words that are being applied.
+    is_text_stored: bool,
+    /// A person must judge the turn, so it opens no claim.
+    is_handover: bool,
     /// The reply refers to the emergency services, so no limit may replace it.
     is_emergency: bool,
     /// The length of the incomplete number before this step.

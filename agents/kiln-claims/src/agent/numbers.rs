@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use kiln_agent::Trigger;
 use kiln_agent::spoken::{Match, find_digit_runs, spell_digits};
 
+use super::doubts::Doubt;
 use super::read_back::ReadBack;
 use super::state::{Notice, Payout, Phase};
 use super::{Step, build_action};
@@ -16,32 +17,90 @@ use crate::language::{Rule, Utterance};
 /// From a national number without its zero to one with an international prefix.
 const PHONE_DIGITS: RangeInclusive<usize> = 10..=14;
 pub(super) const CARD_DIGITS: RangeInclusive<usize> = 15..=19;
+const MAX_MISHEARD_DIGITS: usize = 3;
 const OTHER_NUMBER_RULES: [Rule; 3] = [
     Rule::ContactContext,
     Rule::ReferenceContext,
     Rule::AccountContext,
 ];
 
+/// Returns whether two numbers of one length differ in few enough digits for one to be a mishearing.
+fn are_nearly_equal(left: &str, right: &str) -> bool {
+    std::iter::zip(left.bytes(), right.bytes())
+        .filter(|(left, right)| left != right)
+        .count()
+        <= MAX_MISHEARD_DIGITS
+}
+
 impl Step<'_> {
-    pub(super) fn apply_number(&mut self, utterance: &Utterance, number: &Match<String>) {
-        self.state.partial_digits.clear();
+    /// Applies `number`, and then the words before and after it.
+    pub(super) fn apply_turn_with_number(&mut self, utterance: &Utterance, number: &Match<String>) {
+        let mut confirmation = self.state.confirmation.take();
+        self.apply_number(utterance, number);
+        // Before a policy number, a "yes" or a "no" is about that.
+        confirmation.take_if(|_| self.state.last_number == self.state.policy_number);
+        let is_turn_stored = self.is_text_stored;
+        for range in [
+            0..number.range.start,
+            number.range.end..utterance.words.len(),
+        ] {
+            let text = utterance.get_text(range);
+            let part = Utterance::parse(&text);
+            self.is_text_stored = is_turn_stored;
+            let confirmation = confirmation.take();
+            if !self.is_handover
+                && !confirmation.is_some_and(|confirmation| self.apply_answer(&confirmation, &part))
+            {
+                self.apply_business(&part);
+            }
+            self.keep_unused_words(&part);
+        }
+        self.is_text_stored = true;
+    }
+
+    fn apply_number(&mut self, utterance: &Utterance, number: &Match<String>) {
+        let is_continuation = !std::mem::take(&mut self.state.partial_digits).is_empty();
         let (digits, policy_digits) =
             (number.value.as_str(), find_policy_digits(utterance, number));
         let names_policy = utterance.matches(Rule::PolicyContext);
         let names_phone = utterance.matches_in(Rule::ContactContext, 0..number.range.start);
         let names_reference = utterance.matches(Rule::ReferenceContext);
         let is_bare = utterance.matches_in(Rule::DictationPadding, 0..number.range.start);
-        let is_policy = match self.state.phase {
-            Phase::AwaitingPolicy => names_policy || !names_phone,
-            Phase::VerifyingPolicy | Phase::AwaitingDescription => {
-                names_policy || (is_bare && !names_phone)
+        let is_whole = policy_digits.len() == POLICY_DIGITS;
+        let state = &*self.state;
+        // Unless the caller names it, a number after the policy's may correct that.
+        let may_be_policy = !utterance.matches_any(&OTHER_NUMBER_RULES)
+            && state.last_number == state.policy_number
+            && !digits.starts_with('0');
+        let has_marker = utterance.matches_in(Rule::CorrectionMarker, 0..number.range.start);
+        let is_correction = is_whole
+            && state.phase != Phase::AwaitingPolicy
+            && policy_digits != state.policy_number
+            && (names_policy || !utterance.matches_any(&OTHER_NUMBER_RULES))
+            && !utterance.matches(Rule::SeparateLoss)
+            && (are_nearly_equal(policy_digits, &state.policy_number)
+                || (has_marker && (names_policy || (may_be_policy && !is_continuation))));
+        let is_policy = is_correction
+            || match state.phase {
+                Phase::AwaitingPolicy => names_policy || !names_phone,
+                Phase::VerifyingPolicy | Phase::AwaitingDescription => {
+                    names_policy || (is_bare && !names_phone)
+                }
+                Phase::OpeningClaim | Phase::ClaimOpen(_) => names_policy,
+            };
+        if !is_policy
+            && may_be_policy
+            && (is_whole || has_marker)
+            && !is_continuation
+            && !state.is_policy_unused()
+        {
+            self.add_doubt(Doubt::Policy);
+        }
+        if is_policy && is_whole {
+            if !is_correction || self.reject_policy(utterance) {
+                self.apply_policy_number(utterance, policy_digits);
             }
-            Phase::OpeningClaim | Phase::ClaimOpen(_) => {
-                names_policy && matches!(self.state.payout, Payout::Idle | Payout::Offered)
-            }
-        };
-        if is_policy && policy_digits.len() == POLICY_DIGITS {
-            return self.apply_policy_number(utterance, policy_digits);
+            return;
         } else if self.repair_dictation(utterance) {
             return;
         }
@@ -59,6 +118,8 @@ impl Step<'_> {
             self.discard_policy();
         } else if !is_policy && !names_phone && !is_bare {
             self.apply_detail(utterance);
+        } else if self.state.payout == Payout::Offered && !is_continuation && digits.len() == 1 {
+            self.remark = "I need a clear yes or no.".into();
         } else if digits.len() < POLICY_DIGITS && !digits.is_empty() {
             if is_policy && self.is_unclear_policy_correction(utterance) {
                 self.state.phase = Phase::AwaitingPolicy;
@@ -152,13 +213,14 @@ impl Step<'_> {
         };
         self.actions
             .push(build_action(Operation::LookUpPolicy, &query));
-        if self.state.get_claim().is_some() {
-            self.state.description.clear();
+        // After "I have another claim", the earlier claims stand. Otherwise the number replaces theirs.
+        if self.state.phase != Phase::AwaitingDescription
+            && self.state.phase != Phase::AwaitingPolicy
+        {
+            self.drop_claims();
         }
         self.state.policy_number = number.into();
         self.state.phase = Phase::VerifyingPolicy;
-        self.state.payout = Payout::Idle;
-        self.state.other_claims.clear();
         true
     }
 }

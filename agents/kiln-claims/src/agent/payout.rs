@@ -2,19 +2,46 @@
 
 use kiln_agent::{Action, ActionResult, ActionStatus, Consent, Ending, Template};
 
-use super::state::{Notice, Payout, Phase, Topic};
+use super::state::{Notice, Payout, Topic, push_unique};
 use super::{Closing, Step, build_action};
-use crate::api::{Claim, Operation, Payment};
+use crate::api::{Claim, NoteKind, Operation, Payment};
 use crate::language::{Rule, Utterance};
 
 pub(super) const NOT_PAID: &str = "The offer has not been paid on this call.";
 pub(super) const UNCONFIRMED: &str = "I cannot confirm your payment yet, but we will follow it up.";
+pub(super) const IN_PROGRESS: &str = "Your payment is in progress, and I cannot confirm it yet.";
+pub(super) const CANCELLATION_UNCONFIRMED: &str =
+    "I have your refusal, but I cannot confirm the cancellation yet.";
+
+/// Returns whether the claims system may have, or may yet get, a payout of `claim`.
+pub(super) fn has_payout(claim: &Claim, payout: Payout) -> bool {
+    is_sent(claim, payout) || !matches!(payout, Payout::Idle | Payout::Offered | Payout::Rejected)
+}
+
+/// Returns whether it is too late to cancel the payout of `claim`.
+fn is_sent(claim: &Claim, payout: Payout) -> bool {
+    claim.payment.is_some() || claim.is_payment_pending || payout == Payout::Sent
+}
+
+/// Returns whether the caller may have approved a payout that a cancellation could still stop.
+fn may_be_unsent(claim: &Claim, payout: Payout) -> bool {
+    matches!(payout, Payout::Requested | Payout::Unconfirmed) && !is_sent(claim, payout)
+}
+
+fn is_cancellable(claim: &Claim, payout: Payout) -> bool {
+    claim.offer.is_some()
+        && !is_sent(claim, payout)
+        && !matches!(payout, Payout::Cancelling | Payout::CancellationUnconfirmed)
+}
 
 /// Builds the action that pays the offer of `claim`, and the sentences that the platform says for it.
 ///
 /// The business key is the claim, so a revised offer cannot pay it again.
 pub(super) fn build_payout(claim: &Claim) -> Option<(Action, Consent)> {
-    let offer = claim.offer.as_ref().filter(|_| claim.payment.is_none())?;
+    let offer = claim
+        .offer
+        .as_ref()
+        .filter(|_| claim.payment.is_none() && !claim.is_payment_pending)?;
     let action = build_action(Operation::PayOffer, offer)
         .with_business_key(&claim.claim_id)
         .with_idempotency_key(&offer.offer_id);
@@ -30,6 +57,7 @@ pub(super) fn build_payout(claim: &Claim) -> Option<(Action, Consent)> {
     .with_template(Template::Rejected, NOT_PAID)
     .with_template(Template::Cancelled, format!("Understood. {NOT_PAID}"))
     .with_template(Template::Unconfirmed, UNCONFIRMED)
+    .with_template(Template::CancellationUnconfirmed, CANCELLATION_UNCONFIRMED)
     .with_template(
         Template::Duplicate,
         "That payment had already been requested.",
@@ -38,90 +66,204 @@ pub(super) fn build_payout(claim: &Claim) -> Option<(Action, Consent)> {
     Some((action, consent))
 }
 
+fn get_action_id(result: &ActionResult) -> [u32; 3] {
+    [result.id.turn, result.id.step, result.id.index]
+}
+
 impl Step<'_> {
-    /// Cancels the payout if `utterance` refuses it, and returns whether it does.
-    pub(super) fn apply_payout_refusal(&mut self, utterance: &Utterance) -> bool {
-        let Some(claim) = self.state.get_claim() else {
-            return false;
-        };
-        let has_payout_result = self
-            .input
-            .results
-            .iter()
-            .any(|result| result.tool == Operation::PayOffer.tool_name());
+    pub(super) fn is_payout_refusal(&self, utterance: &Utterance) -> bool {
+        let state = &*self.state;
         let is_offer_open =
-            has_payout_result || matches!(self.state.payout, Payout::Offered | Payout::Requested);
-        if !(utterance.matches(Rule::PaymentRefusal)
-            || (self.state.has_stated_offer && utterance.matches(Rule::Withdrawal))
-            || (is_offer_open && utterance.matches(Rule::OfferRefusal)))
-        {
-            return false;
+            self.has_payout_result() || matches!(state.payout, Payout::Offered | Payout::Requested);
+        state.iter_claims().next().is_some()
+            && (utterance.matches(Rule::PaymentRefusal)
+                || (state.has_stated_offer && utterance.matches(Rule::Withdrawal))
+                || (is_offer_open && utterance.matches(Rule::OfferRefusal)))
+    }
+
+    fn has_payout_result(&self) -> bool {
+        (self.input.results.iter()).any(|result| result.tool == Operation::PayOffer.tool_name())
+    }
+
+    /// Cancels the payout that `utterance` names. If it names none, that is every unsent payout,
+    /// or else the current claim's.
+    pub(super) fn apply_payout_refusal(&mut self, utterance: &Utterance) {
+        let has_unsent_payout = self
+            .state
+            .iter_claims()
+            .any(|(claim, payout)| may_be_unsent(claim, payout));
+        if has_unsent_payout {
+            self.add_note(NoteKind::Request, utterance);
         }
-        if claim.payment.is_some()
-            || matches!(self.state.payout, Payout::Requested | Payout::Unconfirmed)
+        if let Some(claim_id) = self
+            .find_named_claim(utterance)
+            .filter(|_| !self.state.other_claims.is_empty())
+        {
+            self.cancel_payout(&claim_id);
+            if !self.select_claim(utterance) {
+                return self.remark.clear();
+            }
+        } else if has_unsent_payout {
+            self.cancel_unsent_payouts();
+        } else {
+            self.cancel_current_payout();
+        }
+        self.close_offer();
+        if !self.state.due_cancellations.is_empty() {
+            return self.remark.clear();
+        }
+        if self
+            .state
+            .get_claim()
+            .is_some_and(|claim| is_sent(claim, self.state.payout))
         {
             self.remark = "I am sorry, I had already requested that payment.".into();
-            self.add_note(crate::api::NoteKind::Request, utterance);
-        } else if claim.offer.is_some() {
-            self.cancels_payout = true;
-            return true;
+            self.add_note(NoteKind::Request, utterance);
         }
-        if !has_payout_result {
+        if !self.has_payout_result() && self.state.payout != Payout::Cancelling {
             self.add_notice(Notice::PayoutOutcome);
         }
-        true
+    }
+
+    /// The refusal also keeps an operator from executing an earlier call's approval that is parked.
+    pub(super) fn cancel_current_payout(&mut self) {
+        if let Some(claim) = self.state.get_claim().filter(|_| !self.is_refusal_stored) {
+            self.cancel_payout(&claim.claim_id.clone());
+        }
+    }
+
+    pub(super) fn cancel_unsent_payouts(&mut self) {
+        let claims = self
+            .state
+            .iter_claims()
+            .filter(|(claim, payout)| may_be_unsent(claim, *payout));
+        for claim_id in Vec::from_iter(claims.map(|(claim, _)| claim.claim_id.clone())) {
+            self.cancel_payout(&claim_id);
+        }
+    }
+
+    fn cancel_payout(&mut self, claim_id: &str) {
+        if self
+            .state
+            .find_claim_mut(claim_id)
+            .is_some_and(|(claim, payout)| is_cancellable(claim, *payout))
+        {
+            push_unique(&mut self.state.due_cancellations, claim_id.into());
+        }
+    }
+
+    /// Returns the next cancellation that is due. A plan has one, and a result does not name its
+    /// claim, so the next waits for that result.
+    pub(super) fn start_cancellation(&mut self) -> Option<(Action, Consent)> {
+        let state = &mut *self.state;
+        while !state.due_cancellations.is_empty()
+            && state
+                .iter_claims()
+                .all(|(_, payout)| payout != Payout::Cancelling)
+        {
+            let claim_id = state.due_cancellations.remove(0);
+            if let Some((claim, payout)) = state.find_claim_mut(&claim_id)
+                && is_cancellable(claim, *payout)
+            {
+                *payout = Payout::Cancelling;
+                return build_payout(claim);
+            }
+        }
+        None
+    }
+
+    /// Returns the id of the claim that `result` belongs to.
+    ///
+    /// The agent learns an action's id from its first result, and starts no other claim's payout
+    /// before that result.
+    fn find_result_claim(&self, result: &ActionResult) -> Option<String> {
+        let state = &*self.state;
+        let body: serde_json::Value = serde_json::from_str(&result.body).unwrap_or_default();
+        let find_claim = |is_match: &dyn Fn(&Claim, Payout) -> bool| {
+            (state.iter_claims())
+                .find(|(claim, payout)| is_match(claim, *payout))
+                .map(|(claim, _)| &claim.claim_id)
+        };
+        let delayed = state
+            .delayed_payouts
+            .iter()
+            .find(|(id, _)| *id == get_action_id(result));
+        find_claim(&|claim, _| {
+            claim
+                .offer
+                .as_ref()
+                .is_some_and(|offer| body["offer_id"] == offer.offer_id)
+        })
+        .or(delayed.map(|(_, claim_id)| claim_id))
+        .or_else(|| {
+            find_claim(&|_, payout| matches!(payout, Payout::Requested | Payout::Cancelling))
+        })
+        .or_else(|| {
+            find_claim(&|claim, payout| claim.payment.is_none() && has_payout(claim, payout))
+        })
+        .cloned()
     }
 
     pub(super) fn apply_payout_result(&mut self, result: &ActionResult) {
-        let state = &mut *self.state;
-        let payment = serde_json::from_str::<Payment>(&result.body)
-            .ok()
-            .filter(|_| result.status() == ActionStatus::Succeeded);
-        let current_claim = match &mut state.phase {
-            Phase::ClaimOpen(claim) => Some((claim, &mut state.payout)),
-            _ => None,
-        };
-        // A late result may belong to a claim that the caller has since left.
-        let other_claims = state
-            .other_claims
-            .iter_mut()
-            .map(|(claim, payout)| (claim, payout));
-        let Some((claim, payout)) =
-            other_claims
-                .chain(current_claim)
-                .max_by_key(|(claim, payout)| {
-                    let is_paid_offer = claim
-                        .offer
-                        .as_ref()
-                        .zip(payment.as_ref())
-                        .is_some_and(|(offer, payment)| offer.offer_id == payment.offer_id);
-                    (
-                        is_paid_offer,
-                        matches!(payout, Payout::Requested | Payout::Unconfirmed),
-                    )
-                })
-        else {
+        let Some(claim_id) = self.find_result_claim(result) else {
             return;
         };
-        *payout = match result.status() {
-            ActionStatus::Withdrawn => Payout::Offered,
-            ActionStatus::Succeeded | ActionStatus::Refused => Payout::Idle,
-            ActionStatus::Rejected => Payout::Rejected,
-            ActionStatus::Delayed | ActionStatus::Parked | ActionStatus::Duplicate => {
+        let (state, status, id) = (&mut *self.state, result.status(), get_action_id(result));
+        state
+            .delayed_payouts
+            .retain(|(other_id, _)| *other_id != id);
+        if status == ActionStatus::Delayed {
+            state.delayed_payouts.push((id, claim_id.clone()));
+        }
+        let is_current = state
+            .get_claim()
+            .is_some_and(|claim| claim.claim_id == claim_id);
+        let has_several_losses = !state.other_claims.is_empty();
+        let Some((claim, payout)) = state.find_claim_mut(&claim_id) else {
+            return;
+        };
+        if status == ActionStatus::Succeeded && claim.payment.is_none() {
+            claim.payment = serde_json::from_str::<Payment>(&result.body).ok();
+        }
+        let is_paid = claim.payment.is_some();
+        *payout = match (status, *payout) {
+            _ if is_paid => Payout::Idle,
+            (ActionStatus::Refused, _) => Payout::Idle,
+            (ActionStatus::Rejected, _) => Payout::Rejected,
+            (ActionStatus::Duplicate | ActionStatus::Succeeded, _) => Payout::Sent,
+            (ActionStatus::Delayed, _) if result.spoken_text() == CANCELLATION_UNCONFIRMED => {
+                Payout::CancellationUnconfirmed
+            }
+            (ActionStatus::Withdrawn, Payout::Requested | Payout::Unconfirmed) if is_current => {
+                Payout::Offered
+            }
+            (ActionStatus::Withdrawn, Payout::Requested | Payout::Unconfirmed) => Payout::Idle,
+            (ActionStatus::Delayed | ActionStatus::Parked, Payout::Requested) => {
                 Payout::Unconfirmed
             }
-        };
-        claim.payment = claim.payment.take().or(payment);
-        match result.status() {
-            _ if std::mem::take(&mut self.state.is_transfer_due) => {
-                self.closing = Closing::End(Ending::Transfer)
+            (ActionStatus::Withdrawn, Payout::Cancelling) => Payout::CancellationUnconfirmed,
+            // The payout's own result does not settle its cancellation.
+            (ActionStatus::Withdrawn | ActionStatus::Delayed | ActionStatus::Parked, payout) => {
+                payout
             }
+        };
+        if has_several_losses && result.spoken_text.is_some() {
+            push_unique(
+                &mut self.preface,
+                format!("That is for your report: {}.", claim.description),
+            );
+        }
+        self.is_refusal_stored |= is_current && status == ActionStatus::Refused;
+        match status {
             ActionStatus::Rejected => self.closing = Closing::End(Ending::Transfer),
-            ActionStatus::Duplicate => self.request_topic(Topic::Status),
+            ActionStatus::Duplicate if is_current && is_paid => {
+                self.add_notice(Notice::PayoutOutcome)
+            }
+            ActionStatus::Duplicate if is_current => self.request_topic(Topic::Status),
             _ => {}
         }
         // The platform has no sentence for an action that an earlier release of the agent planned.
-        if result.spoken_text.is_none() && result.status() != ActionStatus::Withdrawn {
+        if is_current && result.spoken_text.is_none() && status != ActionStatus::Withdrawn {
             self.add_notice(Notice::PayoutOutcome);
         }
     }

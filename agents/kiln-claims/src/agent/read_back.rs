@@ -9,12 +9,32 @@ use kiln_protocol::UNKNOWN_WORD;
 use serde::{Deserialize, Serialize};
 
 use super::Step;
-use super::state::{Notice, Phase};
+use super::details::{has_content, redact_text};
+use super::doubts::Doubt;
+use super::payout::has_payout;
+use super::state::{Notice, Payout, Phase};
 use super::turn::TOPIC_RULES;
+use crate::api::NoteKind;
 use crate::language::loss::is_loss;
+use crate::language::number::find_dictation;
 use crate::language::{Rule, Utterance};
 
 const MIN_CORRECTION_DIGITS: usize = 3;
+/// A turn that matches none of these, and is no loss or question, may be an objection in unknown words.
+const NEUTRAL_RULES: [Rule; 12] = [
+    Rule::SmallTalk,
+    Rule::Wait,
+    Rule::Repeat,
+    Rule::ClaimRequest,
+    Rule::RecordingQuestion,
+    Rule::IdentityQuestion,
+    Rule::ContactContext,
+    Rule::Disclaimer,
+    Rule::ClaimWithdrawal,
+    Rule::PossibleLoss,
+    Rule::Preamble,
+    Rule::Affirmation,
+];
 
 /// The caller's response to the read-back of the policy number.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -33,6 +53,13 @@ pub(super) enum ReadBack {
 fn may_have_corrected_digits(utterance: &Utterance) -> bool {
     let runs = find_digit_runs(&utterance.words);
     runs.iter().map(|run| run.value.len()).sum::<usize>() >= MIN_CORRECTION_DIGITS
+}
+
+/// Returns whether `utterance` agrees, and has no other word that could qualify that.
+pub(super) fn is_plain_agreement(utterance: &Utterance) -> bool {
+    utterance.matches(Rule::ReadBackAgreement)
+        && !utterance.matches_any(&[Rule::Reservation, Rule::PolicyDoubt])
+        && !has_content(utterance)
 }
 
 /// After "Are you still there?", a "yes" answers that, and a correction may have been taken for noise.
@@ -57,8 +84,12 @@ impl Step<'_> {
         let is_damaged = input.has_gap || input.transcript.contains(UNKNOWN_WORD);
         let may_be_correction = (is_damaged && !has_business)
             || (input.has_gap && !input.is_gap_short())
-            || utterance.matches(Rule::ReadBackObjection)
-            || (may_have_corrected_digits(utterance) && !utterance.matches(Rule::ContactContext));
+            || (utterance.matches(Rule::ReadBackObjection) && !is_plain_agreement(utterance))
+            || (!has_business
+                && !utterance.matches_any(&NEUTRAL_RULES)
+                && !is_plain_agreement(utterance))
+            || (may_have_corrected_digits(utterance)
+                && !utterance.matches_any(&[Rule::ContactContext, Rule::Preamble]));
         self.state.read_back = if may_be_correction {
             ReadBack::Doubted
         } else if answers_read_back && utterance.matches(Rule::ReadBackAgreement) {
@@ -82,12 +113,83 @@ impl Step<'_> {
             .words
             .windows(2)
             .any(|pair| pair == ["policy", "number"]);
-        matches!(
-            self.state.phase,
-            Phase::VerifyingPolicy | Phase::AwaitingDescription
-        ) && self.state.other_claims.is_empty()
+        self.state.is_policy_unused()
             && (names_number || (has_digits && utterance.matches(Rule::CorrectionMarker)))
             && !is_loss(utterance)
+    }
+
+    /// Returns whether `utterance` says that the policy is the wrong one.
+    pub(super) fn is_policy_rejection(&self, utterance: &Utterance) -> bool {
+        let is_refused_read_back = self.state.is_policy_unused()
+            && utterance.matches(Rule::LeadingNo)
+            && utterance.matches(Rule::PolicyDoubt);
+        self.state.phase != Phase::AwaitingPolicy
+            && (is_refused_read_back || utterance.matches(Rule::PolicyRejection))
+    }
+
+    /// Drops the policy, and applies the number and the loss that `utterance` may also have.
+    pub(super) fn apply_policy_rejection(&mut self, utterance: &Utterance) {
+        if !self.reject_policy(utterance) {
+            return;
+        }
+        self.remark = "I am sorry about that, let us try once more.".into();
+        match find_dictation(utterance, "", &self.state.last_number) {
+            Some(number) => self.apply_turn_with_number(utterance, &number),
+            None if is_loss(utterance) => self.apply_loss(utterance),
+            None => self.is_text_stored = true,
+        }
+    }
+
+    /// Drops the policy and its claims, which a note disowns. Returns false, and hands the call over,
+    /// if one of them has a payout.
+    pub(super) fn reject_policy(&mut self, utterance: &Utterance) -> bool {
+        if self
+            .state
+            .iter_policy_claims()
+            .any(|(claim, payout)| has_payout(claim, payout))
+        {
+            self.hand_over(NoteKind::Request, utterance);
+            self.cancel_unsent_payouts();
+            self.state.is_payout_blocked = true;
+            return false;
+        }
+        if !self.state.is_policy_unused() {
+            let text = format!(
+                "[the caller says that this is the wrong policy] {}",
+                redact_text(utterance)
+            );
+            self.actions
+                .extend(self.build_notes(NoteKind::Request, &text));
+        }
+        self.drop_claims();
+        // The details wait for the right policy.
+        self.state.read_back = ReadBack::Doubted;
+        true
+    }
+
+    /// Leaves the policy, and forgets its claims unless they have a payout.
+    pub(super) fn drop_claims(&mut self) {
+        let state = &mut *self.state;
+        if let Some(claim) = state.get_claim() {
+            self.withdrawn_claim_id =
+                (state.payout == Payout::Offered).then(|| claim.claim_id.clone());
+            state.description.clear();
+        }
+        state.suspend_claim(Phase::AwaitingPolicy);
+        (state.other_claims).retain(|(claim, payout)| {
+            claim.policy_number != state.policy_number || has_payout(claim, *payout)
+        });
+        (state.claim_ids).retain(|id| {
+            state
+                .other_claims
+                .iter()
+                .any(|(claim, _)| claim.claim_id == *id)
+        });
+        state.has_several_losses = !state.other_claims.is_empty();
+        state.confirmation = None;
+        if state.other_claims.is_empty() {
+            state.doubts.retain(|doubt| *doubt != Doubt::Policy);
+        }
     }
 
     pub(super) fn discard_policy(&mut self) {

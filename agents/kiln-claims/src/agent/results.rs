@@ -3,8 +3,8 @@
 use kiln_agent::{ActionResult, ActionStatus, Ending, HeardHistory};
 
 use super::state::{Notice, Payout, Phase, Topic, push_unique};
-use super::{Closing, INTRODUCTION, Step};
-use crate::api::{Claim, Operation, Policy, PolicyStatus};
+use super::{Closing, INTRODUCTION, Step, build_action};
+use crate::api::{Claim, ClaimQuery, Operation, Policy, PolicyStatus};
 
 impl Step<'_> {
     /// Adds to the reply each statement that the caller did not hear in full.
@@ -34,6 +34,9 @@ impl Step<'_> {
         let Some(operation) = Operation::from_tool_name(&result.tool) else {
             return;
         };
+        if operation == Operation::LookUpClaim && result.status() != ActionStatus::Delayed {
+            self.state.is_lookup_running = false;
+        }
         let is_usable = match (operation, result.status()) {
             (Operation::PayOffer, _) => return self.apply_payout_result(result),
             // The platform retries these, and parks them for an operator if they fail.
@@ -96,6 +99,7 @@ impl Step<'_> {
                 }
                 *known = Claim {
                     description: std::mem::take(&mut known.description),
+                    policy_number: std::mem::take(&mut known.policy_number),
                     is_existing: known.is_existing,
                     // A lookup that raced the payout may predate the payment.
                     payment: claim.payment.or(known.payment.take()),
@@ -107,11 +111,29 @@ impl Step<'_> {
         self.answer_topics();
     }
 
+    /// Sends the lookup that the caller's questions need. One runs at a time.
+    pub(super) fn look_up_claim_if_asked(&mut self) {
+        if let Some(claim) = self.state.get_claim()
+            && !self.state.topics.is_empty()
+            && !self.state.is_lookup_running
+        {
+            let query = ClaimQuery {
+                claim_id: claim.claim_id.clone(),
+            };
+            self.actions
+                .push(build_action(Operation::LookUpClaim, &query));
+            self.state.is_lookup_running = true;
+        }
+    }
+
     fn answer_topics(&mut self) {
         let Some(claim) = self.state.get_claim() else {
             return;
         };
-        let (is_paid, has_offer) = (claim.payment.is_some(), claim.offer.is_some());
+        let (is_paid, has_offer) = (
+            claim.payment.is_some() || claim.is_payment_pending,
+            claim.offer.is_some(),
+        );
         if is_paid || !has_offer {
             self.close_offer();
         }
@@ -119,7 +141,7 @@ impl Step<'_> {
             match (topic, self.state.payout) {
                 (Topic::Cover, _) => self.add_notice(Notice::Cover),
                 _ if is_paid => self.add_notice(Notice::PayoutOutcome),
-                (_, Payout::Requested | Payout::Unconfirmed | Payout::Rejected) => {
+                (_, payout) if !matches!(payout, Payout::Idle | Payout::Offered) => {
                     self.add_notice(Notice::PayoutOutcome)
                 }
                 (Topic::Payout, _) if self.state.is_payout_blocked => {
@@ -145,9 +167,12 @@ impl Step<'_> {
             }
             (Operation::OpenClaim, Phase::OpeningClaim) => {
                 self.state.phase = Phase::AwaitingDescription;
-                self.state.description.clear();
+                let description = std::mem::take(&mut self.state.description);
+                self.append_detail(&description);
             }
-            (Operation::LookUpClaim, Phase::ClaimOpen(_)) => self.state.topics.clear(),
+            (Operation::LookUpClaim, Phase::ClaimOpen(_)) if !self.state.topics.is_empty() => {
+                self.state.topics.clear()
+            }
             _ => return,
         }
         self.remark = "I am sorry, our claims system could not complete that request.".into();

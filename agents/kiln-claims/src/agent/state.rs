@@ -3,10 +3,12 @@
 use kiln_agent::spoken::spell_digits;
 use serde::{Deserialize, Serialize};
 
-use super::INTRODUCTION;
 use super::dictations::Dictations;
+use super::doubts::Doubt;
 use super::read_back::ReadBack;
+use super::{INTRODUCTION, payout};
 use crate::api::{Claim, ClaimStatus, is_default};
+use crate::language::loss::summarize_loss;
 
 /// The dialogue state. It is sent with every attempt, so default values are omitted.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -29,12 +31,21 @@ pub struct State {
     /// The description of a loss that has no claim of its own yet.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) description: String,
+    /// A second loss in the description of the claim that is being opened.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) next_description: String,
     /// The caller talked over the current claim's description, so cannot yet say that a loss differs.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) is_description_unheard: bool,
     /// The yes-or-no question that ended the last reply.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) confirmation: Option<Confirmation>,
+    /// The question about a separate loss has been asked a second time.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) is_confirmation_repeated: bool,
+    /// A lookup of a claim has no outcome yet.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) is_lookup_running: bool,
     /// The questions that the next copy of the claim answers.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) topics: Vec<Topic>,
@@ -43,12 +54,36 @@ pub struct State {
     /// This call's claims other than the current one.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) other_claims: Vec<(Claim, Payout)>,
+    /// The ids of this call's claims in the order of their opening, once it has had two.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) claim_ids: Vec<String>,
+    /// The caller may mean another loss, so each statement about a claim names it.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) has_several_losses: bool,
+    /// The turn, step and index of each payout action that was reported as delayed, and its claim.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) delayed_payouts: Vec<([u32; 3], String)>,
+    /// The ids of the claims whose payout has yet to be cancelled.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) due_cancellations: Vec<String>,
+    /// The caller objected while the claim was being opened, so its payout is cancelled once it is.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) is_cancellation_due: bool,
+    /// What the caller must confirm before an offer.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) doubts: Vec<Doubt>,
     /// The caller's identity or bank details are in doubt, so only a person may pay.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) is_payout_blocked: bool,
     /// The call is transferred once the payout's cancellation has an outcome.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) is_transfer_due: bool,
+    /// Likewise, the agent hangs up.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) is_hang_up_due: bool,
+    /// How the agent ended its reply to the caller's last turn. Later results do not change it.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) conclusion: Option<Conclusion>,
     /// The last turn, if it asked for a person. The next turn may be the rest of its sentence.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) transfer_request: String,
@@ -83,11 +118,55 @@ pub struct State {
 
 impl State {
     pub(super) fn is_awaiting_result(&self) -> bool {
-        match self.phase {
-            Phase::AwaitingPolicy | Phase::AwaitingDescription => false,
-            Phase::VerifyingPolicy | Phase::OpeningClaim => true,
-            Phase::ClaimOpen(_) => self.payout == Payout::Requested || !self.topics.is_empty(),
+        self.is_awaiting_payout()
+            || match self.phase {
+                Phase::AwaitingPolicy | Phase::AwaitingDescription => false,
+                Phase::VerifyingPolicy | Phase::OpeningClaim => true,
+                Phase::ClaimOpen(_) => !self.topics.is_empty(),
+            }
+    }
+
+    pub(super) fn is_awaiting_payout(&self) -> bool {
+        (self.iter_claims())
+            .any(|(_, payout)| matches!(payout, Payout::Requested | Payout::Cancelling))
+    }
+
+    /// Returns the current claim, if any, and then the others from the most recently discussed.
+    pub(super) fn iter_claims(&self) -> impl Iterator<Item = (&Claim, Payout)> {
+        let others = self
+            .other_claims
+            .iter()
+            .rev()
+            .map(|(claim, payout)| (claim, *payout));
+        self.get_claim()
+            .map(|claim| (claim, self.payout))
+            .into_iter()
+            .chain(others)
+    }
+
+    /// Returns the claims on [`Self::policy_number`].
+    pub(super) fn iter_policy_claims(&self) -> impl Iterator<Item = (&Claim, Payout)> {
+        self.iter_claims()
+            .filter(|(claim, _)| claim.policy_number == self.policy_number)
+    }
+
+    pub(super) fn find_claim_mut(&mut self, claim_id: &str) -> Option<(&mut Claim, &mut Payout)> {
+        match &mut self.phase {
+            Phase::ClaimOpen(claim) if claim.claim_id == claim_id => {
+                Some((claim, &mut self.payout))
+            }
+            _ => (self.other_claims.iter_mut())
+                .find(|(claim, _)| claim.claim_id == claim_id)
+                .map(|(claim, payout)| (claim, payout)),
         }
+    }
+
+    /// Returns whether the policy is known or being looked up, and no claim has been requested on it.
+    pub(super) fn is_policy_unused(&self) -> bool {
+        matches!(
+            self.phase,
+            Phase::VerifyingPolicy | Phase::AwaitingDescription
+        ) && self.iter_policy_claims().next().is_none()
     }
 
     pub(super) fn has_policy(&self) -> bool {
@@ -105,24 +184,36 @@ impl State {
         }
     }
 
-    /// Moves the current claim to `other_claims`, and enters `phase`.
+    /// Moves the current claim to `other_claims`, drops the questions about it, and enters `phase`.
     pub(super) fn suspend_claim(&mut self, phase: Phase) {
         if let Phase::ClaimOpen(claim) = std::mem::replace(&mut self.phase, phase) {
-            self.other_claims
-                .push((claim, std::mem::take(&mut self.payout)));
+            push_unique(&mut self.claim_ids, claim.claim_id.clone());
+            let payout = match std::mem::take(&mut self.payout) {
+                Payout::Offered => Payout::Idle,
+                payout => payout,
+            };
+            self.other_claims.push((claim, payout));
+            self.topics.clear();
+            self.has_several_losses = true;
         }
     }
 
-    /// Makes `other_claims[index]` the current claim.
+    /// Makes `other_claims[index]` the current claim, and its policy the call's.
     pub(super) fn resume_claim(&mut self, index: usize) {
         let (claim, payout) = self.other_claims.remove(index);
+        self.policy_number.clone_from(&claim.policy_number);
         self.suspend_claim(Phase::ClaimOpen(claim));
-        self.payout = if payout == Payout::Offered {
-            Payout::Idle
-        } else {
-            payout
-        };
+        self.topics.clear();
+        (self.payout, self.read_back) = (payout, ReadBack::Accepted);
     }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Conclusion {
+    Emergency,
+    HangUp,
+    Transfer,
 }
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -174,11 +265,17 @@ pub(super) enum Payout {
     /// The next reply that awaits nothing else asks for consent.
     #[serde(alias = "interrupted")]
     Offered,
-    /// The platform has the request or the cancellation, and will report its outcome.
+    /// The platform has the request, and will report its outcome.
     #[serde(alias = "committed")]
     Requested,
-    /// The outcome is unknown; the action is being retried, is parked or belongs to another call.
+    /// The caller approved and the outcome is unknown. The payout may still be unsent.
     Unconfirmed,
+    /// The platform has the cancellation, and will report its outcome.
+    Cancelling,
+    /// The platform has yet to store the caller's refusal.
+    CancellationUnconfirmed,
+    /// This call or another has sent the payout, and its outcome is unknown.
+    Sent,
     /// The claims system refused the payment.
     Rejected,
 }
@@ -194,6 +291,7 @@ pub(super) enum Notice {
     PolicyNotHeld,
     ClaimOpened,
     Description,
+    OtherLoss,
     Status,
     Cover,
     PayoutOutcome,
@@ -222,6 +320,9 @@ impl Notice {
             (Self::Description, _) if !claim.description.is_empty() => {
                 format!("You reported: {}.", claim.description)
             }
+            (Self::OtherLoss, _) if state.confirmation == Some(Confirmation::SeparateLoss) => {
+                format!("You also said: {}.", summarize_loss(&state.description))
+            }
             (Self::Status, _) => match (claim.status, &claim.offer) {
                 (ClaimStatus::Accepted, Some(_)) => {
                     "Your claim has been accepted, and has an offer."
@@ -245,11 +346,16 @@ impl Notice {
                     payment.amount, payment.reference
                 )
             }
+            (Self::PayoutOutcome, None) if claim.is_payment_pending => payout::IN_PROGRESS.into(),
             (Self::PayoutOutcome, None) => match state.payout {
-                Payout::Requested | Payout::Unconfirmed => super::payout::UNCONFIRMED.into(),
-                Payout::Idle | Payout::Rejected => super::payout::NOT_PAID.into(),
+                Payout::Requested | Payout::Unconfirmed | Payout::Sent => payout::UNCONFIRMED,
+                Payout::Cancelling | Payout::CancellationUnconfirmed => {
+                    payout::CANCELLATION_UNCONFIRMED
+                }
+                Payout::Idle | Payout::Rejected => payout::NOT_PAID,
                 Payout::Offered => return None,
-            },
+            }
+            .into(),
             _ => return None,
         })
     }

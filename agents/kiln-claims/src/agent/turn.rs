@@ -2,11 +2,13 @@
 
 use kiln_agent::{Ending, HeardHistory, Trigger};
 
+use super::details::has_content;
+use super::selection::has_claim_reference;
 use super::state::{Confirmation, Notice, Payout, Phase, Topic, push_unique};
-use super::{Closing, Step, build_action};
-use crate::api::{ClaimQuery, NoteKind, Operation};
+use super::{Closing, Step};
+use crate::api::NoteKind;
 use crate::language::loss::is_loss;
-use crate::language::number::find_dictation;
+use crate::language::number::{POLICY_DIGITS, find_dictation};
 use crate::language::{Rule, Utterance};
 
 pub(super) const TOPIC_RULES: [(Rule, Topic); 3] = [
@@ -38,8 +40,18 @@ impl Step<'_> {
             .map(|_| self.state.description.clone());
         let utterance = Utterance::parse(text);
         let transfer_request = std::mem::take(&mut self.state.transfer_request);
-        let is_accepted = self.accept_read_back(&utterance);
-        if (is_accepted || self.state.needs_read_back())
+        self.state.is_confirmation_repeated &= self.state.confirmation.is_some();
+        let is_doubt_answer = !utterance.matches(Rule::Emergency)
+            && self
+                .find_asked_doubt()
+                .is_some_and(|doubt| self.apply_doubt_answer(doubt, &utterance));
+        if !is_doubt_answer {
+            self.record_doubts(&utterance, None);
+        }
+        let is_accepted = !is_doubt_answer && self.accept_read_back(&utterance);
+        if is_doubt_answer {
+            // The offer or the ending follows.
+        } else if (is_accepted || self.state.needs_read_back())
             && self.state.confirmation.is_none()
             && !self.input.has_gap
             && utterance.matches(Rule::Affirmation)
@@ -53,6 +65,7 @@ impl Step<'_> {
         } else {
             self.apply_utterance(&utterance);
         }
+        self.keep_unused_words(&utterance);
         self.resume_interrupted_transfer(&transfer_request, &utterance);
         // "That is a different loss" refers only to the previous turn, or to an open question.
         if self.state.get_claim().is_some()
@@ -61,45 +74,91 @@ impl Step<'_> {
         {
             self.state.description.clear();
         }
-        self.state.stated_notices.clear();
+        if !self.is_emergency {
+            self.state.stated_notices.clear();
+        }
         if self.state.has_policy() && self.state.failure_count == failure_count {
             self.state.failure_count = 0;
         }
     }
 
+    /// Applies the words with which the caller refused a payout, such as "no, that is too low".
+    pub(super) fn apply_refusal_reason(&mut self, text: &str) {
+        let utterance = Utterance::parse(text);
+        self.record_doubts(&utterance, None);
+        if utterance.matches(Rule::Emergency) {
+            self.refer_to_emergency_services();
+        } else if !self.input.has_gap && !self.apply_overriding_request(&utterance, false) {
+            self.apply_content(&utterance);
+            self.apply_topics(&utterance);
+            self.state.topics.retain(|topic| *topic != Topic::Payout);
+        }
+        self.keep_unused_words(&utterance);
+    }
+
     fn apply_utterance(&mut self, utterance: &Utterance) {
         let is_typed = self.input.trigger() == Trigger::Keypad;
-        let number = find_dictation(
-            utterance,
-            &self.state.partial_digits,
-            &self.state.last_number,
-        );
         if utterance.matches(Rule::Emergency) {
             return self.refer_to_emergency_services();
         } else if self.input.has_gap {
             return self.apply_fragment(utterance);
         } else if is_typed && self.state.partial_digits.is_empty() && utterance.words == ["0"] {
+            self.is_text_stored = true;
             return self.closing = Closing::End(Ending::Transfer);
-        } else if self.apply_ending(utterance) || self.apply_payout_refusal(utterance) {
+        } else if self.apply_overriding_request(utterance, self.is_payout_refusal(utterance)) {
             return;
         }
-        let Some(number) = number else {
-            return self.apply_words(utterance);
-        };
-        self.state.confirmation = None;
-        self.apply_number(utterance, &number);
-        for range in [
-            0..number.range.start,
-            number.range.end..utterance.words.len(),
-        ] {
-            self.apply_business(&Utterance::parse(&utterance.get_text(range)));
+        match find_dictation(
+            utterance,
+            &self.state.partial_digits,
+            &self.state.last_number,
+        ) {
+            Some(number) => self.apply_turn_with_number(utterance, &number),
+            None => self.apply_words(utterance),
+        }
+    }
+
+    /// Applies a turn that needs a person, rejects the policy, refuses the payout or ends the call,
+    /// together with its content. Returns whether `utterance` is one.
+    fn apply_overriding_request(&mut self, utterance: &Utterance, is_refusal: bool) -> bool {
+        let ending = self.find_ending(utterance);
+        if let Some(kind) = self.find_handover_reason(utterance) {
+            self.hand_over(kind, utterance);
+            return true;
+        } else if self.is_policy_rejection(utterance) {
+            self.apply_policy_rejection(utterance);
+        } else if is_refusal {
+            self.state.confirmation = None;
+            self.apply_content(utterance);
+            self.apply_payout_refusal(utterance);
+        } else if ending.is_some() {
+            let confirmation = self.state.confirmation.take();
+            if !confirmation.is_some_and(|confirmation| self.apply_answer(&confirmation, utterance))
+            {
+                self.apply_content(utterance);
+            }
+        } else {
+            return false;
+        }
+        if let Some(ending) = ending {
+            self.apply_ending(ending, utterance);
+        }
+        true
+    }
+
+    /// Applies the whole number or the loss beside a request. Any other words become a detail.
+    fn apply_content(&mut self, utterance: &Utterance) {
+        match find_dictation(utterance, "", "").filter(|number| number.value.len() >= POLICY_DIGITS)
+        {
+            Some(number) => self.apply_turn_with_number(utterance, &number),
+            None => drop(self.apply_losses(utterance)),
         }
     }
 
     /// Applies a turn without a number.
     fn apply_words(&mut self, utterance: &Utterance) {
         if self.repair_dictation(utterance) {
-            return;
+            return self.is_text_stored = true;
         } else if utterance.is_unintelligible() {
             self.state.partial_digits.clear();
             return self.reject_turn("I am sorry, I did not catch all of those words.");
@@ -109,10 +168,26 @@ impl Step<'_> {
         if confirmation
             .as_ref()
             .is_some_and(|confirmation| self.apply_answer(confirmation, utterance))
-            || self.apply_business(utterance)
         {
             return;
         }
+        let unassigned_loss = (confirmation == Some(Confirmation::SeparateLoss))
+            .then(|| self.state.description.clone());
+        if !self.apply_business(utterance) {
+            self.apply_remark(utterance, confirmation, partial_digits);
+        }
+        if let Some(description) = unassigned_loss {
+            self.repeat_separate_loss_question(description);
+        }
+    }
+
+    /// Applies a turn without business. `confirmation` and `partial_digits` outlast an aside.
+    fn apply_remark(
+        &mut self,
+        utterance: &Utterance,
+        confirmation: Option<Confirmation>,
+        partial_digits: String,
+    ) {
         if self.apply_aside(utterance) {
             (self.state.confirmation, self.state.partial_digits) = (confirmation, partial_digits);
         } else if utterance.matches(Rule::OtherService) {
@@ -136,10 +211,23 @@ impl Step<'_> {
 
     /// Applies the losses and the questions about a claim in `utterance`. Returns whether it has any.
     pub(super) fn apply_business(&mut self, utterance: &Utterance) -> bool {
+        let has_loss = self.apply_losses(utterance);
+        let is_separate = utterance.matches(Rule::SeparateLoss) && has_loss;
+        let has_topic = match is_separate {
+            true => self.request_topics(utterance),
+            false => self.apply_topics(utterance),
+        };
+        has_loss || has_topic
+    }
+
+    /// Applies a loss, or the statement that there is a separate one. Returns whether there is either.
+    fn apply_losses(&mut self, utterance: &Utterance) -> bool {
         let has_loss = is_loss(utterance);
         let is_separate = self.state.get_claim().is_some()
             && utterance.matches(Rule::SeparateLoss)
-            && !utterance.matches(Rule::SameLoss);
+            && !utterance.matches(Rule::SameLoss)
+            // "The second claim" is one that the call already has.
+            && self.find_named_claim(utterance).is_none_or(|_| has_loss || !has_claim_reference(utterance));
         if is_separate {
             // "I have another claim" announces a loss instead of referring to the last one.
             if !utterance.matches(Rule::LossReference) {
@@ -149,42 +237,30 @@ impl Step<'_> {
         } else if has_loss {
             self.apply_loss(utterance);
         }
-        let mut has_topic = false;
-        for (rule, topic) in TOPIC_RULES {
-            if utterance.matches(rule) {
-                has_topic = true;
-                if is_separate || self.select_claim(utterance) {
-                    self.request_topic(topic);
-                }
-            }
-        }
-        is_separate || has_loss || has_topic
+        is_separate || has_loss
     }
 
-    /// Applies `utterance` as the answer to `confirmation`. Returns whether it is one.
-    fn apply_answer(&mut self, confirmation: &Confirmation, utterance: &Utterance) -> bool {
-        let is_yes = utterance.matches(Rule::Affirmation);
-        if !is_yes && !utterance.matches(Rule::Denial) && !utterance.matches(Rule::SameLoss) {
-            return false;
+    /// Applies the questions in `utterance` to the claim that it means. Returns whether it has any.
+    pub(super) fn apply_topics(&mut self, utterance: &Utterance) -> bool {
+        let has_topic = TOPIC_RULES.iter().any(|(rule, _)| utterance.matches(*rule));
+        // "And the first one?" asks about that claim.
+        let is_follow_up = !self.state.other_claims.is_empty()
+            && self.find_named_claim(utterance).is_some()
+            && (utterance.matches(Rule::FollowUp) || !has_content(utterance));
+        if (has_topic || is_follow_up)
+            && self.select_claim(utterance)
+            && !self.request_topics(utterance)
+        {
+            self.request_topic(Topic::Status);
         }
-        match confirmation {
-            _ if !self
-                .input
-                .has_heard_before_turn(confirmation.get_question()) =>
-            {
-                self.state.confirmation = Some(confirmation.clone())
-            }
-            Confirmation::Loss(description) if is_yes => {
-                self.state.description.clone_from(description)
-            }
-            Confirmation::SeparateLoss if is_yes => self.apply_separate_loss(None),
-            Confirmation::Transfer if is_yes => self.closing = Closing::End(Ending::Transfer),
-            _ => {
-                self.state.description.clear();
-                self.remark = "Understood, thank you for making that clear.".into();
-            }
-        }
-        true
+        has_topic || is_follow_up
+    }
+
+    fn request_topics(&mut self, utterance: &Utterance) -> bool {
+        let rules = TOPIC_RULES
+            .iter()
+            .filter(|(rule, _)| utterance.matches(*rule));
+        rules.map(|(_, topic)| self.request_topic(*topic)).count() > 0
     }
 
     /// Answers a remark about the conversation itself. Returns whether `utterance` is one.
@@ -214,9 +290,7 @@ impl Step<'_> {
             _ if !is_correction && self.input.has_heard_before_turn("anything else") => {
                 self.closing = Closing::End(Ending::HangUp)
             }
-            Phase::VerifyingPolicy | Phase::AwaitingDescription
-                if self.state.other_claims.is_empty() && (is_correction || follows_read_back) =>
-            {
+            _ if self.state.is_policy_unused() && (is_correction || follows_read_back) => {
                 self.state.phase = Phase::AwaitingPolicy;
                 self.remark = "I am sorry about that, let us try once more.".into();
             }
@@ -239,19 +313,14 @@ impl Step<'_> {
             Some(_) if topic == Topic::Payout && self.state.payout == Payout::Offered => {
                 return self.remark.clear();
             }
-            Some(claim) if self.state.topics.is_empty() => {
-                let query = ClaimQuery {
-                    claim_id: claim.claim_id.clone(),
-                };
-                self.actions
-                    .push(build_action(Operation::LookUpClaim, &query));
+            Some(_) => {
                 self.remark.clear();
                 self.state.confirmation = None;
             }
             None if self.state.description.is_empty() => {
                 self.remark = "I will come to that once your claim is open.".into()
             }
-            _ => {}
+            None => {}
         }
         push_unique(&mut self.state.topics, topic);
     }

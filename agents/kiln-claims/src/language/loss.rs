@@ -62,11 +62,40 @@ pub(crate) fn have_different_causes(first: &str, second: &str) -> bool {
         && !std::iter::zip(first, second).any(|(left, right)| left && right)
 }
 
+/// Splits `description` at the first clause that starts a loss with another cause.
+pub(crate) fn split_losses(description: &str) -> Option<(String, String)> {
+    let utterance = Utterance::parse(description);
+    if PERILS
+        .iter()
+        .filter(|peril| utterance.matches(**peril))
+        .count()
+        < 2
+    {
+        return None;
+    }
+    let word_count = utterance.words.len();
+    let mut boundaries = utterance
+        .iter_matches(Rule::ClauseStart)
+        .map(|range| range.start);
+    boundaries.find_map(|index| {
+        let (first, second) = (
+            utterance.get_text(0..index),
+            utterance.get_text(index..word_count),
+        );
+        let are_losses = || {
+            [&first, &second]
+                .iter()
+                .all(|text| is_loss(&Utterance::parse(text)))
+        };
+        (have_different_causes(&first, &second) && are_losses()).then_some((first, second))
+    })
+}
+
 /// Counts the items and causes in `utterance` that `description` also names.
 pub(crate) fn count_shared_subjects(utterance: &Utterance, description: &str) -> usize {
     let description = Utterance::parse(description);
     let items = utterance
-        .iter_matches(Rule::PossibleLoss)
+        .iter_matches(Rule::Property)
         .filter(|range| description.words.contains(&utterance.words[range.start]));
     items.count()
         + PERILS

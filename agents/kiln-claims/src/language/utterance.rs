@@ -11,6 +11,7 @@ const GRAMMAR: &str = concat!(
     include_str!("words.grammar"),
     include_str!("losses.grammar"),
     include_str!("requests.grammar"),
+    include_str!("doubts.grammar"),
 );
 /// A longer turn is matched in overlapping windows, each with a placeholder word at its cut ends.
 const WINDOW_WORDS: usize = MAX_WORD_COUNT - 2;
@@ -43,7 +44,11 @@ define_rules! {
     DictationPadding = dictation_padding, ClauseStart = clause_start, Question = question, NoteRequest = note_request, Wish = wish,
     NoClaimRequest = no_claim_request, ItemPayout = item_payout, Withdrawal = withdrawal,
     SensitiveSubject = sensitive_subject, ReadBackAgreement = read_back_agreement,
-    ReadBackObjection = read_back_objection,
+    ReadBackObjection = read_back_objection, LeadingYes = leading_yes, LeadingNo = leading_no,
+    Reservation = reservation, PolicyDoubt = policy_doubt, PolicyRejection = policy_rejection,
+    AccountDoubt = account_doubt, HolderDoubt = holder_doubt, Preamble = preamble,
+    FunctionWord = function_word, FirstClaim = first_claim, SecondClaim = second_claim,
+    ThirdClaim = third_claim, LastClaim = last_claim, OtherClaim = other_claim, FollowUp = follow_up, Property = property,
 }
 
 fn get_pattern(rule: Rule) -> &'static Pattern {
@@ -102,6 +107,21 @@ impl<'a> Utterance<'a> {
         self.windows
             .iter()
             .any(|(_, input)| get_pattern(rule).is_match(input))
+    }
+
+    pub(crate) fn matches_any(&self, rules: &[Rule]) -> bool {
+        rules.iter().any(|rule| self.matches(*rule))
+    }
+
+    /// Returns whether a word is outside every match of `rules`.
+    pub(crate) fn has_unmatched_word(&self, rules: &[Rule]) -> bool {
+        let mut is_matched = Vec::from_iter(self.words.iter().map(|word| word == UNKNOWN_WORD));
+        for range in rules.iter().flat_map(|rule| self.iter_matches(*rule)) {
+            // A match may include the placeholder after a window.
+            is_matched[range.start.min(self.words.len())..range.end.min(self.words.len())]
+                .fill(true);
+        }
+        is_matched.contains(&false)
     }
 
     /// Returns whether `rule` matches the words in `range`, taken by themselves.

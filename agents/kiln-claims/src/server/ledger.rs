@@ -43,13 +43,26 @@ pub(super) struct Ledger {
     durable_length: watch::Sender<u64>,
 }
 
+/// Creates `directory` and its missing ancestors. Returns the directories that must be synced for a
+/// new file in it to be durable: itself, and the parent of each created directory.
+fn create_directories(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let directory = std::path::absolute(directory)?;
+    let missing_count = directory
+        .ancestors()
+        .take_while(|path| !path.exists())
+        .count();
+    std::fs::create_dir_all(&directory)?;
+    let paths = directory.ancestors().take(missing_count + 1);
+    Ok(paths.map(Path::to_path_buf).collect())
+}
+
 impl Ledger {
     /// Opens or creates the ledger in `directory` and passes each stored entry to `apply_entry`.
     pub(super) fn open(
         directory: &Path,
         mut apply_entry: impl FnMut(&LedgerEntry),
     ) -> io::Result<Self> {
-        std::fs::create_dir_all(directory)?;
+        let unsynced_directories = create_directories(directory)?;
         let path = directory.join(FILE_NAME);
         let file = File::options()
             .read(true)
@@ -68,7 +81,9 @@ impl Ledger {
         // An unterminated last line is a torn write, for which no response was sent.
         file.set_len(length)?;
         file.sync_all()?;
-        File::open(directory)?.sync_all()?;
+        for path in unsynced_directories {
+            File::open(path)?.sync_all()?;
+        }
         Ok(Self {
             path,
             file: Arc::new(file),
@@ -201,4 +216,23 @@ fn read_entry(reader: &mut impl BufRead, offset: &mut u64) -> io::Result<Option<
     })?;
     *offset += line.len() as u64;
     Ok(Some(entry))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn parent_of_each_created_directory_is_synced() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("data/claims");
+        let expected = [
+            directory.clone(),
+            root.path().join("data"),
+            root.path().into(),
+        ];
+        assert_eq!(super::create_directories(&directory).unwrap(), expected);
+        assert_eq!(
+            super::create_directories(&directory).unwrap(),
+            expected[..1]
+        );
+    }
 }

@@ -8,7 +8,7 @@ use kiln_agent::{
 use kiln_claims::tools::{build_request, parse_response};
 use kiln_claims::{HeardReply, KinrossAgent, StandIn, classify_reply};
 use kiln_consent::Script;
-use kiln_protocol::dialogue;
+use kiln_protocol::dialogue::{self, ActionId};
 
 pub const POLICY_WORDS: &str = "four one five five five zero one two three four";
 
@@ -22,6 +22,11 @@ pub struct Conversation {
     pub plan: Plan,
     pub replies: Vec<String>,
     pub pending_actions: VecDeque<dialogue::Action>,
+    /// For each of `pending_actions`, its id and whether it is a cancellation.
+    pending_ids: VecDeque<(ActionId, bool)>,
+    action_count: u32,
+    /// The arguments of every note so far, except the closing ones.
+    notes: Vec<String>,
 }
 
 impl Conversation {
@@ -34,6 +39,9 @@ impl Conversation {
             plan: Plan::default(),
             replies: Vec::new(),
             pending_actions: VecDeque::new(),
+            pending_ids: VecDeque::new(),
+            action_count: 0,
+            notes: Vec::new(),
         }
     }
 
@@ -56,6 +64,7 @@ impl Conversation {
             input: build_first_input(),
             plan: Plan::default(),
             pending_actions: VecDeque::new(),
+            pending_ids: VecDeque::new(),
             ..self
         }
     }
@@ -73,8 +82,10 @@ impl Conversation {
     /// Ends the oldest action with `status` without sending it. The next step gets the result.
     pub fn queue_result(&mut self, status: ActionStatus, body: String) {
         let tool = self.pending_actions[0].tool.clone();
+        let (id, _) = self.pending_ids[0];
         if status != ActionStatus::Delayed {
             self.pending_actions.pop_front();
+            self.pending_ids.pop_front();
         }
         self.input.results.push(ActionResult {
             spoken_text: self
@@ -85,8 +96,25 @@ impl Conversation {
             tool,
             status: status.into(),
             body,
+            id,
             ..Default::default()
         });
+    }
+
+    /// Moves the oldest action to the end of the queue.
+    pub fn defer_action(&mut self) {
+        self.pending_actions.rotate_left(1);
+        self.pending_ids.rotate_left(1);
+    }
+
+    fn push_action(&mut self, action: &dialogue::Action, is_cancellation: bool) {
+        self.action_count += 1;
+        let id = ActionId {
+            turn: self.action_count,
+            ..Default::default()
+        };
+        self.pending_actions.push_back(action.clone());
+        self.pending_ids.push_back((id, is_cancellation));
     }
 
     pub fn report_status(&mut self, status: ActionStatus) -> HeardReply {
@@ -94,8 +122,14 @@ impl Conversation {
         self.run_step(Trigger::ActionResult, "")
     }
 
-    /// Sends the oldest action to the claims system and reports its result.
+    /// Sends the oldest action to the claims system, unless it is a cancellation, and reports its result.
     pub fn finish_action(&mut self) -> HeardReply {
+        if self.pending_ids[0].1 {
+            return self.report_status(match self.count_facts("payout") {
+                0 => ActionStatus::Refused,
+                _ => ActionStatus::Duplicate,
+            });
+        }
         let action = self.pending_actions[0].clone();
         self.request_count += 1;
         let request = build_request(ToolCall {
@@ -113,6 +147,23 @@ impl Conversation {
             outcome => panic!("{outcome:?}"),
         }
         self.run_step(Trigger::ActionResult, "")
+    }
+
+    /// Returns the notes that the claims system would have if the call ended now.
+    pub fn join_notes(&self) -> String {
+        let closing_notes = self
+            .plan
+            .closing_actions
+            .iter()
+            .map(|action| &action.arguments);
+        String::from_iter(self.notes.iter().chain(closing_notes).map(String::as_str))
+    }
+
+    pub fn is_cancelling(&self) -> bool {
+        self.plan
+            .consent
+            .as_ref()
+            .is_some_and(|request| request.is_refused())
     }
 
     pub fn count_facts(&self, kind: &str) -> usize {
@@ -145,20 +196,27 @@ impl Conversation {
                     .trim()
                     .into();
             }
-            self.pending_actions.push_back(request.action.clone());
+            self.push_action(&request.action, request.is_refused());
         }
         if trigger == Trigger::ActionResult {
             self.input.heard = input.heard;
         }
         self.input.heard.push(build_heard_reply(&output.reply));
-        self.pending_actions.extend(
-            output
-                .plan
-                .actions
-                .iter()
-                .filter(|action| !action.is_background())
-                .cloned(),
-        );
+        for action in output
+            .plan
+            .actions
+            .iter()
+            .filter(|action| !action.is_background())
+        {
+            self.push_action(action, false);
+        }
+        let notes = output
+            .plan
+            .actions
+            .iter()
+            .filter(|action| action.tool == "add_note");
+        self.notes
+            .extend(notes.map(|action| action.arguments.clone()));
         self.plan = output.plan;
         let heard = classify_reply(&output.reply);
         assert!(

@@ -87,6 +87,40 @@ async fn background_request_recovers_two_lost_responses_in_one_attempt() {
 }
 
 #[tokio::test]
+async fn slow_request_gets_no_hedge_over_the_limit_and_a_waiting_payout_follows_it() {
+    let (path_sender, mut paths) = tokio::sync::mpsc::unbounded_channel();
+    let url = start_server(move |uri: Uri| async move {
+        path_sender.send(uri.path().to_owned()).unwrap();
+        if uri.path() == Operation::AddNote.path() {
+            // Longer than the first hedge's delay, and than an attempt's time to spare.
+            tokio::time::sleep(Duration::from_secs(5)).await;
+        }
+        PAYMENT
+    })
+    .await;
+    let max_in_flight = std::num::NonZeroU16::MIN;
+    let toolbox = build_toolbox(ToolSettings {
+        url,
+        max_in_flight,
+        ..Default::default()
+    })
+    .unwrap();
+    let invoke_tool = |operation: Operation| {
+        toolbox.invoke(ToolCall {
+            tool: operation.tool_name().into(),
+            arguments: r#"{"offer_id":"o","amount":5}"#.into(),
+            ..Default::default()
+        })
+    };
+    let (_, payout) = tokio::join!(invoke_tool(Operation::AddNote), async {
+        paths.recv().await;
+        invoke_tool(Operation::PayOffer).await
+    });
+    assert_eq!(payout.status(), ToolStatus::Succeeded);
+    assert_eq!(paths.recv().await.unwrap(), Operation::PayOffer.path());
+}
+
+#[tokio::test]
 async fn retry_waits_for_retry_after() {
     let times = record_payout_requests(Duration::ZERO, |count| match count {
         1 => (StatusCode::TOO_MANY_REQUESTS, [("retry-after", "1")]).into_response(),
@@ -94,6 +128,27 @@ async fn retry_waits_for_retry_after() {
     })
     .await;
     assert!(times[1] - times[0] >= Duration::from_secs(1));
+}
+
+#[tokio::test]
+async fn every_retried_response_honours_retry_after() {
+    fn build_response<const STATUS: u16>(count: usize) -> axum::response::Response {
+        let status = StatusCode::from_u16(STATUS).unwrap();
+        match count {
+            1 => (status, [("retry-after", "1")], r#"{"status":"pending"}"#).into_response(),
+            _ => PAYMENT.into_response(),
+        }
+    }
+    let builders = [
+        build_response::<200>,
+        build_response::<202>,
+        build_response::<403>,
+        build_response::<500>,
+    ];
+    let payouts = builders.map(|builder| record_payout_requests(Duration::ZERO, builder));
+    for times in futures::future::join_all(payouts).await {
+        assert!(times[1] - times[0] >= Duration::from_secs(1));
+    }
 }
 
 #[tokio::test]

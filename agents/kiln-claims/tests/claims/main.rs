@@ -4,6 +4,8 @@ mod conversation;
 mod dialogue;
 mod faulty_systems;
 mod intents;
+mod late_results;
+mod objections;
 mod payout;
 mod read_back;
 mod repetition;

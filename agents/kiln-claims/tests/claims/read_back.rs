@@ -155,6 +155,29 @@ fn number_from_several_dictations_needs_an_agreement() {
 }
 
 #[test]
+fn number_with_a_gap_or_an_unknown_word_gets_no_claim_before_its_read_back() {
+    for (text, is_gap_short, expects_lookup) in [
+        ("3 5 8 1 2 0 4 3 5 8", Some(false), false),
+        ("3 5 8 <unk> <unk> 0 <unk> 3 5 8", Some(true), false),
+        ("3 5 8 1 2 0 <unk> 3 5 8", None, false),
+        // The gap may have joined two attempts.
+        ("3 5 8 1 2 0 4 3 5 8", Some(true), true),
+    ] {
+        let mut call = Conversation::new();
+        call.say_turn(LOSS);
+        (call.input.has_gap, call.input.is_gap_short) = (is_gap_short.is_some(), is_gap_short);
+        call.say_turn(text);
+        if expects_lookup {
+            assert_eq!(
+                call.finish_action().question,
+                Some(Question::PolicyConfirmation)
+            );
+        }
+        assert!(call.pending_actions.is_empty(), "{text}");
+    }
+}
+
+#[test]
 fn typed_number_needs_no_confirmation() {
     let mut call = Conversation::new();
     call.say_turn(LOSS);

@@ -1,0 +1,147 @@
+//! Results that arrive after the caller has moved on.
+
+use kiln_agent::{ActionStatus, Agent, Ending, Trigger};
+use kiln_claims::{KinrossAgent, PayoutStatement, Question};
+use kiln_protocol::dialogue::HeardReply;
+use serde_json::json;
+
+use crate::conversation::{Conversation, POLICY_WORDS};
+
+fn start_payout_lookup() -> Conversation {
+    let mut call = Conversation::new().open_claim();
+    call.say_turn("i would like the payout");
+    call
+}
+
+#[test]
+fn result_keeps_a_transfer_or_a_hang_up() {
+    for (text, expected) in [
+        ("can i speak to a person", Ending::Transfer),
+        ("my account is closed", Ending::Transfer),
+        ("please cancel my claim", Ending::Transfer),
+        ("that's all goodbye", Ending::HangUp),
+    ] {
+        let mut call = start_payout_lookup();
+        call.say_turn(text);
+        while !call.pending_actions.is_empty() {
+            assert_eq!(call.finish_action().offer_amount, None, "{text}");
+        }
+        assert_eq!(call.plan.ending(), expected, "{text}");
+    }
+}
+
+#[test]
+fn result_after_an_emergency_referral_resumes_nothing() {
+    for request_count in 1..=3 {
+        let mut call = Conversation::new();
+        for request in [POLICY_WORDS, "a pipe burst", "the payout please"]
+            .iter()
+            .take(request_count)
+        {
+            if !call.pending_actions.is_empty() {
+                call.finish_action();
+            }
+            call.say_turn(request);
+        }
+        call.say_turn("i can smell gas");
+        assert_eq!(call.finish_action().question, None);
+        assert!(call.get_last_reply().contains("999") && call.pending_actions.is_empty());
+        assert_eq!(call.say_turn("okay it is safe now").offer_amount, None);
+    }
+}
+
+#[test]
+fn result_after_a_failed_transfer_neither_transfers_nor_offers() {
+    let mut call = start_payout_lookup();
+    call.say_turn("can i speak to a person");
+    let text = KinrossAgent.prompts().transfer_failed;
+    call.input.heard.push(HeardReply {
+        heard_word_count: text.split(' ').count() as u32,
+        text,
+        is_fixed_prompt: Some(true),
+        ..Default::default()
+    });
+    assert_eq!(call.finish_action().question, Some(Question::AnythingElse));
+}
+
+#[test]
+fn transfer_that_is_talked_over_goes_on_while_an_earlier_action_runs() {
+    let mut call = Conversation::new();
+    call.say_turn(POLICY_WORDS);
+    call.say_turn("can i speak to a person");
+    call.interrupt_reply(5);
+    call.say_turn("thank you");
+    assert_eq!(call.plan.ending(), Ending::Transfer);
+}
+
+#[test]
+fn late_payout_result_applies_only_to_its_own_claim() {
+    for status in [
+        None,
+        Some(ActionStatus::Parked),
+        Some(ActionStatus::Rejected),
+    ] {
+        let mut call = Conversation::new().open_claim().hear_offer();
+        call.report_status(ActionStatus::Delayed);
+        call.say_turn("i have another claim");
+        for text in ["the policy number is 5123456789", "my laptop was stolen"] {
+            call.say_turn(text);
+            call.defer_action();
+            call.finish_action();
+        }
+        match status {
+            Some(status) => call.report_status(status),
+            None => call.finish_action(),
+        };
+        assert!(call.get_last_reply().contains("my kitchen flooded"));
+        call.say_turn("i would like the payout for the laptop");
+        assert_eq!(
+            call.finish_action().question,
+            Some(Question::Approval),
+            "{status:?}"
+        );
+    }
+}
+
+#[test]
+fn pending_payment_is_stated_and_not_offered_again() {
+    let mut call = Conversation::new().open_claim();
+    call.say_turn("i would like the payout");
+    let claim_id = &call.plan.labels["claim"];
+    let request = kiln_claims::api::Request {
+        operation: kiln_claims::api::Operation::LookUpClaim,
+        idempotency_key: "key".into(),
+        call_id: String::new(),
+        body: json!({ "claim_id": claim_id }).to_string(),
+    };
+    let body = json!({
+        "claim_id": claim_id, "policy_number": "4155501234", "cover": {"cover_limit": 1, "excess": 1},
+        "offer": {"offer_id": "o", "amount": 70},
+        "payment": {"offer_id": "o", "amount": 70, "reference": 1, "status": "pending"},
+    });
+    let response = kiln_claims::api::Response {
+        status: 200,
+        body: body.to_string(),
+    };
+    let kiln_agent::ToolOutcome::Succeeded(body) =
+        kiln_claims::tools::parse_response(&request, &response)
+    else {
+        panic!("a claim with a pending payment is valid");
+    };
+    call.queue_result(ActionStatus::Succeeded, body);
+    let heard = call.run_step(Trigger::ActionResult, "");
+    assert_eq!(
+        (heard.payout, heard.offer_amount),
+        (Some(PayoutStatement::Unknown), None)
+    );
+    assert!(call.get_last_reply().contains("in progress"));
+}
+
+#[test]
+fn description_is_a_closing_note_until_the_claim_opens() {
+    let mut call = Conversation::new().open_claim().redial();
+    call.say_turn(POLICY_WORDS);
+    call.finish_action();
+    call.say_turn("the ceiling has collapsed");
+    assert!(call.join_notes().contains("ceiling"));
+}

@@ -1,0 +1,172 @@
+//! Objections to a payout that the caller may already have approved.
+
+use kiln_agent::{ActionStatus, Ending, Trigger};
+use kiln_claims::{PayoutStatement, Question};
+
+use crate::conversation::Conversation;
+
+fn start_delayed_payout() -> Conversation {
+    let mut call = Conversation::new().open_claim().hear_offer();
+    call.report_status(ActionStatus::Delayed);
+    call
+}
+
+#[test]
+fn objection_cancels_a_payout_that_may_be_unsent() {
+    for text in [
+        "wait my account is closed",
+        "cancel the payment",
+        "don't pay it thanks bye",
+        "i've changed my mind about the payment",
+        "it's my neighbour's policy",
+        "that's the wrong policy",
+        "no sorry it's 5155501234",
+        "i've left that bank",
+        "please withdraw my claim",
+    ] {
+        for mut call in [
+            Conversation::new().open_claim().hear_offer(),
+            start_delayed_payout(),
+        ] {
+            assert_eq!(call.say_turn(text).payout, None, "{text}");
+            assert!(
+                call.is_cancelling() && !call.join_notes().is_empty(),
+                "{text}"
+            );
+        }
+    }
+}
+
+#[test]
+fn other_words_leave_a_delayed_payout_alone() {
+    for text in [
+        "no thank you",
+        "hello",
+        "when will it be in my account",
+        "i have another claim on my other policy",
+    ] {
+        let mut call = start_delayed_payout();
+        call.say_turn(text);
+        assert!(!call.is_cancelling(), "{text}");
+    }
+}
+
+#[test]
+fn objection_cancels_the_unsent_payout_of_another_claim() {
+    for text in [
+        "my account is closed",
+        "cancel the payment",
+        "stop the payment for the kitchen",
+    ] {
+        let mut call = start_delayed_payout();
+        let claim_id = call.plan.labels["claim"].clone();
+        call.say_turn("i have another claim my laptop was stolen");
+        call.defer_action();
+        call.finish_action();
+        call.say_turn(text);
+        let mut cancelled_ids = Vec::new();
+        while call.is_cancelling() {
+            cancelled_ids.push(call.pending_actions[1].business_key().to_owned());
+            call.defer_action();
+            call.finish_action();
+        }
+        assert!(cancelled_ids.contains(&claim_id), "{text}");
+    }
+}
+
+#[test]
+fn cancellation_that_is_too_late_is_not_reported_as_unpaid() {
+    let mut call = start_delayed_payout();
+    call.say_turn("my account is closed");
+    call.defer_action();
+    assert_eq!(call.report_status(ActionStatus::Duplicate).payout, None);
+    assert_eq!(call.plan.ending(), Ending::Transfer);
+    assert_eq!(call.finish_action().payout, Some(PayoutStatement::Paid));
+    assert_eq!(call.plan.ending(), Ending::Transfer);
+}
+
+#[test]
+fn unconfirmed_refusal_is_never_reported_as_a_payment() {
+    for text in ["please do not pay it", "has it been paid"] {
+        let mut call = Conversation::new().open_claim().hear_offer();
+        let script = kiln_consent::Script::new(call.plan.consent.as_ref().unwrap()).unwrap();
+        call.queue_result(ActionStatus::Delayed, String::new());
+        call.input.results[0].spoken_text =
+            Some(script.render(kiln_consent::Template::CancellationUnconfirmed));
+        call.run_step(Trigger::ActionResult, "");
+        if call.say_turn(text).is_awaiting_result {
+            call.defer_action();
+            call.finish_action();
+        }
+        let reply = call.get_last_reply();
+        assert!(
+            reply.contains("I have your refusal") && !reply.contains("payment"),
+            "{reply}"
+        );
+    }
+}
+
+#[test]
+fn withdrawal_or_dispute_on_a_redial_stores_a_refusal() {
+    for text in ["please cancel my claim", "i want to dispute the amount"] {
+        for is_claim_open in [true, false] {
+            let mut call = Conversation::new().open_claim().hear_offer().redial();
+            call.say_turn(crate::conversation::POLICY_WORDS);
+            call.finish_action();
+            call.say_turn("my kitchen flooded");
+            if is_claim_open {
+                call.finish_action();
+            }
+            call.say_turn(text);
+            if !is_claim_open {
+                call.finish_action();
+            }
+            assert!(call.is_cancelling(), "{text}");
+            call.finish_action();
+            assert_eq!(call.plan.ending(), Ending::Transfer);
+        }
+    }
+}
+
+#[test]
+fn objection_in_a_turn_with_a_gap_precedes_the_next_offer() {
+    let mut call = Conversation::new().open_claim();
+    call.input.has_gap = true;
+    assert_eq!(
+        call.say_turn("my account is closed").question,
+        Some(Question::Repeat)
+    );
+    call.say_turn("i would like the payout");
+    assert_eq!(
+        call.finish_action().question,
+        Some(Question::PolicyConfirmation)
+    );
+    call.interrupt_reply(3);
+    assert_eq!(
+        call.say_turn("yes").question,
+        Some(Question::PolicyConfirmation)
+    );
+    assert_eq!(call.say_turn("yes").question, Some(Question::Approval));
+}
+
+#[test]
+fn reason_of_a_refusal_that_joins_a_turn_is_applied() {
+    let mut call = Conversation::new().open_claim().hear_offer();
+    call.queue_result(ActionStatus::Refused, String::new());
+    call.input.refusal_transcript = Some("no i have closed that account".into());
+    call.say_turn("it was last month");
+    assert!(call.plan.ending() == Ending::Transfer && call.join_notes().contains("bank_details"));
+}
+
+#[test]
+#[should_panic(expected = "no refusal is stored")]
+fn known_issue_refusal_on_a_redial_before_the_loss_is_not_stored() {
+    let mut call = Conversation::new().open_claim().hear_offer().redial();
+    call.say_turn(crate::conversation::POLICY_WORDS);
+    call.finish_action();
+    call.say_turn("please cancel the payment");
+    while !call.is_cancelling() && !call.pending_actions.is_empty() {
+        call.finish_action();
+    }
+    assert!(call.is_cancelling(), "no refusal is stored");
+}

@@ -1,0 +1,13 @@
+# Hedges exceeded `max_in_flight`
+
+**Found by** an independent test of the core, by a model.
+
+**Symptom.** A slow claims system got three times the limit.
+
+**Cause.** Both hedges ran under the first request's permit.
+
+**Fix.** Each request of a hedge takes its own permit.
+
+**Cost.** With every permit in use, a lost response is recovered later. Not measured under load.
+
+**Test.** `agents/kiln-claims/tests/claims/faulty_systems.rs`.
