@@ -6,7 +6,7 @@
 
 **Cause.** Both hedges ran under the first request's permit.
 
-**Fix.** Each request of a hedge takes its own permit.
+**Fix.** Each request of a hedge takes its own permit. That alone never recovered a lost response on a worker with one permit, so there the hedge replaces the request.
 
 **Cost.** With every permit in use, a lost response is recovered later. Not measured under load.
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use kiln_agent::{ToolCall, ToolOutcome, Toolbox};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::api::{Operation, Request, Response};
 use crate::client::{ClaimsClient, ClientError};
@@ -55,6 +55,7 @@ pub fn build_toolbox(settings: ToolSettings) -> Result<Toolbox, ClientError> {
     let sender = Arc::new(RequestSender {
         client: ClaimsClient::new(&settings.url, settings.token)?,
         limiter: Limiter::new(settings.max_in_flight.get().into()),
+        has_one_permit: settings.max_in_flight == NonZeroU16::MIN,
         resume_times: Mutex::new([Instant::now(); Operation::ALL.len()]),
         key_resume_times: Mutex::default(),
         next_warning_time: Mutex::new(Instant::now()),
@@ -93,6 +94,7 @@ pub fn build_request(call: ToolCall) -> Option<Request> {
 struct RequestSender {
     client: ClaimsClient,
     limiter: Limiter,
+    has_one_permit: bool,
     /// For each operation, the end of the last `Retry-After` delay that reported an overload.
     resume_times: Mutex<[Instant; Operation::ALL.len()]>,
     /// By idempotency key, the end of the request's own `Retry-After` delay.
@@ -134,6 +136,20 @@ impl RequestSender {
                         .ok()?
                 });
                 task.await.ok().flatten()
+            }
+            // A hedge could never get a second permit, so it replaces the request.
+            _ if self.has_one_permit => {
+                let started_at = Instant::now();
+                let mut deadlines = HEDGE_DELAYS.into_iter().map(|delay| started_at + delay);
+                loop {
+                    let deadline = deadlines.next().unwrap_or(Instant::now() + ATTEMPT_TIMEOUT);
+                    if let Ok(response) =
+                        timeout_at(deadline, self.poll_response(request, false)).await
+                    {
+                        break response;
+                    }
+                    wait_until(self.get_key_resume_time(request)).await;
+                }
             }
             _ => {
                 let [first_hedge, second_hedge] = HEDGE_DELAYS.map(|delay| async move {

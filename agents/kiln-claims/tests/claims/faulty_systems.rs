@@ -91,14 +91,14 @@ async fn slow_request_gets_no_hedge_over_the_limit_and_a_waiting_payout_follows_
     let (path_sender, mut paths) = tokio::sync::mpsc::unbounded_channel();
     let url = start_server(move |uri: Uri| async move {
         path_sender.send(uri.path().to_owned()).unwrap();
-        if uri.path() == Operation::AddNote.path() {
+        if uri.path() == Operation::LookUpPolicy.path() {
             // Longer than the first hedge's delay, and than an attempt's time to spare.
             tokio::time::sleep(Duration::from_secs(5)).await;
         }
         PAYMENT
     })
     .await;
-    let max_in_flight = std::num::NonZeroU16::MIN;
+    let max_in_flight = 2.try_into().unwrap();
     let toolbox = build_toolbox(ToolSettings {
         url,
         max_in_flight,
@@ -112,7 +112,9 @@ async fn slow_request_gets_no_hedge_over_the_limit_and_a_waiting_payout_follows_
             ..Default::default()
         })
     };
-    let (_, payout) = tokio::join!(invoke_tool(Operation::AddNote), async {
+    let lookups = [Operation::LookUpPolicy; 2].map(invoke_tool);
+    let (_, payout) = tokio::join!(futures::future::join_all(lookups), async {
+        paths.recv().await;
         paths.recv().await;
         invoke_tool(Operation::PayOffer).await
     });
