@@ -54,7 +54,7 @@ impl Step<'_> {
         } else if (is_accepted || self.state.needs_read_back())
             && self.state.confirmation.is_none()
             && !self.input.has_gap
-            && utterance.matches(Rule::Affirmation)
+            && utterance.matches(Rule::ReadBackAffirmation)
         {
             self.remark = if is_accepted {
                 "Thank you."
