@@ -50,6 +50,7 @@ impl RtpReceiver {
     /// `is_mid_stream` means that another gateway received the earlier packets.
     pub fn new(is_mid_stream: bool) -> Self {
         let mut receiver = Self::default();
+        receiver.depacketizer.is_mid_stream = is_mid_stream;
         receiver.depacketizer.presses.is_mid_stream = is_mid_stream;
         receiver
     }
@@ -218,6 +219,8 @@ struct PacketCounts {
 /// Handles packets in sequence order.
 #[derive(Default)]
 struct Depacketizer {
+    /// See [`RtpReceiver::new`].
+    is_mid_stream: bool,
     event_payload_types: [Option<u8>; 2],
     /// The RTP timestamp after the last audio packet's samples.
     next_timestamp: Option<u32>,
@@ -256,6 +259,11 @@ impl Depacketizer {
         self.verified_at = Some(now);
         let lost_count = match continuity {
             Continuity::Follows { lost_count } => u32::from(lost_count),
+            // No sequence number shows what the line lost since another gateway's last packet.
+            Continuity::Starts if self.is_mid_stream && self.filled_sample_count > 0 => {
+                self.handle_renumbering(now, 0, timeline);
+                0
+            }
             Continuity::Starts => {
                 timeline.resolve_silence(false);
                 0

@@ -793,3 +793,22 @@ fn info_key_follows_the_packets_that_wait_for_a_missing_one() {
         .position(|frame| frame.keypad != 0);
     assert_eq!(key_index, Some(4));
 }
+
+#[test]
+fn first_packet_of_an_adopted_call_confirms_no_earlier_silence() {
+    for (is_mid_stream, delay_ms, expected) in [
+        (true, 1000, ".!___a"),
+        (true, 100, "a"),
+        (false, 1000, ".+a"),
+    ] {
+        let mut line = Line::new();
+        line.receiver = RtpReceiver::new(is_mid_stream);
+        line.receiver.reorder_buffer.has_started = true;
+        line.receiver.configure(line.now, [None, None], true);
+        line.advance_ms(delay_ms);
+        line.send_audio(500, 500, 'a');
+        let summary = line.take_summary();
+        assert!(summary.ends_with(expected), "{summary}");
+        assert_eq!(summary.contains('_'), expected.contains('_'), "{summary}");
+    }
+}

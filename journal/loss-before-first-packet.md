@@ -1,0 +1,15 @@
+# A lost "don't" after a gateway change paid
+
+**Found by** an independent test of the SIP gateway, by a model. After a call had moved, the line lost the first word of
+"don't go ahead", which was also the first audio for the new gateway. The claim was paid. One uplink outage was enough,
+because Kiln moves a call whose gateway hears no carrier.
+
+**Cause.** A receiver's first packet confirmed all the silence that the timer had logged before it. Only a sequence number can show that
+nothing is missing, and the new gateway had no earlier one.
+
+**Fix.** On an adopted call, a first packet that follows logged silence reveals a loss, as a renumbered stream does. The marker bit
+cannot replace this: the line may have lost a whole earlier talkspurt.
+
+**Cost.** On a trunk that suppresses silence without comfort noise, the first turn after a move may be asked for again.
+
+**Test.** `first_packet_of_an_adopted_call_confirms_no_earlier_silence`.
