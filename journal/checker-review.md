@@ -1,6 +1,7 @@
 # Review of the checks changed from `54a6eee` to `b4b12fa`
 
-A model that had not written the changes read them. These weaken a check, and are not fixed.
+A model that had not written the changes read them. These weakened a check. The first three exemptions were deleted, and Kiln's
+client now waits as long as the independent one.
 
 | Where | What can pass | Needed |
 |---|---|---|

@@ -6,9 +6,8 @@ use kiln_archive::Archive;
 use kiln_bench::FinishedCall;
 use kiln_bench::timeline::CallEvent;
 use kiln_check::{Findings, LoggedCall, Report};
-use kiln_protocol::dialogue::{ActionStatus, Ending};
 use kiln_protocol::frame::CallerFrame;
-use kiln_protocol::record::{Record, record::Kind};
+use kiln_protocol::record::Record;
 use kiln_protocol::{CallId, Message};
 use zerocopy::FromBytes;
 
@@ -63,7 +62,7 @@ pub(crate) fn check_history(environment: Environment, log_invariant: &LogInvaria
     }
     outcome.trace.sort_by_key(|entry| entry.time);
     add_report(findings.check_ledger(&ledger), &mut outcome);
-    if let Some(evidence) = find_progress_failure(scenario, &outcome) {
+    if let Some(evidence) = find_progress_failure(scenario, &outcome.trace) {
         outcome.add_failure("no_progress", evidence);
     }
     outcome
@@ -126,10 +125,10 @@ fn add_report(
 
 /// Once the cluster has recovered, no call may be dropped, no turn may go unanswered, and some
 /// caller must hear the agent. Faults in a single zone may drop no call at any time.
-fn find_progress_failure(scenario: &Scenario, outcome: &Outcome) -> Option<String> {
+fn find_progress_failure(scenario: &Scenario, trace: &[TraceEntry]) -> Option<String> {
     let recovered_at = scenario.fault_period + RECOVERY_PERIOD;
     let mut has_agent_spoken = false;
-    for TraceEntry { time, event, .. } in &outcome.trace {
+    for TraceEntry { time, event, .. } in trace {
         let TraceEvent::Caller(call_id, event) = event else {
             continue;
         };
@@ -138,8 +137,6 @@ fn find_progress_failure(scenario: &Scenario, outcome: &Outcome) -> Option<Strin
             CallEvent::Ended(reason) => {
                 reason.is_platform_failure()
                     && (*time > recovered_at || scenario.class == ScenarioClass::SingleZone)
-                    && !(outcome.records.get(call_id))
-                        .is_some_and(|records| is_transferred_for_answers(records))
             }
             _ => false,
         };
@@ -150,17 +147,4 @@ fn find_progress_failure(scenario: &Scenario, outcome: &Outcome) -> Option<Strin
             *time > scenario.fault_period && matches!(event, CallEvent::AgentSpoke { .. });
     }
     (!has_agent_spoken).then(|| "no caller heard the agent after the last fault".to_owned())
-}
-
-/// Returns whether the dialogue handed the caller to a person, as it does after repeated unclear
-/// answers, although every action had a timely result.
-fn is_transferred_for_answers(records: &[Record]) -> bool {
-    let outcome = records
-        .iter()
-        .find_map(|record| match record.kind.as_ref()? {
-            Kind::StepCommitted(step) if step.plan.ending() == Ending::Transfer => Some(true),
-            Kind::ActionFinished(result) if result.status() == ActionStatus::Delayed => Some(false),
-            _ => None,
-        });
-    outcome == Some(true)
 }

@@ -203,15 +203,12 @@ impl CallCheck<'_> {
         }
         let end_frame = self
             .find_first_frame_after_close(&log_indexes)
-            .or_else(|| self.find_first_frame_after_farewell())
             .map_or(sent.len(), |frame| next_frame.max(frame as usize));
         self.findings
             .excused
             .add(Exemption::FramesAfterClose, (sent.len() - end_frame) as u64);
         // A call that its gateway's failure ended has no next leg, or one without audio.
-        let has_logged_gap = self.has_lost_last_leg()
-            || self.has_failed_source_at_end()
-            || self.has_leg_gap(last_hole.1);
+        let has_logged_gap = self.has_lost_last_leg() || self.has_leg_gap(last_hole.1);
         self.check_missing_frames(next_frame..end_frame, has_logged_gap, &log_indexes);
         log_indexes
     }
@@ -269,17 +266,6 @@ impl CallCheck<'_> {
             .min()?;
         let sent_at = Timestamp::from_micros(close.client_clock_us.saturating_add_signed(offset));
         Some(self.observation.count_frames_by(sent_at - FRAME_DURATION))
-    }
-
-    /// The same for a hang-up by a controller that could not log it: the agent's last word is
-    /// "Goodbye", and the log closes as lost.
-    fn find_first_frame_after_farewell(&self) -> Option<u32> {
-        let last = self.observation.heard_runs.last()?;
-        let is_lost = self.iter_record_kinds().any(
-            |kind| matches!(kind, Kind::LineClosed(closed) if closed.reason() == CloseReason::Lost),
-        );
-        (is_lost && last.first.text.as_str() == "Goodbye." && last.ends_word())
-            .then(|| self.observation.count_frames_by(last.last_arrival))
     }
 
     fn check_missing_frames(

@@ -45,20 +45,6 @@ impl CallCheck<'_> {
         is_held
     }
 
-    /// Returns whether the log says that a source or the call failed after the last logged frame.
-    pub(super) fn has_failed_source_at_end(&self) -> bool {
-        self.log.records.iter().any(|record| {
-            record.frame_count == self.log.frames.len()
-                && match &record.kind {
-                    Some(Kind::SourceEnded(ended)) => !ended.is_complete,
-                    Some(Kind::LineClosed(closed)) => {
-                        closed.reason() == CloseReason::PlatformFailure
-                    }
-                    _ => false,
-                }
-        })
-    }
-
     /// Returns whether the leg of the last logged frame did not close the call itself.
     pub(super) fn has_lost_last_leg(&self) -> bool {
         let last_leg = u32::from(self.log.frames.get_leg(u32::MAX));

@@ -116,28 +116,14 @@ impl<'a> CallCheck<'a> {
         } else if late_frames.clone().next().is_none() {
             Err("is in no committed transcript")
         } else if !late_frames
-            .clone()
             .any(|(_, &(source, sequence))| self.has_late_word(word, source, sequence))
         {
             Err("arrived late and is in no late transcript")
-        } else if !self.is_requested_again(word.frames.end)
-            && late_frames
-                .any(|(_, &(source, _))| self.has_played_after_late_frames(source, log_indexes))
-        {
+        } else if !self.is_requested_again(word.frames.end) {
             Err("arrived late, and the caller was not asked again")
         } else {
             Ok(Exemption::WordsInLateTranscripts)
         }
-    }
-
-    /// Returns whether a reply or a prompt started after late frames of `source` were logged.
-    fn has_played_after_late_frames(&self, source: u16, log_indexes: &LogIndexes) -> bool {
-        self.log.records.iter().any(|record| {
-            matches!(&record.kind, Some(Kind::LateFrames(late)) if late.source == u32::from(source))
-                && self
-                    .iter_runs_after(log_indexes.count_sent_frames(record.frame_count))
-                    .any(|run| run.first.frame_index == 0)
-        })
     }
 
     fn has_late_word(&self, word: &SpokenWord, source: u16, sequence: u32) -> bool {
