@@ -76,7 +76,12 @@ impl Twilio<'_> {
 
     /// Starts a call and logs one frame of the sample 1. Returns the stream and the redirect path.
     pub fn start_call(&self, cluster: &Cluster, gateway: &Gateway) -> (Stream, String) {
-        let twiml = self.post_form(gateway, "/twilio/voice", VOICE_FORM);
+        let mut twiml = String::new();
+        // Twilio retries too. A gateway that is short of CPU passes new calls on.
+        wait_until(|| {
+            twiml = self.post_form(gateway, "/twilio/voice", VOICE_FORM);
+            !twiml.starts_with("HTTP/1.1 503")
+        });
         let mut stream = self.open_stream(gateway, &twiml).unwrap();
         stream.send_audio(0, &[1; 160]);
         cluster.wait_for_controller(|state| state.frames.len() == 1);
@@ -312,7 +317,7 @@ fn transfer_dials_from_any_gateway_and_a_failure_returns_to_the_agent() {
             extract_text(&dial, "action=\"", '#'),
             &format!("DialCallStatus={dial_status}"),
         );
-        assert_eq!(twiml.contains("<Connect>"), !is_successful);
+        assert_eq!(twiml.contains("<Connect>"), !is_successful, "{twiml}");
         let expected = (
             is_successful.then_some(CloseReason::Transferred),
             usize::from(!is_successful),
@@ -722,7 +727,7 @@ fn hang_up_and_transfer_wait_for_the_echo_of_the_last_mark() {
         assert_eq!(stream.receive_audio(), Some(vec![8; 160]));
         let last_mark = stream.receive_event("mark").unwrap();
         stream.send_audio(20, &[2; 160]);
-        cluster.wait_for_controller(|state| state.frames.len() == 2);
+        cluster.wait_for_controller(|state| state.list_audio().contains(&(0, 2)));
         // Without `transfer_to`, a transfer fails at once.
         let has_ended = |state: &ControllerState| {
             state.close_reason.is_some() || state.transfer_failure_count > 0
