@@ -4,6 +4,8 @@
 //! agree on one outcome. A release is stored before its request is sent, and every request has the
 //! idempotency key and the arguments that the call logged.
 
+use std::collections::VecDeque;
+
 use jiff::{SignedDuration, Timestamp};
 use kiln_consent::sequence::{Admission, Obstacle, check_append};
 use kiln_protocol::dialogue::AgentId;
@@ -17,8 +19,11 @@ use crate::later_calls::{CallSnapshot, LaterFinding};
 use crate::{ActionQuery, Admin, Error, ToolRunner};
 
 const MAX_TEXT_BYTES: usize = 2000;
-/// A batch looks for new calls again after this many actions, which run concurrently.
-const ACTIONS_PER_SNAPSHOT: usize = 64;
+/// A batch's concurrency grows from 1 to this while its requests get definite answers.
+const MAX_BATCH_CONCURRENCY: usize = 64;
+const MAX_BATCH_ATTEMPTS: u32 = 3;
+/// A batch stops after this many actions in a row stay without an outcome, so the rest stay unsent.
+const MAX_UNKNOWN_OUTCOMES: u32 = 3;
 
 /// What to do with a parked action.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -178,30 +183,64 @@ impl Admin {
             unavailable_log_groups: list.unavailable_log_groups,
             is_truncated: list.is_truncated,
         };
-        let mut results = Vec::new();
-        for actions in list.actions.chunks(ACTIONS_PER_SNAPSHOT) {
-            let snapshot = self.take_call_snapshot(actions[0].call_id);
-            results.extend(self.reader.archive().map_concurrently(actions, |action| {
-                let snapshot = snapshot.as_ref().map_err(ToString::to_string)?;
-                self.read_parked_action(&action.id)
-                    .and_then(|action| {
-                        self.apply_resolution(action, &resolution, Some(snapshot), tools)
-                    })
-                    .map_err(|error| error.to_string())
-            }));
-        }
-        for (ActionDetail { id, .. }, result) in list.actions.into_iter().zip(results) {
-            match result.map(|action| (action.state, action.result.unwrap_or_default())) {
-                Ok((ActionState::Succeeded, _)) => report.succeeded.push(id),
-                Ok((ActionState::Rejected, reason)) => {
-                    report.failures.push(format!("{id} was rejected: {reason}"))
+        let mut queue = VecDeque::from_iter(list.actions.into_iter().map(|action| (action, 1)));
+        let (mut concurrency, mut unknown_count) = (1, 0);
+        while !queue.is_empty() && unknown_count < MAX_UNKNOWN_OUTCOMES {
+            let attempts = Vec::from_iter(queue.drain(..concurrency.min(queue.len())));
+            let snapshot = self.take_call_snapshot(attempts[0].0.call_id);
+            let results = self
+                .reader
+                .archive()
+                .map_concurrently(&attempts, |(action, _)| {
+                    let snapshot = snapshot.as_ref().map_err(ToString::to_string)?;
+                    self.read_parked_action(&action.id)
+                        .and_then(|action| {
+                            self.apply_resolution(action, &resolution, Some(snapshot), tools)
+                        })
+                        .map_err(|error| error.to_string())
+                });
+            let (mut retries, mut answered_count) = (Vec::new(), 0);
+            for ((action, attempt), result) in attempts.into_iter().zip(results) {
+                let id = action.id.clone();
+                match result.map(|action| (action.state, action.result.unwrap_or_default())) {
+                    Ok((ActionState::Succeeded, _)) => report.succeeded.push(id),
+                    Ok((ActionState::Rejected, reason)) => {
+                        report.failures.push(format!("{id} was rejected: {reason}"))
+                    }
+                    Ok(_) if attempt < MAX_BATCH_ATTEMPTS => {
+                        retries.push((action, attempt + 1));
+                        continue;
+                    }
+                    Ok(_) => {
+                        report
+                            .failures
+                            .push(format!("{id} was sent, and its outcome is unknown"));
+                        unknown_count += 1;
+                        continue;
+                    }
+                    Err(error) => {
+                        report.failures.push(format!("{id}: {error}"));
+                        continue;
+                    }
                 }
-                Ok(_) => report
-                    .failures
-                    .push(format!("{id} was sent, and its outcome is unknown")),
-                Err(error) => report.failures.push(format!("{id}: {error}")),
+                (answered_count, unknown_count) = (answered_count + 1, 0);
             }
+            // The tool's slots are unknown here, and a request that waits too long for one times out.
+            concurrency = match retries.is_empty() {
+                true => MAX_BATCH_CONCURRENCY.min(concurrency + usize::div_ceil(answered_count, 2)),
+                false => (answered_count / 2).max(1),
+            };
+            retries
+                .into_iter()
+                .rev()
+                .for_each(|retry| queue.push_front(retry));
         }
+        report
+            .failures
+            .extend(queue.iter().map(|(action, attempt)| match attempt {
+                1 => format!("{} was not sent, because the tool keeps failing", action.id),
+                _ => format!("{} was sent, and its outcome is unknown", action.id),
+            }));
         Ok(report)
     }
 

@@ -8,7 +8,7 @@ mod terms;
 use std::collections::BTreeMap;
 use std::fs::DirBuilder;
 use std::ops::Range;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -47,6 +47,8 @@ pub(crate) struct SearchIndex {
     connection: Mutex<Connection>,
     archive: Archive,
     directory: PathBuf,
+    /// The inode of the file that `connection` has open.
+    inode: Mutex<u64>,
 }
 
 impl SearchIndex {
@@ -69,7 +71,23 @@ impl SearchIndex {
             connection: connection.into(),
             archive,
             directory: directory.to_owned(),
+            inode: std::fs::metadata(directory.join(FILE_NAME))?.ino().into(),
         })
+    }
+
+    /// Opens a new file if an operator has deleted this one.
+    fn reopen_if_deleted(&self) -> Result<(), Error> {
+        let mut inode = self.inode.lock();
+        let metadata = std::fs::metadata(self.directory.join(FILE_NAME));
+        if metadata.is_ok_and(|metadata| metadata.ino() == *inode) {
+            return Ok(());
+        }
+        let index = Self::open(&self.directory, self.archive.clone())?;
+        // A search that began on the old file must see another generation.
+        index.set_cursor(refresh::GENERATION, kiln_net::read_unix_ms() as i64)?;
+        *self.connection.lock() = index.connection.into_inner();
+        *inode = index.inode.into_inner();
+        Ok(())
     }
 
     /// Returns the newest `limit` calls in `ids` that have all `terms`. The first term drives the

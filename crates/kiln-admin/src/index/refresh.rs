@@ -37,6 +37,7 @@ enum Changes {
 impl SearchIndex {
     /// Applies every change that was announced before this method was called.
     pub fn refresh(&self) -> Result<(), Error> {
+        self.reopen_if_deleted()?;
         // Excludes other threads and processes.
         let lock = File::open(&self.directory)?;
         lock.lock()?;

@@ -331,3 +331,23 @@ fn log_group_that_stopped_with_calls_is_reported_until_it_drains() {
             .is_empty()
     );
 }
+
+#[test]
+fn index_that_is_deleted_while_in_use_is_built_again() {
+    let calls = [1, 2].map(|index| make_call(index, index, ActionStatus::Succeeded));
+    let (fixture, admin) = create_admin(&calls[..1]);
+    assert_eq!(search_ids(&admin, CallQuery::default()), [calls[0].id]);
+    fs::remove_dir_all(
+        fixture
+            .root
+            .path()
+            .join("index")
+            .join(kiln_admin::INDEX_DIRECTORY),
+    )
+    .unwrap();
+    fixture.archive_calls(&calls[1..]);
+    assert_eq!(
+        search_ids(&admin, CallQuery::default()),
+        [calls[0].id, calls[1].id]
+    );
+}

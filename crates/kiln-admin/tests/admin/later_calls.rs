@@ -194,3 +194,43 @@ fn of_a_racing_confirmation_and_dismissal_only_one_succeeds() {
         );
     }
 }
+
+#[test]
+fn batch_retries_unknown_outcomes_and_stops_when_the_tool_keeps_failing() {
+    for (failure_count, expected_paid_count, expected_sent_count) in [(1, 8, 8), (usize::MAX, 0, 3)]
+    {
+        let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+        let calls = Vec::from_iter((1..=8).map(|claim| park_approval(&fixture, claim).0));
+        let keys = std::sync::Mutex::new(Vec::new());
+        let tools = Toolbox::default().with_tool("pay", move |call: kiln_agent::ToolCall| {
+            let mut keys = keys.lock().unwrap();
+            let attempt_count = keys
+                .iter()
+                .filter(|key| **key == call.idempotency_key)
+                .count();
+            keys.push(call.idempotency_key);
+            std::future::ready(match attempt_count < failure_count {
+                true => ToolOutcome::Retry,
+                false => ToolOutcome::Succeeded("{}".into()),
+            })
+        });
+        let batch = serde_json::from_str(r#"{"operator": "test", "limit": 10}"#).unwrap();
+        let report = admin.execute_batch(batch, &tools).unwrap();
+        let sent_count = calls
+            .iter()
+            .filter(|call| read_action(&admin, call).is_sent)
+            .count();
+        assert_eq!(
+            (
+                report.succeeded.len(),
+                sent_count,
+                report.failures.is_empty()
+            ),
+            (
+                expected_paid_count,
+                expected_sent_count,
+                expected_paid_count > 0
+            )
+        );
+    }
+}

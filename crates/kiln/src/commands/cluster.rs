@@ -141,6 +141,23 @@ fn reload_cluster(cluster: &Cluster, host: Option<&str>) -> Result<()> {
     cluster.wait_until_started(&added_nodes, READY_TIMEOUT)
 }
 
+/// Returns the path by which this program was started. Its symbolic links stay unresolved, because an
+/// upgrade may switch one.
+fn find_program_path() -> Result<PathBuf> {
+    let executable = std::env::current_exe()?;
+    let name = PathBuf::from(std::env::args_os().next().unwrap_or_default());
+    let search_path = std::env::var_os("PATH").unwrap_or_default();
+    let candidates = match name.components().count() {
+        1 => Vec::from_iter(
+            std::env::split_paths(&search_path).map(|directory| directory.join(&name)),
+        ),
+        _ => vec![name],
+    };
+    let path = (candidates.into_iter())
+        .find(|path| path.canonicalize().is_ok_and(|path| path == executable));
+    Ok(std::path::absolute(path.unwrap_or(executable))?)
+}
+
 fn print_restart(nodes: &[&NodeSpec]) {
     match nodes {
         [node] => println!("Restarting {}", node.name),
@@ -225,7 +242,7 @@ fn start_in_background(
     config.create_data_directories()?;
     let output_path =
         config.get_data_path(&format!("output/supervisor-{}.log", host.unwrap_or("all")));
-    let mut command = std::process::Command::new(std::env::current_exe()?);
+    let mut command = std::process::Command::new(find_program_path()?);
     command
         .args(["cluster", "run", "--inherits-ports", "--config"])
         .arg(&config.path)
@@ -310,7 +327,7 @@ fn supervise_nodes(cluster: &Cluster, host: Option<&str>, inherits_ports: bool) 
         .then(|| PortReservation::reserve_hosts(&cluster.config.file.hosts, host))
         .transpose()?;
     cluster.config.assign_archive_id()?;
-    let supervisor = Supervisor::new(std::env::current_exe()?, cluster.config.clone(), host)?;
+    let supervisor = Supervisor::new(find_program_path()?, cluster.config.clone(), host)?;
     supervisor.set_nodes(&cluster.config, nodes);
     let mut reserved_hosts = cluster.config.file.hosts.clone();
     let mut added_ports = Vec::new();

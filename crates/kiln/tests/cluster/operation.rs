@@ -299,3 +299,19 @@ fn removed_log_replica_that_crashes_is_restarted_until_it_has_drained() {
     };
     wait_until(|| names.iter().all(|name| !get_pid_path(name).exists()));
 }
+
+#[test]
+fn nodes_start_through_the_symbolic_link_that_an_upgrade_switches() {
+    let directory = ClusterDirectory::new();
+    let link = directory.0.path().join("kiln");
+    std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_kiln"), &link).unwrap();
+    let output = std::process::Command::new(&link)
+        .args(["cluster", "up", "--calls=4"])
+        .current_dir(directory.0.path())
+        .env_remove("KILN_CONFIG")
+        .output();
+    assert!(output.unwrap().status.success());
+    let pid = read_pid(&directory, "controller-z0m0-0").as_raw_nonzero();
+    let command_line = std::fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap();
+    assert_eq!(command_line.split('\0').next(), link.to_str());
+}
