@@ -11,6 +11,9 @@ or presses a key while audio of 500 ms ago has no echo, if a `clear` discards su
 must begin 500 ms after the terms, so one that precedes their echo is always flagged. The end of a call waits for the last echo, and a
 stream whose echoes stop for 10 s is replaced.
 
+The simulation then found a 660 ms loss at the start of a stream logged as silence (`--stress-gateways`, seed 18). An echo after 400 ms without audio
+counted as proof of suppression, and echoes had become frequent. A new stream now needs 1 s, as it did with probes alone.
+
 Rejected on paper:
 
 - Flagging every echo over 500 ms late. A caller on a slow line could never be paid, although an echo precedes any reaction on the ordered stream.
@@ -20,4 +23,5 @@ Rejected on paper:
 simulator's carrier was the only such mock. With echoes over 300 ms late, talking over the offer or the announcement can repeat the offer.
 
 **Tests.** `answer_that_precedes_the_echo_of_its_question_reports_a_playout_loss`, `clear_of_overdue_audio_reports_a_playout_loss`,
-`stream_that_stops_playing_reports_the_loss_and_then_times_out`, `hang_up_and_transfer_wait_for_the_echo_of_the_last_mark`.
+`stream_that_stops_playing_reports_the_loss_and_then_times_out`, `short_outage_of_a_new_stream_is_a_loss_although_marks_are_echoed_in_it`,
+`hang_up_and_transfer_wait_for_the_echo_of_the_last_mark`.

@@ -15,6 +15,8 @@ const SAMPLES_PER_SECOND: usize = 8000;
 const JITTER_ALLOWANCE: Duration = Duration::from_millis(80);
 /// The same for the first frame of a silence.
 const SILENCE_DELAY: Duration = Duration::from_millis(200);
+/// The same for a stream that has yet to show whether a pause is silence or a burst of loss.
+const UNKNOWN_SILENCE_DELAY: Duration = Duration::from_secs(1);
 /// A stream that sends its silence has more likely lost audio, in which the agent must not take the turn.
 const CONTINUOUS_SILENCE_DELAY: Duration = Duration::from_secs(5);
 /// If the logged silence exceeds the sender's own by this many samples (200 ms), its chunks were delayed.
@@ -132,10 +134,10 @@ impl ChunkReceiver {
     /// has not stalled, and the sender had none.
     pub fn handle_echo(&mut self, now: Timestamp, sent_at: Timestamp, timeline: &mut Timeline) {
         let is_continuous = self.mode == SilenceMode::Continuous;
-        let delay = if is_continuous {
-            CONTINUOUS_SILENCE_DELAY
-        } else {
-            2 * SILENCE_DELAY
+        let delay = match self.mode {
+            SilenceMode::Unknown => UNKNOWN_SILENCE_DELAY,
+            SilenceMode::Continuous => CONTINUOUS_SILENCE_DELAY,
+            SilenceMode::Suppressed => 2 * SILENCE_DELAY,
         };
         if sent_at - self.last_chunk_at >= delay {
             if self.filled_sample_count == 0 {

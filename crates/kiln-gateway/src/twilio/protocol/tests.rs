@@ -233,3 +233,15 @@ fn stream_that_stops_playing_reports_the_loss_and_then_times_out() {
     let result = (stream.protocol).handle_timeout(now, &mut stream.timeline, &mut |_| {});
     assert_eq!(result, Err(MediaEnd::TimedOut));
 }
+
+#[test]
+fn short_outage_of_a_new_stream_is_a_loss_although_marks_are_echoed_in_it() {
+    let mut stream = TestStream::new();
+    stream.play_frames(20, SPEECH);
+    for _ in 0..45 {
+        (stream.protocol).play_frame(stream.now, &[1; 160], &mut |_| {});
+        stream.run_frames(1, None);
+    }
+    stream.play_frames(1, SPEECH);
+    assert_eq!(stream.take_counts(), (66, 45));
+}
