@@ -1,11 +1,16 @@
 //! One action's way from the request for consent to its stored result.
 
+use std::time::Duration;
+
 use kiln_consent::sequence::{self, Admission, Obstacle};
 use kiln_consent::{Evidence, PhraseClass, Script, Template};
 use kiln_protocol::dialogue::{Action, ActionId, ActionResult, ActionStatus};
 use kiln_protocol::record::{ActionReleased, ResultStored, SequenceRead, record::Kind};
 use kiln_protocol::sequence::{Append, Entry, EntryKind};
 use kiln_protocol::{CallId, Timestamp};
+
+/// How long a release waits for the outcome of another action with its business key.
+const OTHER_OUTCOME_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Stage {
@@ -135,7 +140,19 @@ impl PendingConsent {
         let index = match sequence::check_append(entries, append) {
             Ok(Admission::Stored(index)) => index,
             Ok(Admission::Store) => return None,
-            Err(Obstacle::OtherRelease) => return Some(finish_action(ActionStatus::Duplicate)),
+            Err(Obstacle::OtherRelease)
+                if entries
+                    .iter()
+                    .any(|entry| entry.kind() == EntryKind::Success) =>
+            {
+                return Some(finish_action(ActionStatus::Duplicate));
+            }
+            // The other action may yet be rejected, so the append is repeated.
+            Err(Obstacle::OtherRelease) => {
+                return (self.storing_since)
+                    .filter(|since| now - *since >= OTHER_OUTCOME_TIMEOUT)
+                    .map(|_| finish_action(ActionStatus::Parked));
+            }
             Err(Obstacle::Refused) if append.known_length > 0 => {
                 return Some(finish_action(ActionStatus::Refused));
             }

@@ -7,7 +7,8 @@ use kiln_protocol::sequence::EntryKind;
 use kiln_protocol::worker::{ToolStatus, response};
 
 use super::*;
-use crate::session::assert_contains;
+use crate::host::Delivery;
+use crate::session::{assert_contains, is_tool_response};
 
 fn start_redial(first: &Session) -> Session {
     let mut session = start_call();
@@ -285,4 +286,29 @@ fn known_issue_old_refusal_does_not_void_an_approval_after_a_takeover_in_an_outa
         [Delayed, Succeeded],
         "an old refusal voided the approval"
     );
+}
+
+#[test]
+fn approval_beside_an_unfinished_release_follows_its_outcome() {
+    for (status, expected) in [
+        (ToolStatus::Succeeded, vec![Duplicate]),
+        (ToolStatus::Rejected, vec![Succeeded]),
+        (ToolStatus::NeedsOperator, vec![Delayed, Parked]),
+    ] {
+        let mut first = start_in_hold();
+        first.host.rewrite_response = Box::new(move |response| {
+            if let response::Kind::Tool(response) = response {
+                response.set_status(status);
+            }
+        });
+        first.inject_fault(is_tool_response, 1, Delivery::Delay(10_000));
+        first.wait_until(Session::is_payout_released);
+        let mut redial = start_redial(&first);
+        redial.take_turn("payout");
+        redial.say_sentence("yes");
+        redial.send_silence(6_000);
+        first.send_silence(12_000);
+        redial.send_silence(70_000);
+        assert_eq!(redial.close_call(CloseReason::CallerHungUp), expected);
+    }
 }
