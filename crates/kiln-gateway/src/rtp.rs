@@ -24,6 +24,8 @@ pub(crate) use srtp::{CryptoSuite, SrtpKey};
 pub(crate) const PCMU: u8 = 0;
 pub(crate) const PCMA: u8 = 8;
 pub(crate) const COMFORT_NOISE: u8 = 13;
+/// Replaces the key of an `INFO` request that a later request overtook. It is logged as a gap.
+pub(crate) const UNORDERED_KEY: u8 = 0;
 
 /// The carrier's side of a negotiated session.
 #[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]

@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use kiln_audio::g711::{ULAW_SILENCE, convert_alaw_to_ulaw};
+use kiln_audio::vad::is_speech;
+use kiln_protocol::frame::SILENCE;
 use kiln_protocol::{FRAME_BYTES, Timestamp};
 use rtp_types::RtpPacket;
 
 use super::events::{PressTracker, TelephoneEvent};
 use super::keypad::{KeyMethod, Keypad};
 use super::reorder::{Continuity, ReorderBuffer};
-use super::tones::{ToneDetector, ToneState};
-use super::{COMFORT_NOISE, PCMA, PCMU};
+use super::tones::{MIN_BLOCK_COUNT, ToneDetector, ToneState};
+use super::{COMFORT_NOISE, PCMA, PCMU, UNORDERED_KEY};
 use crate::pacing::{AudioBudget, MAX_LEAD};
 use crate::timeline::{SAMPLE_DURATION, Timeline};
 
@@ -25,6 +27,8 @@ const INTERRUPTED_SPEECH_DELAY: Duration = Duration::from_secs(2);
 /// The same for a source that sends its silence. Delayed packets are logged after the silence that
 /// replaced them, so filling a stall would count a pause twice.
 const CONTINUOUS_SOURCE_DELAY: Duration = Duration::from_secs(5);
+/// If such a source stops in speech, this many samples (15 s) are logged as lost before any silence.
+const MAX_STALL_SAMPLE_COUNT: u32 = 120_000;
 /// How much later than the last packet a hang-up may arrive, because signalling takes another path.
 const MAX_HANG_UP_DELAY: Duration = Duration::from_millis(500);
 /// A source that sends this many quiet samples (1 s) in a row does not suppress silence.
@@ -37,6 +41,10 @@ const MAX_EXCESS_SILENCE: u32 = 1600;
 const MIN_RENUMBERING_LOSS: u32 = 480;
 /// A loss exceeds the time that passed by at most this many samples (1 s), whatever the numbers say.
 const MAX_EXCESS_LOSS: u32 = 8000;
+/// How far the sum of those excesses may run ahead of real time.
+const MAX_EXCESS_LOSS_LEAD: Duration = Duration::from_secs(2);
+/// The loss (600 ms) that stands for a discarded key or utterance. A shorter one in silence is no gap.
+const DISCARDED_INPUT_LOSS: u32 = 4800;
 const FRAME_SAMPLE_COUNT: u32 = FRAME_BYTES as u32;
 
 #[derive(Default)]
@@ -117,6 +125,9 @@ impl RtpReceiver {
     pub fn handle_info_key(&mut self, now: Timestamp, key: u8, timeline: &mut Timeline) {
         // The packets that wait for a missing one precede the key.
         self.flush_packets(now, timeline);
+        if key == UNORDERED_KEY {
+            return self.depacketizer.report_discarded_input(now, timeline);
+        }
         let overdue = (now - self.depacketizer.next_audio_at.unwrap_or(now))
             .saturating_sub(SAMPLE_DURATION * self.depacketizer.filled_sample_count);
         (self.depacketizer.keypad).start_press(now, key, KeyMethod::Info, overdue, timeline);
@@ -141,6 +152,7 @@ impl RtpReceiver {
         counts.unverified_offset = Some(offset);
         if offset == counts.offset && !self.depacketizer.is_delayed(timestamp) {
             self.depacketizer.verified_at = Some(now);
+            self.depacketizer.may_stall_in_speech = false;
             timeline.resolve_silence(false);
         }
     }
@@ -164,6 +176,14 @@ impl RtpReceiver {
             self.handle_timeout(now, timeline);
         }
         timeline.set_hold(now, is_on_hold);
+        if std::mem::take(&mut self.depacketizer.has_discarded_input) {
+            self.depacketizer.report_discarded_input(now, timeline);
+        }
+    }
+
+    /// `is_discarding_caller` means that the timeline is on hold although the carrier sends the caller's audio.
+    pub fn set_discarding_caller(&mut self, is_discarding_caller: bool) {
+        self.depacketizer.is_discarding_caller = is_discarding_caller;
     }
 
     /// Logs a gap unless the line was complete until just before a hang-up at `now`. No later packet
@@ -191,9 +211,13 @@ impl RtpReceiver {
                     .handle_packet(now, packet, continuity, timeline)
             });
         while self.poll_timeout() <= now {
+            if self.depacketizer.is_stalled() && !timeline.is_on_hold() {
+                timeline.push_loss(FRAME_BYTES);
+            } else {
+                timeline.push_suppressed(FRAME_BYTES);
+            }
             self.depacketizer.filled_sample_count += FRAME_BYTES as u32;
             self.depacketizer.budget.record_samples(now, FRAME_BYTES);
-            timeline.push_suppressed(FRAME_BYTES);
         }
     }
 
@@ -241,10 +265,20 @@ struct Depacketizer {
     /// The samples received since the last speech or suppressed silence.
     quiet_sample_count: u32,
     is_source_continuous: bool,
+    /// A continuous source's last audio was speech, and no sender report has shown a pause since.
+    may_stall_in_speech: bool,
+    /// See [`RtpReceiver::set_discarding_caller`].
+    is_discarding_caller: bool,
+    /// The current hold has discarded the caller's speech or key.
+    has_discarded_input: bool,
+    /// A tone that is detected within this many blocks may have started at the previous gateway.
+    handover_block_count: u8,
     presses: PressTracker,
     tones: ToneDetector,
     keypad: Keypad,
     budget: AudioBudget,
+    /// Counts the loss that exceeds the time that passed. In `budget` it would displace real audio.
+    excess_loss_budget: AudioBudget,
     counts: PacketCounts,
 }
 
@@ -265,6 +299,7 @@ impl Depacketizer {
                 0
             }
             Continuity::Starts => {
+                self.handover_block_count = MIN_BLOCK_COUNT * u8::from(self.is_mid_stream);
                 timeline.resolve_silence(false);
                 0
             }
@@ -341,20 +376,48 @@ impl Depacketizer {
     }
 
     fn push_loss(&mut self, now: Timestamp, sample_count: u32, timeline: &mut Timeline) {
-        let limit = self
-            .budget
-            .count_overdue_samples(now)
-            .saturating_add(MAX_EXCESS_LOSS);
+        let overdue_count = self.budget.count_overdue_samples(now);
+        let limit = overdue_count.saturating_add(self.count_allowed_excess(now));
         let sample_count = sample_count.min(limit - limit % FRAME_SAMPLE_COUNT);
-        self.budget.record_samples(now, sample_count as usize);
+        let excess_count = sample_count.saturating_sub(overdue_count);
+        self.budget
+            .record_samples(now, (sample_count - excess_count) as usize);
+        self.excess_loss_budget
+            .record_samples(now, excess_count as usize);
         self.filled_sample_count = self.filled_sample_count.saturating_add(sample_count);
         timeline.push_loss(sample_count as usize);
+    }
+
+    /// Returns the number of samples by which a loss at `now` may exceed the time that passed.
+    fn count_allowed_excess(&mut self, now: Timestamp) -> u32 {
+        // The budget starts at its first record.
+        self.excess_loss_budget.record_samples(now, 0);
+        (self
+            .excess_loss_budget
+            .count_overdue_samples(now + MAX_EXCESS_LOSS_LEAD))
+        .min(MAX_EXCESS_LOSS)
+    }
+
+    /// Logs a gap for input that cannot be logged at its position, so that the agent asks again.
+    fn report_discarded_input(&mut self, now: Timestamp, timeline: &mut Timeline) {
+        let sample_count = self.count_allowed_excess(now).min(DISCARDED_INPUT_LOSS);
+        let sample_count = (sample_count - sample_count % FRAME_SAMPLE_COUNT) as usize;
+        self.excess_loss_budget.record_samples(now, sample_count);
+        timeline.push_loss(sample_count);
+    }
+
+    /// Returns whether the next overdue frame is missing speech, which must not end the caller's turn.
+    fn is_stalled(&self) -> bool {
+        self.may_stall_in_speech
+            && !self.is_silence_announced
+            && !self.has_press
+            && self.filled_sample_count < MAX_STALL_SAMPLE_COUNT
     }
 
     /// Makes the timer produce frames as soon as audio is overdue.
     fn announce_silence(&mut self, now: Timestamp) {
         self.next_audio_at.get_or_insert(now);
-        self.is_silence_announced = true;
+        (self.is_silence_announced, self.handover_block_count) = (true, 0);
     }
 
     /// Audio that arrives after its time was logged as silence is still appended, so none is lost.
@@ -378,6 +441,11 @@ impl Depacketizer {
             if packet.payload_type() == PCMA {
                 convert_alaw_to_ulaw(samples);
             }
+            if self.is_discarding_caller {
+                let mut audio = SILENCE;
+                audio[..samples.len()].copy_from_slice(samples);
+                self.has_discarded_input |= is_speech(&audio);
+            }
             self.replace_tones(now, samples, timeline);
             timeline.push_audio(samples);
         }
@@ -393,6 +461,7 @@ impl Depacketizer {
             self.quiet_sample_count.saturating_add(payload.len() as u32)
         };
         self.is_source_continuous |= self.quiet_sample_count >= MAX_HANGOVER_SAMPLE_COUNT;
+        self.may_stall_in_speech = self.is_source_continuous && self.is_in_speech;
     }
 
     /// Logs what lies between the previous audio and `packet` as loss or as suppressed silence.
@@ -434,8 +503,14 @@ impl Depacketizer {
     /// Logs a key for each DTMF tone in `samples` and mutes the rest of the tone, which is not speech.
     fn replace_tones(&mut self, now: Timestamp, samples: &mut [u8], timeline: &mut Timeline) {
         for block in samples.as_chunks_mut().0 {
+            let is_in_handover = self.handover_block_count > 0;
+            self.handover_block_count = self.handover_block_count.saturating_sub(1);
             match self.tones.handle_block(block) {
                 ToneState::Absent => continue,
+                // The previous gateway has logged this key, unless it received too little of the tone.
+                ToneState::Starts(_) if is_in_handover => {
+                    self.report_discarded_input(now, timeline)
+                }
                 ToneState::Starts(key) => {
                     self.keypad
                         .start_press(now, key, KeyMethod::Tone, Duration::ZERO, timeline)
@@ -489,6 +564,7 @@ impl Depacketizer {
     /// A continuous source gets no timer, which would log the time of a stall after the press twice.
     fn record_press(&mut self, now: Timestamp) {
         self.has_press = true;
+        self.has_discarded_input |= self.is_discarding_caller;
         if !self.is_source_continuous {
             self.announce_silence(now);
         }

@@ -30,6 +30,17 @@ const MAX_EARLY_PACKET_COUNT: usize = 1024;
 /// After a drop is detected, losses count as the gateway's for this long, because packets that were
 /// queued before the drop may have gaps of their own.
 const DROP_ATTRIBUTION_PERIOD: Duration = Duration::from_secs(2);
+/// How long after a re-INVITE the carrier may still use its previous address or key.
+const OVERLAP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What a re-INVITE replaced. It is valid until the first packet with the new address and key
+/// (RFC 3264, section 8.3.1, and RFC 4568, section 7.1.4).
+struct PreviousMedia {
+    source: Option<SocketAddr>,
+    /// Present if the key has changed.
+    decryptor: Option<Box<SrtpDecryptor>>,
+    expires_at: Timestamp,
+}
 
 struct EarlyPacket {
     received_at: Timestamp,
@@ -42,6 +53,7 @@ pub(crate) struct RtpSession {
     latch: SourceLatch,
     receiver: RtpReceiver,
     decryptor: Option<Box<SrtpDecryptor>>,
+    previous_media: Option<Box<PreviousMedia>>,
     sender: RtpSender,
     /// When to send a frame of silence, unless the agent's next frame comes first.
     next_silence_at: Timestamp,
@@ -73,6 +85,7 @@ impl RtpSession {
             latch: SourceLatch::new(None),
             receiver: RtpReceiver::new(parameters.is_adopted),
             decryptor: None,
+            previous_media: None,
             sender: RtpSender::new(now, parameters.local_key.as_ref(), &mut rng),
             next_silence_at: now,
             is_sending: true,
@@ -93,8 +106,10 @@ impl RtpSession {
         if parameters.local_key != self.parameters.local_key {
             self.sender = RtpSender::new(now, parameters.local_key.as_ref(), &mut self.rng);
         }
+        let mut previous_decryptor = None;
         if parameters.remote_key != self.parameters.remote_key {
             let is_mid_stream = parameters.is_adopted || self.decryptor.is_some();
+            previous_decryptor = self.decryptor.take();
             self.decryptor = parameters
                 .remote_key
                 .clone()
@@ -102,6 +117,19 @@ impl RtpSession {
         }
         let [old_address, new_address] = [&self.parameters, &parameters]
             .map(|parameters| parameters.remote.as_ref().map(|remote| remote.rtp_address));
+        if new_address != old_address || previous_decryptor.is_some() {
+            // The previous source of a call on hold sends music.
+            let has_overlap = self.parameters.is_established
+                && !self.is_on_hold()
+                && parameters.local_key.is_some() == self.parameters.local_key.is_some();
+            self.previous_media = has_overlap.then(|| {
+                Box::new(PreviousMedia {
+                    source: self.latch.get_translated_source().or(old_address),
+                    decryptor: previous_decryptor,
+                    expires_at: now + OVERLAP_TIMEOUT,
+                })
+            });
+        }
         if new_address != old_address {
             self.latch = SourceLatch::new(old_address);
         }
@@ -145,7 +173,9 @@ impl RtpSession {
         }
         let remote = self.parameters.remote.as_ref()?;
         let verdict = self.latch.check_rtp_source(remote, source);
-        if verdict == Verdict::Rejected {
+        self.previous_media
+            .take_if(|previous| previous.expires_at <= now);
+        if verdict == Verdict::Rejected && self.previous_media.as_ref()?.source != Some(source) {
             return None;
         }
         if let Some(packets) = &mut self.early_packets {
@@ -161,8 +191,16 @@ impl RtpSession {
         }
         let plaintext;
         let mut packet = datagram;
+        let mut has_previous_key = false;
         if self.parameters.local_key.is_some() {
-            plaintext = self.decryptor.as_mut()?.decrypt_rtp(packet)?;
+            plaintext = self.decryptor.as_mut()?.decrypt_rtp(packet).or_else(|| {
+                has_previous_key = true;
+                self.previous_media
+                    .as_mut()?
+                    .decryptor
+                    .as_mut()?
+                    .decrypt_rtp(packet)
+            })?;
             packet = &plaintext;
         }
         if verdict == Verdict::Undecided {
@@ -174,6 +212,9 @@ impl RtpSession {
             let is_rate_limited = RtpPacket::parse(packet).is_ok();
             self.discarded_count = self.discarded_count.wrapping_add(is_rate_limited.into());
             return None;
+        }
+        if verdict == Verdict::Accepted && !has_previous_key {
+            self.previous_media = None;
         }
         if source == remote.rtp_address {
             self.latch = SourceLatch::Negotiated;
@@ -236,6 +277,7 @@ impl RtpSession {
     /// Starts or ends the hold in `timeline`, after the packets that precede the change.
     pub fn set_hold(&mut self, now: Timestamp, is_on_hold: bool, timeline: &mut Timeline) {
         self.receiver.set_hold(now, is_on_hold, timeline);
+        (self.receiver).set_discarding_caller(is_on_hold && !self.is_on_hold());
         if !self.is_move_pending() {
             self.release_early_packets(timeline);
         }

@@ -87,7 +87,8 @@ impl SrtpDecryptor {
             max_initial_rollover_count: if is_mid_stream {
                 MAX_ADOPTED_ROLLOVER_COUNT
             } else {
-                0
+                // The packets before the first wrap of the sequence number may be lost.
+                1
             },
         }
     }

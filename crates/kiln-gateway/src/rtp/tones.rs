@@ -14,7 +14,7 @@ const FREQUENCIES: [f32; 8] = [697., 770., 852., 941., 1209., 1336., 1477., 1633
 const KEYS: &[u8; 16] = b"123A456B789C*0#D";
 const SAMPLE_RATE: f32 = 8000.;
 /// A tone of 40 ms always has this many whole blocks.
-const MIN_BLOCK_COUNT: u8 = 3;
+pub(super) const MIN_BLOCK_COUNT: u8 = 3;
 /// A press survives an interruption of 10 ms, which can spoil this many blocks.
 const MAX_DROPOUT_COUNT: u8 = 2;
 /// The mean square of a tone at -36 dBm0.

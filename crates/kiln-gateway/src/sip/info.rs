@@ -1,7 +1,7 @@
 //! Keys in `INFO` requests.
 
-use rsipstack::sip::StatusCode;
 use rsipstack::sip::prelude::*;
+use rsipstack::sip::{Request, StatusCode};
 use rsipstack::transaction::Transaction;
 
 use super::build_header;
@@ -23,9 +23,13 @@ pub(super) fn answer_info(transaction: Box<Transaction>) -> Option<u8> {
         send_reply(transaction, StatusCode::UnsupportedMediaType, [accept]);
         return None;
     }
-    let key = parse_key(&String::from_utf8_lossy(&request.body));
+    let key = read_key(request);
     send_reply(transaction, StatusCode::OK, None);
     key
+}
+
+pub(super) fn read_key(request: &Request) -> Option<u8> {
+    parse_key(&String::from_utf8_lossy(&request.body))
 }
 
 /// Parses `Signal=KEY` or a bare key, which is a character or its RFC 4733 event code.

@@ -29,6 +29,7 @@ use super::server::{DialogQueue, SipServer, send_capabilities, send_reply};
 use super::session_timer::SessionTimer;
 use super::transport::Protocol;
 use crate::leg::{Command, Leg, LegEvent, LegOutcome};
+use crate::rtp::UNORDERED_KEY;
 
 /// How long RTP is still accepted after a BYE, which may have overtaken it.
 const LAST_PACKET_DELAY: std::time::Duration = std::time::Duration::from_millis(150);
@@ -40,6 +41,9 @@ pub(crate) struct SessionState {
     negotiation: Negotiation,
     protocol: Protocol,
     timer: Option<SessionTimer>,
+    /// The carrier has accepted a REFER and has not reported its outcome.
+    #[serde(default)]
+    has_pending_refer: bool,
 }
 
 pub(super) enum Input {
@@ -171,7 +175,10 @@ impl Session {
                 request: Some(ack),
                 carries_answer,
             } => self.handle_ack(&ack, carries_answer).await,
-            Input::Ack { request: None, .. } => self.close_call(CloseReason::Lost).await,
+            Input::Ack {
+                request: None,
+                carries_answer,
+            } => self.handle_missing_ack(carries_answer).await,
             Input::Response(Method::Invite, response) => {
                 self.handle_reinvite_response(response.as_deref()).await
             }
@@ -179,6 +186,10 @@ impl Session {
                 if !response.as_deref().is_some_and(is_success) =>
             {
                 self.finish_transfer(false).await
+            }
+            Input::Response(Method::Refer, _) if matches!(self.phase, Phase::Transferring(_)) => {
+                self.state.has_pending_refer = true;
+                self.save_state().await;
             }
             Input::Response(..) => {}
         }
@@ -189,6 +200,12 @@ impl Session {
             return send_reply(transaction, StatusCode::CallTransactionDoesNotExist, None);
         }
         if !self.state.dialog.accept_sequence(&transaction.original) {
+            let request = &transaction.original;
+            if request.method == Method::Info && super::info::read_key(request).is_some() {
+                self.leg
+                    .send_command(Command::PressKey(UNORDERED_KEY))
+                    .await;
+            }
             return send_reply(transaction, StatusCode::ServerInternalError, None);
         }
         if Protocol::from_connection(transaction.connection.as_ref()) == self.state.protocol {

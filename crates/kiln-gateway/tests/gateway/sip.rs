@@ -104,11 +104,13 @@ fn media_is_accepted_only_from_the_negotiated_address() {
         parse_media_address(&carrier.send_invite("sendrecv")),
         media_address
     );
-    old_socket
-        .send_to(&build_rtp_packet(1, 77), media_address)
-        .unwrap();
     carrier.send_audio(media_address, 1, 2);
     cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (0, 2)]);
+    old_socket
+        .send_to(&build_rtp_packet(2, 77), media_address)
+        .unwrap();
+    carrier.send_audio(media_address, 2, 3);
+    cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (0, 2), (0, 3)]);
 }
 
 #[test]
@@ -732,4 +734,132 @@ fn slow_gateway_plays_again_after_a_rejected_handover_while_the_carrier_suppress
         gateways[1].node.get_status().counters["agent_frames_played"] == 1
     });
     assert_eq!(carrier.receive_rtp().0[12..], [9; 160]);
+}
+
+#[test]
+fn overtaken_info_key_is_a_gap() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (mut carrier, _) = start_call(&cluster, &gateway);
+    carrier.rewrite_message = |message| {
+        message
+            .replace("application/sdp", "application/dtmf")
+            .into_bytes()
+    };
+    for (previous_sequence, key, expected_status) in
+        [(2, "2", "200"), (1, "1", "500"), (3, "3", "200")]
+    {
+        carrier.sequence = previous_sequence;
+        let response = carrier.send_request("INFO", "", key);
+        assert!(response[8..].starts_with(expected_status), "{response}");
+    }
+    cluster.wait_for_controller(|state| state.frames.iter().any(|frame| frame.keypad == b'3'));
+    cluster.wait_for_controller(|state| {
+        let frames = state.frames.iter();
+        frames
+            .filter(|frame| frame.has_flag(CallerFrame::LOST))
+            .count()
+            == 30
+    });
+}
+
+#[test]
+fn multipart_answer_completes_an_adoption() {
+    let mut cluster = Cluster::start();
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut carrier, _) = start_call(&cluster, &gateways[0]);
+    cluster
+        .lock_controller()
+        .request_adoption(&gateways[1].name);
+    carrier.rewrite_message = |message| {
+        message
+            .replacen("application/sdp", "multipart/mixed;boundary=b", 1)
+            .into_bytes()
+    };
+    let body = format!(
+        "--b\r\nContent-Type: application/sdp\r\n\r\n{}\r\n--b\r\nContent-Type: application/isup\r\n\r\nx\r\n--b--\r\n",
+        carrier.build_sdp("sendrecv")
+    );
+    let reinvite = carrier.answer_request("INVITE", "200 OK", &body);
+    // The leg logs silence only once it has applied the answer.
+    cluster.wait_for_controller(|state| state.frames.iter().any(|frame| frame.leg == 1));
+    carrier.send_audio(parse_media_address(&reinvite), 1, 2);
+    cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (1, 2)]);
+    assert_eq!(cluster.lock_controller().close_reason, None);
+}
+
+#[test]
+fn adopter_waits_for_the_outcome_of_an_accepted_transfer() {
+    let mut cluster = Cluster::start();
+    cluster.settings.sip.transfer_to = Some("sip:desk@localhost".to_owned());
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut carrier, _) = start_call(&cluster, &gateways[0]);
+    let previous_state = cluster.lock_controller().carrier_state.clone();
+    cluster
+        .lock_controller()
+        .request_end(CloseReason::Transferred);
+    carrier.answer_request("REFER", "202 Accepted", "");
+    cluster.wait_for_controller(|state| state.carrier_state != previous_state);
+
+    cluster
+        .lock_controller()
+        .request_adoption(&gateways[1].name);
+    carrier.answer_request("INVITE", "200 OK", &carrier.build_sdp("sendrecv"));
+    assert!(carrier.receive_message().starts_with("ACK"));
+    cluster.wait_for_controller(|state| state.frames.iter().any(|frame| frame.leg == 1));
+    cluster
+        .lock_controller()
+        .request_end(CloseReason::Transferred);
+    cluster.wait_for_controller(|state| {
+        (state.frames.iter()).any(|frame| frame.leg == 1 && frame.has_flag(CallerFrame::ON_HOLD))
+    });
+    let headers = "Event: refer\r\nSubscription-State: terminated\r\n";
+    let message = carrier.send_request("NOTIFY", headers, "SIP/2.0 486 Busy Here\r\n");
+    assert!(message.starts_with("SIP/2.0 200"), "{message}");
+    cluster.wait_for_controller(|state| state.transfer_failure_count == 1);
+
+    // The acknowledgement of a later frame tells the client that the failure was handled.
+    let frame_count = cluster.lock_controller().frames.len();
+    cluster.wait_for_controller(|state| state.frames.len() > frame_count);
+    cluster
+        .lock_controller()
+        .request_end(CloseReason::Transferred);
+    carrier.answer_request("REFER", "202 Accepted", "");
+}
+
+#[test]
+fn established_call_survives_a_reinvite_without_an_ack() {
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (mut carrier, answer) = start_call(&cluster, &gateway);
+    carrier.sequence += 1;
+    carrier.write_request("INVITE", "", &carrier.build_sdp("sendrecv"));
+    // The gateway logs suppressed frames in real time, and its wait for the ACK ends after 32 s.
+    for second in 1..=36 {
+        carrier.send_audio(parse_media_address(&answer), second, 0xFF);
+        let frame_count = cluster.lock_controller().frames.len();
+        cluster.wait_for_controller(|state| {
+            state.close_reason.is_some() || state.frames.len() >= frame_count + 50
+        });
+        assert_eq!(cluster.lock_controller().close_reason, None);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the gateway hung up")]
+fn known_issue_rejected_reinvites_end_a_working_call() {
+    let mut cluster = Cluster::start();
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut carrier, answer) = start_call(&cluster, &gateways[1]);
+    cluster.lock_controller().slow_gateway = gateways[1].name.clone();
+    // The retries are 1 s apart on average, and the gateway gives up after 40 s.
+    for sequence in 1..200 {
+        let request = std::iter::repeat_with(|| carrier.receive_message())
+            .find(|message| !message.starts_with("ACK"))
+            .unwrap();
+        assert!(!request.starts_with("BYE"), "the gateway hung up");
+        cluster.lock_controller().adopter_name = Some("none".to_owned());
+        carrier.send_response(&request, "488 Not Acceptable Here", "");
+        carrier.send_audio(parse_media_address(&answer), sequence, 0xFF);
+    }
 }

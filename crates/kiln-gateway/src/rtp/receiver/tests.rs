@@ -812,3 +812,112 @@ fn first_packet_of_an_adopted_call_confirms_no_earlier_silence() {
         assert_eq!(summary.contains('_'), expected.contains('_'), "{summary}");
     }
 }
+
+/// Returns a line whose source has sent 1 s of silence, and then a frame of speech as packet 50.
+fn start_continuous_speech() -> Line {
+    let mut line = Line::new();
+    for sequence in 0..50 {
+        line.send_audio(sequence, sequence.into(), 'a');
+    }
+    line.send_packet(PCMU, 50, 50 * 160, &[b'0'; 160]);
+    line.take_frames();
+    line
+}
+
+#[test]
+fn stall_of_a_continuous_source_in_speech_is_a_loss() {
+    // The packets were delayed, or lost.
+    for sequence in [51, 450] {
+        let mut line = start_continuous_speech();
+        line.advance_ms(8000);
+        assert_eq!(line.take_summary(), "_".repeat(397));
+        line.send_audio(sequence, sequence.into(), 'b');
+        line.advance_ms(20);
+        assert_eq!(line.take_summary().trim_start_matches('_'), "b");
+    }
+}
+
+#[test]
+fn stall_in_speech_becomes_silence_after_its_limit_or_a_complete_sender_report() {
+    let mut line = start_continuous_speech();
+    line.advance_ms(16_000);
+    assert_eq!(line.take_summary(), "_".repeat(750) + &".".repeat(47));
+
+    let mut line = start_continuous_speech();
+    line.advance_ms(3000);
+    (line.receiver).handle_sender_report(line.now, line.ssrc, 200 * 160, 51, &mut line.timeline);
+    line.advance_ms(3000);
+    assert_eq!(line.take_summary(), ".".repeat(297));
+}
+
+#[test]
+fn timestamp_jumps_are_gaps_and_drop_no_audio() {
+    let mut line = Line::new();
+    for sequence in 0..500u16 {
+        let timestamp = u32::from(sequence) * 160 + u32::from(sequence / 5) * 80_000;
+        line.send_packet(PCMU, sequence, timestamp, &[b'0'; 160]);
+        line.advance_ms(20);
+    }
+    let summary = line.take_summary();
+    assert_eq!(summary.matches('0').count(), 500);
+    assert_eq!(summary.matches("0_").count(), 99);
+}
+
+/// Sends a tone of 160 ms. Its first `split_index` packets go to one gateway, and the rest to an
+/// adopter. Returns the keys that both logged, and whether the adopter logged a loss.
+fn send_tone_across_move(split_index: u16) -> (String, bool) {
+    let rng = &mut SmallRng::seed_from_u64(0);
+    let samples = crate::rtp::tones::tests::generate_tone(b'5', 1280, [1.; 2], [5000.; 2], rng);
+    let mut lines = [Line::new(), Line::new()];
+    lines[1].receiver = RtpReceiver::new(true);
+    for (index, frame) in (0..).zip(samples.chunks(160)) {
+        let line = &mut lines[usize::from(index >= split_index)];
+        line.send_packet(PCMU, index, u32::from(index) * 160, frame);
+        line.advance_ms(20);
+    }
+    let frames = lines[1].take_frames();
+    let mut keys = lines[0].take_keys();
+    keys.extend(
+        (frames.iter().filter(|frame| frame.keypad != 0)).map(|frame| frame.keypad as char),
+    );
+    (
+        keys,
+        frames
+            .iter()
+            .any(|frame| frame.flags & CallerFrame::LOST != 0),
+    )
+}
+
+#[test]
+fn tone_that_spans_a_move_is_one_key_or_a_gap() {
+    for split_index in 0..8 {
+        let (keys, has_loss) = send_tone_across_move(split_index);
+        assert!(
+            keys == "5" || (split_index < 2 && keys.is_empty() && has_loss),
+            "{split_index}: {keys}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "neither gateway logged the key")]
+fn known_issue_tone_that_starts_at_a_move_is_a_gap() {
+    assert_eq!(
+        send_tone_across_move(1).0,
+        "5",
+        "neither gateway logged the key"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the adopter logged the stall as silence")]
+fn known_issue_stall_in_speech_is_silence_after_a_move() {
+    let mut line = start_continuous_speech();
+    line.receiver = RtpReceiver::new(true);
+    line.receiver.configure(line.now, [None, None], true);
+    line.advance_ms(8000);
+    assert!(
+        !line.take_summary().contains('.'),
+        "the adopter logged the stall as silence"
+    );
+}

@@ -232,3 +232,132 @@ fn reception_report_flags_a_burst_or_a_high_rate_of_playout_loss() {
         assert_eq!(actual, expected, "{lost_counts:?}");
     }
 }
+
+fn build_parameters_for(address: &str, is_on_hold: bool) -> RtpParameters {
+    let remote = RemoteMedia {
+        is_on_hold,
+        ..RemoteMedia::for_plain_audio(address.parse().unwrap())
+    };
+    RtpParameters {
+        remote: Some(remote),
+        ..build_parameters()
+    }
+}
+
+#[test]
+fn previous_address_is_heard_until_the_new_one_sends_or_the_overlap_ends() {
+    const MOVED: &str = "192.0.2.10:4000";
+    for (was_on_hold, has_new_packet, expected_count) in
+        [(false, true, 5), (false, false, 100), (true, false, 0)]
+    {
+        let mut call = TestCall::new(build_parameters_for(NEGOTIATED, was_on_hold));
+        call.run_frames(5, &[(NEGOTIATED, 1)]);
+        (call.session).reconfigure(call.now, build_parameters_for(MOVED, false));
+        call.run_frames(5, &[(STRANGER, 66), (NEGOTIATED, 2)]);
+        call.run_frames(has_new_packet.into(), &[(MOVED, 3)]);
+        call.run_frames(150, &[(NEGOTIATED, 2)]);
+        let expected = [
+            vec![1; 5],
+            vec![2; expected_count],
+            vec![3; has_new_packet.into()],
+        ];
+        assert_eq!(call.take_samples(), expected.concat());
+    }
+}
+
+fn build_secure_parameters(remote_key: &SrtpKey) -> RtpParameters {
+    RtpParameters {
+        local_key: Some(SrtpKey {
+            suite: CryptoSuite::Tag80,
+            key_and_salt: [1; 30],
+        }),
+        remote_key: Some(remote_key.clone()),
+        ..build_parameters()
+    }
+}
+
+impl TestCall {
+    fn receive_encrypted(
+        &mut self,
+        encryptor: &mut webrtc_srtp::context::Context,
+        sequence: u16,
+        sample: u8,
+    ) {
+        let packet = encryptor.encrypt_rtp(&build_packet(sequence, sample));
+        self.receive_packet(NEGOTIATED, &packet.unwrap());
+        self.run_frames(3, &[]);
+    }
+}
+
+#[test]
+fn previous_key_is_accepted_until_the_new_one_is_used() {
+    let keys = [(); 2].map(|()| SrtpKey::generate(CryptoSuite::Tag80));
+    let mut encryptors = keys.each_ref().map(SrtpKey::create_context);
+    let mut call = TestCall::new(build_secure_parameters(&keys[0]));
+    call.receive_encrypted(&mut encryptors[0], 0, 1);
+    (call.session).reconfigure(call.now, build_secure_parameters(&keys[1]));
+    for (key_index, sequence, sample) in [(0, 1, 2), (1, 2, 3), (0, 3, 66)] {
+        call.receive_encrypted(&mut encryptors[key_index], sequence, sample);
+    }
+    assert_eq!(call.take_samples(), [1, 2, 3]);
+}
+
+#[test]
+fn encrypted_stream_is_heard_if_its_packets_before_the_first_wrap_are_lost() {
+    let key = SrtpKey::generate(CryptoSuite::Tag80);
+    let (mut call, mut encryptor) = (
+        TestCall::new(build_secure_parameters(&key)),
+        key.create_context(),
+    );
+    encryptor.encrypt_rtp(&build_packet(u16::MAX, 1)).unwrap();
+    call.receive_encrypted(&mut encryptor, 0, 2);
+    call.receive_encrypted(&mut encryptor, 1, 3);
+    assert_eq!(call.take_samples(), [2, 3]);
+}
+
+#[test]
+#[should_panic(expected = "the packets after the reset were dropped")]
+fn known_issue_encrypted_stream_is_not_heard_after_a_sequence_reset() {
+    let key = SrtpKey::generate(CryptoSuite::Tag80);
+    let mut call = TestCall::new(build_secure_parameters(&key));
+    call.receive_encrypted(&mut key.create_context(), 1000, 1);
+    let mut encryptor = key.create_context();
+    call.receive_encrypted(&mut encryptor, 10, 2);
+    call.receive_encrypted(&mut encryptor, 11, 3);
+    assert_eq!(
+        call.take_samples(),
+        [1, 2, 3],
+        "the packets after the reset were dropped"
+    );
+}
+
+/// Returns a call that received 10 frames of `sample` during a transfer that then failed.
+fn run_failed_transfer(is_held_by_carrier: bool, sample: u8) -> TestCall {
+    let mut call = TestCall::new(build_parameters_for(NEGOTIATED, is_held_by_carrier));
+    call.session.set_hold(call.now, true, &mut call.timeline);
+    call.run_frames(10, &[(NEGOTIATED, sample)]);
+    call.session.reconfigure(call.now, build_parameters());
+    call.session.set_hold(call.now, false, &mut call.timeline);
+    call
+}
+
+#[test]
+fn speech_during_a_failed_transfer_is_a_gap_unless_the_carrier_held_the_call() {
+    for (is_held_by_carrier, sample, expects_gap) in
+        [(false, 1, true), (false, 0xFE, false), (true, 1, false)]
+    {
+        let mut call = run_failed_transfer(is_held_by_carrier, sample);
+        let mut frames = call.timeline.drain_frames();
+        assert_eq!(
+            frames.any(|frame| frame.flags & CallerFrame::LOST != 0),
+            expects_gap
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "the speech was discarded")]
+fn known_issue_speech_during_a_transfer_is_not_logged() {
+    let samples = run_failed_transfer(false, 1).take_samples();
+    assert_eq!(samples, [1; 10], "the speech was discarded");
+}

@@ -116,6 +116,7 @@ fn parse_invite(
         negotiation,
         protocol,
         timer: None,
+        has_pending_refer: false,
     };
     (state.apply_request(invite)).map_err(|(status, header)| (status, Some(header)))?;
     if let Some(call) = recorded_call {

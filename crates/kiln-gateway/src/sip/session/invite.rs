@@ -111,7 +111,7 @@ impl Session {
         }
         self.save_state().await;
         if transaction.respond(response).await.is_err() {
-            return self.close_call(CloseReason::Lost).await;
+            return self.handle_missing_ack(is_offer).await;
         }
         if is_invite {
             let inputs = self.queue.sender.clone();
@@ -134,9 +134,18 @@ impl Session {
         self.pending_invite = None;
         if carries_answer {
             self.is_offer_pending = false;
-            self.apply_answer(&ack.body).await;
+            self.apply_answer(ack, &ack.body).await;
         } else if !std::mem::replace(&mut self.is_established, true) {
             self.configure_media().await;
+        }
+    }
+
+    /// Handles a 2xx that may not have reached the carrier. An established call continues, and the
+    /// media timeout ends it if the carrier is gone.
+    pub(super) async fn handle_missing_ack(&mut self, carries_answer: bool) {
+        self.is_offer_pending &= !carries_answer;
+        if !self.is_established {
+            self.close_call(CloseReason::Lost).await;
         }
     }
 
@@ -170,7 +179,7 @@ impl Session {
                 if self.is_offer_stale {
                     self.schedule_retry();
                 }
-                self.apply_answer(&response.body).await;
+                self.apply_answer(response, &response.body).await;
             }
             // The controller returns the call to its former owner, or chooses another.
             _ if !self.is_established
@@ -208,8 +217,10 @@ impl Session {
         port.is_some()
     }
 
-    async fn apply_answer(&mut self, body: &[u8]) {
-        let body = &mut body.to_vec();
+    async fn apply_answer(&mut self, message: &impl HeadersExt, body: &[u8]) {
+        let content_type = message.header_value("Content-Type").unwrap_or_default();
+        let body = &mut extract_body_part(&content_type, body, "application/sdp")
+            .unwrap_or_else(|| body.to_vec());
         resolve_hosts(body).await;
         if self
             .state

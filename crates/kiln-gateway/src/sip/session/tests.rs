@@ -45,6 +45,7 @@ fn parse_invite(bytes: &[u8]) -> Option<String> {
         negotiation: Negotiation::new(address.ip(), false),
         protocol: Protocol::Udp,
         timer: None,
+        has_pending_refer: false,
     };
     state.apply_request(&invite).ok()?;
     state.negotiation.build_description(address, false);

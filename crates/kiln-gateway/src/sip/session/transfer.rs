@@ -29,7 +29,15 @@ impl Session {
         if self.phase != Phase::Active {
             return;
         }
-        let transfer = self.send_refer(reason);
+        // An earlier owner's REFER reports its outcome here, and a second one would ring the target twice.
+        let transfer = if self.state.has_pending_refer {
+            Some(Transfer {
+                reason,
+                expires_at: Instant::now() + RINGING_TIMEOUT,
+            })
+        } else {
+            self.send_refer(reason)
+        };
         self.phase = transfer.map_or(Phase::Active, Phase::Transferring);
         self.leg
             .send_command(transfer.map_or(Command::FailTransfer, |_| Command::StartTransfer))
@@ -104,6 +112,9 @@ impl Session {
     }
 
     pub(super) async fn finish_transfer(&mut self, is_successful: bool) {
+        if !is_successful && std::mem::take(&mut self.state.has_pending_refer) {
+            self.save_state().await;
+        }
         match self.phase {
             Phase::Rescuing(_) => self.send_bye(true),
             Phase::Transferring(transfer) => {
