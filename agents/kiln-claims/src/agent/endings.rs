@@ -1,11 +1,11 @@
 //! Emergencies, hang-ups and transfers.
 
-use kiln_agent::{Agent, Ending, HeardHistory, Trigger};
+use kiln_agent::{Ending, Trigger};
 
 use super::compose::TRANSFER_ANNOUNCEMENT;
 use super::details::redact_text;
-use super::state::{Conclusion, Confirmation, Notice, Payout, Phase};
-use super::{Closing, KinrossAgent, Step};
+use super::state::{Confirmation, Notice, Payout, Phase};
+use super::{Closing, Step};
 use crate::api::NoteKind;
 use crate::language::loss::is_loss;
 use crate::language::{Rule, Utterance};
@@ -61,23 +61,14 @@ impl Step<'_> {
 
     /// Keeps the referral, the transfer or the hang-up that a late result follows.
     pub(super) fn restore_conclusion(&mut self) {
-        let has_transfer_failed = || {
-            self.input
-                .has_heard(&KinrossAgent.prompts().transfer_failed)
-        };
-        match self.state.conclusion {
-            Some(Conclusion::Emergency) => {
-                self.refer_to_emergency_services();
-                self.remark =
-                    "Please call the emergency services on 999 now. Your claim can wait.".into();
-            }
-            Some(Conclusion::Transfer) if !has_transfer_failed() => {
-                self.closing = Closing::End(Ending::Transfer)
-            }
-            Some(Conclusion::HangUp) if self.closing == Closing::NextQuestion => {
-                self.closing = Closing::End(Ending::HangUp)
-            }
-            _ => {}
+        if self.state.has_emergency {
+            self.refer_to_emergency_services();
+            self.remark =
+                "Please call the emergency services on 999 now. Your claim can wait.".into();
+        } else if self.input.pending_ending() != Ending::Continue
+            && self.closing == Closing::NextQuestion
+        {
+            self.closing = Closing::End(self.input.pending_ending());
         }
     }
 
@@ -92,18 +83,14 @@ impl Step<'_> {
         } else if state.is_hang_up_due && self.input.trigger() == Trigger::ActionResult {
             self.closing = Closing::End(Ending::HangUp);
         }
-        state.conclusion = match self.closing {
-            _ if self.is_emergency => Some(Conclusion::Emergency),
-            Closing::End(Ending::Transfer) => Some(Conclusion::Transfer),
-            Closing::End(_) => Some(Conclusion::HangUp),
-            _ => None,
-        };
-        state.is_transfer_due = is_cancelling && state.conclusion == Some(Conclusion::Transfer);
-        state.is_hang_up_due = is_cancelling && state.conclusion == Some(Conclusion::HangUp);
-        if state.is_transfer_due || state.is_hang_up_due {
-            (state.conclusion, self.closing) = (None, Closing::NextQuestion);
-        } else if state.conclusion.is_none() {
-            return;
+        state.has_emergency = self.is_emergency;
+        state.is_transfer_due = is_cancelling && self.closing == Closing::End(Ending::Transfer);
+        state.is_hang_up_due = is_cancelling && self.closing == Closing::End(Ending::HangUp);
+        match self.closing {
+            Closing::End(_) if is_cancelling => self.closing = Closing::NextQuestion,
+            Closing::End(_) => {}
+            _ if self.is_emergency => {}
+            _ => return,
         }
         state.topics.clear();
         state.confirmation = None;

@@ -69,8 +69,7 @@ impl Agent for KinrossAgent {
         if is_caller_turn {
             match input.refusal_transcript() {
                 "" => step.apply_turn(),
-                // The turn may be the rest of the refusal's sentence.
-                refusal => step.apply_refusal_reason(&format!("{refusal} {}", input.transcript)),
+                refusal => step.apply_turn_after_refusal(refusal),
             }
         } else {
             step.restore_conclusion();

@@ -20,20 +20,23 @@ use crate::language::number::find_dictation;
 use crate::language::{Rule, Utterance};
 
 const MIN_CORRECTION_DIGITS: usize = 3;
-/// A turn that matches none of these, and is no loss or question, may be an objection in unknown words.
-const NEUTRAL_RULES: [Rule; 12] = [
+/// Remarks about the conversation, which may have an objection beside them.
+const ASIDE_RULES: [Rule; 7] = [
     Rule::SmallTalk,
     Rule::Wait,
     Rule::Repeat,
     Rule::ClaimRequest,
     Rule::RecordingQuestion,
     Rule::IdentityQuestion,
+    Rule::Affirmation,
+];
+/// Turns about something other than the policy number.
+const OTHER_SUBJECT_RULES: [Rule; 5] = [
     Rule::ContactContext,
     Rule::Disclaimer,
     Rule::ClaimWithdrawal,
     Rule::PossibleLoss,
     Rule::Preamble,
-    Rule::Affirmation,
 ];
 
 /// The caller's response to the read-back of the policy number.
@@ -53,6 +56,12 @@ pub(super) enum ReadBack {
 fn may_have_corrected_digits(utterance: &Utterance) -> bool {
     let runs = find_digit_runs(&utterance.words);
     runs.iter().map(|run| run.value.len()).sum::<usize>() >= MIN_CORRECTION_DIGITS
+}
+
+/// Returns false if `utterance` may be an objection in unknown words.
+fn is_neutral(utterance: &Utterance) -> bool {
+    utterance.matches_any(&OTHER_SUBJECT_RULES)
+        || (utterance.matches_any(&ASIDE_RULES) && !has_content(utterance))
 }
 
 /// Returns whether `utterance` agrees, and has no other word that could qualify that.
@@ -85,9 +94,7 @@ impl Step<'_> {
         let may_be_correction = (is_damaged && !has_business)
             || (input.has_gap && !input.is_gap_short())
             || (utterance.matches(Rule::ReadBackObjection) && !is_plain_agreement(utterance))
-            || (!has_business
-                && !utterance.matches_any(&NEUTRAL_RULES)
-                && !is_plain_agreement(utterance))
+            || (!has_business && !is_neutral(utterance) && !is_plain_agreement(utterance))
             || (may_have_corrected_digits(utterance)
                 && !utterance.matches_any(&[Rule::ContactContext, Rule::Preamble]));
         self.state.read_back = if may_be_correction {

@@ -81,9 +81,9 @@ pub struct State {
     /// Likewise, the agent hangs up.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) is_hang_up_due: bool,
-    /// How the agent ended its reply to the caller's last turn. Later results do not change it.
+    /// The reply to the caller's last turn referred to the emergency services.
     #[serde(skip_serializing_if = "is_default")]
-    pub(super) conclusion: Option<Conclusion>,
+    pub(super) has_emergency: bool,
     /// The last turn, if it asked for a person. The next turn may be the rest of its sentence.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) transfer_request: String,
@@ -206,14 +206,6 @@ impl State {
         self.topics.clear();
         (self.payout, self.read_back) = (payout, ReadBack::Accepted);
     }
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(super) enum Conclusion {
-    Emergency,
-    HangUp,
-    Transfer,
 }
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -96,6 +96,24 @@ impl Step<'_> {
         self.keep_unused_words(&utterance);
     }
 
+    /// Applies a turn that began before the agent had the words of `refusal`, and may continue them.
+    pub(super) fn apply_turn_after_refusal(&mut self, refusal: &str) {
+        let text = self.input.transcript.as_str();
+        if self.input.trigger() == Trigger::Keypad {
+            self.apply_refusal_reason(refusal);
+            self.is_text_stored = false;
+            return self.apply_turn();
+        }
+        self.apply_refusal_reason(&format!("{refusal} {text}"));
+        let utterance = Utterance::parse(text);
+        if self.closing == Closing::NextQuestion
+            && !self.input.has_gap
+            && !self.is_payout_refusal(&utterance)
+        {
+            self.apply_topics(&utterance);
+        }
+    }
+
     fn apply_utterance(&mut self, utterance: &Utterance) {
         let is_typed = self.input.trigger() == Trigger::Keypad;
         if utterance.matches(Rule::Emergency) {

@@ -175,6 +175,9 @@ impl Conversation {
     }
 
     pub fn run_step(&mut self, trigger: Trigger, transcript: &str) -> HeardReply {
+        if trigger == Trigger::ActionResult {
+            (self.input.pending_ending).get_or_insert(self.plan.ending);
+        }
         let input = StepInput {
             caller_number: "+441632960001".into(),
             state: self.plan.next_state.clone(),

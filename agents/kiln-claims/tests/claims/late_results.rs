@@ -1,8 +1,7 @@
 //! Results that arrive after the caller has moved on.
 
-use kiln_agent::{ActionStatus, Agent, Ending, Trigger};
-use kiln_claims::{KinrossAgent, PayoutStatement, Question};
-use kiln_protocol::dialogue::HeardReply;
+use kiln_agent::{ActionStatus, Ending, Trigger};
+use kiln_claims::{PayoutStatement, Question};
 use serde_json::json;
 
 use crate::conversation::{Conversation, POLICY_WORDS};
@@ -54,13 +53,7 @@ fn result_after_an_emergency_referral_resumes_nothing() {
 fn result_after_a_failed_transfer_neither_transfers_nor_offers() {
     let mut call = start_payout_lookup();
     call.say_turn("can i speak to a person");
-    let text = KinrossAgent.prompts().transfer_failed;
-    call.input.heard.push(HeardReply {
-        heard_word_count: text.split(' ').count() as u32,
-        text,
-        is_fixed_prompt: Some(true),
-        ..Default::default()
-    });
+    call.input.set_pending_ending(Ending::Continue);
     assert_eq!(call.finish_action().question, Some(Question::AnythingElse));
 }
 

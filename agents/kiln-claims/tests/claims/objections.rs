@@ -159,6 +159,22 @@ fn reason_of_a_refusal_that_joins_a_turn_is_applied() {
 }
 
 #[test]
+fn request_in_a_turn_that_follows_a_refusal_is_served() {
+    let start_call = || {
+        let mut call = Conversation::new().open_claim().hear_offer();
+        call.queue_result(ActionStatus::Refused, String::new());
+        call.input.refusal_transcript = Some("no".into());
+        call
+    };
+    let mut call = start_call();
+    call.run_step(Trigger::Keypad, "0");
+    assert_eq!(call.plan.ending(), Ending::Transfer);
+    let mut call = start_call();
+    call.say_turn("actually i would like the payout");
+    assert_eq!(call.finish_action().question, Some(Question::Approval));
+}
+
+#[test]
 #[should_panic(expected = "no refusal is stored")]
 fn known_issue_refusal_on_a_redial_before_the_loss_is_not_stored() {
     let mut call = Conversation::new().open_claim().hear_offer().redial();
