@@ -164,8 +164,14 @@ impl Controller {
 
     fn apply_media_effects(&mut self, index: usize) -> Result<(), Removed> {
         let mut effects = std::mem::take(&mut self.media_effects);
-        let result =
-            (effects.drain(..)).try_for_each(|effect| self.apply_media_effect(index, effect));
+        let mut remaining = effects.drain(..);
+        let result = remaining.try_for_each(|effect| self.apply_media_effect(index, effect));
+        // The paths have forgotten these routes, so the removal of the call has not released them.
+        for effect in remaining {
+            if let Effect::Release(route, terminal) = effect {
+                self.clients.release_stream(route, terminal);
+            }
+        }
         self.media_effects = effects;
         result?;
         self.send_acknowledgements(index);

@@ -7,7 +7,8 @@ use kiln_call::{Call, RestoredLog};
 use kiln_log::{Claim, LogLength, LoggedRecord, TakeoverError};
 use kiln_media::{MediaPaths, Route};
 use kiln_protocol::frame::{CallerFrame, parse_packed};
-use kiln_protocol::ingest::{Adopt, RefusalReason, Resume};
+use kiln_protocol::ingest::controller_control::Kind as Control;
+use kiln_protocol::ingest::{Adopt, RefusalReason, Released, Resume};
 use kiln_protocol::record::{Record, record::Kind};
 use kiln_protocol::{CallId, FRAME_DURATION, Message, Timestamp};
 
@@ -220,11 +221,33 @@ impl Controller {
         let Ok(frames) = parse_packed::<CallerFrame>(frames) else {
             return Err(self.handle_takeover_failure(index, TakeoverError::Unavailable));
         };
+        let takeover =
+            (self.calls[index].takeover.take()).expect("frames are read only during a takeover");
+        // Until the claimant is a source, the removal of the call does not release its stream.
+        match (
+            self.rebuild_call(index, &takeover, first_frame, frames),
+            takeover.route,
+        ) {
+            (Ok(()), Some(route)) => self.attach_source(index, route, &takeover.resume),
+            (Ok(()), None) => self.advance_paths(index),
+            (Err(removed), route) => {
+                if let Some(route) = route {
+                    let released = Control::Released(Released { is_closed: false });
+                    self.clients.release_stream(route, released);
+                }
+                Err(removed)
+            }
+        }
+    }
+
+    fn rebuild_call(
+        &mut self,
+        index: usize,
+        takeover: &Takeover,
+        first_frame: u32,
+        frames: &[CallerFrame],
+    ) -> Result<(), Removed> {
         let hosted = &mut self.calls[index];
-        let takeover = hosted
-            .takeover
-            .take()
-            .expect("frames are read only during a takeover");
         let mut logged_duration = FRAME_DURATION * hosted.frame_count;
         for kind in takeover
             .records
@@ -284,11 +307,7 @@ impl Controller {
             call.suspend_playout(&mut self.context);
         }
         self.calls[index].call = Some(Box::new(call));
-        self.drive_call(index, |_, _| {})?;
-        match takeover.route {
-            Some(route) => self.attach_source(index, route, &takeover.resume),
-            None => self.advance_paths(index),
-        }
+        self.drive_call(index, |_, _| {})
     }
 }
 

@@ -125,6 +125,11 @@ fn report_tool_load(controller: &mut Controller, now: Timestamp) {
 impl Cluster {
     /// Returns a cluster whose controllers are not ready yet.
     pub fn new(rated_call_count: u32) -> Self {
+        Self::with_settings(rated_call_count, |_, _| {})
+    }
+
+    /// The same with the settings that `configure` makes for the controller at each index.
+    pub fn with_settings(rated_call_count: u32, configure: impl Fn(u8, &mut Settings)) -> Self {
         let now = Timestamp::from_millis(1000);
         let mut settings = Settings::default();
         settings.admission.rated_call_count = rated_call_count;
@@ -132,8 +137,10 @@ impl Cluster {
         let mut cluster = Self {
             now,
             controllers: [0, 1].map(|index| {
+                let mut settings = settings.clone();
+                configure(index, &mut settings);
                 Controller::new(
-                    settings.clone(),
+                    settings,
                     &Member {
                         name: format!("controller-{index}"),
                         zone: index.into(),

@@ -174,3 +174,23 @@ fn pending_takeover_of_a_lost_client_does_not_supersede_the_live_leg() {
     cluster.send_frames(first, [(0, 0, 5)]);
     cluster.wait_until(|cluster| cluster.get_acknowledged_count(first, 0) == 6);
 }
+
+#[test]
+fn resume_is_released_if_the_first_append_of_its_term_fails() {
+    // A full buffer fails the append as a fence does whose event is still queued.
+    let mut cluster = Cluster::with_settings(10, |index, settings| {
+        if index == 1 {
+            settings.log_writer.max_pending_bytes = 0;
+        }
+    });
+    cluster.wait_until(|cluster| {
+        (cluster.controllers.iter()).all(|controller| controller.is_ready(cluster.now))
+    });
+    let clients = [0, 1].map(|controller| cluster.connect_client(controller, Role::Client));
+    let call = cluster.open_call(clients[0], 0);
+    let response = cluster.run_request(clients[1], 0, build_resume(&call, Some(0), 1));
+    assert_eq!(response, build_release(false));
+    cluster.send_request(clients[1], 0, Request::Detach(Detach {}));
+    let response = cluster.run_request(clients[0], 1, build_resume(&call, Some(0), 2));
+    assert!(matches!(response, Response::Resumed(_)), "{response:?}");
+}

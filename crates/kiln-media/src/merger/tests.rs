@@ -694,3 +694,34 @@ fn known_issue_late_frames_repeat_no_logged_frame_after_a_takeover() {
     let late = String::from_iter(harness.late.into_iter().map(|(_, text)| text));
     assert_eq!(late, "d", "a late frame repeats a logged one");
 }
+
+#[test]
+#[should_panic(expected = "the copy is not matched")]
+fn known_issue_copy_that_is_cut_half_a_frame_apart_continues_without_a_gap() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "ab");
+    // With 10 or 30 ms packets, a copy can start 80 samples before a frame of the owner.
+    let frames = Vec::from_iter((0..).zip(b"abc.").map(|(sequence, symbol)| {
+        let mut audio = SILENCE;
+        audio[80] = *symbol;
+        CallerFrame {
+            leg: COPY as u16,
+            sequence,
+            audio,
+            ..CallerFrame::new_zeroed()
+        }
+    }));
+    let mut effects = Vec::new();
+    (harness
+        .merger
+        .push_frames(harness.now, COPY, &frames, &mut effects))
+    .unwrap();
+    harness.apply_effects(effects);
+    harness.merger.set_delivering(0, false);
+    harness.wait(1000);
+    assert!(
+        harness.log.starts_with("ab/"),
+        "the copy is not matched: {}",
+        harness.log
+    );
+}
