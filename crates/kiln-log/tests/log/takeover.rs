@@ -243,6 +243,26 @@ fn frames_after_the_replay_start_need_no_archive() {
 }
 
 #[test]
+#[should_panic(expected = "the takeover waits for the archive")]
+fn known_issue_utterance_from_the_first_frame_needs_no_archive() {
+    let mut cluster = Cluster::start(9);
+    let (owner, call_id) = cluster.start_call(6000);
+    cluster.archive.is_unavailable = true;
+    cluster.kill_node(owner.0, false);
+    let owner = cluster
+        .take_over(WRITERS[1], call_id, cluster.build_resume(call_id, 0, 1))
+        .unwrap();
+    let writer = cluster.writers.get_mut(&owner.0).unwrap();
+    writer.read_frames(owner.1, 0, cluster.now);
+    cluster.run_for(100);
+    assert_eq!(
+        cluster.owners[&owner].first_frame_read,
+        Some(0),
+        "the takeover waits for the archive"
+    );
+}
+
+#[test]
 fn frames_of_a_missing_pack_are_read_as_a_gap() {
     let mut cluster = Cluster::start(10);
     let (_, call_id) = cluster.start_call(6000);
