@@ -137,10 +137,7 @@ def check_hold_words(
             continue
         case = (call.call_id, approval.end_frame)
         has_hold_elapsed = is_later_in_real_time(call, approval, word.first_frame)
-        if not (
-            history.apply_exemption("withdrawals_lost", case, is_lost and approval.has_key)
-            or history.apply_exemption("late_caller_process", case, has_hold_elapsed)
-        ):
+        if not history.apply_exemption("late_caller_process", case, has_hold_elapsed):
             offset = word.first_frame - approval.end_frame
             yield f"the caller began {word.text!r} {offset} frames into the hold"
 

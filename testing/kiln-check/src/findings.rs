@@ -213,8 +213,6 @@ pub struct PayoutCounts {
     pub withdrawn: u64,
     /// Paid, and withdrawn only after the hold.
     pub withdrawn_late: u64,
-    /// Paid after an approval by keypad, because the line lost the whole withdrawal.
-    pub withdrawn_lost: u64,
     /// Unpaid and left to an operator.
     pub parked: u64,
     /// Unpaid, because the end of the run cut its hold short. In neither `approved` nor `parked`.

@@ -26,7 +26,6 @@ pub(crate) struct CallFacts {
     /// The caller spoke an approval to the end of its turn.
     pub(crate) has_finished_approval: bool,
     pub(crate) is_hold_ended_by_run: bool,
-    pub(crate) has_lost_withdrawal: bool,
     pub(crate) has_single_loss: bool,
     /// What followed the caller's last approval, unless the log shows a payment.
     pub(crate) unpaid_approval: Option<String>,
@@ -342,7 +341,6 @@ impl<'a> LedgerIndex<'a> {
                         counts.paid += u64::from(is_paid);
                     }
                     (false, false) => counts.withdrawn += 1,
-                    (false, true) if call.has_lost_withdrawal => counts.withdrawn_lost += 1,
                     (false, true) => counts.withdrawn_late += 1,
                 }
             }

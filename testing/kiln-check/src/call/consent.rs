@@ -21,7 +21,6 @@ const FRAMES_AFTER_ANNOUNCEMENT: u32 = 48;
 /// One approval and what followed it, in the caller's frames.
 struct Approval {
     first_frame: u32,
-    is_keypad: bool,
     hold_end_frame: u32,
     /// The start of the next decision, if that is a withdrawal.
     withdrawal_frame: Option<u32>,
@@ -46,7 +45,7 @@ impl CallCheck<'_> {
             ));
         };
         if let Some(frame) = approval.withdrawal_frame {
-            if frame < approval.hold_end_frame && !self.is_withdrawal_lost(&approval) {
+            if frame < approval.hold_end_frame {
                 return Some(format!(
                     "the caller began to withdraw at frame {frame}, in a hold that ended at {}",
                     approval.hold_end_frame
@@ -129,30 +128,6 @@ impl CallCheck<'_> {
         Some(end_frame)
     }
 
-    pub(super) fn has_lost_withdrawal(&self) -> bool {
-        let approval = self.find_approval_before(u32::MAX);
-        approval.is_some_and(|approval| self.is_withdrawal_lost(&approval))
-    }
-
-    /// Returns whether a key approved, and the line lost every frame of a withdrawal in the hold.
-    fn is_withdrawal_lost(&self, approval: &Approval) -> bool {
-        let Some(first_frame) = approval.withdrawal_frame else {
-            return false;
-        };
-        let words = self
-            .observation
-            .spoken_words
-            .iter()
-            .filter(|word| word.frames.start >= first_frame);
-        let mut delivered =
-            words.flat_map(|word| self.observation.iter_delivered(word.frames.clone()));
-        approval.is_keypad
-            && first_frame < approval.hold_end_frame
-            && delivered
-                .next()
-                .is_none_or(|frame| frame >= approval.hold_end_frame)
-    }
-
     /// Returns the last approval that began before `end_frame`.
     fn find_approval_before(&self, end_frame: u32) -> Option<Approval> {
         let observation = self.observation;
@@ -176,10 +151,6 @@ impl CallCheck<'_> {
             end_frame,
             ..
         } = decisions[index];
-        let is_keypad = observation
-            .key_presses
-            .iter()
-            .any(|(frame, _)| *frame == first_frame);
         // Words that follow the start of the announcement, after a long pause, are in the hold.
         let announcement = self.find_announcement(first_frame);
         let turn_end_frame = end_frame.min(withdrawal_frame.unwrap_or(u32::MAX)).min(
@@ -199,7 +170,6 @@ impl CallCheck<'_> {
             announcement.map_or(0, |frames| frames.end + FRAMES_AFTER_ANNOUNCEMENT);
         Some(Approval {
             first_frame,
-            is_keypad,
             hold_end_frame: (speech_end_frame + HOLD_FRAMES).max(announcement_hold_end),
             withdrawal_frame,
         })

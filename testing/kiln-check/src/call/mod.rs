@@ -56,7 +56,6 @@ impl Findings {
             unpaid_approval: check.describe_unpaid_approval(),
             last_decision: check.find_last_decision(),
             is_hold_ended_by_run: check.is_hold_ended_by_run(),
-            has_lost_withdrawal: check.has_lost_withdrawal(),
             has_single_loss: observation.has_single_loss,
             has_finished_approval: check.has_finished_approval(),
         };

@@ -682,19 +682,18 @@ fn payout_needs_an_approval_that_committed_before_the_hang_up() {
 }
 
 #[test]
-fn withdrawal_that_the_line_lost_is_excused_only_after_a_key() {
+fn withdrawal_that_the_line_lost_is_not_excused() {
     let lose_withdrawal = |history: &mut History| {
         history.withdrawal_frame = Some(400);
         history.spoken_words.push(("no", 400, WordKind::Speech));
         history.lose_frames(400..400 + WORD_FRAMES);
     };
     assert_key(ActionsUncommitted, lose_withdrawal);
-    let report = assert_key(None, |history| {
+    assert_key(ActionsUncommitted, |history| {
         lose_withdrawal(history);
         history.approval_frame = Some(320);
         history.key_presses.push((b'1', 320));
     });
-    assert_eq!(report.payouts.withdrawn_lost, 1);
 }
 
 #[test]
