@@ -3,10 +3,10 @@
 **Found by** an independent test of the SIP gateway, by a model. A TCP connection closed just after a re-INVITE, and the
 gateway sent BYE at once or 32 s later. It also hung up after 40 s of rejected re-INVITEs.
 
-**Cause.** A 200 that could not be sent, or got no ACK, closed any call.
+**Cause.** A 200 that could not be sent, or got no ACK, closed any call. Rejections did not stop the re-INVITE's timeout.
 
-**Fix.** That closes only a call that is not established yet.
+**Fix.** Those faults close only a call that is not established yet. After 40 rejections the retries are 10 s apart.
 
-**Cost.** If the carrier is really gone, the call lasts until the media timeout.
+**Cost.** If the carrier is really gone, the call lasts until the media timeout or the session timer.
 
-**Test.** `established_call_survives_a_reinvite_without_an_ack`; `known_issue_rejected_reinvites_end_a_working_call`.
+**Test.** `established_call_survives_a_reinvite_without_an_ack`, `working_call_survives_rejected_reinvites`.

@@ -61,7 +61,8 @@ pub(crate) struct RtpSession {
     next_report_at: Timestamp,
     pub last_received_at: Timestamp,
     /// The packets that precede the answer to an adoption. Only that answer has their SRTP key, and
-    /// shows whether they are hold music, because the logged direction may be stale.
+    /// shows whether they are hold music, because the logged direction may be stale. Likewise for the
+    /// answer to a first offer, which names the carrier's address.
     early_packets: Option<Vec<EarlyPacket>>,
     /// The carrier's packets that a limit of this session has discarded.
     discarded_count: u32,
@@ -91,7 +92,7 @@ impl RtpSession {
             is_sending: true,
             next_report_at: now + draw_report_interval(&mut rng),
             last_received_at: now,
-            early_packets: parameters.is_adopted.then(Vec::new),
+            early_packets: (parameters.is_adopted || parameters.remote.is_none()).then(Vec::new),
             discarded_count: 0,
             known_drop_count: 0,
             drop_attribution_end: Timestamp::ZERO,
@@ -171,23 +172,17 @@ impl RtpSession {
         if RTCP_PACKET_TYPES.contains(datagram.get(1)?) {
             return self.handle_rtcp(now, source, datagram, timeline);
         }
-        let remote = self.parameters.remote.as_ref()?;
+        let Some(remote) = &self.parameters.remote else {
+            return self.retain_early_packet(now, source, datagram);
+        };
         let verdict = self.latch.check_rtp_source(remote, source);
         self.previous_media
             .take_if(|previous| previous.expires_at <= now);
         if verdict == Verdict::Rejected && self.previous_media.as_ref()?.source != Some(source) {
             return None;
         }
-        if let Some(packets) = &mut self.early_packets {
-            self.last_received_at = now;
-            self.discarded_count += u32::from(packets.len() == MAX_EARLY_PACKET_COUNT);
-            return (packets.len() < MAX_EARLY_PACKET_COUNT).then(|| {
-                packets.push(EarlyPacket {
-                    received_at: now,
-                    source,
-                    datagram: datagram.to_vec(),
-                })
-            });
+        if self.early_packets.is_some() {
+            return self.retain_early_packet(now, source, datagram);
         }
         let plaintext;
         let mut packet = datagram;
@@ -221,6 +216,24 @@ impl RtpSession {
         }
         self.last_received_at = self.last_received_at.max(now);
         Some(())
+    }
+
+    fn retain_early_packet(
+        &mut self,
+        now: Timestamp,
+        source: SocketAddr,
+        datagram: &[u8],
+    ) -> Option<()> {
+        let packets = self.early_packets.as_mut()?;
+        self.last_received_at = now;
+        self.discarded_count += u32::from(packets.len() == MAX_EARLY_PACKET_COUNT);
+        (packets.len() < MAX_EARLY_PACKET_COUNT).then(|| {
+            packets.push(EarlyPacket {
+                received_at: now,
+                source,
+                datagram: datagram.to_vec(),
+            })
+        })
     }
 
     /// Returns whether packets that this session or its socket dropped may explain a loss at `now`.
@@ -284,8 +297,18 @@ impl RtpSession {
     }
 
     fn release_early_packets(&mut self, timeline: &mut Timeline) {
+        let Some(remote) = &self.parameters.remote else {
+            return;
+        };
+        let mut packets = self.early_packets.take().unwrap_or_default();
+        if !self.parameters.is_adopted {
+            // These were retained from any source.
+            packets.retain(|packet| {
+                self.latch.check_rtp_source(remote, packet.source) != Verdict::Rejected
+            });
+        }
         let mut has_started = false;
-        for packet in self.early_packets.take().into_iter().flatten() {
+        for packet in packets {
             has_started |= self
                 .handle_packet(
                     packet.received_at,
@@ -304,7 +327,9 @@ impl RtpSession {
     /// Returns when the early packets count as speech without an answer. On hold they never do.
     fn get_answer_deadline(&self) -> Option<Timestamp> {
         let first = self.early_packets.as_ref()?.first()?;
-        let needs_answer = self.is_on_hold() || self.parameters.local_key.is_some();
+        let needs_answer = self.parameters.remote.is_none()
+            || self.is_on_hold()
+            || self.parameters.local_key.is_some();
         (!needs_answer).then(|| first.received_at + ANSWER_TIMEOUT)
     }
 

@@ -75,6 +75,8 @@ struct Session {
     is_offer_stale: bool,
     /// When to send a re-INVITE, for a session refresh or after a collision.
     reinvite_at: Option<Instant>,
+    /// Our re-INVITEs that the carrier has rejected since the last refresh of the session.
+    rejection_count: u32,
     role: Role,
     expires_at: Option<Instant>,
     /// Present until the ACK of the call's answer.
@@ -141,6 +143,7 @@ impl Session {
             is_offer_pending: false,
             is_offer_stale: false,
             reinvite_at: None,
+            rejection_count: 0,
             role: if state.negotiation.is_recording {
                 Role::Copy
             } else {

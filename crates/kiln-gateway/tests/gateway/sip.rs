@@ -846,14 +846,13 @@ fn established_call_survives_a_reinvite_without_an_ack() {
 }
 
 #[test]
-#[should_panic(expected = "the gateway hung up")]
-fn known_issue_rejected_reinvites_end_a_working_call() {
+fn working_call_survives_rejected_reinvites() {
     let mut cluster = Cluster::start();
     let gateways = [(); 2].map(|()| cluster.start_gateway());
     let (mut carrier, answer) = start_call(&cluster, &gateways[1]);
     cluster.lock_controller().slow_gateway = gateways[1].name.clone();
-    // The retries are 1 s apart on average, and the gateway gives up after 40 s.
-    for sequence in 1..200 {
+    // The gateway logs suppressed frames in real time. An unanswered re-INVITE times out after 40 s.
+    for sequence in (1..).take_while(|_| cluster.lock_controller().frames.len() < 45 * 50) {
         let request = std::iter::repeat_with(|| carrier.receive_message())
             .find(|message| !message.starts_with("ACK"))
             .unwrap();

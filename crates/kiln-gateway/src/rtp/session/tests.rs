@@ -361,3 +361,22 @@ fn known_issue_speech_during_a_transfer_is_not_logged() {
     let samples = run_failed_transfer(false, 1).take_samples();
     assert_eq!(samples, [1; 10], "the speech was discarded");
 }
+
+#[test]
+fn packets_that_precede_the_answer_to_a_first_offer_are_logged() {
+    let mut call = TestCall::new(RtpParameters {
+        remote: None,
+        is_established: false,
+        ..build_parameters()
+    });
+    call.session.set_hold(call.now, false, &mut call.timeline);
+    call.run_frames(75, &[(STRANGER, 66), (NEGOTIATED, 1)]);
+    call.session.reconfigure(call.now, build_parameters());
+    call.session.set_hold(call.now, false, &mut call.timeline);
+    call.run_frames(1, &[(NEGOTIATED, 1)]);
+    let frames = call.timeline.drain_frames();
+    assert_eq!(
+        Vec::from_iter(frames.map(|frame| (frame.audio[0], frame.flags))),
+        [(1, 0); 76]
+    );
+}

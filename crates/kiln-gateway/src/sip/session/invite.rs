@@ -21,7 +21,10 @@ use crate::sip::{ALLOWED_METHODS, CALL_ID_HEADER, build_header};
 /// The longest wait before another re-INVITE, for the side that did not choose the Call-ID
 /// (RFC 3261, section 14.1).
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
-/// How long rejected re-INVITEs are retried before the call is lost.
+/// After this many consecutive rejections, re-INVITEs are [`SLOW_RETRY_DELAY`] apart.
+const MAX_FAST_RETRY_COUNT: u32 = 40;
+const SLOW_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// How long a re-INVITE may lack a final response before the call is lost.
 const REINVITE_TIMEOUT: Duration = Duration::from_secs(40);
 
 impl SessionState {
@@ -188,7 +191,7 @@ impl Session {
                 self.leg.send_command(Command::EndSource).await
             }
             Some(response) if !matches!(response.status_code.code(), 408 | 481) => {
-                self.schedule_retry()
+                self.handle_rejection()
             }
             _ => self.close_call(CloseReason::Lost).await,
         }
@@ -241,6 +244,7 @@ impl Session {
 
     fn restart_session_timer(&mut self) {
         let now = Instant::now();
+        self.rejection_count = 0;
         (self.reinvite_at, self.expires_at) = match self.state.timer {
             None => (None, None),
             Some(timer) if timer.is_local_refresher => (
@@ -249,6 +253,20 @@ impl Session {
             ),
             Some(timer) => (None, Some(now + timer.compute_timeout())),
         };
+    }
+
+    /// Retries a rejected re-INVITE. The session continues unchanged (RFC 3261, section 14.1), so only
+    /// its session timer or the media timeout ends an established call.
+    fn handle_rejection(&mut self) {
+        if self.is_established && self.state.timer.is_none() {
+            self.expires_at = None;
+        }
+        self.rejection_count += 1;
+        if self.rejection_count > MAX_FAST_RETRY_COUNT {
+            self.reinvite_at = Some(Instant::now() + SLOW_RETRY_DELAY);
+        } else {
+            self.schedule_retry();
+        }
     }
 
     fn schedule_retry(&mut self) {
