@@ -2,4 +2,4 @@
 # Runs the Rust tests.
 # phase: test
 set -euo pipefail
-cargo test --workspace
+cargo test --workspace --no-fail-fast

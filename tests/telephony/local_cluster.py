@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import re
 import signal
 import socket
@@ -16,6 +17,10 @@ from urllib.request import urlopen
 TWILIO_PORT_OFFSET = 2
 SIP_PORT_OFFSET = 3
 SIP_TLS_PORT_OFFSET = 4
+# Above the ports of local clusters and their RTP, and below those that the kernel assigns.
+TOOL_PORTS = range(21_000, 29_000, 10)
+
+port_reservations: list[socket.socket] = []
 
 
 def run_kiln(directory: Path, *arguments: str) -> str:
@@ -31,9 +36,18 @@ def wait_until(is_satisfied: Callable[[], bool], timeout_seconds: float = 60) ->
 
 
 def find_free_port() -> int:
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return int(probe.getsockname()[1])
+    """Reserve a block of ports until this process ends, and return the first. SIPp binds several."""
+    for port in random.sample(TOOL_PORTS, len(TOOL_PORTS)):
+        reservation = socket.socket()
+        try:
+            reservation.bind(("127.0.0.1", port + TOOL_PORTS.step - 1))
+            reservation.listen()
+        except OSError:
+            reservation.close()
+        else:
+            port_reservations.append(reservation)
+            return port
+    raise RuntimeError(f"every port in {TOOL_PORTS} is reserved")
 
 
 @contextmanager
