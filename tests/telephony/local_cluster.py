@@ -36,7 +36,7 @@ def wait_until(is_satisfied: Callable[[], bool], timeout_seconds: float = 60) ->
 
 
 def find_free_port() -> int:
-    """Reserve a block of ports until this process ends, and return the first. SIPp binds several."""
+    """Reserve a block of ports, as SIPp needs, until this process ends. Return the first."""
     for port in random.sample(TOOL_PORTS, len(TOOL_PORTS)):
         reservation = socket.socket()
         try:
