@@ -11,4 +11,4 @@ double keys that also come as events.
 
 **Cost.** The caller types the number again.
 
-**Test.** `overtaken_info_key_is_a_gap`.
+**Test.** `overtaken_info_key_is_a_gap`; `known_issue_overtaken_info_key_is_not_logged`.

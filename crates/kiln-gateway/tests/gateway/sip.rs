@@ -736,8 +736,8 @@ fn slow_gateway_plays_again_after_a_rejected_handover_while_the_carrier_suppress
     assert_eq!(carrier.receive_rtp().0[12..], [9; 160]);
 }
 
-#[test]
-fn overtaken_info_key_is_a_gap() {
+/// Sends the keys 1, 2 and 3 as `INFO` requests, of which the second overtakes the first.
+fn send_overtaken_key() -> (Cluster, Gateway) {
     let mut cluster = Cluster::start();
     let gateway = cluster.start_gateway();
     let (mut carrier, _) = start_call(&cluster, &gateway);
@@ -754,6 +754,27 @@ fn overtaken_info_key_is_a_gap() {
         assert!(response[8..].starts_with(expected_status), "{response}");
     }
     cluster.wait_for_controller(|state| state.frames.iter().any(|frame| frame.keypad == b'3'));
+    (cluster, gateway)
+}
+
+#[test]
+#[should_panic(expected = "the overtaken key is missing")]
+fn known_issue_overtaken_info_key_is_not_logged() {
+    let (cluster, _gateway) = send_overtaken_key();
+    let mut keys = Vec::from_iter(
+        cluster
+            .lock_controller()
+            .frames
+            .iter()
+            .map(|frame| frame.keypad),
+    );
+    keys.retain(|key| *key != 0);
+    assert_eq!(keys, b"123", "the overtaken key is missing");
+}
+
+#[test]
+fn overtaken_info_key_is_a_gap() {
+    let (cluster, _gateway) = send_overtaken_key();
     cluster.wait_for_controller(|state| {
         let frames = state.frames.iter();
         frames
