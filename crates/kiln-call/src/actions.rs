@@ -35,10 +35,26 @@ struct PendingAction {
     is_reported_delayed: bool,
 }
 
+/// Bounds on when an action started. They differ if an earlier owner started it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct StartTime {
+    pub earliest: Timestamp,
+    pub latest: Timestamp,
+}
+
+impl StartTime {
+    pub fn new(time: Timestamp) -> Self {
+        Self {
+            earliest: time,
+            latest: time,
+        }
+    }
+}
+
 #[derive(Debug)]
 struct Execution {
     action: CommittedAction,
-    started_at: Timestamp,
+    start_time: StartTime,
     request: Option<RequestId>,
     /// The timeout of `request`, or without one, when to send it.
     deadline: Timestamp,
@@ -119,7 +135,13 @@ impl Actions {
     }
 
     /// Starts the actions that `proof` authorizes.
-    pub fn handle_durable(&mut self, proof: &Durable, history: &History, now: Timestamp) {
+    pub fn handle_durable(
+        &mut self,
+        proof: &Durable,
+        history: &History,
+        start_time: StartTime,
+        now: Timestamp,
+    ) {
         for pending in self
             .pending
             .iter_mut()
@@ -142,7 +164,7 @@ impl Actions {
                 action.agent_version = history.get_planning_version(pending.id);
                 let execution = Execution {
                     action,
-                    started_at: now,
+                    start_time,
                     request: None,
                     deadline: now,
                     failure_count: 0,
@@ -164,12 +186,15 @@ impl Actions {
                 continue;
             };
             let retry_limit =
-                execution.started_at + to_duration(context.settings.action_retry_limit_ms);
+                execution.start_time.earliest + to_duration(context.settings.action_retry_limit_ms);
             while wakeup.has_passed(execution.deadline, context.now) {
                 if let Some(id) = execution.request {
                     context.outputs.push(Output::Abort(id));
                     execution.schedule_retry(self.call_id, context);
-                } else if context.now >= retry_limit.min(self.keys_expire_at) {
+                } else if context.now >= self.keys_expire_at
+                    // Each owner sends at least one request, which may fetch a stored result.
+                    || (context.now >= retry_limit && execution.failure_count > 0)
+                {
                     return Some(pending.build_result(ActionStatus::Parked, String::new()));
                 } else {
                     let body = RequestBody::Tool(execution.action.clone());
@@ -179,7 +204,7 @@ impl Actions {
                 }
             }
             let notice_at =
-                execution.started_at + to_duration(context.settings.action_delay_notice_ms);
+                execution.start_time.latest + to_duration(context.settings.action_delay_notice_ms);
             if !pending.is_reported_delayed && wakeup.has_passed(notice_at, context.now) {
                 return Some(pending.build_result(ActionStatus::Delayed, String::new()));
             }

@@ -166,14 +166,19 @@ impl Call {
         if !self.phase.is_line_closed() || self.recognizer.is_idle() {
             return;
         }
-        self.recognizer.end_utterance(&mut self.requester, context);
-        let deadline = (self.consents.transcript_deadline)
-            .get_or_insert(context.now + LAST_TRANSCRIPT_TIMEOUT);
-        if self.wakeup.has_passed(*deadline, context.now) {
+        if self.has_last_transcript_timed_out(context) {
             let frames = self.recognizer.find_pending_start(frame_count)..frame_count;
             self.log_missing_audio(frames, MissingCause::Untranscribed, context);
             self.recognizer.abort_all(context);
         }
+    }
+
+    /// Ends the sound that the line's end cut off, and returns whether its transcript is overdue.
+    pub(super) fn has_last_transcript_timed_out(&mut self, context: &mut Context) -> bool {
+        self.recognizer.end_utterance(&mut self.requester, context);
+        let deadline = (self.consents.transcript_deadline)
+            .get_or_insert(context.now + LAST_TRANSCRIPT_TIMEOUT);
+        self.wakeup.has_passed(*deadline, context.now)
     }
 
     fn has_input_ended(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiln_protocol::Timestamp;
-use kiln_protocol::dialogue::Ending;
+use kiln_protocol::dialogue::{Action, Ending, StepInput, Trigger};
 use kiln_protocol::node::Stage;
 use kiln_protocol::record::{
     CallClosed, CloseReason, EpochCause, LineClosed, PlatformFailed, TransferFailed, record::Kind,
@@ -192,6 +192,9 @@ impl Call {
 
     /// Gives up on a call whose requests keep failing on every worker of the stage of request `id`.
     pub(super) fn handle_exhausted_stage(&mut self, id: RequestId, context: &mut Context) {
+        if let Some(step) = &mut self.closing_step {
+            step.handle_exhaustion(id);
+        }
         let stage = if self
             .attempt
             .as_ref()
@@ -293,6 +296,35 @@ impl Call {
             || self.history.has_awaited_results()
     }
 
+    /// Returns the notifications of the approved actions whose rejection the caller has not heard.
+    fn list_rejection_notifications(&self) -> Vec<Action> {
+        if self.consents.rejections.is_empty() {
+            return Vec::new();
+        }
+        // A further turn would repeat the outcome that the caller has not heard.
+        let input = StepInput {
+            trigger: Trigger::Speech.into(),
+            ..self.build_empty_step().input
+        };
+        let unheard_text = self.consents.speech.build_outcome_text(&input);
+        self.consents.rejections.list_notifications(&unheard_text)
+    }
+
+    /// Commits a step that runs `actions` in the background, and leaves `closing_actions` for later.
+    fn commit_background_actions(
+        &mut self,
+        mut actions: Vec<Action>,
+        closing_actions: Vec<Action>,
+        context: &mut Context,
+    ) {
+        for action in &mut actions {
+            (action.is_background, action.needs_hold) = (Some(true), false);
+        }
+        let mut step = self.build_empty_step();
+        (step.plan.actions, step.plan.closing_actions) = (actions, closing_actions);
+        self.append_record(Kind::StepCommitted(step), context);
+    }
+
     pub(super) fn close_if_finished(&mut self, context: &mut Context) {
         let Phase::LineClosed(reason) = self.phase else {
             return;
@@ -300,14 +332,18 @@ impl Call {
         if !self.consents.pending.is_empty() {
             return;
         }
+        let notifications = self.list_rejection_notifications();
+        if !notifications.is_empty() {
+            let closing_actions = self.history.closing_actions.clone();
+            self.commit_background_actions(notifications, closing_actions, context);
+        }
+        if self.advance_closing_step(context) {
+            return;
+        }
         self.recognizer.abort_all(context);
-        if !self.history.closing_actions.is_empty() {
-            let mut step = self.build_empty_step();
-            step.plan.actions = std::mem::take(&mut self.history.closing_actions);
-            for action in &mut step.plan.actions {
-                action.is_background = Some(true);
-            }
-            self.append_record(Kind::StepCommitted(step), context);
+        let closing_actions = std::mem::take(&mut self.history.closing_actions);
+        if !closing_actions.is_empty() {
+            self.commit_background_actions(closing_actions, Vec::new(), context);
         }
         if self.actions.is_empty()
             && self.consents.pending.is_empty()

@@ -5,6 +5,7 @@
 //! frames skip that pass.
 
 mod attempt;
+mod closing_step;
 mod consent;
 mod consent_steps;
 mod ending;
@@ -24,11 +25,12 @@ use kiln_protocol::worker::{FailureReason, ToolResponse, ToolStatus, response};
 use kiln_protocol::{CallId, Epoch, Timestamp};
 
 use self::attempt::Attempt;
+use self::closing_step::ClosingStep;
 use self::ending::Phase;
 use self::silence::Silence;
 pub use self::takeover::RestoredLog;
 use self::turn::Wait;
-use crate::actions::Actions;
+use crate::actions::{Actions, StartTime};
 use crate::commit::{Durable, DurableStep};
 use crate::consent::Consents;
 use crate::due_prompt::DuePrompt;
@@ -63,6 +65,7 @@ pub struct Call {
     actions: Actions,
     consents: Consents,
     attempt: Option<Box<Attempt>>,
+    closing_step: Option<Box<ClosingStep>>,
     /// Failures of `reasoning` since the last commit.
     reasoning_backoff: Backoff,
     durable_step: Option<DurableStep>,
@@ -129,6 +132,7 @@ impl Call {
             actions: Actions::new(call_id, context.now + key_lifetime),
             consents: Consents::new(call_id),
             attempt: None,
+            closing_step: None,
             reasoning_backoff: Backoff::default(),
             durable_step: None,
             committed_wait: None,
@@ -182,7 +186,12 @@ impl Call {
             }
             response::Kind::Score(score) => self.recognizer.handle_score(id, Some(score)),
             response::Kind::NoScore(_) => self.recognizer.handle_score(id, None),
-            response::Kind::Words(words) => self.handle_reply_words(id, words, context),
+            response::Kind::Words(words) => {
+                if let Some(plan) = &words.plan {
+                    self.commit_closing_step(id, plan, context);
+                }
+                self.handle_reply_words(id, words, context)
+            }
             response::Kind::Tool(response) => self.handle_tool_response(id, response, context),
             response::Kind::Failure(failure) => {
                 match failure.reason() {
@@ -200,6 +209,9 @@ impl Call {
     /// Handles the end of request `id` without its result. The call sends it again if necessary.
     pub fn handle_request_failure(&mut self, id: RequestId, context: &mut Context) {
         self.recognizer.handle_request_failure(id, context.now);
+        if let Some(step) = &mut self.closing_step {
+            step.handle_request_failure(id, context.now);
+        }
         if self
             .attempt
             .as_ref()
@@ -246,14 +258,19 @@ impl Call {
 
     /// Handles the sync on a quorum of the record that `receipt` came with.
     pub fn handle_durable(&mut self, receipt: Receipt, context: &mut Context) {
-        self.apply_durable_record(receipt, context);
+        self.apply_durable_record(receipt, StartTime::new(context.now), context);
         self.advance_state(context);
     }
 
-    fn apply_durable_record(&mut self, receipt: Receipt, context: &mut Context) {
+    fn apply_durable_record(
+        &mut self,
+        receipt: Receipt,
+        start_time: StartTime,
+        context: &mut Context,
+    ) {
         let proof = receipt.into_proof();
         self.actions
-            .handle_durable(&proof, &self.history, context.now);
+            .handle_durable(&proof, &self.history, start_time, context.now);
         match proof {
             Durable::Step(step) => {
                 self.consents.handle_durable_step(step);

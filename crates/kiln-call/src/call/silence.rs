@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiln_protocol::Timestamp;
-use kiln_protocol::record::{ConsentStepKind, EpochCause};
+use kiln_protocol::record::{ConsentStepKind, EpochCause, Record, record::Kind};
 
 use super::Call;
 use super::turn::{OpenTurn, Wait};
@@ -15,6 +15,8 @@ use crate::{Context, PromptKind};
 const FILLER_GRACE: Duration = Duration::from_millis(600);
 /// After this many fillers for one reply, their interval doubles.
 const FILLERS_BEFORE_BACKOFF: u32 = 2;
+/// Logged fillers belong to one wait if at most this many `filler_delay_ms` separate them.
+const MAX_FILLER_DELAY_COUNT: u32 = 5;
 /// Silence after a sound without words before the caller is asked to repeat.
 const UNRECOGNIZED_SOUND_WAIT_MS: u32 = 2_500;
 /// Silence after a gap before the caller is asked to repeat.
@@ -40,6 +42,8 @@ pub(super) struct Silence {
     late_since: Option<Timestamp>,
     /// Fillers since `late_since`.
     filler_count: u32,
+    /// When an earlier owner's last filler started.
+    restored_filler_at: Timestamp,
 }
 
 impl Silence {
@@ -66,6 +70,33 @@ impl Silence {
         self.missed_answer = None;
         self.late_since = None;
         self.reprompt_count = 0;
+    }
+
+    /// Continues an earlier owner's wait for a reply. `record` was appended by `time`.
+    pub fn restore_fillers(&mut self, record: &Record, time: Timestamp, context: &Context) {
+        match &record.kind {
+            Some(Kind::SegmentStarted(segment))
+                if segment.is_fixed_prompt
+                    && segment.text == context.prompts.get_prompt(PromptKind::Filler).text =>
+            {
+                self.forget_old_fillers(time, context);
+                if self.late_since.is_none() {
+                    (self.late_since, self.filler_count) = (Some(time), 0);
+                }
+                self.filler_count += 1;
+                self.restored_filler_at = time;
+            }
+            Some(Kind::SegmentStarted(_) | Kind::PlatformFailed(_)) => self.late_since = None,
+            _ => {}
+        }
+    }
+
+    /// Ends a restored wait that has had no filler shortly before `time`.
+    pub fn forget_old_fillers(&mut self, time: Timestamp, context: &Context) {
+        let max_interval = to_duration(context.settings.filler_delay_ms * MAX_FILLER_DELAY_COUNT);
+        if time > self.restored_filler_at + max_interval {
+            self.late_since = None;
+        }
     }
 
     pub fn note_goodbye(&mut self, context: &Context) {

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::{EpochCause, PlayoutPosition, Record, record::Kind};
-use kiln_protocol::{CallId, Timestamp};
+use kiln_protocol::{CallId, FRAME_DURATION, Timestamp};
 
 use super::{Call, Client, Phase};
+use crate::actions::StartTime;
 use crate::late_speech::LateSpeech;
 use crate::line::Line;
 use crate::timing::{to_duration, to_frame_count};
@@ -36,6 +37,28 @@ pub struct RestoredLog<'a> {
     pub first_frame: u32,
     /// The frames from `first_frame` to the end of the log.
     pub frames: &'a [CallerFrame],
+}
+
+impl RestoredLog<'_> {
+    /// Returns bounds on when `record` was appended. Records have no time, but the frames before and
+    /// after one take real time. After the line has closed, nothing bounds it.
+    fn estimate_record_time(
+        &self,
+        record: &Record,
+        is_line_closed: bool,
+        now: Timestamp,
+    ) -> StartTime {
+        if is_line_closed {
+            return StartTime::new(now);
+        }
+        let end_frame = self.first_frame + self.frames.len() as u32;
+        let latest = now - FRAME_DURATION * end_frame.saturating_sub(record.frame_count);
+        let earliest = now - self.age.saturating_sub(FRAME_DURATION * record.frame_count);
+        StartTime {
+            earliest: earliest.min(latest),
+            latest,
+        }
+    }
 }
 
 impl Call {
@@ -103,10 +126,14 @@ impl Call {
         }
         for record in log.records {
             call.apply_record(record, context);
+            let time = log.estimate_record_time(record, call.phase.is_line_closed(), context.now);
+            call.consents.restore_storing_time(time.latest);
+            call.silence.restore_fillers(record, time.latest, context);
             if let Some(receipt) = record.kind.as_ref().and_then(Receipt::for_record) {
-                call.apply_durable_record(receipt, context);
+                call.apply_durable_record(receipt, time, context);
             }
         }
+        call.silence.forget_old_fillers(context.now, context);
         call.requester.turn = call.history.last_step.turn;
         call.needs_takeover_epoch = true;
         call.restore_ending(context);

@@ -5,6 +5,7 @@
 
 mod losses;
 mod pending;
+mod rejections;
 mod sequence_client;
 mod speech;
 
@@ -16,6 +17,7 @@ use kiln_protocol::{CallId, Timestamp};
 
 use self::losses::Losses;
 pub(crate) use self::pending::{PendingConsent, Stage};
+use self::rejections::Rejections;
 use self::sequence_client::SequenceClient;
 use self::speech::Speech;
 pub(crate) use self::speech::{TemplateReply, find_unspoken_request};
@@ -27,6 +29,8 @@ pub(crate) struct Consents {
     pub pending: Vec<PendingConsent>,
     pub losses: Losses,
     pub speech: Speech,
+    pub rejections: Rejections,
+    is_line_closed: bool,
     pub sequence_client: SequenceClient,
     /// After the line has closed, the end of this owner's wait for the last transcript.
     pub transcript_deadline: Option<Timestamp>,
@@ -39,6 +43,8 @@ impl Consents {
             pending: Vec::new(),
             losses: Losses::default(),
             speech: Speech::default(),
+            rejections: Rejections::default(),
+            is_line_closed: false,
             sequence_client: SequenceClient::default(),
             transcript_deadline: None,
         }
@@ -133,6 +139,15 @@ impl Consents {
         }
     }
 
+    /// Notes that an earlier owner had begun by `time` to store each unstored refusal and release.
+    pub fn restore_storing_time(&mut self, time: Timestamp) {
+        for consent in &mut self.pending {
+            if consent.is_refused(false) || matches!(consent.stage, Stage::Releasing { .. }) {
+                consent.storing_since.get_or_insert(time);
+            }
+        }
+    }
+
     /// Notes that the `HoldCompleted` record of action `id` is synced on a quorum.
     pub fn handle_durable_hold(&mut self, id: ActionId) {
         if let Some(PendingConsent {
@@ -178,6 +193,7 @@ impl Consents {
             {
                 self.speech.add_refusal_words(&step.input.transcript)
             }
+            Kind::LineClosed(_) => self.is_line_closed = true,
             Kind::TransferFailed(_) => self.speech.reset_request_count(),
             Kind::ConsentPlayed(_) => self.speech.advance_mark(),
             Kind::EpochRaised(raised) if raised.cause() == EpochCause::StageFailure => {
@@ -204,8 +220,14 @@ impl Consents {
 
     fn add_step(&mut self, step: &StepCommitted, sound_end_frame: u32) {
         let plan = &step.plan;
-        if step.consent.is_none() || plan.consent.is_some() {
+        // The first step after the line's end has any notifications. The agent has no part in that step.
+        let is_notification_step =
+            self.is_line_closed && std::mem::take(&mut self.rejections).is_notified_by(plan);
+        if (step.consent.is_none() || plan.consent.is_some()) && !is_notification_step {
             self.speech.add_agent_step(step);
+            if !step.is_abandoned() {
+                (self.rejections).add_agent_step(&step.input, &self.speech.outcome_text);
+            }
             self.pending
                 .iter_mut()
                 .for_each(|consent| consent.controls_dialogue = false);
@@ -285,7 +307,9 @@ impl Consents {
             .iter()
             .position(|consent| consent.id == result.id)?;
         let consent = &mut self.pending[index];
-        consent.controls_dialogue = false;
+        if std::mem::take(&mut consent.controls_dialogue) && consent.has_refusing_turn() {
+            self.speech.is_refusal_unreported = true;
+        }
         match result.status() {
             ActionStatus::Delayed => consent.is_reported_delayed = true,
             ActionStatus::Withdrawn if consent.may_be_approved() => {
@@ -295,7 +319,10 @@ impl Consents {
                 consent.stage = Stage::StoringResult(EntryKind::Success)
             }
             ActionStatus::Rejected if consent.has_sequence() => {
-                consent.stage = Stage::StoringResult(EntryKind::Rejection)
+                consent.stage = Stage::StoringResult(EntryKind::Rejection);
+                if let Some(notification) = consent.notification.take() {
+                    self.rejections.add_result(result, notification);
+                }
             }
             ActionStatus::Parked => {
                 let consent = self.pending.remove(index);

@@ -48,7 +48,7 @@ pub(crate) struct PendingConsent {
     pub sequence_length: Option<u32>,
     /// When the request was committed, unless an earlier owner did that.
     pub requested_at: Option<Timestamp>,
-    /// When this owner began to store the refusal or the release.
+    /// When the call began to store the refusal or the release.
     pub storing_since: Option<Timestamp>,
     pub is_reported_delayed: bool,
 }
@@ -86,6 +86,11 @@ impl PendingConsent {
     /// Returns whether the caller approved, even if the evidence of that had a defect.
     pub fn may_be_approved(&self) -> bool {
         self.was_approved || self.evidence.has_earlier_approval()
+    }
+
+    /// Returns whether any turn since the request, even the open one, is a refusal.
+    pub fn has_refusing_turn(&self) -> bool {
+        (self.evidence.get_turns().iter()).any(|turn| turn.class == PhraseClass::Refusal)
     }
 
     /// Returns whether the sequence must store a refusal. The open turn counts once the caller's

@@ -86,9 +86,11 @@ pub(crate) struct Speech {
     requested_key: String,
     request_count: u32,
     /// The outcome that precedes the agent's last reply.
-    outcome_text: String,
+    pub outcome_text: String,
     /// The caller's words from a refusal on, which templates answered and the agent has not received.
     pub refusal_text: String,
+    /// A request that the caller refused has a result, and the agent has had no step since.
+    pub is_refusal_unreported: bool,
 }
 
 impl Speech {
@@ -136,10 +138,15 @@ impl Speech {
         self.refusal_text.push_str(transcript);
     }
 
+    pub fn has_unreported_refusal(&self) -> bool {
+        self.is_refusal_unreported || !self.refusal_text.is_empty()
+    }
+
     pub fn add_agent_step(&mut self, step: &StepCommitted) {
         let input = &step.input;
         if !step.is_abandoned() {
             self.refusal_text.clear();
+            self.is_refusal_unreported = false;
         }
         let text = self.build_outcome_text(input);
         if !text.is_empty() || input.trigger() != Trigger::ActionResult {

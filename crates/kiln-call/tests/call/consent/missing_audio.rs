@@ -286,3 +286,23 @@ fn reported_playout_loss_repeats_the_request_once_the_terms_have_begun() {
     session.say_sentence("yes");
     assert_eq!(session.settle_call(), [Succeeded]);
 }
+
+#[test]
+#[should_panic(expected = "paid an amount that the caller did not hear")]
+fn known_issue_unreported_loss_of_the_amount_does_not_pay() {
+    let mut session = start_call();
+    session.say_sentence("payout");
+    let start = session.get_time();
+    session.wait_for_words("offer is");
+    session.host.is_playout_lost = true;
+    session.send_silence(400);
+    session.host.is_playout_lost = false;
+    session.wait_for_words("approve?");
+    assert!(!session.get_heard_text(start).contains("2400"));
+    session.send_silence(400);
+    session.say_sentence("yes");
+    assert!(
+        !session.settle_call().contains(&Succeeded),
+        "paid an amount that the caller did not hear"
+    );
+}

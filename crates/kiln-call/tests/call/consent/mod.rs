@@ -2,9 +2,11 @@
 
 mod answers;
 mod business_key;
+mod closed_line;
 mod dialogue;
 mod missing_audio;
 mod sweep;
+mod timers;
 
 use std::time::Duration;
 

@@ -77,6 +77,8 @@ pub struct Host {
     pub rewrite_response: ResponseRewriter,
     /// While set, caller frames wait in the client.
     pub is_uplink_stalled: bool,
+    /// While set, the client plays the agent's frames, and the network beyond it drops them.
+    pub is_playout_lost: bool,
     pub frames: Vec<CallerFrame>,
     /// Each record and when it is durable.
     pub records: Vec<(Timestamp, Record)>,
@@ -132,6 +134,7 @@ impl Host {
             rewrite_response: Box::new(|_| {}),
             validators: BTreeMap::new(),
             is_uplink_stalled: false,
+            is_playout_lost: false,
             frames: Vec::new(),
             records: vec![(
                 now,
@@ -353,6 +356,9 @@ impl Host {
             epoch,
             frame_count: index + 1,
         };
+        if self.is_playout_lost {
+            return;
+        }
         self.played_frames.push(PlayedFrame {
             time: self.context.now,
             position: self.played,

@@ -1,0 +1,134 @@
+//! Gives the agent the words of a refusal that no step received before the line closed.
+//!
+//! The step's reply is discarded, and its actions run in the background.
+
+use kiln_protocol::dialogue::{Ending, Plan, StepInput};
+use kiln_protocol::record::{StepCommitted, record::Kind};
+use kiln_protocol::{Message, Timestamp};
+
+use super::Call;
+use crate::timing::{Backoff, to_duration};
+use crate::{Context, Output, RequestBody, RequestId};
+
+/// This owner's requests for the closing step.
+#[derive(Debug)]
+pub(super) struct ClosingStep {
+    input: StepInput,
+    /// The running request and its timeout.
+    request: Option<(RequestId, Timestamp)>,
+    backoff: Backoff,
+    /// From this time, the call closes without the step.
+    deadline: Timestamp,
+}
+
+impl ClosingStep {
+    fn has_request(&self, id: RequestId) -> bool {
+        self.request.is_some_and(|(request_id, _)| request_id == id)
+    }
+
+    /// Schedules a retry if request `id` is the running one.
+    pub fn handle_request_failure(&mut self, id: RequestId, now: Timestamp) {
+        if self.has_request(id) {
+            self.request = None;
+            self.backoff.record_failure(now);
+        }
+    }
+
+    /// Ends the retries if request `id`, which has failed on every worker, is the running one.
+    pub fn handle_exhaustion(&mut self, id: RequestId) {
+        if self.has_request(id) {
+            self.deadline = Timestamp::ZERO;
+        }
+    }
+}
+
+impl Call {
+    /// Runs the closing step if one is due. Returns whether the call must wait for it.
+    pub(super) fn advance_closing_step(&mut self, context: &mut Context) -> bool {
+        if !self.consents.speech.has_unreported_refusal() {
+            return false;
+        }
+        if self.closing_step.is_none() {
+            if !self.recognizer.is_idle() && !self.has_last_transcript_timed_out(context) {
+                return true;
+            }
+            self.closing_step = Some(Box::new(ClosingStep {
+                input: self.build_closing_input(),
+                request: None,
+                backoff: Backoff::default(),
+                deadline: context.now + to_duration(context.settings.reply_timeout_ms),
+            }));
+        }
+        let Some(step) = &mut self.closing_step else {
+            return false;
+        };
+        let is_overdue = self.wakeup.has_passed(step.deadline, context.now);
+        if let Some((id, timeout_at)) = step.request
+            && (is_overdue || self.wakeup.has_passed(timeout_at, context.now))
+        {
+            context.outputs.push(Output::Abort(id));
+            step.handle_request_failure(id, context.now);
+        }
+        if !is_overdue
+            && step.request.is_none()
+            && self.wakeup.has_passed(step.backoff.retry_at, context.now)
+        {
+            let body = RequestBody::Reasoning {
+                input: step.input.clone(),
+                reply_prefix: None,
+            };
+            let timeout_at = context.now + to_duration(context.settings.stage_timeout_ms);
+            step.request = Some((self.requester.start_request(body, context), timeout_at));
+            self.wakeup.wake_at(timeout_at);
+        }
+        !is_overdue
+    }
+
+    fn build_closing_input(&self) -> StepInput {
+        let mut input = self.history.build_result_input(self.playout.played);
+        let open_words = (self.history.iter_turn_utterances())
+            .flat_map(|utterance| utterance.words.iter().map(|word| word.text.as_str()));
+        let refusal_words = self.consents.speech.refusal_text.split_whitespace();
+        input.transcript = Vec::from_iter(refusal_words.chain(open_words)).join(" ");
+        input
+    }
+
+    /// Commits `plan` if it answers the closing step's request.
+    pub(super) fn commit_closing_step(
+        &mut self,
+        id: RequestId,
+        plan: &Plan,
+        context: &mut Context,
+    ) {
+        let Some(step) = self
+            .closing_step
+            .as_mut()
+            .filter(|step| step.has_request(id))
+        else {
+            return;
+        };
+        (step.request, step.deadline) = (None, Timestamp::ZERO);
+        let mut commit = StepCommitted {
+            input: std::mem::take(&mut step.input),
+            plan: plan.clone(),
+            ..self.build_empty_step()
+        };
+        // The caller can no longer approve an action.
+        let plan = &mut commit.plan;
+        plan.set_ending(Ending::Continue);
+        plan.consent.take_if(|request| !request.is_refused());
+        for actions in [&mut plan.actions, &mut plan.closing_actions] {
+            actions.retain(|action| !action.needs_hold);
+        }
+        for action in &mut plan.actions {
+            action.is_background = Some(true);
+        }
+        if (self
+            .history
+            .check_log_space("the step", commit.encoded_len()))
+        .is_ok()
+        {
+            self.append_record(Kind::StepCommitted(commit), context);
+        }
+    }
+}

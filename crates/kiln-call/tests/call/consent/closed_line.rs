@@ -1,0 +1,161 @@
+//! Refusals and rejections that the end of the line overtakes.
+
+use kiln_claims::api::{LedgerEvent, Operation};
+use kiln_protocol::dialogue::ActionStatus::{Refused, Rejected};
+use kiln_protocol::worker::{ToolStatus, response};
+
+use super::*;
+use crate::host::Delivery;
+use crate::session::is_tool_response;
+
+const REFUSAL: &str = "no i have closed that account";
+
+fn hang_up(session: &mut Session, duration_ms: u64) {
+    let host = &mut session.host;
+    host.call
+        .handle_close(CloseReason::CallerHungUp, &mut host.context);
+    host.run_until(host.context.now + Duration::from_millis(duration_ms));
+}
+
+fn count_refusal_notes(session: &mut Session) -> usize {
+    assert_eq!(session.finish_call(), 0);
+    (session.host.stages.ledger.iter())
+        .filter(|entry| {
+            entry.request.operation == Operation::AddNote
+                && matches!(entry.event, LedgerEvent::Applied(_))
+                && entry.request.body.contains("closed that account")
+        })
+        .count()
+}
+
+fn is_plan(response: &response::Kind) -> bool {
+    matches!(response, response::Kind::Words(words) if words.plan.is_some())
+}
+
+#[test]
+fn reason_for_a_refusal_is_noted_once_whenever_the_caller_hangs_up() {
+    for delay_ms in (0..3_000).step_by(100) {
+        let mut session = Session::start_after_offer();
+        session.say_sentence(REFUSAL);
+        session.send_silence(delay_ms);
+        assert_eq!(count_refusal_notes(&mut session), 1, "{delay_ms} ms");
+    }
+}
+
+#[test]
+fn reason_for_a_refusal_is_noted_once_despite_a_crash_after_the_hang_up() {
+    for delay_ms in (20..1_500).step_by(60) {
+        for keeps_unsynced in [false, true] {
+            let mut session = Session::start_after_offer();
+            session.say_sentence(REFUSAL);
+            session.send_silence(100);
+            hang_up(&mut session, delay_ms);
+            if session.host.close_reason.is_none() {
+                session.host.take_over(keeps_unsynced, true);
+            }
+            assert_eq!(count_refusal_notes(&mut session), 1, "{delay_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn agent_receives_the_words_that_follow_a_refusal_until_the_hang_up() {
+    let mut session = start_after_request();
+    session.host.archive.is_unavailable = true;
+    session.take_turn("no");
+    session.say_sentence("my account is closed");
+    session.host.archive.is_unavailable = false;
+    assert_eq!(session.close_call(CloseReason::CallerHungUp), [Refused]);
+    assert_eq!(session.list_refusal_words(), ["no my account is closed"]);
+}
+
+#[test]
+fn closing_step_is_retried_and_does_not_keep_the_call_open() {
+    for (delivery, count, note_count) in [
+        (Delivery::Fail, 3, 1),
+        (Delivery::Drop, 2, 1),
+        (Delivery::Fail, u32::MAX, 0),
+        (Delivery::Drop, u32::MAX, 0),
+    ] {
+        let mut session = Session::start_after_offer();
+        session.say_sentence(REFUSAL);
+        session.inject_fault(is_plan, count, delivery);
+        assert_eq!(
+            count_refusal_notes(&mut session),
+            note_count,
+            "{delivery:?}"
+        );
+    }
+}
+
+/// Starts a call whose released payout is rejected after `latency_ms`.
+fn start_before_rejection(latency_ms: u64) -> Session {
+    let mut session = start_in_hold();
+    session.host.rewrite_response = Box::new(|response| {
+        if let response::Kind::Tool(response) = response {
+            response.set_status(ToolStatus::Rejected);
+        }
+    });
+    session.inject_fault(is_tool_response, 1, Delivery::Delay(latency_ms));
+    session.wait_until(Session::is_payout_released);
+    session
+}
+
+fn count_notifications(session: &mut Session) -> usize {
+    hang_up(session, 60_000);
+    assert!(session.host.close_reason.is_some());
+    let mut keys: Vec<_> = (session.host.stages.test_requests.iter())
+        .filter(|request| request.tool == "test_notify")
+        .map(|request| &request.idempotency_key)
+        .collect();
+    keys.dedup();
+    keys.len()
+}
+
+#[test]
+fn delayed_action_that_is_rejected_after_the_hang_up_notifies_the_caller_once() {
+    for crash_ms in [None, Some(0), Some(5), Some(35), Some(45)] {
+        let mut session = start_before_rejection(30_000);
+        session.wait_for_words("I cannot confirm that yet.");
+        hang_up(&mut session, 0);
+        while !session
+            .iter_records()
+            .any(|kind| matches!(kind, Kind::ActionFinished(result) if result.status() == Rejected))
+        {
+            hang_up(&mut session, 1);
+        }
+        if let Some(crash_ms) = crash_ms {
+            hang_up(&mut session, crash_ms);
+            session.host.take_over(true, true);
+        }
+        assert_eq!(count_notifications(&mut session), 1, "{crash_ms:?}");
+    }
+}
+
+#[test]
+fn rejection_notifies_only_a_caller_who_has_not_heard_it() {
+    for (last_words, has_turn, expected) in [
+        ("I am sorry,", false, 1),
+        ("go through. Anything", false, 0),
+        ("Anything else?", false, 0),
+        ("I am sorry,", true, 0),
+        ("Anything else?", true, 0),
+    ] {
+        for has_takeover in [false, true] {
+            let mut session = start_before_rejection(500);
+            session.wait_for_words(last_words);
+            if has_turn {
+                session.take_turn("the carpet is ruined");
+            }
+            session.send_silence(60);
+            if has_takeover {
+                session.host.take_over(true, true);
+            }
+            assert_eq!(
+                count_notifications(&mut session),
+                expected,
+                "{last_words:?}, {has_turn}, {has_takeover}"
+            );
+        }
+    }
+}
