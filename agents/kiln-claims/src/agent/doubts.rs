@@ -95,6 +95,7 @@ impl Step<'_> {
         state.phase != Phase::AwaitingPolicy
             && state.read_back == ReadBack::Accepted
             && !utterance.matches(Rule::SeparateLoss)
+            && (!state.is_between_claims() || utterance.matches(Rule::PolicyRejection))
             && (utterance.matches_any(&[Rule::PolicyDoubt, Rule::PolicyRejection])
                 || (!state.has_stated_offer && utterance.matches(Rule::Correction))
                 || (state.stated_notices.contains(&Notice::PolicyVerified)

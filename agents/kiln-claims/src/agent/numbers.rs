@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use kiln_agent::Trigger;
 use kiln_agent::spoken::{Match, find_digit_runs, spell_digits};
 
+use super::details::has_content;
 use super::doubts::Doubt;
 use super::read_back::ReadBack;
 use super::state::{Notice, Payout, Phase};
@@ -68,18 +69,29 @@ impl Step<'_> {
         let is_bare = utterance.matches_in(Rule::DictationPadding, 0..number.range.start);
         let is_whole = policy_digits.len() == POLICY_DIGITS;
         let state = &*self.state;
-        // Unless the caller names it, a number after the policy's may correct that.
-        let may_be_policy = !utterance.matches_any(&OTHER_NUMBER_RULES)
-            && state.last_number == state.policy_number
-            && !digits.starts_with('0');
         let has_marker = utterance.matches_in(Rule::CorrectionMarker, 0..number.range.start);
+        let names_other_number = utterance.matches_any(&OTHER_NUMBER_RULES);
+        // Unless the caller says whose it is, a number after the policy's may correct that.
+        let may_be_policy = !names_other_number
+            && state.last_number == state.policy_number
+            && !digits.starts_with('0')
+            && !has_content(&Utterance::parse(
+                &utterance.get_text(0..number.range.start),
+            ));
+        let is_similar = are_nearly_equal(policy_digits, &state.policy_number);
+        // A correction disowns the policy's claims, so it needs more evidence once there is one.
         let is_correction = is_whole
-            && state.phase != Phase::AwaitingPolicy
             && policy_digits != state.policy_number
-            && (names_policy || !utterance.matches_any(&OTHER_NUMBER_RULES))
-            && !utterance.matches(Rule::SeparateLoss)
-            && (are_nearly_equal(policy_digits, &state.policy_number)
-                || (has_marker && (names_policy || (may_be_policy && !is_continuation))));
+            && (names_policy || !names_other_number)
+            && !utterance.matches_any(&[Rule::SeparateLoss, Rule::OtherPolicy])
+            && match state.phase {
+                _ if state.is_policy_unused() => is_similar || (has_marker && may_be_policy),
+                Phase::OpeningClaim | Phase::ClaimOpen(_) if names_policy => {
+                    is_bare && (is_similar || has_marker)
+                }
+                Phase::OpeningClaim | Phase::ClaimOpen(_) => is_similar,
+                _ => false,
+            };
         let is_policy = is_correction
             || match state.phase {
                 Phase::AwaitingPolicy => names_policy || !names_phone,
@@ -213,14 +225,11 @@ impl Step<'_> {
         };
         self.actions
             .push(build_action(Operation::LookUpPolicy, &query));
-        // After "I have another claim", the earlier claims stand. Otherwise the number replaces theirs.
-        if self.state.phase != Phase::AwaitingDescription
-            && self.state.phase != Phase::AwaitingPolicy
-        {
-            self.drop_claims();
+        if self.state.get_claim().is_some() {
+            self.state.description.clear();
         }
+        self.state.suspend_claim(Phase::VerifyingPolicy);
         self.state.policy_number = number.into();
-        self.state.phase = Phase::VerifyingPolicy;
         true
     }
 }

@@ -131,7 +131,9 @@ impl Step<'_> {
             && utterance.matches(Rule::LeadingNo)
             && utterance.matches(Rule::PolicyDoubt);
         self.state.phase != Phase::AwaitingPolicy
-            && (is_refused_read_back || utterance.matches(Rule::PolicyRejection))
+            && (is_refused_read_back
+                || utterance.matches(Rule::PolicyRejection)
+                || (self.state.is_between_claims() && utterance.matches(Rule::OtherPolicy)))
     }
 
     /// Drops the policy, and applies the number and the loss that `utterance` may also have.
@@ -150,6 +152,11 @@ impl Step<'_> {
     /// Drops the policy and its claims, which a note disowns. Returns false, and hands the call over,
     /// if one of them has a payout.
     pub(super) fn reject_policy(&mut self, utterance: &Utterance) -> bool {
+        // The words are about the new loss, so the earlier claims stand.
+        if self.state.is_between_claims() {
+            self.state.phase = Phase::AwaitingPolicy;
+            return true;
+        }
         if self
             .state
             .iter_policy_claims()
@@ -175,7 +182,7 @@ impl Step<'_> {
     }
 
     /// Leaves the policy, and forgets its claims unless they have a payout.
-    pub(super) fn drop_claims(&mut self) {
+    fn drop_claims(&mut self) {
         let state = &mut *self.state;
         if let Some(claim) = state.get_claim() {
             self.withdrawn_claim_id =

@@ -59,9 +59,8 @@ impl Step<'_> {
             Some(claim_id) => {
                 (state.other_claims.iter()).position(|(claim, _)| claim.claim_id == claim_id)
             }
-            None if state.phase == Phase::AwaitingDescription => {
-                state.other_claims.len().checked_sub(1)
-            }
+            None if state.is_between_claims() => (state.other_claims.iter())
+                .rposition(|(claim, _)| claim.policy_number == state.policy_number),
             None => None,
         };
         if let Some(index) = index {

@@ -161,6 +161,11 @@ impl State {
         }
     }
 
+    /// Returns whether the caller has announced a further loss, which may be on another policy.
+    pub(super) fn is_between_claims(&self) -> bool {
+        self.phase == Phase::AwaitingDescription && !self.is_policy_unused()
+    }
+
     /// Returns whether the policy is known or being looked up, and no claim has been requested on it.
     pub(super) fn is_policy_unused(&self) -> bool {
         matches!(
@@ -201,6 +206,10 @@ impl State {
     /// Makes `other_claims[index]` the current claim, and its policy the call's.
     pub(super) fn resume_claim(&mut self, index: usize) {
         let (claim, payout) = self.other_claims.remove(index);
+        // The later number may have been meant as a correction of this claim's.
+        if claim.policy_number != self.policy_number {
+            push_unique(&mut self.doubts, Doubt::Policy);
+        }
         self.policy_number.clone_from(&claim.policy_number);
         self.suspend_claim(Phase::ClaimOpen(claim));
         self.topics.clear();

@@ -252,6 +252,9 @@ impl Step<'_> {
                 self.state.description.clear();
             }
             self.apply_separate_loss(has_loss.then_some(utterance));
+            if self.state.is_between_claims() && utterance.matches(Rule::OtherPolicy) {
+                self.state.phase = Phase::AwaitingPolicy;
+            }
         } else if has_loss {
             self.apply_loss(utterance);
         }
