@@ -341,7 +341,8 @@ impl Call {
             if !is_open {
                 continue;
             }
-            if frame.flags & (CallerFrame::SUPPRESSED | CallerFrame::ON_HOLD) == 0
+            if frame.flags & (CallerFrame::LOST | CallerFrame::SUPPRESSED | CallerFrame::ON_HOLD)
+                == 0
                 && let Some((Ending::Retired, due_at)) = &mut self.ending
             {
                 *due_at = now + IDLE_TIMEOUT;

@@ -35,6 +35,8 @@ pub(crate) struct Timeline {
     has_partial_audio: bool,
     /// Flags for the next completed frame.
     pending_flags: u8,
+    /// Flags for every completed frame.
+    playout_flags: u8,
     keys: VecDeque<QueuedKey>,
     has_unconfirmed_silence: bool,
     is_in_speech: bool,
@@ -105,6 +107,15 @@ impl Timeline {
     /// Records on the next frame that the carrier has lost some of the agent's audio.
     pub fn report_playout_loss(&mut self) {
         self.pending_flags |= CallerFrame::PLAYOUT_LOSS;
+    }
+
+    /// Sets whether the carrier is behind with the agent's audio, for all further frames.
+    pub fn set_playout_late(&mut self, is_late: bool) {
+        self.playout_flags = if is_late {
+            CallerFrame::PLAYOUT_LATE
+        } else {
+            0
+        };
     }
 
     /// Attaches a key press to the next frame that has none. If the `overdue` audio before the press
@@ -204,7 +215,7 @@ impl Timeline {
         self.frames.push(LineFrame {
             audio,
             is_speech: self.is_in_speech,
-            flags: flags | std::mem::take(&mut self.pending_flags),
+            flags: flags | self.playout_flags | std::mem::take(&mut self.pending_flags),
             keypad,
         });
     }

@@ -71,6 +71,8 @@ impl CallerFrame {
     pub const CLIENT_LOSS: u8 = 32;
     /// The carrier has reported a recent loss of the agent's audio that could hide a word.
     pub const PLAYOUT_LOSS: u8 = 64;
+    /// The carrier has yet to confirm the playout of agent audio that was sent at least 500 ms ago.
+    pub const PLAYOUT_LATE: u8 = 128;
 
     /// Returns whether any of `flags` is set.
     #[inline]

@@ -146,6 +146,7 @@ impl Call {
 
     fn log_evidence(&mut self, context: &mut Context) {
         let frame_count = self.line.frame_count;
+        self.check_answer_after_playout();
         self.log_losses(frame_count, context);
         while let Some(pending) = self.consents.speech.get_next_mark()
             && self.history.replies.iter().any(|reply| {
@@ -194,6 +195,7 @@ impl Call {
 
     pub(super) fn decide_consent(&self, consent: &PendingConsent, context: &Context) -> Verdict {
         let is_complete = self.recognizer.is_caller_silent()
+            && self.has_playout_caught_up()
             && self.client == Client::Streaming
             && self.phase == Phase::Talking;
         kiln_consent::decide(

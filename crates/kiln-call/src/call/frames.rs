@@ -101,8 +101,8 @@ impl Call {
         if frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS) {
             self.record_loss(frame.flags);
         }
-        if frame.has_flag(CallerFrame::PLAYOUT_LOSS) {
-            self.record_playout_loss();
+        if frame.has_flag(CallerFrame::PLAYOUT_LOSS | CallerFrame::PLAYOUT_LATE) {
+            self.record_playout_flags(frame.flags);
         }
         let gap = self.line.push_frame(frame.flags);
         let has_audio =

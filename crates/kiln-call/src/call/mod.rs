@@ -11,6 +11,7 @@ mod consent_steps;
 mod ending;
 mod frames;
 mod media;
+mod playout_delay;
 mod silence;
 mod speech;
 mod streaming;

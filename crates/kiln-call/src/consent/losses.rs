@@ -22,6 +22,8 @@ pub(crate) struct Losses {
     pub unlogged_platform_loss: Option<Range<u32>>,
     /// The newest report that the carrier lost the agent's audio.
     pub unlogged_playout_loss: Option<Range<u32>>,
+    /// The recent runs of frames with `PLAYOUT_LATE`, in order.
+    pub late_playout_runs: Vec<Range<u32>>,
 }
 
 impl Losses {

@@ -14,7 +14,7 @@ const MAX_PENDING_COUNT: usize = 64;
 
 struct PendingMark {
     sent_at: Timestamp,
-    /// When the first frame since the previous mark was sent, unless there is none or it was cleared.
+    /// When the first frame since the previous mark was sent, if there is one.
     first_frame_at: Option<Timestamp>,
 }
 
@@ -31,14 +31,6 @@ pub(super) struct Marks {
 impl Marks {
     pub fn record_frame(&mut self, now: Timestamp) {
         self.unmarked_frames.get_or_insert((now, now)).1 = now;
-    }
-
-    /// Forgets the audio that a `clear` discards.
-    pub fn clear_frames(&mut self) {
-        self.unmarked_frames = None;
-        for mark in &mut self.pending {
-            mark.first_frame_at = None;
-        }
     }
 
     /// Returns when the next mark is due. Without audio, that is `probe_delay` after both `received_at` and the last mark.

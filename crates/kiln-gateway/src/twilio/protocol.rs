@@ -19,13 +19,9 @@ const PROBE_DELAY: Duration = Duration::from_secs(1);
 /// A stream without a message, or without the echo of a mark, for this long has failed.
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(10);
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
-/// An approval begins at least this long after the terms were sent. A caller who speaks while audio
+/// An approval begins at least this long after the terms were sent. A caller who answers while audio
 /// of this age is unplayed may not have heard them.
-const MAX_PLAYOUT_DELAY_IN_SPEECH: Duration = Duration::from_millis(500);
-/// Audio that is this late counts as lost, whatever the caller does.
-const MAX_PLAYOUT_DELAY: Duration = Duration::from_secs(2);
-/// The samples (500 ms) between reports of one loss, each of which may become a record.
-const LOSS_REPORT_INTERVAL: usize = 4000;
+const MAX_PLAYOUT_DELAY: Duration = Duration::from_millis(500);
 /// What any message counts as in the limit on messages (5 ms).
 const MESSAGE_SAMPLE_COST: usize = 40;
 
@@ -35,8 +31,6 @@ pub(crate) struct StreamProtocol {
     message_prefix: SmallVec<[u8; 64]>,
     pub(super) receiver: ChunkReceiver,
     marks: Marks,
-    /// The position in the caller's audio from which the next playout loss is reported.
-    next_loss_report_position: usize,
     last_received_at: Timestamp,
     /// When the stream ends if Twilio does not complete our close.
     close_deadline: Option<Timestamp>,
@@ -50,7 +44,6 @@ impl StreamProtocol {
             message_prefix: prefix.as_bytes().into(),
             receiver: ChunkReceiver::new(now),
             marks: Marks::default(),
-            next_loss_report_position: 0,
             last_received_at: now,
             close_deadline: None,
             message_budget: Default::default(),
@@ -74,20 +67,17 @@ impl StreamProtocol {
         }
         let message: InboundMessage = serde_json::from_str(text).map_err(|_| MALFORMED)?;
         self.last_received_at = now;
+        timeline.set_playout_late(self.is_playout_late(now));
         match message.event {
             EventKind::Media => {
                 let chunk = message.media.ok_or(MALFORMED)?;
                 (self.receiver.handle_chunk(now, &chunk, timeline)).ok_or(MALFORMED)?;
-                if self.receiver.get_position() >= self.next_loss_report_position {
-                    self.check_playout(now, timeline.is_in_speech(), timeline);
-                }
             }
             EventKind::Dtmf => {
                 if let digit @ ('0'..='9' | '*' | '#' | 'A'..='D') =
                     message.dtmf.ok_or(MALFORMED)?.digit
                 {
                     self.receiver.handle_key(now, digit as u8, timeline);
-                    self.check_playout(now, true, timeline);
                 }
             }
             EventKind::Mark => {
@@ -106,17 +96,9 @@ impl StreamProtocol {
         Ok(())
     }
 
-    /// Reports a playout loss if an echo is overdue. An echo precedes any reaction to its audio,
-    /// because the stream is ordered, so a slow line alone causes no report.
-    fn check_playout(&mut self, now: Timestamp, is_caller_active: bool, timeline: &mut Timeline) {
-        let max_delay = match is_caller_active {
-            true => MAX_PLAYOUT_DELAY_IN_SPEECH,
-            false => MAX_PLAYOUT_DELAY,
-        };
-        if (self.marks.find_unplayed_frame()).is_some_and(|sent_at| now - sent_at >= max_delay) {
-            timeline.report_playout_loss();
-            self.next_loss_report_position = self.receiver.get_position() + LOSS_REPORT_INTERVAL;
-        }
+    /// An echo precedes any reaction to its audio, because the stream is ordered.
+    fn is_playout_late(&self, now: Timestamp) -> bool {
+        (self.marks.find_unplayed_frame()).is_some_and(|sent_at| now - sent_at >= MAX_PLAYOUT_DELAY)
     }
 
     /// Returns whether an echo will show that Twilio has played the rest of the audio.
@@ -144,8 +126,9 @@ impl StreamProtocol {
     ) {
         if self.marks.find_unplayed_frame().is_some() {
             // `clear` echoes the pending marks although their audio never plays.
-            self.check_playout(now, true, timeline);
-            self.marks.clear_frames();
+            if self.is_playout_late(now) {
+                timeline.report_playout_loss();
+            }
             send(&[&self.message_prefix, br#""event":"clear"}"#]);
         }
     }
@@ -168,6 +151,7 @@ impl StreamProtocol {
         if now >= self.get_expiry_time() {
             return Err(MediaEnd::TimedOut);
         }
+        timeline.set_playout_late(self.is_playout_late(now));
         self.receiver.handle_timeout(now, timeline);
         if now >= self.get_mark_time() {
             let name = self.marks.add_mark(now).to_string();

@@ -70,11 +70,6 @@ impl ChunkReceiver {
         self.mode == SilenceMode::Continuous
     }
 
-    /// Returns the position in the stream after the last chunk.
-    pub fn get_position(&self) -> usize {
-        self.sample_count
-    }
-
     /// Returns `None` if `chunk` is malformed.
     pub fn handle_chunk(
         &mut self,

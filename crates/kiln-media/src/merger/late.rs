@@ -9,6 +9,9 @@ use super::input::{Alignment, Input};
 use super::{Merger, OVERLAP_FRAME_COUNT};
 use crate::Effect;
 
+/// The flags that say nothing about the caller's audio.
+const PLAYOUT_FLAGS: u8 = CallerFrame::PLAYOUT_LOSS | CallerFrame::PLAYOUT_LATE;
+
 impl Merger {
     /// Returns the position of a copy after the loss that its pending frames start with. A gateway
     /// limits the placeholders of one loss, so the loss also covers the logged audio after them.
@@ -127,7 +130,7 @@ impl Merger {
         let frames: Vec<CallerFrame> = (input.pending.drain(..frame_count))
             .filter(|pending| match pending.digest {
                 Some(_) => !is_unrelated,
-                None => pending.frame.flags == 0 && !input.is_redundant,
+                None => pending.frame.flags & !PLAYOUT_FLAGS == 0 && !input.is_redundant,
             })
             .map(|pending| pending.frame)
             .collect();

@@ -5,6 +5,7 @@ mod business_key;
 mod closed_line;
 mod dialogue;
 mod missing_audio;
+mod playout_delay;
 mod sweep;
 mod timers;
 

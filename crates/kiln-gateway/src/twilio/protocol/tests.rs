@@ -74,11 +74,9 @@ impl TestStream {
         }
     }
 
-    fn take_playout_loss_count(&mut self) -> usize {
+    fn take_flag_count(&mut self, flag: u8) -> usize {
         let frames = self.timeline.drain_frames();
-        frames
-            .filter(|frame| frame.flags & CallerFrame::PLAYOUT_LOSS != 0)
-            .count()
+        frames.filter(|frame| frame.flags & flag != 0).count()
     }
 
     /// Returns the number of frames, and of those that report a loss.
@@ -175,7 +173,7 @@ fn mutated_messages_add_a_bounded_number_of_frames() {
 }
 
 #[test]
-fn answer_that_precedes_the_echo_of_its_question_reports_a_playout_loss() {
+fn answer_is_flagged_only_if_it_precedes_the_echo_of_its_question() {
     for (echo_delay_ms, pause_frame_count, expected_count) in [
         (0, 25, 0),
         (300, 25, 0),
@@ -183,30 +181,23 @@ fn answer_that_precedes_the_echo_of_its_question_reports_a_playout_loss() {
         (700, 45, 0),
         (1500, 45, 1),
     ] {
-        for is_key in [false, true] {
-            let mut stream = TestStream::new();
-            stream.echo_delay = Duration::from_millis(echo_delay_ms);
-            stream.play_frames(100, QUIET);
-            stream.run_frames(pause_frame_count, Some(QUIET));
-            if is_key {
-                (stream.send_text(r#"{"event":"dtmf","dtmf":{"digit":"1"}}"#)).unwrap();
-            }
-            stream.run_frames(15, Some(if is_key { QUIET } else { SPEECH }));
-            assert_eq!(
-                stream.take_playout_loss_count(),
-                expected_count,
-                "echo_delay_ms {echo_delay_ms}"
-            );
-        }
+        let mut stream = TestStream::new();
+        stream.echo_delay = Duration::from_millis(echo_delay_ms);
+        stream.play_frames(100, SPEECH);
+        stream.run_frames(pause_frame_count, Some(QUIET));
+        assert_eq!(stream.take_flag_count(CallerFrame::PLAYOUT_LOSS), 0);
+        stream.run_frames(1, Some(SPEECH));
+        let late_count = stream.take_flag_count(CallerFrame::PLAYOUT_LATE);
+        assert_eq!(late_count, expected_count, "echo_delay_ms {echo_delay_ms}");
     }
 }
 
 #[test]
-fn speech_over_audio_that_plays_in_time_reports_no_playout_loss() {
+fn audio_that_plays_in_time_flags_no_frame() {
     let mut stream = TestStream::new();
     stream.echo_delay = Duration::from_millis(250);
     stream.play_frames(1000, SPEECH);
-    assert_eq!(stream.take_playout_loss_count(), 0);
+    assert_eq!(stream.take_flag_count(u8::MAX), 0);
 }
 
 #[test]
@@ -217,18 +208,21 @@ fn clear_of_overdue_audio_reports_a_playout_loss() {
         stream.play_frames(100, QUIET);
         (stream.protocol).clear_audio(stream.now, &mut stream.timeline, &mut |_| {});
         stream.run_frames(100, Some(SPEECH));
-        assert_eq!(stream.take_playout_loss_count(), expected_count);
+        assert_eq!(
+            stream.take_flag_count(CallerFrame::PLAYOUT_LOSS),
+            expected_count
+        );
     }
 }
 
 #[test]
-fn stream_that_stops_playing_reports_the_loss_and_then_times_out() {
+fn stream_that_stops_playing_flags_its_frames_and_then_times_out() {
     let mut stream = TestStream::new();
     stream.play_frames(50, QUIET);
     stream.run_frames(50, Some(QUIET));
     stream.echo_delay = Duration::MAX;
     stream.play_frames(500, QUIET);
-    assert_eq!(stream.take_playout_loss_count(), 16);
+    assert_eq!(stream.take_flag_count(CallerFrame::PLAYOUT_LATE), 475);
     let now = stream.now + Duration::from_millis(200);
     let result = (stream.protocol).handle_timeout(now, &mut stream.timeline, &mut |_| {});
     assert_eq!(result, Err(MediaEnd::TimedOut));

@@ -1,0 +1,56 @@
+//! A carrier that plays the agent's audio late.
+
+use kiln_protocol::dialogue::ActionStatus::Succeeded;
+use kiln_protocol::frame::CallerFrame;
+
+use super::*;
+
+const LATE: u8 = CallerFrame::PLAYOUT_LATE;
+
+#[test]
+fn late_playout_voids_only_an_answer_that_begins_in_it() {
+    for is_answer_in_delay in [false, true] {
+        let mut session = start_call();
+        session.say_sentence("payout");
+        session.before_frame = Box::new(|_| LATE);
+        session.wait_for_words("2400");
+        session.send_frames(ScriptFrame::Noise, 0, 60);
+        session.wait_for_words("approve?");
+        session.send_silence(600);
+        if !is_answer_in_delay {
+            session.before_frame = Box::new(|_| 0);
+        }
+        session.send_silence(600);
+        session.say_sentence("yes");
+        session.before_frame = Box::new(|_| 0);
+        assert_eq!(session.settle_call() == [Succeeded], !is_answer_in_delay);
+    }
+}
+
+#[test]
+fn hold_lasts_until_a_second_after_late_audio_has_played() {
+    for is_withdrawn in [false, true] {
+        let mut session = start_in_hold();
+        session.send_frames(ScriptFrame::Silence, LATE, 5_000);
+        session.send_silence(900);
+        assert_eq!(session.count_requests("test_pay"), 0);
+        if is_withdrawn {
+            session.say_sentence("no stop");
+        }
+        assert_eq!(session.settle_call() == [Succeeded], !is_withdrawn);
+    }
+}
+
+#[test]
+fn discarded_late_audio_voids_the_request_but_not_the_hold() {
+    let flags = LATE | CallerFrame::PLAYOUT_LOSS;
+    let mut session = start_after_request();
+    session.send_frame(ScriptFrame::Silence, flags, 0);
+    session.send_silence(500);
+    session.say_sentence("yes");
+    assert_ne!(session.settle_call(), [Succeeded]);
+
+    let mut session = start_in_hold();
+    session.send_frame(ScriptFrame::Silence, flags, 0);
+    assert_eq!(session.settle_call(), [Succeeded]);
+}
