@@ -616,7 +616,14 @@ impl Merger {
     /// Returns whether `input` is the owner, and both it and a redundant feed have only fillers.
     /// No audio would align them before the caller speaks.
     fn is_owner_in_common_silence(&self, now: Timestamp, input: &Input) -> bool {
+        // By its own count of frames, a backlog has yet to reach the end of the logged audio.
+        let gaps = self.gaps.iter().filter(|gap| gap.index >= input.cursor);
+        let missed_count = self.content_end.saturating_sub(input.cursor)
+            + gaps.map(|gap| gap.frame_count).sum::<u32>();
+        let is_behind =
+            input.is_aligned() && input.next_sequence - input.cursor_sequence <= missed_count;
         input.source == self.owner
+            && !is_behind
             && !self.is_continuous(input)
             && self.is_in_silence(now)
             && input.find_content_arrival().is_none()
@@ -687,7 +694,7 @@ impl Merger {
     fn align_input(&mut self, index: usize, log_index: u32, effects: &mut Vec<Effect>) {
         let follows_gaps = Some(log_index) > self.get_last_gap();
         let input = &mut self.inputs[index];
-        (input.cursor, input.position) = (log_index, log_index);
+        input.move_cursor(log_index);
         input.has_unlogged_loss = false;
         input.alignment = Alignment::Aligned;
         let offset = input.compute_offset();
@@ -849,7 +856,7 @@ impl Merger {
         self.mark.frame_count += frames.len() as u32;
         self.appended_at = now;
         let input = &mut self.inputs[index];
-        (input.cursor, input.position) = (self.mark.frame_count, self.mark.frame_count);
+        input.move_cursor(self.mark.frame_count);
         input.push_checkpoint(self.mark, frames.len() as u32);
         if !self.has_anchors {
             return;

@@ -54,6 +54,8 @@ pub(super) struct Input {
     pub acknowledged_count: u32,
     /// The log index after the last frame that this source fed or matched.
     pub cursor: u32,
+    /// The sequence number that followed that frame.
+    pub cursor_sequence: u32,
     /// `cursor`, advanced by the fillers since: the estimated log index of the next frame.
     /// Before the alignment it is a lower bound.
     pub position: u32,
@@ -91,6 +93,7 @@ impl Input {
             next_sequence: 0,
             acknowledged_count: 0,
             cursor,
+            cursor_sequence: 0,
             position,
             is_redundant,
             is_sequence_known: true,
@@ -106,6 +109,13 @@ impl Input {
             min_late_position: 0,
             start: (0, 0),
         }
+    }
+
+    /// Records that the first frame that is pending or yet to arrive has `log_index`.
+    #[inline]
+    pub fn move_cursor(&mut self, log_index: u32) {
+        (self.cursor, self.position) = (log_index, log_index);
+        self.cursor_sequence = self.next_sequence - self.pending.len() as u32;
     }
 
     pub fn is_aligned(&self) -> bool {

@@ -725,3 +725,29 @@ fn known_issue_copy_that_is_cut_half_a_frame_apart_continues_without_a_gap() {
         harness.log
     );
 }
+
+#[test]
+fn backlog_of_the_owner_that_starts_with_silence_repeats_no_audio_of_the_copy() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "a..bc");
+    harness.wait(300);
+    harness.deliver(COPY, "..");
+    harness.wait(400);
+    harness.deliver(0, "..bc..d");
+    harness.wait(300);
+    harness.assert_log("a/..bc../d", &[]);
+}
+
+#[test]
+fn backlog_of_the_owner_repeats_no_audio_of_a_copy_that_fed_after_a_gap() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "..");
+    harness.deliver(COPY, "bc");
+    harness.wait(300);
+    harness.deliver(COPY, "..");
+    harness.wait(400);
+    harness.deliver(0, ".....bc..d");
+    harness.wait(300);
+    harness.assert_log("..|bc../d", &[]);
+}
