@@ -3,10 +3,11 @@
 //! The step's reply is discarded, and its actions run in the background.
 
 use kiln_protocol::dialogue::{Ending, Plan, StepInput};
-use kiln_protocol::record::{StepCommitted, record::Kind};
+use kiln_protocol::record::{StepCommitted, Word, record::Kind};
 use kiln_protocol::{Message, Timestamp};
 
 use super::Call;
+use crate::history::order_key_presses;
 use crate::timing::{Backoff, to_duration};
 use crate::{Context, Output, RequestBody, RequestId};
 
@@ -14,6 +15,8 @@ use crate::{Context, Output, RequestBody, RequestId};
 #[derive(Debug)]
 pub(super) struct ClosingStep {
     input: StepInput,
+    /// The words of the turn that the line's end left open.
+    words: Vec<Word>,
     /// The running request and its timeout.
     request: Option<(RequestId, Timestamp)>,
     backoff: Backoff,
@@ -54,6 +57,7 @@ impl Call {
             }
             self.closing_step = Some(Box::new(ClosingStep {
                 input: self.build_closing_input(),
+                words: self.history.take_words(),
                 request: None,
                 backoff: Backoff::default(),
                 deadline: context.now + to_duration(context.settings.reply_timeout_ms),
@@ -86,8 +90,14 @@ impl Call {
 
     fn build_closing_input(&self) -> StepInput {
         let mut input = self.history.build_result_input(self.playout.played);
-        let open_words = (self.history.iter_turn_utterances())
-            .flat_map(|utterance| utterance.words.iter().map(|word| word.text.as_str()));
+        let mut open_words =
+            Vec::from_iter(self.history.iter_turn_utterances().flat_map(|utterance| {
+                (utterance.words.iter()).map(|word| (word, utterance.is_keypad))
+            }));
+        order_key_presses(&mut open_words, |(word, is_keypad)| {
+            (word.first_frame, *is_keypad)
+        });
+        let open_words = open_words.iter().map(|(word, _)| word.text.as_str());
         let refusal_words = self.consents.speech.refusal_text.split_whitespace();
         input.transcript = Vec::from_iter(refusal_words.chain(open_words)).join(" ");
         input
@@ -110,6 +120,7 @@ impl Call {
         (step.request, step.deadline) = (None, Timestamp::ZERO);
         let mut commit = StepCommitted {
             input: std::mem::take(&mut step.input),
+            words: std::mem::take(&mut step.words),
             plan: plan.clone(),
             ..self.build_empty_step()
         };

@@ -39,6 +39,12 @@ fn reason_for_a_refusal_is_noted_once_whenever_the_caller_hangs_up() {
         session.say_sentence(REFUSAL);
         session.send_silence(delay_ms);
         assert_eq!(count_refusal_notes(&mut session), 1, "{delay_ms} ms");
+        let words = session.iter_records().flat_map(|kind| match kind {
+            Kind::StepCommitted(step) => &step.words[..],
+            _ => &[],
+        });
+        let text = Vec::from_iter(words.map(|word| word.text.as_str())).join(" ");
+        assert!(text.ends_with(&format!("payout {REFUSAL}")), "{text}");
     }
 }
 
