@@ -144,6 +144,18 @@ impl Call {
         for frame in log.frames {
             call.push_frame(frame, context);
         }
+        // The frames of a leg that has played nothing, such as a transfer's, have no position.
+        if let Some(played) = log
+            .records
+            .iter()
+            .rev()
+            .find_map(|record| match &record.kind {
+                Some(Kind::EpochRaised(raised)) => raised.played,
+                _ => None,
+            })
+        {
+            call.playout.update_position(played, 0);
+        }
         call.line.reset_clock(context.now);
         if let Some(played) = played.filter(|_| !call.phase.is_line_closed()) {
             call.client = Client::Connecting(played);

@@ -205,6 +205,23 @@ fn failed_transfer_is_announced_in_full_despite_a_takeover_or_a_turn() {
 }
 
 #[test]
+fn takeover_while_a_transfer_rings_does_not_repeat_its_announcement() {
+    let mut session = Session::start_with_open_claim();
+    session.say_sentence("i want to speak to a person");
+    wait_for_end_request(&mut session);
+    session.host.replace_gateway();
+    session.send_frames(ScriptFrame::Silence, CallerFrame::ON_HOLD, 14_000);
+    session.host.take_over(true, false);
+    session.send_frames(ScriptFrame::Silence, CallerFrame::ON_HOLD, 2_000);
+    let host = &mut session.host;
+    host.call.handle_transfer_failure(&mut host.context);
+    assert_eq!(
+        session.listen_to_reply(),
+        get_prompt_text(PromptKind::TransferFailed)
+    );
+}
+
+#[test]
 fn legs_around_a_failed_transfer_are_no_gaps() {
     let mut session = start_after_failed_transfer();
     session.send_frames(ScriptFrame::Silence, CallerFrame::ON_HOLD, 100);
