@@ -22,6 +22,8 @@ pub struct Carrier {
 pub fn bind_socket() -> UdpSocket {
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    // A finished test's gateway still sends to this port, so no later socket may get it.
+    std::mem::forget(socket.try_clone().unwrap());
     socket
 }
 
