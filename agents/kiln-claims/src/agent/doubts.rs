@@ -1,13 +1,14 @@
 //! Turns that may object to the policy, the bank account or the policyholder.
 //!
 //! The grammar cannot know every objection. So any turn that touches one of these subjects stops an
-//! unsent payout, and no offer follows until the caller has confirmed the subject.
+//! unsent payout, unless it only mentions the account, and no offer follows until the caller has confirmed the subject.
 
 use kiln_agent::HeardHistory;
 use kiln_agent::spoken::spell_digits;
 use serde::{Deserialize, Serialize};
 
 use super::Step;
+use super::details::has_content;
 use super::read_back::{ReadBack, is_plain_agreement};
 use super::state::{Notice, Payout, Phase, State, push_unique};
 use crate::api::NoteKind;
@@ -77,7 +78,22 @@ impl Step<'_> {
             {
                 self.add_note(doubt.get_note_kind(), utterance);
             }
-            self.add_doubt(doubt);
+            if doubt != Doubt::Account
+                || utterance.matches_any(&[Rule::AccountTrouble, Rule::BankChange])
+            {
+                self.add_doubt(doubt);
+            } else {
+                push_unique(&mut self.state.doubts, doubt);
+            }
+        }
+        // A condition in unknown words may be about the payee.
+        if self.state.payout == Payout::Offered
+            && settled.is_none()
+            && utterance.matches(Rule::Condition)
+            && !utterance.matches(Rule::Question)
+            && has_content(utterance)
+        {
+            self.add_doubt(Doubt::Account);
         }
     }
 
@@ -86,7 +102,13 @@ impl Step<'_> {
             return self.state.read_back = ReadBack::Doubted;
         }
         push_unique(&mut self.state.doubts, doubt);
+        let due_count = self.state.due_cancellations.len();
         self.cancel_unsent_payouts();
+        if self.state.due_cancellations.len() > due_count {
+            self.state.is_offer_due = true;
+            self.preface
+                .push("I am stopping the payout until that is clear.".into());
+        }
     }
 
     /// Returns whether `utterance` may object to a policy number that the caller has accepted.
@@ -114,7 +136,9 @@ impl Step<'_> {
 
     /// Applies `utterance` as the answer to the question about `doubt`. Returns whether it is one.
     pub(super) fn apply_doubt_answer(&mut self, doubt: Doubt, utterance: &Utterance) -> bool {
-        if utterance.matches(Rule::LeadingNo) || utterance.matches(Rule::Correction) {
+        if utterance.matches_any(&[Rule::LeadingNo, Rule::Correction])
+            && !utterance.matches(Rule::MixedAnswer)
+        {
             self.record_doubts(utterance, Some(doubt));
             match doubt {
                 Doubt::Policy => self.apply_policy_rejection(utterance),
@@ -122,10 +146,15 @@ impl Step<'_> {
             }
             return true;
         }
-        let is_confirmed = is_plain_agreement(utterance)
-            && !utterance.matches_any(&[Rule::Transfer, Rule::Goodbye, Rule::OfferRefusal]);
+        let is_confirmed = match doubt {
+            Doubt::Policy => is_plain_agreement(utterance),
+            Doubt::Holder if utterance.matches(Rule::HolderDoubt) => false,
+            _ => utterance.matches(Rule::DoubtAgreement) && !utterance.matches(Rule::Reservation),
+        } && !utterance.matches_any(&[Rule::Transfer, Rule::OfferRefusal])
+            && self.find_handover_reason(utterance).is_none();
         if is_confirmed {
             self.state.doubts.retain(|other| *other != doubt);
+            self.record_doubts(utterance, Some(doubt));
             self.remark = "Thank you.".into();
         }
         is_confirmed

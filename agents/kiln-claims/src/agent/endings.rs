@@ -51,12 +51,24 @@ impl Step<'_> {
             self.state.transfer_request = redact_text(utterance);
         } else if self.closing == Closing::End(Ending::Transfer) || has_unassigned_loss {
             return;
+        } else if state.payout == Payout::Idle && self.is_payout_request(utterance) {
+            self.apply_topics(utterance);
+            return;
         } else if state.payout == Payout::Offered && utterance.matches(Rule::LeadingYes) {
             return self.remark = "Before you go, I need a clear yes or no.".into();
         } else if matches!(state.payout, Payout::Offered | Payout::Requested) {
             self.add_notice(Notice::PayoutOutcome);
         }
         self.closing = Closing::End(ending);
+    }
+
+    fn is_payout_request(&self, utterance: &Utterance) -> bool {
+        self.state.get_claim().is_some()
+            && utterance.matches(Rule::Payout)
+            && utterance.matches(Rule::Wish)
+            && !utterance.matches(Rule::OfferRefusal)
+            && !self.is_payout_refusal(utterance)
+            && !self.is_refusal_stored
     }
 
     /// Keeps the referral, the transfer or the hang-up that a late result follows.
@@ -93,11 +105,12 @@ impl Step<'_> {
             _ => return,
         }
         state.topics.clear();
-        state.confirmation = None;
+        (state.confirmation, state.is_offer_due) = (None, false);
         self.close_offer();
     }
 
-    /// Goes on with a transfer that the caller talked over, unless `utterance` objects or makes a request.
+    /// Goes on with a transfer that the caller talked over, unless `utterance` makes a request. If it may
+    /// object, the agent asks.
     pub(super) fn resume_interrupted_transfer(
         &mut self,
         transfer_request: &str,
@@ -108,17 +121,20 @@ impl Step<'_> {
                 reply.text.ends_with(TRANSFER_ANNOUNCEMENT)
                     && (reply.heard_word_count as usize) < reply.text.split(' ').count()
             });
-        if is_interrupted
-            && matches!(self.closing, Closing::NextQuestion | Closing::RepeatRequest)
-            && !self.has_new_request()
-            && !utterance.matches(Rule::OfferRefusal)
-        {
+        let is_objection = utterance.matches(Rule::OfferRefusal);
+        let may_resume = match self.closing {
+            Closing::NextQuestion | Closing::RepeatRequest => true,
+            // The caller takes leave of the agent, not of the call.
+            Closing::End(Ending::HangUp) => utterance.matches(Rule::Goodbye) && !is_objection,
+            _ => false,
+        };
+        if is_interrupted && may_resume && !self.has_new_request() {
             // "Somebody ... forced the door" is no request, and a gap may hide an objection.
             let sentence = format!("{transfer_request} {}", self.input.transcript);
             let is_request_valid = transfer_request.is_empty()
-                || utterance.matches(Rule::Affirmation)
+                || utterance.matches_any(&[Rule::Affirmation, Rule::Goodbye])
                 || Utterance::parse(&sentence).matches(Rule::Transfer);
-            if self.input.has_gap || !is_request_valid {
+            if self.input.has_gap || is_objection || !is_request_valid {
                 self.state.confirmation = Some(Confirmation::Transfer);
                 (self.closing, self.state.has_missed_words) = (Closing::NextQuestion, false);
             } else {

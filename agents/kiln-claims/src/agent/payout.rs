@@ -78,7 +78,12 @@ impl Step<'_> {
         state.iter_claims().next().is_some()
             && (utterance.matches(Rule::PaymentRefusal)
                 || (state.has_stated_offer && utterance.matches(Rule::Withdrawal))
+                || (self.has_unsent_payout() && utterance.matches(Rule::PayoutHold))
                 || (is_offer_open && utterance.matches(Rule::OfferRefusal)))
+    }
+
+    fn has_unsent_payout(&self) -> bool {
+        (self.state.iter_claims()).any(|(claim, payout)| may_be_unsent(claim, payout))
     }
 
     fn has_payout_result(&self) -> bool {
@@ -88,10 +93,8 @@ impl Step<'_> {
     /// Cancels the payout that `utterance` names. If it names none, that is every unsent payout,
     /// or else the current claim's.
     pub(super) fn apply_payout_refusal(&mut self, utterance: &Utterance) {
-        let has_unsent_payout = self
-            .state
-            .iter_claims()
-            .any(|(claim, payout)| may_be_unsent(claim, payout));
+        let has_unsent_payout = self.has_unsent_payout();
+        self.state.is_offer_due = false;
         if has_unsent_payout {
             self.add_note(NoteKind::Request, utterance);
         }
@@ -254,7 +257,12 @@ impl Step<'_> {
             );
         }
         self.is_refusal_stored |= is_current && status == ActionStatus::Refused;
+        let is_offer_due = matches!(status, ActionStatus::Refused | ActionStatus::Duplicate)
+            && std::mem::take(&mut self.state.is_offer_due);
         match status {
+            ActionStatus::Refused if is_offer_due && is_current => {
+                self.request_topic(Topic::Payout)
+            }
             ActionStatus::Rejected => self.closing = Closing::End(Ending::Transfer),
             ActionStatus::Duplicate if is_current && is_paid => {
                 self.add_notice(Notice::PayoutOutcome)

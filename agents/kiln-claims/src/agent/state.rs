@@ -69,6 +69,9 @@ pub struct State {
     /// The caller objected while the claim was being opened, so its payout is cancelled once it is.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) is_cancellation_due: bool,
+    /// A doubt cancelled the payout, so the offer follows the cancellation.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) is_offer_due: bool,
     /// What the caller must confirm before an offer.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) doubts: Vec<Doubt>,

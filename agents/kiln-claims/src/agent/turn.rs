@@ -3,6 +3,7 @@
 use kiln_agent::{Ending, HeardHistory, Trigger};
 
 use super::details::has_content;
+use super::read_back::ReadBack;
 use super::selection::has_claim_reference;
 use super::state::{Confirmation, Notice, Payout, Phase, Topic, push_unique};
 use super::{Closing, Step};
@@ -41,10 +42,9 @@ impl Step<'_> {
         let utterance = Utterance::parse(text);
         let transfer_request = std::mem::take(&mut self.state.transfer_request);
         self.state.is_confirmation_repeated &= self.state.confirmation.is_some();
+        let asked_doubt = self.find_asked_doubt();
         let is_doubt_answer = !utterance.matches(Rule::Emergency)
-            && self
-                .find_asked_doubt()
-                .is_some_and(|doubt| self.apply_doubt_answer(doubt, &utterance));
+            && asked_doubt.is_some_and(|doubt| self.apply_doubt_answer(doubt, &utterance));
         if !is_doubt_answer {
             self.record_doubts(&utterance, None);
         }
@@ -64,6 +64,14 @@ impl Step<'_> {
             .into();
         } else {
             self.apply_utterance(&utterance);
+        }
+        let is_question_repeated = (asked_doubt.is_some()
+            && asked_doubt == self.state.get_blocking_doubt())
+            || (self.state.needs_read_back()
+                && self.state.read_back == ReadBack::Doubted
+                && utterance.matches(Rule::LeadingYes));
+        if is_question_repeated && self.closing == Closing::NextQuestion {
+            self.remark = "I need a clear yes or no.".into();
         }
         self.keep_unused_words(&utterance);
         self.resume_interrupted_transfer(&transfer_request, &utterance);
@@ -94,6 +102,15 @@ impl Step<'_> {
             self.state.topics.retain(|topic| *topic != Topic::Payout);
         }
         self.keep_unused_words(&utterance);
+        // A key press among the refusal's words is a digit, which speech spells out.
+        let mut keys = utterance
+            .words
+            .iter()
+            .filter(|word| word.parse::<u64>().is_ok());
+        if keys.next().is_some_and(|key| key == "0") && keys.next().is_none() && !self.is_emergency
+        {
+            self.closing = Closing::End(Ending::Transfer);
+        }
     }
 
     /// Applies a turn that began before the agent had the words of `refusal`, and may continue them.

@@ -23,6 +23,10 @@ fn objection_cancels_a_payout_that_may_be_unsent() {
         "no sorry it's 5155501234",
         "i've left that bank",
         "please withdraw my claim",
+        "wait hold off on that i need to talk to my wife",
+        "no don't bother paying it",
+        "actually leave it i want to get another quote first",
+        "hang on i'd rather you didn't pay it yet",
     ] {
         for mut call in [
             Conversation::new().open_claim().hear_offer(),
@@ -43,6 +47,13 @@ fn other_words_leave_a_delayed_payout_alone() {
         "no thank you",
         "hello",
         "when will it be in my account",
+        "no i'll just check my bank later",
+        "no thanks i'll keep an eye on my account",
+        "okay i'll look on the barclays app tomorrow",
+        "that's okay i'm not overdrawn",
+        "no i'll tell the bank it's coming",
+        "okay i'll leave it with you",
+        "so it's not been paid yet",
         "i have another claim on my other policy",
     ] {
         let mut call = start_delayed_payout();
@@ -172,6 +183,44 @@ fn request_in_a_turn_that_follows_a_refusal_is_served() {
     let mut call = start_call();
     call.say_turn("actually i would like the payout");
     assert_eq!(call.finish_action().question, Some(Question::Approval));
+}
+
+#[test]
+fn payout_that_a_doubt_cancelled_is_offered_again_once_it_is_cleared() {
+    let mut call = start_delayed_payout();
+    call.say_turn("i've left that bank");
+    call.queue_result(ActionStatus::Refused, String::new());
+    call.finish_action();
+    assert_eq!(
+        call.finish_action().question,
+        Some(Question::PolicyConfirmation)
+    );
+    assert_eq!(call.say_turn("yes").question, Some(Question::Approval));
+}
+
+#[test]
+fn key_zero_among_the_words_of_a_refusal_transfers() {
+    let mut call = Conversation::new().open_claim().hear_offer();
+    call.queue_result(ActionStatus::Refused, String::new());
+    call.run_step(Trigger::ActionResult, "no 0");
+    assert_eq!(call.plan.ending(), Ending::Transfer);
+}
+
+#[test]
+fn courtesy_over_the_announcement_keeps_the_transfer() {
+    for turns in [
+        &["okay thanks bye"][..],
+        &["thank you that's all"],
+        &["no i can wait", "yes"],
+    ] {
+        let mut call = Conversation::new().open_claim();
+        call.say_turn("can i speak to a person");
+        call.interrupt_reply(5);
+        for turn in turns {
+            call.say_turn(turn);
+        }
+        assert_eq!(call.plan.ending(), Ending::Transfer, "{turns:?}");
+    }
 }
 
 #[test]

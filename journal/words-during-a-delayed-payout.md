@@ -1,0 +1,13 @@
+# Words during a delayed payout were misjudged
+
+**Found by** an independent test of the claims agent's fixes on a real cluster, by a model.
+
+**Symptom.** "I'll check my bank later" cancelled an approved payout, and "hold off on that" did not.
+
+**Cause.** Any mention of the account cancelled, a regression. The refusals of an open offer did not apply after `DELAYED`.
+
+**Fix.** A cancellation needs a word of trouble beside the account, says why, and is followed by the question and a new offer. Requests to hold a payout apply while it may be unsent.
+
+**Cost.** An objection to the account without such a word only gets a note.
+
+**Test.** `tests/claims/objections.rs` in `agents/kiln-claims`.
