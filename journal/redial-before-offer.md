@@ -8,7 +8,7 @@ Only a refusal that an agent ties to the business key reached the operator's che
 
 ## Fix
 The check does not judge words. Any later call from her number, or with her `policy` label and no other claim, needs
-`--reviewed-audio` unless she approved again in it. The batch skips such actions.
+a review unless she approved again in it. The batch skips such actions.
 
 ## Cost
 A harmless redial also takes an action out of the batch.

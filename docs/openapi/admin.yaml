@@ -162,6 +162,7 @@ paths:
                 note: { type: string, maxLength: 2000 }
                 is_verified_unapplied: { type: boolean, description: Required to dismiss a sent action and to execute once the idempotency key may have expired }
                 has_reviewed_audio: { type: boolean, description: Required to execute an action with `needs_audio_review` }
+                reviewed_call_ids: { type: array, items: { type: string }, description: The caller's later calls that the operator has listened to. An execution gets 409 with the ids of the others that have no new approval }
       responses:
         "200":
           description: The action. It is still `parked` if the outcome is unknown.

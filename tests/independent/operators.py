@@ -1,5 +1,6 @@
 """Resolves the parked actions after a run, as careless and then as careful operators would."""
 
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 from actions import Action, list_actions
@@ -16,14 +17,18 @@ def resolve_parked_actions(cluster: Cluster, history: History) -> None:
 
     def execute_action(action: Action) -> None:
         arguments = ["actions", "resolve", action.action_id, "--execute", "--operator", "test"]
-        if cluster.run_command(*arguments).returncode == 0:
+        result = cluster.run_command(*arguments)
+        if result.returncode == 0:
             return
         if action.tool == "pay_offer" and not is_payout_expected(action, history):
             return
         if action.consent:
             arguments.append("--reviewed-audio")
         for _ in range(ATTEMPT_COUNT):
-            if cluster.run_command(*arguments).returncode == 0:
+            if match := re.search(r"withdrawn in the later calls (.*?);", result.stderr):
+                arguments += ["--reviewed-call", match[1].replace(" ", "")]
+            result = cluster.run_command(*arguments)
+            if result.returncode == 0:
                 return
 
     parked_ids = {row["id"] for row in history.parked_actions}

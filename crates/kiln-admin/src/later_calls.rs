@@ -32,8 +32,8 @@ pub(crate) enum LaterFinding {
     Forbidden(CallId, Obstacle),
     /// Why a refusal cannot be ruled out at present.
     Uncertain(String),
-    /// The caller spoke in this call without approving again, and may have withdrawn in any words.
-    NeedsReview(CallId),
+    /// The caller did not approve again in these calls, and may have withdrawn in any words.
+    NeedsReview(BTreeSet<CallId>),
 }
 
 impl Admin {
@@ -52,6 +52,7 @@ impl Admin {
         &self,
         action: &ActionDetail,
         snapshot: &CallSnapshot,
+        reviewed_call_ids: &[CallId],
     ) -> Result<Option<LaterFinding>, Error> {
         let mut damaged_objects = Vec::new();
         let logs = self.read_related_calls(action, snapshot, &mut damaged_objects)?;
@@ -72,52 +73,51 @@ impl Admin {
         } else if !damaged_objects.is_empty() {
             damaged_objects.join("; ")
         } else {
-            let call_id = self.find_call_to_review(action, &logs, snapshot)?;
-            return Ok(call_id.map(LaterFinding::NeedsReview));
+            let mut call_ids = self.list_calls_to_review(action, &logs, snapshot)?;
+            call_ids.retain(|call_id| !reviewed_call_ids.contains(call_id));
+            return Ok((!call_ids.is_empty()).then_some(LaterFinding::NeedsReview(call_ids)));
         };
         Ok(Some(LaterFinding::Uncertain(cause)))
     }
 
-    fn find_call_to_review(
+    /// A call without a transcript counts too: a hang-up or a fault can leave speech untranscribed.
+    fn list_calls_to_review(
         &self,
         action: &ActionDetail,
         logs: &[CallLog],
         snapshot: &CallSnapshot,
-    ) -> Result<Option<CallId>, Error> {
+    ) -> Result<BTreeSet<CallId>, Error> {
+        let mut call_ids = BTreeSet::new();
         for log in logs.iter().filter(|log| log.call_id > action.call_id) {
-            let records = decode_records(&log.records)?;
-            let has_speech = records.iter().any(|record| {
-                matches!(&record.kind, Some(Kind::UtteranceFinalized(sound)) if !sound.words.is_empty() || sound.may_be_speech())
-            });
-            let mut requests = list_actions(log.call_id, &records).into_iter();
+            let records = Error::collect_damage(decode_records(&log.records), &mut Vec::new())?;
+            let mut requests = list_actions(log.call_id, &records.unwrap_or_default()).into_iter();
             let request =
                 requests.rfind(|other| other.release.business_key == action.release.business_key);
             let verdict = request.and_then(|other| Some(other.evidence?.verdict));
-            if has_speech
-                && !matches!(
-                    verdict,
-                    Some(EvidenceVerdict::Ended | EvidenceVerdict::Approved)
-                )
-            {
-                return Ok(Some(log.call_id));
+            if !matches!(
+                verdict,
+                Some(EvidenceVerdict::Ended | EvidenceVerdict::Approved)
+            ) {
+                call_ids.insert(log.call_id);
             }
         }
         // The caller may have used another telephone. A call with another claim is not hers.
         let Some(policy) = action.labels.get(POLICY_LABEL) else {
-            return Ok(None);
+            return Ok(call_ids);
         };
         let calls = self.find_later_calls(
             action,
             &[Term::Label(POLICY_LABEL, LabelValue(policy))],
             snapshot,
         )?;
-        let mut calls = calls.into_iter().filter(|(call_id, labels)| {
+        let calls = calls.into_iter().filter(|(call_id, labels)| {
             *call_id > action.call_id
                 && logs.iter().all(|log| log.call_id != *call_id)
                 && (labels.iter())
                     .all(|(key, value)| action.labels.get(key).is_none_or(|own| own == value))
         });
-        Ok(calls.next().map(|(call_id, _)| call_id))
+        call_ids.extend(calls.map(|(call_id, _)| call_id));
+        Ok(call_ids)
     }
 
     /// Returns the labels of the live calls, and of the archived ones from the action's on, that have all `terms`.
@@ -147,8 +147,8 @@ impl Admin {
         )
     }
 
-    /// Returns the calls that forbid a parked action of a call below `end_id`. Erasing one would
-    /// allow that action again.
+    /// Returns the calls that forbid a parked action of a call below `end_id`, or need a review
+    /// before it is executed. Erasing one would allow that action again.
     pub(crate) fn list_forbidding_calls(&self, end_id: CallId) -> Result<BTreeSet<CallId>, Error> {
         let mut query = ActionQuery::default();
         let mut call_ids = BTreeSet::new();
@@ -158,7 +158,9 @@ impl Admin {
             if let Some(first) = list.actions.first() {
                 let snapshot = self.take_call_snapshot(first.call_id)?;
                 for action in &list.actions {
-                    for log in self.read_related_calls(action, &snapshot, &mut Vec::new())? {
+                    let logs = self.read_related_calls(action, &snapshot, &mut Vec::new())?;
+                    call_ids.extend(self.list_calls_to_review(action, &logs, &snapshot)?);
+                    for log in logs {
                         let result = self.find_logged_obstacle(action, &log);
                         let obstacle = Error::collect_damage(result, &mut Vec::new())?;
                         call_ids.extend((obstacle != Some(None)).then_some(log.call_id));

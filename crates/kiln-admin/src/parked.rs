@@ -81,7 +81,7 @@ impl Admin {
             for action in actions.iter_mut().filter(|action| action.is_batch_eligible) {
                 if let Some(snapshot) = &snapshot {
                     // The execution reports an uncertainty, which is temporary.
-                    let finding = self.check_later_calls(action, snapshot)?;
+                    let finding = self.check_later_calls(action, snapshot, &[])?;
                     action.is_batch_eligible =
                         matches!(finding, None | Some(LaterFinding::Uncertain(_)));
                 }

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 
 use jiff::{SignedDuration, Timestamp};
 use kiln_consent::sequence::{Admission, Obstacle, check_append};
+use kiln_protocol::CallId;
 use kiln_protocol::dialogue::AgentId;
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::sequence::{EntryKind, Operator};
@@ -56,6 +57,10 @@ pub struct Resolution {
     /// The operator has listened to the recording. See [`ActionDetail::needs_audio_review`].
     #[serde(default)]
     pub has_reviewed_audio: bool,
+    /// The later calls that the operator has listened to. An execution is refused, with their ids,
+    /// while the caller has other later calls without a new approval.
+    #[serde(default)]
+    pub reviewed_call_ids: Vec<CallId>,
 }
 
 /// A request to execute the actions with [`ActionDetail::is_batch_eligible`].
@@ -169,6 +174,7 @@ impl Admin {
             note: batch.note,
             is_verified_unapplied: false,
             has_reviewed_audio: false,
+            reviewed_call_ids: Vec::new(),
         };
         resolution.validate()?;
         self.reapply_decisions()?;
@@ -341,8 +347,8 @@ impl Admin {
         } else if !action.is_sent && self.read_log(action.call_id)?.erased_unix_ms.is_some() {
             "its evidence was erased".to_owned()
         } else if let Some(snapshot) = snapshot.filter(|_| action.needs_consent())
-            && let Some(finding) = self.check_later_calls(action, snapshot)?
-            && !(matches!(finding, LaterFinding::NeedsReview(_)) && resolution.has_reviewed_audio)
+            && let Some(finding) =
+                self.check_later_calls(action, snapshot, &resolution.reviewed_call_ids)?
         {
             match finding {
                 LaterFinding::Forbidden(call_id, obstacle) => {
@@ -351,8 +357,9 @@ impl Admin {
                 LaterFinding::Uncertain(cause) => {
                     format!("a refusal in another call cannot be ruled out: {cause}")
                 }
-                LaterFinding::NeedsReview(call_id) => format!(
-                    "the caller may have withdrawn in the later call {call_id}; listen to it, then state that you have reviewed the audio"
+                LaterFinding::NeedsReview(call_ids) => format!(
+                    "the caller may have withdrawn in the later calls {}; listen to each, then give its id as a reviewed call",
+                    Vec::from_iter(call_ids.iter().map(ToString::to_string)).join(", ")
                 ),
             }
         } else if action.needs_audio_review && !resolution.has_reviewed_audio {

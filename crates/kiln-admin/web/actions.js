@@ -219,9 +219,10 @@ function createResolutionForm(action, onResolved) {
     createElement("button", { value: "dismiss" }, "Dismiss"),
     action.is_sent && createElement("button", { value: "confirm" }, "Confirm as applied"),
     createCheckbox("reviewed", "I have listened to the recording"),
+    createField("Reviewed later calls", { name: "calls", placeholder: "Call ids" }),
     createCheckbox("verified", "Verified as unapplied in the external system"),
   ];
-  return createOperatorForm(controls, async (body, { reviewed, verified }, decision) => {
+  return createOperatorForm(controls, async (body, { reviewed, calls, verified }, decision) => {
     const call = formatFields(JSON.stringify({ caller: action.caller, ...action.labels }));
     const request = formatFields(action.arguments);
     if (!confirm(`Really ${decision} ${action.tool}?\n${request}\n${call}`)) return;
@@ -230,6 +231,7 @@ function createResolutionForm(action, onResolved) {
         ...body,
         decision,
         has_reviewed_audio: reviewed?.checked,
+        reviewed_call_ids: calls.value.split(/[\s,;]+/).filter(Boolean),
         is_verified_unapplied: verified?.checked,
       }),
     );

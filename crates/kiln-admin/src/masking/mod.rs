@@ -105,7 +105,9 @@ impl Mask {
         }
         mask.secrets = secrets;
         spoken_numbers.retain(|spoken| {
-            mask.may_be_secret(&spoken.number) || mask.repeats_secret(&spoken.number.digits)
+            spoken.is_secret_fragment
+                || mask.may_be_secret(&spoken.number)
+                || mask.repeats_secret(&spoken.number.digits)
         });
         mask.explained_numbers.extend(harmless);
         for spoken in spoken_numbers {

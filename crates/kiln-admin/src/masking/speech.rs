@@ -6,6 +6,7 @@ use kiln_protocol::UNKNOWN_WORD;
 use kiln_protocol::record::record::Kind;
 use kiln_protocol::record::{MissingCause, Record, Word};
 
+use super::MIN_UNEXPLAINED_DIGITS;
 use super::numbers::{Number, Topic, find_numbers, find_topic, is_linking_word, split_text};
 
 /// Groups of digits within this many words of each other may be one number, said with interruptions.
@@ -19,6 +20,8 @@ pub(super) struct SpokenNumber {
     /// The utterances that hold it. They are whole, because word times may be wrong.
     pub frames: Range<u32>,
     pub is_late: bool,
+    /// It is too short for a secret, but forms one with the groups of digits around it.
+    pub is_secret_fragment: bool,
 }
 
 /// Where one of the caller's words came from.
@@ -50,12 +53,14 @@ pub(super) fn list_caller_numbers(records: &[Record]) -> Vec<SpokenNumber> {
         }
     }
     mark_interrupted_numbers(&mut numbers);
+    let fragment_starts = list_secret_fragments(&numbers);
     let add_source = |number: Number| {
         let sources = &sources[number.words.clone()];
         let end_frame = sources.iter().map(|source| source.frames.end).max();
         SpokenNumber {
             frames: sources[0].frames.start..end_frame.unwrap_or(0),
             is_late: sources.iter().any(|source| source.is_late),
+            is_secret_fragment: fragment_starts.contains(&number.words.start),
             number,
         }
     };
@@ -73,6 +78,23 @@ fn mark_interrupted_numbers(numbers: &mut [Number]) {
             (chain.iter_mut()).for_each(|group| group.topic = Topic::PossiblePayment);
         }
     }
+}
+
+/// Returns the first word's index of each short group in a chain that has a payment topic and
+/// at least a sort code's length.
+fn list_secret_fragments(numbers: &[Number]) -> Vec<usize> {
+    let has_payment_topic =
+        |number: &&Number| matches!(number.topic, Topic::Payment | Topic::PossiblePayment);
+    let groups = Vec::from_iter(numbers.iter().filter(has_payment_topic));
+    groups
+        .chunk_by(|left, right| right.words.start - left.words.end <= MAX_INTERRUPTION_WORDS)
+        .filter(|chain| {
+            chain.iter().map(|group| group.digits.len()).sum::<usize>() >= MIN_UNEXPLAINED_DIGITS
+        })
+        .flatten()
+        .filter(|group| group.digits.len() < MIN_GROUP_DIGITS)
+        .map(|group| group.words.start)
+        .collect()
 }
 
 /// Returns all of the caller's words in one sequence, because a number may span several turns.

@@ -91,6 +91,14 @@ fn payment_numbers_are_masked_however_they_are_said() {
         ),
         ("acct12345678 cvv737", "acct# cvv#"),
         (
+            "my sort code is seventy three and then it's ninety two and then it's fifty eight",
+            "my sort code is # and then it's # and then it's #",
+        ),
+        (
+            "my account is seven three sorry let me see nine two hang on a moment zero five and then it goes eight six",
+            "my account is # sorry let me see # hang on a moment # and then it goes #",
+        ),
+        (
             "4111 hang on let me look 1111 where was i 1111",
             "# hang on let me look # where was i #",
         ),
@@ -171,6 +179,24 @@ fn speech_without_a_final_transcript_or_a_position_is_masked() {
     assert_eq!(
         value.to_string().replace(PLACEHOLDER, "#"),
         r#"{"attempts":[{"transcript":"it is #"}],"speech_in_hold":["[key #]","[key #]"]}"#
+    );
+}
+
+#[test]
+#[should_panic(expected = "card digits in the policy label are readable")]
+fn known_issue_card_digits_that_verify_as_a_policy_are_masked() {
+    let text = "i only have my card here 4111111111";
+    let mut step = kiln_protocol::record::StepCommitted::default();
+    step.plan.labels = [("policy".into(), "4111111111".into())].into();
+    let mut records = build_records(&format!("{text}|111111"));
+    records.push(Record {
+        kind: Some(Kind::StepCommitted(step)),
+        ..Default::default()
+    });
+    let masked = Mask::new(&records).mask_value(&json!({ "start_ms": 0, "text": "4111111111" }));
+    assert!(
+        masked["text"] == PLACEHOLDER,
+        "card digits in the policy label are readable"
     );
 }
 

@@ -86,6 +86,12 @@ impl ConsentCall {
         }
     }
 
+    /// Removes every record but the call's opening.
+    pub fn remove_dialogue(mut self) -> Self {
+        self.kinds.truncate(1);
+        self
+    }
+
     /// Adds the caller's `turns`. The last one stays uncommitted.
     pub fn say_turns(mut self, turns: &[&str]) -> Self {
         for (turn, text) in (1..).zip(turns) {
@@ -131,7 +137,13 @@ impl ConsentCall {
 
     /// Archives the call with `status` as its payout's result, and returns the action's id.
     pub fn finish_call(&mut self, fixture: &Fixture, status: ActionStatus) -> String {
-        self.append_entries(fixture, &[EntryKind::Request]);
+        if self
+            .kinds
+            .iter()
+            .any(|kind| matches!(kind, Kind::SequenceRead(_)))
+        {
+            self.append_entries(fixture, &[EntryKind::Request]);
+        }
         if status == ActionStatus::Succeeded {
             self.kinds
                 .push(Kind::ActionReleased(ActionReleased { id: ID }));

@@ -25,6 +25,7 @@ pub fn resolve_action(
         note: String::new(),
         is_verified_unapplied: false,
         has_reviewed_audio,
+        reviewed_call_ids: Vec::new(),
     };
     admin
         .resolve_action(id, &resolution, &build_toolbox())

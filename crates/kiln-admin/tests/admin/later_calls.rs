@@ -131,14 +131,81 @@ fn redial_that_never_reaches_the_offer_needs_a_review() {
     let (_, id) = park_approval(&fixture, 1);
     let mut redial = make_call(2, 0, ActionStatus::Succeeded);
     redial.caller = "07700900001".to_owned();
+    let redial_id = redial.id;
     fixture.archive_calls(&[redial]);
     let report = execute_batch(&admin);
     assert_eq!((report.succeeded, report.failures), (vec![], vec![]));
     let error = resolve_action(&admin, &id, Decision::Execute, false).unwrap_err();
     assert!(error.to_string().contains("later call"), "{error}");
     assert_eq!(
-        resolve_action(&admin, &id, Decision::Execute, true).unwrap(),
+        execute_after_review(&admin, &id, &[redial_id]).unwrap(),
         ActionState::Succeeded
+    );
+}
+
+fn execute_after_review(
+    admin: &Admin,
+    id: &str,
+    call_ids: &[CallId],
+) -> Result<ActionState, kiln_admin::Error> {
+    let json = serde_json::json!({ "decision": "execute", "operator": "test", "reviewed_call_ids": call_ids });
+    let result = admin.resolve_action(id, &serde_json::from_value(json).unwrap(), &build_toolbox());
+    result.map(|action| action.state)
+}
+
+/// Archives a call from the caller of claim 1 that ends before any offer.
+fn archive_redial(fixture: &Fixture, age_minutes: u64, turns: &[&str]) -> CallId {
+    let mut call = (ConsentCall::new(1, age_minutes, 900).remove_dialogue()).say_turns(turns);
+    call.finish_call(fixture, ActionStatus::Withdrawn);
+    call.id
+}
+
+#[test]
+fn redial_without_a_final_transcript_needs_a_review() {
+    let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+    let (_, id) = park_approval(&fixture, 1);
+    let redial_id = archive_redial(&fixture, 30, &[]);
+    assert_eq!(execute_batch(&admin).succeeded, [""; 0]);
+    assert_not_executed(&admin, &id, &redial_id.to_string());
+}
+
+#[test]
+fn each_redial_is_named_and_needs_its_own_review() {
+    let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+    let (_, id) = park_approval(&fixture, 1);
+    let first_id = archive_redial(&fixture, 40, &["sorry wrong button"]);
+    let second_id = archive_redial(&fixture, 30, &["please cancel the payment"]);
+    assert_not_executed(&admin, &id, &format!("{first_id}, {second_id}"));
+    let error = execute_after_review(&admin, &id, &[first_id]).unwrap_err();
+    assert!(
+        error.to_string().contains(&second_id.to_string()),
+        "{error}"
+    );
+    assert_eq!(
+        execute_after_review(&admin, &id, &[first_id, second_id]).unwrap(),
+        ActionState::Succeeded
+    );
+}
+
+#[test]
+fn redial_that_needs_a_review_is_not_erased_before_the_action_is_resolved() {
+    let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+    let (_, id) = park_approval(&fixture, 1);
+    let redial_id = archive_redial(&fixture, 30, &["please cancel the payment"]);
+    assert_eq!(
+        admin.erase_call(redial_id).unwrap().unresolved_calls,
+        [redial_id]
+    );
+    assert_eq!(
+        admin.erase_caller("+447700900001").unwrap().erased_calls,
+        []
+    );
+    admin.erase_before(kiln_net::read_unix_ms()).unwrap();
+    assert_not_executed(&admin, &id, &redial_id.to_string());
+    resolve_action(&admin, &id, Decision::Dismiss, false).unwrap();
+    assert_eq!(
+        admin.erase_call(redial_id).unwrap().erased_calls,
+        [redial_id]
     );
 }
 

@@ -57,6 +57,7 @@ impl ParkedPayout {
             note: format!("{decision:?} {outcome:?}"),
             is_verified_unapplied: self.is_verified_unapplied,
             has_reviewed_audio: true,
+            reviewed_call_ids: Vec::new(),
         };
         self.admin
             .resolve_action(&self.action_id, &resolution, &toolbox)

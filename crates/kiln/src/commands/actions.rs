@@ -74,9 +74,12 @@ enum Command {
         /// The external system shows that the action was not applied; needed to dismiss a sent action, and after the key may have expired
         #[arg(long)]
         verified_unapplied: bool,
-        /// You have listened to the recording (`kiln calls export`); needed if the evidence has a defect or the caller has called again
+        /// You have listened to the recording (`kiln calls export`); needed if the evidence has a defect
         #[arg(long)]
         reviewed_audio: bool,
+        /// You have listened to this later call of the caller; needed for each one without a new approval
+        #[arg(long, value_name = "CALL_ID", value_delimiter = ',')]
+        reviewed_call: Vec<kiln_protocol::CallId>,
     },
     /// Execute the actions whose only defect is that the call ended in the hold, over ten minutes ago
     ExecuteBatch {
@@ -164,6 +167,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
             audit: AuditArguments { operator, note },
             verified_unapplied,
             reviewed_audio,
+            reviewed_call,
             ..
         } => {
             let resolution = Resolution {
@@ -176,6 +180,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
                 note,
                 is_verified_unapplied: verified_unapplied,
                 has_reviewed_audio: reviewed_audio,
+                reviewed_call_ids: reviewed_call,
             };
             let result = admin.resolve_action(
                 &id,
