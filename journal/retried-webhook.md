@@ -7,9 +7,11 @@
 **Failed attempt.** Never redirecting a call without frames stopped the split. It left a caller whose gateway froze just after a delivered answer
 without a stream: the reproduction's control got none in 30 s.
 
-**Fix.** The controller sends such a call to every gateway three times before it redirects. A gateway with a stream of that `CallSid` under another
+**Fix.** The controller sends such a call to every gateway four times before it redirects, the last time 150 ms before. A gateway with a stream of that `CallSid` under another
 call logs a state that cannot be redirected. The first attempt remains as an empty call that closes as lost.
-A retry whose stream starts in the 2 s after the last check can still be redirected, and loses those seconds.
+At first the last check came 2 s before the redirect, and a second independent test split 12 of 12 calls that were retried after 2 to 4 s.
+A retry whose stream starts between the last check and Twilio's application of the redirect is still split, and loses its audio until then.
+Closing that window needs an open that is idempotent across controllers.
 
-**Cost.** A field in `Downlink`, and 3.5 s before such a redirect.
+**Cost.** A field in `Downlink`, and 3.7 s before such a redirect.
 **Tests.** `call_without_audio_is_redirected_only_after_every_gateway_has_checked_for_a_duplicate`, `gateway_objects_to_the_call_of_a_retried_webhook`.

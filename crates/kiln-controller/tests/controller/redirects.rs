@@ -110,6 +110,39 @@ fn call_without_audio_is_redirected_only_after_every_gateway_has_checked_for_a_d
     assert!(!has_redirect_request(&harness));
     let check_counts = [1, 2].map(|index| harness.gateways[index].duplicate_check_count);
     assert_eq!(check_counts, [3, 3]);
+    // A retry that is answered after the last check is redirected too, so that time must be short.
+    let mut check_times_ms = Vec::new();
+    let redirect_ms = (0..2000).step_by(4).find(|elapsed_ms| {
+        let previous_count = harness.gateways[1].duplicate_check_count;
+        harness.run_for(4);
+        if harness.gateways[1].duplicate_check_count > previous_count {
+            check_times_ms.push(*elapsed_ms);
+        }
+        has_redirect_request(&harness)
+    });
+    let redirect_ms = redirect_ms.expect("the call is redirected");
+    assert!(
+        (check_times_ms.iter()).any(|check_ms| (100..200).contains(&(redirect_ms - check_ms))),
+        "checks at {check_times_ms:?} ms, redirect at {redirect_ms} ms"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the first attempt's redirect would take the caller")]
+fn known_issue_retry_after_the_last_duplicate_check_does_not_split_the_call() {
+    let mut harness = Harness::start_call(false);
+    let first_id = harness.credentials.as_ref().unwrap().call_id;
     harness.run_for(2000);
+    harness.gateways[0].is_sending_blocked = true;
+    harness.run_for(4400);
     assert!(has_redirect_request(&harness));
+    let (now, gateway) = (harness.cluster.now, &mut harness.gateways[1]);
+    let call = gateway.client.open_call(now, "+15550100", 0);
+    (gateway.client).save_carrier_state(now, call, "dialog".into());
+    harness.run_for(200);
+    let retry_id = harness.credentials.as_ref().unwrap().call_id;
+    assert_eq!(
+        retry_id, first_id,
+        "the first attempt's redirect would take the caller"
+    );
 }

@@ -26,6 +26,8 @@ const RETURN_DELAY: Duration = Duration::from_secs(1);
 /// The interval after the first invitation. It doubles three times.
 const INVITATION_INTERVAL: Duration = Duration::from_millis(500);
 
+/// The time that a gateway gets to report that it has a call without frames under another id.
+const DUPLICATE_CHECK_TIME: Duration = Duration::from_millis(150);
 /// The least time between two requests to redirect a call.
 const REDIRECT_INTERVAL: Duration = Duration::from_millis(2500);
 /// How long after an invitation the redirect that it causes may stop a stream. The timeout of the
@@ -254,9 +256,13 @@ impl Ownership {
         let keeps_stream =
             is_live == Some(Some(false)) || open_owner.is_some_and(|owner| owner.route.is_some());
         // A log without a frame may belong to a retried webhook, whose caller is in another call.
-        // That call's gateway gets time to say so.
+        // From the fourth invitation on, each redirect directly follows a check for that.
+        let has_frames = merger.get_mark().frame_count > 0;
+        let is_last_check =
+            !has_frames && self.invitation_count >= 3 && self.invitation_count % 2 == 1;
+        let is_checked = has_frames || self.invitation_count >= 3 && !is_last_check;
         let is_owner_silent = condition == Condition::Failed
-            && (merger.get_mark().frame_count > 0 || self.invitation_count >= 3)
+            && is_checked
             && !self.has_requested_redirect(now, REDIRECT_INTERVAL)
             && (keeps_stream || is_redirect_overdue);
         if is_owner_silent {
@@ -285,7 +291,10 @@ impl Ownership {
                 .filter(|_| self.invitation_count == 0),
             has_owner_failed: condition == Condition::Failed,
         });
-        let interval = INVITATION_INTERVAL * (1 << self.invitation_count.min(3));
+        let interval = match is_last_check {
+            true => DUPLICATE_CHECK_TIME,
+            false => INVITATION_INTERVAL * (1 << self.invitation_count.min(3)),
+        };
         self.invitation_count += 1;
         self.suspicion_record_count = None;
         *self.next_invitation_at.insert(now + interval)
