@@ -82,9 +82,16 @@ class Console:
         subprocess.run([generator, archive, *arguments], check=True)
 
     def find_call_owner(self) -> str:
-        members = self.read_json("cluster", "status")["members"]
-        (owner,) = (name for name in members if members[name]["gauges"].get("calls_active"))
-        return str(owner)
+        owners: list[str] = []
+
+        def has_single_owner() -> bool:
+            """During a takeover, no controller or two report the call."""
+            members = self.read_json("cluster", "status")["members"]
+            owners[:] = (name for name in members if members[name]["gauges"].get("calls_active"))
+            return len(owners) == 1
+
+        wait_until(has_single_owner)
+        return owners[0]
 
     @contextmanager
     def freeze_node(self, name: str) -> Iterator[None]:

@@ -6,6 +6,7 @@ import re
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import Console, build_script, open_call, save_screenshot, sign_in
@@ -13,6 +14,7 @@ from local_cluster import start_cluster, start_process, wait_until
 from playwright.sync_api import Page, expect
 
 CALLER = "+447700900123"
+FRAME_MS = 20
 
 
 @pytest.fixture
@@ -103,6 +105,41 @@ def test_many_parked_actions_are_paged_and_a_rejection_shows_its_reason(
     expect(cards.first.locator(".badge")).to_have_text("dismissed")
 
 
+def is_last_line_playing(call: Any) -> bool:
+    """Return whether an agent's line is in mid-sentence, and its epoch is the call's newest."""
+    line = call["transcript"][-1]
+    if line["speaker"] != "agent" or not line["text"][-1:].isalnum():
+        return False
+    kinds = {"segment_started", "epoch_raised"}
+    records = [record for record in call["records"] if kinds & set(record["kind"] or ())]
+    epoch_frames = [record["frame_count"] for record in records if "epoch_raised" in record["kind"]]
+    is_in_newest_epoch = line["start_ms"] >= FRAME_MS * max(epoch_frames, default=0)
+    return is_in_newest_epoch and "segment_started" in records[-1]["kind"]
+
+
+def check_playing_line(page: Page, console: Console) -> None:
+    """Check one snapshot of the call. A stalled controller can cause a takeover at any time."""
+    path = f"calls/{console.find_calls(CALLER)[0]['id']}"
+    call: dict[str, Any] = {}
+
+    def read_playing_call() -> bool:
+        call.update(json.load(console.send_request(path, console.token)))
+        return is_last_line_playing(call)
+
+    wait_until(read_playing_call)
+    *earlier_lines, playing_line = call["transcript"]
+    assert playing_line["unplayed_text"] == "", "the line that is playing is not struck out"
+    unplayed_texts = [line["unplayed_text"] for line in earlier_lines if line["unplayed_text"]]
+    if not any(event["kind"] == "takeover" for event in call["events"]):
+        assert unplayed_texts == [], "only a takeover interrupts a line of this call"
+
+    page.route(f"**/api/{path}", lambda route: route.fulfill(json=call))
+    last_line = page.locator(".transcript .agent").last
+    expect(last_line).to_have_text(re.compile(rf"{re.escape(playing_line['text'])}\s*$"))
+    expect(page.locator(".transcript del")).to_have_text(unplayed_texts)
+    page.unroute(f"**/api/{path}")
+
+
 def test_live_call_is_followed_through_a_takeover_to_a_named_approval(
     page: Page, console: Console
 ) -> None:
@@ -116,7 +153,7 @@ def test_live_call_is_followed_through_a_takeover_to_a_named_approval(
         for number in ["07700 900123", "+44 (0)7700 900123"]:
             open_call(page, number)
         expect(transcript).to_contain_text("I found", timeout=60_000)
-        assert transcript.locator("del").count() == 0, "the line that is playing is not struck out"
+        check_playing_line(page, console)
         page.get_by_role("button", name="Listen", exact=True).click()
         owner = console.find_call_owner()
 
