@@ -6,7 +6,7 @@
 
 **Cause.** The fix that added the question refused any goodbye phrase and any unknown word.
 
-**Fix.** A yes without a reservation confirms the account or the policyholder. A repetition asks for a clear yes or no.
+**Fix.** A yes without a reservation confirms the account or the policyholder. That alone accepted "yes it's the landlord", so a yes that names another person or a condition is asked again. A repetition asks for a clear yes or no.
 
 **Cost.** None.
 

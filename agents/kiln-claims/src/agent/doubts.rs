@@ -149,7 +149,7 @@ impl Step<'_> {
         let is_confirmed = match doubt {
             Doubt::Policy => is_plain_agreement(utterance),
             Doubt::Holder if utterance.matches(Rule::HolderDoubt) => false,
-            _ => utterance.matches(Rule::DoubtAgreement) && !utterance.matches(Rule::Reservation),
+            _ => utterance.matches(Rule::DoubtAgreement) && !utterance.matches(Rule::Qualifier),
         } && !utterance.matches_any(&[Rule::Transfer, Rule::OfferRefusal])
             && self.find_handover_reason(utterance).is_none();
         if is_confirmed {

@@ -71,13 +71,13 @@ impl Step<'_> {
         let state = &*self.state;
         let has_marker = utterance.matches_in(Rule::CorrectionMarker, 0..number.range.start);
         let names_other_number = utterance.matches_any(&OTHER_NUMBER_RULES);
-        // Unless the caller says whose it is, a number after the policy's may correct that.
+        // Unless the caller names it, a number after the policy's may correct that.
         let may_be_policy = !names_other_number
             && state.last_number == state.policy_number
-            && !digits.starts_with('0')
-            && !has_content(&Utterance::parse(
-                &utterance.get_text(0..number.range.start),
-            ));
+            && !digits.starts_with('0');
+        let is_unexplained = !has_content(&Utterance::parse(
+            &utterance.get_text(0..number.range.start),
+        ));
         let is_similar = are_nearly_equal(policy_digits, &state.policy_number);
         // A correction disowns the policy's claims, so it needs more evidence once there is one.
         let is_correction = is_whole
@@ -85,7 +85,9 @@ impl Step<'_> {
             && (names_policy || !names_other_number)
             && !utterance.matches_any(&[Rule::SeparateLoss, Rule::OtherPolicy])
             && match state.phase {
-                _ if state.is_policy_unused() => is_similar || (has_marker && may_be_policy),
+                _ if state.is_policy_unused() => {
+                    is_similar || (has_marker && may_be_policy && is_unexplained)
+                }
                 Phase::OpeningClaim | Phase::ClaimOpen(_) if names_policy => {
                     is_bare && (is_similar || has_marker)
                 }
@@ -102,7 +104,7 @@ impl Step<'_> {
             };
         if !is_policy
             && may_be_policy
-            && (is_whole || has_marker)
+            && (is_whole || (has_marker && is_unexplained))
             && !is_continuation
             && !state.is_policy_unused()
         {

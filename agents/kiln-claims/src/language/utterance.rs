@@ -48,7 +48,7 @@ define_rules! {
     Reservation = reservation, PolicyDoubt = policy_doubt, PolicyRejection = policy_rejection,
     AccountDoubt = account_doubt, HolderDoubt = holder_doubt, Preamble = preamble,
     FunctionWord = function_word, FirstClaim = first_claim, SecondClaim = second_claim,
-    ThirdClaim = third_claim, LastClaim = last_claim, OtherClaim = other_claim, ReadBackAffirmation = read_back_affirmation, FollowUp = follow_up, AccountTrouble = account_trouble, Condition = condition,
+    ThirdClaim = third_claim, LastClaim = last_claim, OtherClaim = other_claim, ReadBackAffirmation = read_back_affirmation, FollowUp = follow_up, Qualifier = qualifier, AccountTrouble = account_trouble, Condition = condition,
     PayoutHold = payout_hold, DoubtAgreement = doubt_agreement, MixedAnswer = mixed_answer, OtherPolicy = other_policy, Property = property,
 }
 
