@@ -69,7 +69,11 @@ impl Call {
         } else if consent
             .evidence
             .get_open_turn()
-            .is_some_and(|turn| turn.class != PhraseClass::Other)
+            .is_some_and(|turn| match turn.class {
+                // Only the agent can answer a refusal of an action that the tool already has.
+                PhraseClass::Refusal => consent.stage != Stage::Sent,
+                class => class != PhraseClass::Other,
+            })
         {
             ConsentStepKind::Acknowledgement
         } else {

@@ -178,6 +178,49 @@ fn withdrawal_after_the_outcome_is_answered_and_noted() {
 }
 
 #[test]
+fn withdrawal_while_the_payout_is_in_flight_is_answered_and_noted() {
+    for delay_ms in (0..3_000).step_by(200) {
+        let mut session = Session::start_at_approval();
+        let claims = &mut session.host.stages.claims;
+        claims.set_added_latency(Duration::from_secs(3));
+        session.wait_until(Session::is_payout_released);
+        let start = session.get_time();
+        session.send_silence(delay_ms);
+        session.say_sentence("no stop");
+        session.send_silence(25_000);
+        let text = session.get_heard_text(start);
+        assert!(
+            text.contains("already")
+                && text.contains("reference")
+                && !text.contains("not been paid"),
+            "{delay_ms} ms: {text}"
+        );
+        assert_eq!(session.finish_call(), 1);
+        let mut ledger = session.host.stages.ledger.iter();
+        assert!(
+            ledger.any(|entry| entry.request.body.contains("no stop")),
+            "{delay_ms} ms"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "the objection was not noted")]
+fn known_issue_withdrawal_that_a_slow_release_overtakes_is_noted() {
+    let mut session = Session::start_at_approval();
+    session.host.sequence_delay = Duration::from_secs(4);
+    session.send_silence(4_000);
+    session.say_sentence("no stop");
+    session.wait_for_words("reference");
+    assert_eq!(session.finish_call(), 1);
+    let mut ledger = session.host.stages.ledger.iter();
+    assert!(
+        ledger.any(|entry| entry.request.body.contains("no stop")),
+        "the objection was not noted"
+    );
+}
+
+#[test]
 fn gap_in_every_offer_ends_in_a_transfer() {
     // A "yes" that interrupts a repetition uses up a second request.
     for (loss_ms, answer_delay_ms, offer_count) in [
