@@ -6,7 +6,7 @@
 
 **Cause.** Any mention of the account cancelled, a regression. The refusals of an open offer did not apply after `DELAYED`.
 
-**Fix.** A cancellation needs a word of trouble beside the account, says why, and is followed by the question and a new offer. Requests to hold a payout apply while it may be unsent.
+**Fix.** A cancellation needs a word of trouble beside the account, says why, and is followed by the question and a new offer. Requests to hold a payout apply while it may be unsent. Their first rule also matched "no need to send a letter", so each now needs the payout or a consultation as its object.
 
 **Cost.** An objection to the account without such a word only gets a note.
 

@@ -54,6 +54,9 @@ fn other_words_leave_a_delayed_payout_alone() {
         "no i'll tell the bank it's coming",
         "okay i'll leave it with you",
         "so it's not been paid yet",
+        "no i need to speak to my plumber now",
+        "no i'll leave it for you to sort out",
+        "no need to send a letter",
         "i have another claim on my other policy",
     ] {
         let mut call = start_delayed_payout();
