@@ -7,6 +7,9 @@ gateway sent BYE at once or 32 s later. It also hung up after 40 s of rejected r
 
 **Fix.** Those faults close only a call that is not established yet. After 40 rejections the retries are 10 s apart.
 
-**Cost.** If the carrier is really gone, the call lasts until the media timeout or the session timer.
+**Failed attempt.** The call first kept the offer that had no ACK. An independent test of the fix, by a model, found a call on hold for good
+although the carrier had never seen the answer. A re-INVITE now follows.
+
+**Cost.** If the carrier is really gone, the call lasts until that re-INVITE times out.
 
 **Test.** `established_call_survives_a_reinvite_without_an_ack`, `working_call_survives_rejected_reinvites`.

@@ -809,8 +809,8 @@ fn multipart_answer_completes_an_adoption() {
     assert_eq!(cluster.lock_controller().close_reason, None);
 }
 
-#[test]
-fn adopter_waits_for_the_outcome_of_an_accepted_transfer() {
+/// Returns once a second gateway holds a call whose REFER the carrier accepted from the first.
+fn move_ringing_transfer() -> (Cluster, Carrier) {
     let mut cluster = Cluster::start();
     cluster.settings.sip.transfer_to = Some("sip:desk@localhost".to_owned());
     let gateways = [(); 2].map(|()| cluster.start_gateway());
@@ -834,6 +834,25 @@ fn adopter_waits_for_the_outcome_of_an_accepted_transfer() {
     cluster.wait_for_controller(|state| {
         (state.frames.iter()).any(|frame| frame.leg == 1 && frame.has_flag(CallerFrame::ON_HOLD))
     });
+    (cluster, carrier)
+}
+
+#[test]
+fn adopter_fails_a_transfer_without_a_notify() {
+    let (cluster, _carrier) = move_ringing_transfer();
+    // The gateway logs hold frames in real time, and its wait for a NOTIFY ends after 32 s.
+    while cluster.lock_controller().transfer_failure_count == 0 {
+        let frame_count = cluster.lock_controller().frames.len();
+        assert!(frame_count < 90 * 50, "the caller is still on hold");
+        cluster.wait_for_controller(|state| {
+            state.transfer_failure_count > 0 || state.frames.len() > frame_count
+        });
+    }
+}
+
+#[test]
+fn adopter_waits_for_the_outcome_of_an_accepted_transfer() {
+    let (cluster, mut carrier) = move_ringing_transfer();
     let headers = "Event: refer\r\nSubscription-State: terminated\r\n";
     let message = carrier.send_request("NOTIFY", headers, "SIP/2.0 486 Busy Here\r\n");
     assert!(message.starts_with("SIP/2.0 200"), "{message}");
@@ -864,6 +883,8 @@ fn established_call_survives_a_reinvite_without_an_ack() {
         });
         assert_eq!(cluster.lock_controller().close_reason, None);
     }
+    // The carrier may not have applied the answer, so the gateway asks for its session.
+    while !carrier.receive_message().starts_with("INVITE") {}
 }
 
 #[test]

@@ -143,11 +143,13 @@ impl Session {
         }
     }
 
-    /// Handles a 2xx that may not have reached the carrier. An established call continues, and the
-    /// media timeout ends it if the carrier is gone.
+    /// Handles a 2xx that may not have reached the carrier. An established call continues, and a
+    /// re-INVITE finds out which session the carrier has, if any.
     pub(super) async fn handle_missing_ack(&mut self, carries_answer: bool) {
         self.is_offer_pending &= !carries_answer;
-        if !self.is_established {
+        if self.is_established {
+            self.schedule_retry();
+        } else {
             self.close_call(CloseReason::Lost).await;
         }
     }

@@ -30,10 +30,11 @@ impl Session {
             return;
         }
         // An earlier owner's REFER reports its outcome here, and a second one would ring the target twice.
+        // Its last NOTIFY may have gone to that owner, so only a new one extends the wait.
         let transfer = if self.state.has_pending_refer {
             Some(Transfer {
                 reason,
-                expires_at: Instant::now() + RINGING_TIMEOUT,
+                expires_at: Instant::now() + NOTIFY_TIMEOUT,
             })
         } else {
             self.send_refer(reason)
