@@ -10,6 +10,8 @@ nothing is missing, and the new gateway had no earlier one.
 **Fix.** On an adopted call, a first packet that follows logged silence reveals a loss, as a renumbered stream does. The marker bit
 cannot replace this: the line may have lost a whole earlier talkspurt.
 
-**Cost.** On a trunk that suppresses silence without comfort noise, the first turn after a move may be asked for again.
+**Cost.** On a trunk that suppresses silence, the first turn after a move may be asked for again. An independent test of the fix, by a model,
+found this with SIPREC too, whose copy shows that nothing was lost. The merger should prefer that evidence, which was not attempted:
+`known_issue_copy_clears_the_loss_before_a_successors_first_packet`.
 
 **Test.** `first_packet_of_an_adopted_call_confirms_no_earlier_silence`.

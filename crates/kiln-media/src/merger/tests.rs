@@ -751,3 +751,42 @@ fn backlog_of_the_owner_repeats_no_audio_of_a_copy_that_fed_after_a_gap() {
     harness.wait(300);
     harness.assert_log("..|bc../d", &[]);
 }
+
+#[test]
+#[should_panic(expected = "the words are logged twice")]
+fn known_issue_backlog_after_the_timers_silence_repeats_no_audio_of_the_copy() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "a..bc");
+    harness.wait(300);
+    harness.deliver(COPY, "..");
+    harness.deliver(0, "......");
+    harness.wait(400);
+    harness.deliver(0, "..");
+    harness.deliver(0, "bc..d");
+    harness.wait(300);
+    let log = harness.log;
+    assert_eq!(
+        log.matches("bc").count(),
+        1,
+        "the words are logged twice: {log}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the log has a loss")]
+fn known_issue_copy_clears_the_loss_before_a_successors_first_packet() {
+    let mut harness = Harness::new(true);
+    harness.deliver(0, "a");
+    harness.deliver(COPY, "a..");
+    harness.replace_owner();
+    harness.wait(400);
+    harness.deliver(COPY, "..");
+    harness.deliver(SUCCESSOR, "..");
+    harness.wait(400);
+    harness.deliver(SUCCESSOR, "___b");
+    harness.deliver(COPY, "b");
+    harness.wait(400);
+    let log = harness.log;
+    assert!(!log.contains(['_', '|']), "the log has a loss: {log}");
+}
