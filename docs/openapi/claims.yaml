@@ -106,7 +106,7 @@ paths:
   /v1/notifications:
     post:
       operationId: notify_caller
-      summary: Tell the claimant, by text message for example, that the call ended before this offer was paid and that an operator will decide.
+      summary: Tell the claimant, by text message for example, that the call ended before this offer was paid. The payout is parked for an operator, or you rejected it and must follow it up.
       parameters: *parameters
       requestBody:
         required: true

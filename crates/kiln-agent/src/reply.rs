@@ -170,7 +170,7 @@ impl Consent {
         self
     }
 
-    /// Runs `notification` if the action is parked.
+    /// Runs `notification` if the action is parked, or is rejected and the caller has not heard that.
     pub fn with_notification(mut self, notification: Action) -> Self {
         self.0.notification = Some(notification.0);
         self

@@ -36,6 +36,9 @@ pub struct KinrossAgent;
 impl Agent for KinrossAgent {
     type State = State;
 
+    /// Release 0.2.0 is version 0. Its states need no migration, but it cannot read the newer ones.
+    const VERSION: u32 = 1;
+
     fn prompts(&self) -> Prompts {
         let mut prompts =
             Prompts::with_greeting(format!("Hello, {INTRODUCTION} What is your policy number?"));

@@ -238,3 +238,10 @@ fn known_issue_refusal_on_a_redial_before_the_loss_is_not_stored() {
     }
     assert!(call.is_cancelling(), "no refusal is stored");
 }
+
+#[test]
+fn state_is_kept_from_the_workers_of_release_0_2_0() {
+    use kiln_agent::Dialogue;
+    // That release has version 0, and cannot parse the state of a cancelled payout.
+    assert!(kiln_claims::KinrossAgent.get_version() > 0);
+}

@@ -56,7 +56,7 @@ pub(super) struct ToolProcess {
 impl ToolProcess {
     pub(super) fn new(context: &mut Context) -> Self {
         Self {
-            inner: WorkerProcess::new(context, QueuedToolModel::default()),
+            inner: WorkerProcess::new(context, Stage::Tool, QueuedToolModel::default()),
             attempts: BTreeMap::new(),
         }
     }

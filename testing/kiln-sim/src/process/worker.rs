@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use kiln_agent::AnyAgent;
 use kiln_claims::KinrossAgent;
 use kiln_models::SimulatedModel;
 use kiln_protocol::node::{Service, Stage};
-use kiln_protocol::worker::{ReplyWords, Response, ToWorker, response};
-use kiln_protocol::{Message, Timestamp, ZONE_COUNT};
+use kiln_protocol::worker::{AgentDescription, ReplyWords, Response, ToWorker, response};
+use kiln_protocol::{ConnectionId, DEFAULT_AGENT, Message, Timestamp, ZONE_COUNT};
 use kiln_worker::{Model, Worker};
 use rand::Rng;
 
@@ -19,6 +20,9 @@ pub(super) struct WorkerProcess<M> {
     pub(super) worker: Worker<M>,
     dialer: Dialer,
     is_draining: bool,
+    agent: Option<AgentDescription>,
+    /// The connections whose first message, which describes `agent`, is yet to be sent.
+    new_connections: Vec<ConnectionId>,
 }
 
 impl WorkerProcess<SimulatedModel> {
@@ -29,17 +33,21 @@ impl WorkerProcess<SimulatedModel> {
         );
         Self::new(
             context,
+            stage,
             SimulatedModel::new(stage, profile, Arc::new(KinrossAgent), seed),
         )
     }
 }
 
 impl<M: Model> WorkerProcess<M> {
-    pub(super) fn new(context: &mut Context, model: M) -> Self {
+    pub(super) fn new(context: &mut Context, stage: Stage, model: M) -> Self {
         Self {
             worker: Worker::new(model, context.environment.rng.random()),
             dialer: Dialer::new(Service::Worker, (0..ZONE_COUNT).map(NodeKind::Controller)),
             is_draining: false,
+            agent: matches!(stage, Stage::Reasoning | Stage::Tool)
+                .then(|| AnyAgent::from_synchronous(KinrossAgent).build_description(DEFAULT_AGENT)),
+            new_connections: Vec::new(),
         }
     }
 }
@@ -56,7 +64,10 @@ impl<M: Model> Process for WorkerProcess<M> {
     ) {
         match segment {
             Segment::Open(_) => unreachable!("no node dials a worker"),
-            Segment::Established => self.worker.handle_connected(connection),
+            Segment::Established => {
+                self.new_connections.push(connection);
+                self.worker.handle_connected(connection)
+            }
             Segment::Message(payload) => {
                 let message = ToWorker::decode(payload).expect("a controller sends valid protobuf");
                 self.worker.handle_message(context.now, connection, message);
@@ -74,7 +85,11 @@ impl<M: Model> Process for WorkerProcess<M> {
             self.worker.start_draining();
         }
         self.worker.handle_timeout(context.now);
-        while let Some((connection, message)) = self.worker.poll_transmit() {
+        while let Some((connection, mut message)) = self.worker.poll_transmit() {
+            if self.new_connections.contains(&connection) {
+                self.new_connections.retain(|other| *other != connection);
+                message.agent.clone_from(&self.agent);
+            }
             if message.responses.iter().any(has_payout_plan) {
                 context.environment.fire_trigger(Trigger::PayoutPlanned);
             }
