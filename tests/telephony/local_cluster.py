@@ -17,8 +17,8 @@ from urllib.request import urlopen
 TWILIO_PORT_OFFSET = 2
 SIP_PORT_OFFSET = 3
 SIP_TLS_PORT_OFFSET = 4
-# Above the ports of local clusters and their RTP, and below those that the kernel assigns.
-TOOL_PORTS = range(21_000, 29_000, 10)
+# Above the ports of local clusters, of their RTP and of those that the kernel assigns.
+TOOL_PORTS = range(61_000, 65_000, 10)
 
 port_reservations: list[socket.socket] = []
 
