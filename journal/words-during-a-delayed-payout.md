@@ -11,3 +11,7 @@
 **Cost.** An objection to the account without such a word only gets a note.
 
 **Test.** `tests/claims/objections.rs` in `agents/kiln-claims`.
+
+**Second attempt.** Listing the objects of "send" that mean the money paid after "don't send me the money yet", as an independent test of that fix, by a
+model, showed. The rule now lists the harmless objects, so unknown wording does not pay. The same test found "I am stopping the payout" said of a payout in
+flight; the agent now says that it will try (`payout_is_not_called_stopped_before_its_cancellation_is_stored`).

@@ -107,7 +107,7 @@ impl Step<'_> {
         if self.state.due_cancellations.len() > due_count {
             self.state.is_offer_due = true;
             self.preface
-                .push("I am stopping the payout until that is clear.".into());
+                .push("I will try to stop the payout until that is clear.".into());
         }
     }
 

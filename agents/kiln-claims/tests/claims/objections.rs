@@ -16,6 +16,13 @@ fn objection_cancels_a_payout_that_may_be_unsent() {
     for text in [
         "wait my account is closed",
         "cancel the payment",
+        "don't send me the money yet",
+        "please don't send any money yet",
+        "don't send yet",
+        "i'd rather you didn't send the six thousand yet",
+        "wait i want to talk to my broker before you pay",
+        "hang on i need to speak to my loss assessor first",
+        "wait i need to talk to my solicitor",
         "don't pay it thanks bye",
         "i've changed my mind about the payment",
         "it's my neighbour's policy",
@@ -57,6 +64,8 @@ fn other_words_leave_a_delayed_payout_alone() {
         "no i need to speak to my plumber now",
         "no i'll leave it for you to sort out",
         "no need to send a letter",
+        "no need to send that letter",
+        "no don't send anything in the post",
         "i have another claim on my other policy",
     ] {
         let mut call = start_delayed_payout();
@@ -244,4 +253,12 @@ fn state_is_kept_from_the_workers_of_release_0_2_0() {
     use kiln_agent::Dialogue;
     // That release has version 0, and cannot parse the state of a cancelled payout.
     assert!(kiln_claims::KinrossAgent.get_version() > 0);
+}
+
+#[test]
+fn payout_is_not_called_stopped_before_its_cancellation_is_stored() {
+    let mut call = start_delayed_payout();
+    call.say_turn("my account is closed");
+    let reply = &call.input.heard.last().unwrap().text;
+    assert!(reply.contains("I will try to stop the payout"), "{reply}");
 }
