@@ -7,6 +7,6 @@ came just after the terms. Kiln rightly did not count it, and the recording had 
 softphone tests had the same race. The keypad test hung up a fixed 8 s after its last tone.
 
 **Fix.** `tests/telephony/softphone.py` decodes what the phone has received, and switches baresip's source to the answer once a question
-has played. The assertions are the same, a turn may be repeated only once, and the cluster keeps its latency profile. The keypad test waits for the lookup.
+has played. The assertions are the same, a call may repeat only one turn, and the cluster keeps its latency profile. The keypad test waits for the lookup.
 
 A shorter claims latency would also have hidden the race, but eases the profile. The SIPREC test still plays a file: it needs no answer from the agent.

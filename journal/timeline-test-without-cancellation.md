@@ -5,4 +5,6 @@
 **Cause.** The test was wrong. It needs a guess that a revised transcript cancels, and whether a misheard partial starts one depends on the simulated
 models' random latencies. 2 of 40 calls had none in Kiara's first three turns, which is right behaviour.
 
-**Fix.** Its cluster speculates on every partial, and 40 of 40 calls then had one in those turns, 39 of them several. The assertions are unchanged.
+**Failed attempt.** Speculating on every partial gave 40 of 40 calls a cancellation, but a review found that it no longer tested the default.
+
+**Fix.** `test_timeline_shows_a_guess_that_a_revision_cancelled` places six calls with default settings, and makes the same assertions on one that has a revision.

@@ -164,9 +164,7 @@ def open_page(console: Console) -> Iterator[Page]:
 
 @pytest.fixture(scope="session")
 def console(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Console]:
-    # At pauses only, the models' random latencies leave one call in twenty without a revised guess.
-    speculation = "controller.call.speculation=every_partial"
-    with start_cluster(tmp_path_factory.mktemp("cluster"), speculation) as cluster:
+    with start_cluster(tmp_path_factory.mktemp("cluster")) as cluster:
         console = Console(cluster)
         console.generate_calls("--calls=110")
         place_calls(console)

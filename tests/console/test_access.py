@@ -166,9 +166,12 @@ def test_webhook_is_signed_masked_and_retried(call_id: str) -> None:
 def test_access_log_names_who_listened_exported_and_erased(
     page: Page, console: Console, tokens: dict[str, str], call_id: str
 ) -> None:
+    initial_count = len(console.read_json("operators", "audit")["accesses"])
     open_call(page, CALLER)
     token = console.add_operator("reader", "viewer")
-    earlier_count = len(console.read_json("operators", "audit")["accesses"])
+    earlier_accesses = console.read_json("operators", "audit")["accesses"]
+    assert all(access["kind"] == "read" for access in earlier_accesses[initial_count:])
+    earlier_count = len(earlier_accesses)
     for _ in range(2):
         console.send_request(f"calls/{call_id}", token)
     console.run_command("calls", "show", call_id, "--operator=operator-1")

@@ -136,16 +136,14 @@ def test_overview_lists_nodes_by_zone(page: Page, console: Console) -> None:
     save_screenshot(page, "overview")
 
 
-def test_timeline_shows_cancellations_takeover_and_audio(page: Page) -> None:
+def test_timeline_shows_takeover_and_audio(page: Page) -> None:
     open_call(page, PAID_CALLER)
-    for class_name in ["caller", "agent", "cancelled", "committed", "hold", "takeover"]:
+    for class_name in ["caller", "agent", "committed", "hold", "takeover"]:
         expect(page.locator(f".bar.{class_name}").first).to_be_visible()
     page.get_by_role("button", name="Listen", exact=True).click()
     expect(page.locator("audio")).to_have_js_property("readyState", 4)
     page.locator(".bar.hold").click()
     assert page.locator("audio").evaluate("audio => audio.currentTime") > 30
-    page.locator(".bar[title*='the transcript changed to']").first.focus()
-    expect(page.locator(".detail")).to_contain_text("cancelled by revision")
     expect(page.locator(".bar[title*='the words were unchanged']")).to_have_count(0)
     save_screenshot(page, "call")
     page.get_by_label("Zoom").fill("75")

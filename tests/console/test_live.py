@@ -9,7 +9,15 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import Console, build_script, open_call, save_screenshot, sign_in
+from conftest import (
+    PAID_CALLER,
+    REPOSITORY,
+    Console,
+    build_script,
+    open_call,
+    save_screenshot,
+    sign_in,
+)
 from local_cluster import start_cluster, start_process, wait_until
 from playwright.sync_api import Page, expect
 
@@ -182,3 +190,25 @@ def test_live_call_is_followed_through_a_takeover_to_a_named_approval(
     action = json.load(console.send_request(f"actions/{action['id']}/resolution", token, decision))
     assert [entry["operator"] for entry in action["audit"]] == ["approver-1"] * 2
     assert "[masked]" not in json.dumps(action)
+
+
+def test_timeline_shows_a_guess_that_a_revision_cancelled(page: Page, console: Console) -> None:
+    """The models' random latencies leave one call in twenty without one, so this places six."""
+    script = "[[turn]]".join((REPOSITORY / "scripts/kiara.toml").read_text().split("[[turn]]")[:3])
+    callers = [f"+1555010030{index}" for index in range(6)]
+    with ExitStack() as stack:
+        processes = [
+            stack.enter_context(console.start_call(caller, script.replace(PAID_CALLER, caller)))
+            for caller in callers
+        ]
+        assert all(process.wait(120) == 0 for process in processes)
+
+    def has_revision(caller: str) -> bool:
+        attempts = console.read_call(caller)["attempts"]
+        return any(attempt["revision_cause"] == "transcript" for attempt in attempts)
+
+    open_call(page, next(filter(has_revision, callers)))
+    expect(page.locator(".bar.cancelled").first).to_be_visible()
+    page.locator(".bar[title*='the transcript changed to']").first.focus()
+    expect(page.locator(".detail")).to_contain_text("cancelled by revision")
+    expect(page.locator(".bar[title*='the words were unchanged']")).to_have_count(0)

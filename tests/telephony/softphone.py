@@ -37,9 +37,9 @@ ANSWERS = {
     "approve?": "Yes, I approve [heard improve].",
 }
 GOODBYE = "Thank you, goodbye."
-CALL_TIMEOUT_SECONDS = 300
+CALL_TIMEOUT_SECONDS = 180
 # Loopback loses no packet, but a stall of the phone is a gap, after which the agent asks again.
-MAX_TURN_USE_COUNT = 2
+MAX_REPEAT_COUNT = 1
 SAMPLE_RATE_HZ = 8000
 WAV_HEADER_BYTES = 44
 
@@ -84,7 +84,7 @@ class Phone:
 
     def say_turn(self, text: str) -> None:
         self.turns.append(text)
-        assert self.turns.count(text) <= MAX_TURN_USE_COUNT, (self.answered_text, self.turns)
+        assert len(self.turns) - len(set(self.turns)) <= MAX_REPEAT_COUNT, self.turns
         path = self.directory / f"turn-{len(self.turns)}.wav"
         write_wav(path, append_silence(self.encode_turn(text)))
         os.write(self.terminal, f"/ausrc aufile,{path}\n".encode())
