@@ -2,4 +2,5 @@
 # Runs the Rust tests.
 # phase: test
 set -euo pipefail
-cargo test --workspace --no-fail-fast
+# Each cluster test takes the ports of one of 26 local clusters, and released-programs takes four.
+RUST_TEST_THREADS=16 cargo test --workspace --no-fail-fast
