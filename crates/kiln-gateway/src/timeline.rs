@@ -37,6 +37,8 @@ pub(crate) struct Timeline {
     pending_flags: u8,
     /// Flags for every completed frame.
     playout_flags: u8,
+    /// Until this time, the next frame that shows no loss gets `PLAYOUT_REPORTED`.
+    playout_report_expires_at: Option<Timestamp>,
     keys: VecDeque<QueuedKey>,
     has_unconfirmed_silence: bool,
     is_in_speech: bool,
@@ -109,6 +111,16 @@ impl Timeline {
         self.pending_flags |= CallerFrame::PLAYOUT_LOSS;
     }
 
+    /// Records that a reception report accounts for the agent's audio until `expires_at`.
+    pub fn record_playout_report(&mut self, expires_at: Timestamp) {
+        self.playout_report_expires_at = Some(expires_at);
+    }
+
+    /// Discards a reception report that has expired before any frame could carry it.
+    pub fn expire_playout_report(&mut self, now: Timestamp) {
+        (self.playout_report_expires_at).take_if(|expires_at| *expires_at <= now);
+    }
+
     /// Sets whether the carrier is behind with the agent's audio, for all further frames.
     pub fn set_playout_late(&mut self, is_late: bool) {
         self.playout_flags = if is_late {
@@ -160,6 +172,7 @@ impl Timeline {
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp) {
+        self.expire_playout_report(now);
         if let Some(due_at) = self.next_hold_frame_at.filter(|due_at| *due_at <= now) {
             self.complete_frame(SILENCE, CallerFrame::ON_HOLD);
             self.next_hold_frame_at = Some(due_at + FRAME_DURATION);
@@ -212,10 +225,16 @@ impl Timeline {
     fn complete_frame(&mut self, audio: Audio, flags: u8) {
         let keypad = self.take_key(flags).unwrap_or(0);
         self.is_in_speech = kiln_audio::vad::is_speech(&audio);
+        let mut flags = flags | self.playout_flags | std::mem::take(&mut self.pending_flags);
+        if flags & (CallerFrame::LOST | CallerFrame::REVEALS_LOSS) == 0
+            && self.playout_report_expires_at.take().is_some()
+        {
+            flags |= CallerFrame::PLAYOUT_REPORTED;
+        }
         self.frames.push(LineFrame {
             audio,
             is_speech: self.is_in_speech,
-            flags: flags | self.playout_flags | std::mem::take(&mut self.pending_flags),
+            flags,
             keypad,
         });
     }

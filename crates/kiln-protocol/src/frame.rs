@@ -69,6 +69,9 @@ impl CallerFrame {
     pub const ON_HOLD: u8 = 16;
     /// With `LOST` or `REVEALS_LOSS`: the client itself may have dropped the packets.
     pub const CLIENT_LOSS: u8 = 32;
+    /// Without `LOST` and `REVEALS_LOSS`: a reception report of the carrier has just accounted for all agent
+    /// audio that was sent over 1 s ago. Any loss in it has set `PLAYOUT_LOSS` on this frame or an earlier one.
+    pub const PLAYOUT_REPORTED: u8 = 32;
     /// The carrier has reported a recent loss of the agent's audio that could hide a word.
     pub const PLAYOUT_LOSS: u8 = 64;
     /// The carrier has yet to confirm the playout of agent audio that was sent at least 500 ms ago.
@@ -78,6 +81,13 @@ impl CallerFrame {
     #[inline]
     pub const fn has_flag(&self, flags: u8) -> bool {
         self.flags & flags != 0
+    }
+
+    /// Returns whether the frame has [`Self::PLAYOUT_REPORTED`], which shares its bit with [`Self::CLIENT_LOSS`].
+    #[inline]
+    pub const fn has_playout_report(&self) -> bool {
+        self.flags & (Self::PLAYOUT_REPORTED | Self::LOST | Self::REVEALS_LOSS)
+            == Self::PLAYOUT_REPORTED
     }
 }
 

@@ -13,7 +13,7 @@ use rtcp_types::{Compound, ReceiverReport, ReportBlock, Sdes, SdesChunk, SdesIte
 use rtp_types::RtpPacketBuilder;
 use webrtc_srtp::context::Context;
 
-use self::playout_loss::PlayoutLoss;
+use self::playout_loss::{PlayoutLoss, PlayoutReport};
 use super::{PCMA, SrtpKey};
 use crate::timeline::SAMPLE_DURATION;
 
@@ -45,7 +45,13 @@ pub(super) struct RtpSender {
 
 impl RtpSender {
     /// Creates a new source. Its SRTP rollover counter is 0, which the peer can assume.
-    pub fn new(now: Timestamp, key: Option<&SrtpKey>, rng: &mut impl Rng) -> Self {
+    /// `is_replacement` means that another source sent the call's earlier audio.
+    pub fn new(
+        now: Timestamp,
+        key: Option<&SrtpKey>,
+        is_replacement: bool,
+        rng: &mut impl Rng,
+    ) -> Self {
         let ssrc = rng.random();
         // A low start keeps an early loss from hiding a rollover from an SRTP receiver.
         let next_sequence = rng.random_range(0..0x8000);
@@ -56,7 +62,7 @@ impl RtpSender {
             next_timestamp: rng.random(),
             next_frame_at: now - TALKSPURT_GAP,
             sent_packet_count: 0,
-            playout_loss: PlayoutLoss::new(next_sequence),
+            playout_loss: PlayoutLoss::new(next_sequence, is_replacement),
         }
     }
 
@@ -95,19 +101,22 @@ impl RtpSender {
         self.next_timestamp = timestamp.wrapping_add(FRAME_BYTES as u32);
         self.next_frame_at += FRAME_DURATION * (skipped_frame_count + 1);
         self.sent_packet_count = self.sent_packet_count.wrapping_add(1);
+        self.playout_loss.record_packet(now);
         match &mut self.encryptor {
             Some(encryptor) => drop(encryptor.encrypt_rtp(&packet).map(|packet| send(&packet))),
             None => send(&packet),
         }
     }
 
-    /// Returns whether the carrier's `blocks` report a loss of this source's audio that could hide a word.
+    /// Returns what the carrier's `blocks` show about this source's audio.
     pub fn handle_report_blocks<'a>(
         &mut self,
+        now: Timestamp,
         mut blocks: impl Iterator<Item = ReportBlock<'a>>,
-    ) -> bool {
+    ) -> PlayoutReport {
         (blocks.find(|block| block.ssrc() == self.ssrc))
-            .is_some_and(|block| self.playout_loss.handle_report(&block))
+            .map(|block| self.playout_loss.handle_report(now, &block))
+            .unwrap_or_default()
     }
 
     /// Builds an RTCP report for `now`, which is `unix_ms` on the wall clock.

@@ -87,7 +87,12 @@ impl RtpSession {
             receiver: RtpReceiver::new(parameters.is_adopted),
             decryptor: None,
             previous_media: None,
-            sender: RtpSender::new(now, parameters.local_key.as_ref(), &mut rng),
+            sender: RtpSender::new(
+                now,
+                parameters.local_key.as_ref(),
+                parameters.is_adopted,
+                &mut rng,
+            ),
             next_silence_at: now,
             is_sending: true,
             next_report_at: now + draw_report_interval(&mut rng),
@@ -105,7 +110,7 @@ impl RtpSession {
 
     pub fn reconfigure(&mut self, now: Timestamp, parameters: RtpParameters) {
         if parameters.local_key != self.parameters.local_key {
-            self.sender = RtpSender::new(now, parameters.local_key.as_ref(), &mut self.rng);
+            self.sender = RtpSender::new(now, parameters.local_key.as_ref(), true, &mut self.rng);
         }
         let mut previous_decryptor = None;
         if parameters.remote_key != self.parameters.remote_key {
@@ -169,6 +174,7 @@ impl RtpSession {
         datagram: &[u8],
         timeline: &mut Timeline,
     ) -> Option<()> {
+        timeline.expire_playout_report(now);
         if RTCP_PACKET_TYPES.contains(datagram.get(1)?) {
             return self.handle_rtcp(now, source, datagram, timeline);
         }
@@ -261,7 +267,7 @@ impl RtpSession {
             plaintext = self.decryptor.as_mut()?.decrypt_rtcp(packet)?;
             packet = &plaintext;
         }
-        let has_playout_loss = match Compound::parse(packet).ok()?.next()?.ok()? {
+        let playout = match Compound::parse(packet).ok()?.next()?.ok()? {
             Packet::Sr(report) => {
                 self.receiver.handle_sender_report(
                     now,
@@ -270,13 +276,19 @@ impl RtpSession {
                     report.packet_count(),
                     timeline,
                 );
-                self.sender.handle_report_blocks(report.report_blocks())
+                self.sender
+                    .handle_report_blocks(now, report.report_blocks())
             }
-            Packet::Rr(report) => self.sender.handle_report_blocks(report.report_blocks()),
-            _ => false,
+            Packet::Rr(report) => self
+                .sender
+                .handle_report_blocks(now, report.report_blocks()),
+            _ => Default::default(),
         };
-        if has_playout_loss {
+        if playout.has_loss {
             timeline.report_playout_loss();
+        }
+        if let Some(expires_at) = playout.expires_at.filter(|expires_at| *expires_at > now) {
+            timeline.record_playout_report(expires_at);
         }
         self.last_received_at = now;
         Some(())

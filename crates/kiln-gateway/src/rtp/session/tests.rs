@@ -199,37 +199,107 @@ fn loss_is_attributed_to_the_gateway_only_after_it_drops_a_packet() {
     }
 }
 
+impl TestCall {
+    /// Receives a report that ends `unreported_count` packets before the last one sent.
+    fn receive_report(&mut self, unreported_count: i16, lost_count: u32) {
+        use rtcp_types::prelude::*;
+        use rtcp_types::{ReceiverReport, ReportBlock};
+
+        let mut packets = self.sent_packets.iter().map(|(_, packet)| packet);
+        let last = packets.rfind(|packet| !RTCP_PACKET_TYPES.contains(&packet[1]));
+        let last = RtpPacket::parse(last.unwrap()).unwrap();
+        let sequence = last
+            .sequence_number()
+            .wrapping_add_signed(-unreported_count);
+        let block = ReportBlock::builder(last.ssrc())
+            .extended_sequence_number(sequence.into())
+            .cumulative_lost(lost_count);
+        let mut report = [0; 56];
+        ReceiverReport::builder(0)
+            .add_report_block(ReportBlock::builder(!last.ssrc()).cumulative_lost(999))
+            .add_report_block(block)
+            .write_into(&mut report)
+            .unwrap();
+        self.receive_packet(NEGOTIATED, &report);
+    }
+
+    /// Returns the flags of each frame that has any.
+    fn take_flags(&mut self) -> Vec<u8> {
+        let flags = self.timeline.drain_frames().map(|frame| frame.flags);
+        flags.filter(|flags| *flags != 0).collect()
+    }
+}
+
 #[test]
 fn reception_report_flags_a_burst_or_a_high_rate_of_playout_loss() {
-    use rtcp_types::prelude::*;
-    use rtcp_types::{ReceiverReport, ReportBlock};
-
     for (lost_counts, expected) in [
         ([0, 9, 9], [false, false, false]),
         ([0, 10, 10], [false, true, false]),
         ([12, 26, 42], [true, false, false]),
         ([50, 100, 150], [true, true, true]),
         ([0, 0xFF_FFFF, 0], [false, false, false]),
+        // An earlier burst is no steady loss.
+        ([0, 50, 75], [false, true, true]),
+        // The carrier has reset its count.
+        ([50, 50, 25], [true, false, true]),
     ] {
         let mut call = TestCall::new(build_parameters());
         let actual = lost_counts.map(|lost_count| {
             call.run_frames(250, &[(NEGOTIATED, 1)]);
-            let last = RtpPacket::parse(&call.sent_packets.last().unwrap().1).unwrap();
-            let block = ReportBlock::builder(last.ssrc())
-                .extended_sequence_number(last.sequence_number().into())
-                .cumulative_lost(lost_count);
-            let mut report = [0; 56];
-            ReceiverReport::builder(0)
-                .add_report_block(ReportBlock::builder(!last.ssrc()).cumulative_lost(999))
-                .add_report_block(block)
-                .write_into(&mut report)
-                .unwrap();
-            call.receive_packet(NEGOTIATED, &report);
+            call.receive_report(0, lost_count);
             call.run_frames(1, &[(NEGOTIATED, 1)]);
-            let mut frames = call.timeline.drain_frames();
-            frames.any(|frame| frame.flags == CallerFrame::PLAYOUT_LOSS)
+            (call.take_flags().iter()).any(|flags| flags & CallerFrame::PLAYOUT_LOSS != 0)
         });
         assert_eq!(actual, expected, "{lost_counts:?}");
+    }
+}
+
+#[test]
+fn only_a_current_reception_report_confirms_playout() {
+    for (unreported_count, expected_count) in [(0, 1), (50, 1), (60, 0), (200, 0), (-1, 0)] {
+        let mut call = TestCall::new(build_parameters());
+        call.run_frames(250, &[(NEGOTIATED, 1)]);
+        call.receive_report(unreported_count, 0);
+        call.run_frames(5, &[(NEGOTIATED, 1)]);
+        let expected = vec![CallerFrame::PLAYOUT_REPORTED; expected_count];
+        assert_eq!(
+            call.take_flags(),
+            expected,
+            "unreported_count {unreported_count}"
+        );
+    }
+}
+
+#[test]
+fn reception_report_skips_lost_frames_and_expires() {
+    for (lost_frame_count, expected_count) in [(5, 1), (60, 0)] {
+        let mut call = TestCall::new(build_parameters());
+        call.run_frames(250, &[(NEGOTIATED, 1)]);
+        call.receive_report(0, 0);
+        call.run_frames(lost_frame_count, &[]);
+        call.run_frames(5, &[(NEGOTIATED, 1)]);
+        let expected = [
+            vec![CallerFrame::LOST; lost_frame_count],
+            vec![CallerFrame::PLAYOUT_REPORTED; expected_count],
+        ];
+        assert_eq!(call.take_flags(), expected.concat());
+    }
+}
+
+#[test]
+fn first_reception_report_after_a_move_does_not_confirm_the_handover() {
+    let mut call = TestCall::new(RtpParameters {
+        is_adopted: true,
+        ..build_parameters()
+    });
+    for loss_flag in [CallerFrame::PLAYOUT_LOSS, 0] {
+        call.run_frames(250, &[(NEGOTIATED, 1)]);
+        call.receive_report(0, 0);
+        call.run_frames(1, &[(NEGOTIATED, 1)]);
+        assert_eq!(
+            call.take_flags(),
+            [CallerFrame::PLAYOUT_REPORTED | loss_flag]
+        );
     }
 }
 
