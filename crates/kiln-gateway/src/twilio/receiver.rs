@@ -38,6 +38,8 @@ enum SilenceMode {
 pub(super) struct ChunkReceiver {
     pub budget: AudioBudget,
     mode: SilenceMode,
+    /// The timestamps have skipped a silence. An echo alone cannot tell that from delayed audio.
+    has_skipped_silence: bool,
     /// The position in the stream after the last chunk.
     sample_count: usize,
     next_chunk_number: Option<u32>,
@@ -56,6 +58,7 @@ impl ChunkReceiver {
         Self {
             budget: AudioBudget::default(),
             mode: SilenceMode::Unknown,
+            has_skipped_silence: false,
             sample_count: 0,
             next_chunk_number: None,
             last_chunk_at: now,
@@ -171,7 +174,9 @@ impl ChunkReceiver {
         let was_continuous = self.mode == SilenceMode::Continuous;
         let is_delayed = self.filled_sample_count >= skipped_count + MAX_EXCESS_SILENCE;
         if self.filled_sample_count > 0 && is_consecutive && !is_delayed {
-            self.mode = SilenceMode::Suppressed;
+            (self.mode, self.has_skipped_silence) = (SilenceMode::Suppressed, true);
+        } else if self.mode == SilenceMode::Suppressed && !self.has_skipped_silence {
+            self.mode = SilenceMode::Unknown;
         }
         let interrupts_speech = timeline.is_in_speech() && self.filled_sample_count == 0;
         let is_silence = self.mode == SilenceMode::Suppressed

@@ -121,6 +121,19 @@ fn outage_of_a_continuous_stream_is_never_confirmed_silence() {
 }
 
 #[test]
+fn loss_after_a_delayed_start_is_not_confirmed_silence() {
+    let mut stream = TestStream::new();
+    stream.run_frames(65, None);
+    for index in 0..10 {
+        stream.send_chunk(index * 20, QUIET).unwrap();
+    }
+    stream.take_counts();
+    stream.run_frames(4, None);
+    stream.send_chunk(13 * 20, SPEECH).unwrap();
+    assert_eq!(stream.take_counts(), (4, 3));
+}
+
+#[test]
 fn stream_that_echoes_nothing_is_disconnected() {
     let mut stream = TestStream::new();
     let result = (stream.protocol).handle_timeout(
