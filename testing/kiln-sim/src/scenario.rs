@@ -163,13 +163,6 @@ impl Scenario {
             if has_gateway_stress {
                 add_gateway_faults(&mut rng, class, scenario.fault_period, &mut scenario.faults);
             }
-            if scenario.has_redundant_media && class != ScenarioClass::SingleZone {
-                // The checker takes a frame as delivered to both gateways, so it would not excuse the
-                // death of one while the other is cut from the carrier.
-                scenario
-                    .faults
-                    .retain(|fault| fault.action != crate::Action::PartitionCarrier);
-            }
         }
         scenario
     }
