@@ -14,5 +14,7 @@ takes over with a gap, which clears that offset. The count now starts at the own
 **Cost.** An owner whose count lags takes the feed back that much later. **Tests.** `backlog_of_the_owner_repeats_no_audio_of_a_copy_that_fed_after_a_gap`,
 `backlog_of_the_owner_that_starts_with_silence_repeats_no_audio_of_the_copy`.
 
-**Still open.** A test of the fix, by a model, found the words twice if both streams omit silence: the owner's timer then makes fillers
-during the stall, so it does not seem behind. `known_issue_backlog_after_the_timers_silence_repeats_no_audio_of_the_copy`.
+**Second fix.** A test of the fix, by a model, found the words twice if both streams omit silence: the owner's timer then makes fillers
+during the stall, so it does not seem behind. No count can settle that, so the alignment is now treated as a guess. The owner keeps the digests of the copy's audio
+that it skipped, and logs silence in place of a frame that has one. Dropping the frame was rejected, because a takeover derives the feed's sequence number from the log.
+The digests do not survive a takeover. Test: `backlog_after_the_timers_silence_repeats_no_audio_of_the_copy`.

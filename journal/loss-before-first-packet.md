@@ -11,7 +11,8 @@ nothing is missing, and the new gateway had no earlier one.
 cannot replace this: the line may have lost a whole earlier talkspurt.
 
 **Cost.** On a trunk that suppresses silence, the first turn after a move may be asked for again. An independent test of the fix, by a model,
-found this with SIPREC too, whose copy shows that nothing was lost. The merger should prefer that evidence, which was not attempted:
-`known_issue_copy_clears_the_loss_before_a_successors_first_packet`.
+found this with SIPREC too, whose copy shows that nothing was lost. The merger now waits up to 300 ms for the copy of the audio after such a loss, and logs silence if
+the copy confirms it: `copy_clears_the_loss_before_a_successors_first_packet`. Comfort noise has no audio to match, so two reports count as one packet if the copy's is at most 100 ms earlier.
+If the copy then reports a loss of its own, the log gets it: `comfort_noise_of_a_copy_clears_a_loss_until_the_copy_reports_one`.
 
 **Test.** `first_packet_of_an_adopted_call_confirms_no_earlier_silence`.

@@ -7,6 +7,7 @@
 mod input;
 mod late;
 mod restore;
+mod silence;
 #[cfg(test)]
 mod tests;
 
@@ -79,6 +80,8 @@ pub struct Merger {
     has_anchors: bool,
     is_closed: bool,
     is_on_hold: bool,
+    /// The next logged frame must reveal a loss.
+    has_unlogged_loss: bool,
     appended_at: Timestamp,
     deadline: Timestamp,
     inputs: SmallVec<[Input; 1]>,
@@ -119,6 +122,7 @@ impl Merger {
             has_anchors: accepts_redundancy,
             is_closed: false,
             is_on_hold: false,
+            has_unlogged_loss: false,
             appended_at: now,
             deadline: Timestamp::MAX,
             inputs: smallvec![input],
@@ -362,7 +366,9 @@ impl Merger {
         }
         if (self.feed, self.preferred, self.is_closed) == (source, source, false)
             && input.pending.is_empty()
+            && input.skipped_audio.is_empty()
             && !has_moved
+            && !self.has_unlogged_loss
             && (is_only_source
                 || !frames
                     .iter()
@@ -376,7 +382,9 @@ impl Merger {
             return Ok(frames);
         }
         for frame in frames {
-            self.classify_frame(now, index, frame, effects);
+            let frame = self.inputs[index].skipped_audio.mute_duplicate(frame);
+            self.record_silence_evidence(now, index, &frame);
+            self.classify_frame(now, index, &frame, effects);
         }
         self.advance(now, effects);
         Ok(&[])
@@ -444,6 +452,9 @@ impl Merger {
         }
         if input.rank.is_none() || self.is_position_unknown(input) {
             return Timestamp::MAX;
+        }
+        if let Some(arrived_at) = self.find_unverified_loss(input) {
+            return arrived_at + FEED_TIMEOUT;
         }
         let is_continuous = self.is_continuous(input);
         let may_have_earlier_frames = |other: &Input| match is_continuous {
@@ -565,8 +576,7 @@ impl Merger {
             && !frame.has_flag(CallerFrame::LOST)
             && self.is_owner_in_common_silence(now, input)
         {
-            self.inputs[index].pending.clear();
-            self.align_input(index, end_index, effects);
+            self.align_in_silence(index, effects);
         } else if is_comparable
             && input.is_aligned()
             && input.pending.is_empty()
@@ -606,29 +616,6 @@ impl Merger {
 
     fn get_last_gap(&self) -> Option<u32> {
         self.gaps.last().map(|gap| gap.index)
-    }
-
-    /// Returns whether the log ends in silence. A feed that has logged no filler is delayed or has a loss.
-    fn is_in_silence(&self, now: Timestamp) -> bool {
-        self.content_end < self.mark.frame_count && now - self.content_at >= FEED_TIMEOUT
-    }
-
-    /// Returns whether `input` is the owner, and both it and a redundant feed have only fillers.
-    /// No audio would align them before the caller speaks.
-    fn is_owner_in_common_silence(&self, now: Timestamp, input: &Input) -> bool {
-        // By its own count of frames, a backlog has yet to reach the end of the logged audio.
-        let gaps = self.gaps.iter().filter(|gap| gap.index >= input.cursor);
-        let missed_count = self.content_end.saturating_sub(input.cursor)
-            + gaps.map(|gap| gap.frame_count).sum::<u32>();
-        let is_behind =
-            input.is_aligned() && input.next_sequence - input.cursor_sequence <= missed_count;
-        input.source == self.owner
-            && !is_behind
-            && !self.is_continuous(input)
-            && self.is_in_silence(now)
-            && input.find_content_arrival().is_none()
-            && (self.inputs.iter())
-                .any(|feed| feed.source == self.feed && feed.is_redundant && feed.is_delivering)
     }
 
     /// The owner has the keys and the playout positions, so it feeds the log whenever it keeps up.
@@ -695,7 +682,7 @@ impl Merger {
         let follows_gaps = Some(log_index) > self.get_last_gap();
         let input = &mut self.inputs[index];
         input.move_cursor(log_index);
-        input.has_unlogged_loss = false;
+        (input.has_unlogged_loss, input.is_witness) = (false, false);
         input.alignment = Alignment::Aligned;
         let offset = input.compute_offset();
         if (input.logged_offset)
@@ -726,9 +713,15 @@ impl Merger {
         let is_continuous = self.is_continuous(&self.inputs[index]);
         let follows_copy = self.is_feed_redundant();
         if is_continuous {
+            self.clear_disproved_loss(index);
             self.repair_losses(index);
+        } else {
+            self.leave_mismatched_feed(index, effects);
         }
         let input = &mut self.inputs[index];
+        if input.source != self.feed {
+            input.has_fed_mismatched = input.alignment == Alignment::Mismatched;
+        }
         while input.alignment == Alignment::Mismatched
             && input.pending.len() > 1
             && input.pending[0].arrived_at < self.appended_at
@@ -744,7 +737,9 @@ impl Merger {
             .drain(..)
             .map(|pending| pending.frame)
             .collect();
-        if std::mem::take(&mut input.has_unlogged_loss) && input.is_redundant {
+        if (std::mem::take(&mut input.has_unlogged_loss) && input.is_redundant)
+            | std::mem::take(&mut self.has_unlogged_loss)
+        {
             frames[0].flags |= CallerFrame::REVEALS_LOSS;
         }
         for frame in frames.iter_mut().filter(|_| input.is_redundant) {

@@ -7,6 +7,7 @@ use kiln_protocol::{FRAME_BYTES, FRAME_DURATION, Timestamp};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::silence::SkippedAudio;
 use crate::LogMark;
 
 /// Identifies a frame by its audio, or else its key. A *filler* has neither: it is digital silence,
@@ -84,6 +85,12 @@ pub(super) struct Input {
     /// The frame counts of the source and of the log when the source was added, or became the owner
     /// without a frame.
     pub start: (u32, u32),
+    pub skipped_audio: SkippedAudio,
+    pub silence_confirmed_at: Timestamp,
+    /// The copy has disproved another source's loss, and none of its audio has matched since.
+    pub is_witness: bool,
+    /// The copy became the feed while it was `Mismatched`, so no other source will match its audio.
+    pub has_fed_mismatched: bool,
 }
 
 impl Input {
@@ -108,6 +115,10 @@ impl Input {
             has_unlogged_loss: false,
             min_late_position: 0,
             start: (0, 0),
+            skipped_audio: SkippedAudio::default(),
+            silence_confirmed_at: Timestamp::ZERO,
+            is_witness: false,
+            has_fed_mismatched: false,
         }
     }
 

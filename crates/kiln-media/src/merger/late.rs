@@ -51,6 +51,23 @@ impl Merger {
         }
     }
 
+    /// Prepares an input to follow a feed with other samples. That feed has logged the time in which
+    /// the input waited for a match, so the input's frames of that time are late.
+    pub(super) fn leave_mismatched_feed(&mut self, index: usize, effects: &mut Vec<Effect>) {
+        let Some(feed) = (self.inputs.iter_mut())
+            .find(|feed| feed.source == self.feed && feed.has_fed_mismatched)
+        else {
+            return;
+        };
+        feed.alignment = Alignment::Mismatched;
+        let input = &mut self.inputs[index];
+        let passed_count = (input.pending)
+            .partition_point(|pending| pending.arrived_at <= self.content_at)
+            .min(input.pending.len() - 1);
+        input.position = self.mark.frame_count;
+        self.log_late_run(index, passed_count, effects);
+    }
+
     /// Resolves pending frames that the log has passed.
     pub(super) fn expire_pending_frames(&mut self, index: usize, effects: &mut Vec<Effect>) {
         let input = &self.inputs[index];

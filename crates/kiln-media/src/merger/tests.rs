@@ -9,7 +9,7 @@ const SUCCESSOR: u32 = 2;
 
 /// Frames are characters: a letter is audio, `.` is suppressed, `_` is lost, `~` is on hold and a
 /// digit is the audio `k` with that key. In `log`, `|` is a gap and `/` a change of source without one.
-/// `!` is a frame that reveals a loss.
+/// `!` is a frame that reveals a loss, `+` is audio and `=` a filler that confirms a silence, and `-` is digital silence.
 struct Harness {
     merger: Merger,
     now: Timestamp,
@@ -25,7 +25,12 @@ fn describe_frames(frames: &[CallerFrame]) -> String {
         CallerFrame::LOST => '_',
         CallerFrame::ON_HOLD => '~',
         CallerFrame::REVEALS_LOSS => '!',
+        CallerFrame::CONFIRMS_SILENCE => '+',
         _ if frame.keypad != 0 => frame.keypad.into(),
+        _ if frame.has_flag(CallerFrame::LOST) => '_',
+        _ if frame.has_flag(CallerFrame::REVEALS_LOSS) => '!',
+        _ if frame.has_flag(CallerFrame::CONFIRMS_SILENCE) => '=',
+        _ if frame.audio == SILENCE => '-',
         _ => frame.audio[0].into(),
     };
     frames.iter().map(describe_frame).collect()
@@ -94,6 +99,9 @@ impl Harness {
                 match symbol {
                     b'.' => frame.flags = CallerFrame::SUPPRESSED,
                     b'_' => frame.flags = CallerFrame::LOST,
+                    b'!' => frame.flags = CallerFrame::LOST | CallerFrame::REVEALS_LOSS,
+                    b'+' => (frame.flags, frame.audio[0]) = (CallerFrame::CONFIRMS_SILENCE, b'b'),
+                    b'=' => frame.flags = CallerFrame::SUPPRESSED | CallerFrame::CONFIRMS_SILENCE,
                     b'~' => frame.flags = CallerFrame::ON_HOLD,
                     b'0'..=b'9' => (frame.keypad, frame.audio[0]) = (symbol, b'k'),
                     _ => frame.audio[0] = symbol,
@@ -753,8 +761,7 @@ fn backlog_of_the_owner_repeats_no_audio_of_a_copy_that_fed_after_a_gap() {
 }
 
 #[test]
-#[should_panic(expected = "the words are logged twice")]
-fn known_issue_backlog_after_the_timers_silence_repeats_no_audio_of_the_copy() {
+fn backlog_after_the_timers_silence_repeats_no_audio_of_the_copy() {
     let mut harness = Harness::new(true);
     harness.deliver(0, "a");
     harness.deliver(COPY, "a..bc");
@@ -765,17 +772,11 @@ fn known_issue_backlog_after_the_timers_silence_repeats_no_audio_of_the_copy() {
     harness.deliver(0, "..");
     harness.deliver(0, "bc..d");
     harness.wait(300);
-    let log = harness.log;
-    assert_eq!(
-        log.matches("bc").count(),
-        1,
-        "the words are logged twice: {log}"
-    );
+    harness.assert_log("a/..bc../.--..d", &[]);
 }
 
-#[test]
-#[should_panic(expected = "the log has a loss")]
-fn known_issue_copy_clears_the_loss_before_a_successors_first_packet() {
+/// Returns a call whose successor has taken the feed from the copy in a silence, with an empty `log`.
+fn move_call_in_silence() -> Harness {
     let mut harness = Harness::new(true);
     harness.deliver(0, "a");
     harness.deliver(COPY, "a..");
@@ -784,9 +785,78 @@ fn known_issue_copy_clears_the_loss_before_a_successors_first_packet() {
     harness.deliver(COPY, "..");
     harness.deliver(SUCCESSOR, "..");
     harness.wait(400);
-    harness.deliver(SUCCESSOR, "___b");
-    harness.deliver(COPY, "b");
-    harness.wait(400);
-    let log = harness.log;
-    assert!(!log.contains(['_', '|']), "the log has a loss: {log}");
+    assert_eq!(std::mem::take(&mut harness.log), "a/..../.");
+    harness
+}
+
+#[test]
+fn copy_clears_the_loss_before_a_successors_first_packet() {
+    let deliveries = [(SUCCESSOR, "!__b"), (COPY, "+")];
+    for first_index in 0..2 {
+        let mut harness = move_call_in_silence();
+        for (source, text) in [deliveries[first_index], deliveries[1 - first_index]] {
+            harness.deliver(source, text);
+            harness.wait(100);
+        }
+        harness.assert_log("===b", &[]);
+    }
+}
+
+#[test]
+fn loss_before_a_successors_first_packet_stays_unless_the_copy_confirms_silence() {
+    for copy_text in ["", "..", "b", "!b", "_.+", "x+"] {
+        for is_copy_first in [true, false] {
+            let mut harness = move_call_in_silence();
+            harness.deliver(COPY, if is_copy_first { copy_text } else { "" });
+            harness.deliver(SUCCESSOR, "..!__b");
+            harness.deliver(COPY, if is_copy_first { "" } else { copy_text });
+            harness.wait(300);
+            assert!(harness.log.contains('_'), "{copy_text}: {}", harness.log);
+        }
+    }
+}
+
+#[test]
+fn comfort_noise_of_a_copy_clears_a_loss_until_the_copy_reports_one() {
+    let mut harness = move_call_in_silence();
+    harness.deliver(SUCCESSOR, "!.");
+    harness.deliver(COPY, "=.");
+    harness.assert_log("=.", &[]);
+    harness.deliver(COPY, "!");
+    harness.deliver(SUCCESSOR, "..");
+    harness.assert_log("=.!.", &[]);
+
+    let mut harness = move_call_in_silence();
+    harness.deliver(COPY, "=");
+    harness.wait(200);
+    harness.deliver(SUCCESSOR, "!.");
+    harness.wait(300);
+    harness.assert_log("_.", &[]);
+}
+
+#[test]
+fn successor_repeats_no_audio_of_a_transcoded_copy() {
+    let mut harness = Harness::new(true);
+    let mut symbols = ('a'..='z').cycle().map(String::from);
+    let mut speak = |harness: &mut Harness, source: Option<u32>| {
+        for text in symbols.by_ref().take(150) {
+            harness.deliver(COPY, &text.to_uppercase());
+            source.inspect(|source| harness.deliver(*source, &text));
+            harness.wait(20);
+        }
+    };
+    speak(&mut harness, Some(0));
+    harness.merger.set_delivering(0, false);
+    speak(&mut harness, None);
+    harness.replace_owner();
+    speak(&mut harness, Some(SUCCESSOR));
+    let frame_count = harness.log.replace(['|', '/'], "").len();
+    // Each of the two gaps is exact to one frame.
+    assert!(frame_count.abs_diff(450) <= 2, "{}", harness.log);
+    let (before_gap, after_gap) = harness.log.rsplit_once('|').unwrap();
+    let [(position, late)] = &harness.late[..] else {
+        panic!("late frames: {:?}", harness.late);
+    };
+    assert_eq!(*position as usize, before_gap.len() - 1);
+    assert_eq!(late.len() + after_gap.len(), 150);
 }
