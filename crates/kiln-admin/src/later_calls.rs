@@ -4,6 +4,7 @@
 //! off, or that precedes the offer, is never stored, and a call whose agent judges approvals itself writes no sequence.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use kiln_consent::sequence::Obstacle;
@@ -14,10 +15,12 @@ use kiln_protocol::record::record::Kind;
 use crate::detail::{ActionDetail, ActionState, EvidenceVerdict, decode_records, list_actions};
 use crate::index::{CallerNumber, LabelValue, NationalNumber, Term, list_terms};
 use crate::masking::mask_labels;
-use crate::search::list_all_ids;
-use crate::{ActionQuery, Admin, Error};
+use crate::search::{build_id_bound, list_all_ids};
+use crate::{ActionQuery, Admin, CallListing, Error};
 
 const POLICY_LABEL: &str = "policy";
+/// Bounds the duration of an overlapping call plus the difference between two controllers' clocks.
+const MAX_START_LEAD_MS: u64 = 2 * 3_600_000;
 
 /// The live calls, and an index that held every archived call from some id on when they were listed.
 /// Searching it takes no lock that is held across archive requests, so request threads can share it.
@@ -40,7 +43,7 @@ impl Admin {
     pub(crate) fn take_call_snapshot(&self, first_id: CallId) -> Result<CallSnapshot, Error> {
         // Live calls are listed first, so a call that is archived in between is in the index.
         let live = self.list_live_calls()?;
-        let index_generation = self.index.cover_calls(first_id..list_all_ids().end)?;
+        let index_generation = self.index.cover_calls(list_search_ids(first_id))?;
         Ok(CallSnapshot {
             live,
             index_generation,
@@ -88,7 +91,10 @@ impl Admin {
         snapshot: &CallSnapshot,
     ) -> Result<BTreeSet<CallId>, Error> {
         let mut call_ids = BTreeSet::new();
-        for log in logs.iter().filter(|log| log.call_id > action.call_id) {
+        let later_ids = self.find_related_calls(action, snapshot)?;
+        let is_later =
+            |log: &&CallLog| log.call_id > action.call_id || later_ids.contains(&log.call_id);
+        for log in logs.iter().filter(is_later) {
             let records = Error::collect_damage(decode_records(&log.records), &mut Vec::new())?;
             let mut requests = list_actions(log.call_id, &records.unwrap_or_default()).into_iter();
             let request =
@@ -101,7 +107,7 @@ impl Admin {
                 call_ids.insert(log.call_id);
             }
         }
-        // The caller may have used another telephone. A call with another claim is not hers.
+        // The caller may have used another telephone.
         let Some(policy) = action.labels.get(POLICY_LABEL) else {
             return Ok(call_ids);
         };
@@ -110,25 +116,23 @@ impl Admin {
             &[Term::Label(POLICY_LABEL, LabelValue(policy))],
             snapshot,
         )?;
-        let calls = calls.into_iter().filter(|(call_id, labels)| {
-            *call_id > action.call_id
-                && logs.iter().all(|log| log.call_id != *call_id)
-                && (labels.iter())
-                    .all(|(key, value)| action.labels.get(key).is_none_or(|own| own == value))
-        });
-        call_ids.extend(calls.map(|(call_id, _)| call_id));
+        call_ids.extend(
+            calls
+                .into_iter()
+                .filter(|call_id| logs.iter().all(|log| log.call_id != *call_id)),
+        );
         Ok(call_ids)
     }
 
-    /// Returns the labels of the live calls, and of the archived ones from the action's on, that have all `terms`.
+    /// Returns the other calls that have all `terms` and may have ended after the action's request.
     fn find_later_calls(
         &self,
         action: &ActionDetail,
         terms: &[Term],
         snapshot: &CallSnapshot,
-    ) -> Result<BTreeMap<CallId, BTreeMap<String, String>>, Error> {
+    ) -> Result<BTreeSet<CallId>, Error> {
         let archived_calls =
-            (self.index).find_calls(terms, action.call_id..list_all_ids().end, u32::MAX)?;
+            (self.index).find_calls(terms, list_search_ids(action.call_id), u32::MAX)?;
         if self.index.get_generation()? != snapshot.index_generation {
             return Err(std::io::Error::other("the search index is being rebuilt; retry").into());
         }
@@ -136,15 +140,46 @@ impl Admin {
             let has_term = |term| list_terms(&call.summary, false).any(|other| other == term);
             terms.iter().copied().all(has_term)
         });
-        Ok(
-            (live_calls.map(|call| (call.call_id, call.summary.labels.clone())))
-                .chain(
-                    archived_calls
-                        .into_iter()
-                        .map(|call| (call.id, call.labels)),
-                )
-                .collect(),
-        )
+        let mut call_ids = BTreeSet::from_iter(live_calls.map(|call| call.call_id));
+        for call in archived_calls {
+            if self.may_have_ended_later(&call, action)? {
+                call_ids.insert(call.id);
+            }
+        }
+        call_ids.remove(&action.call_id);
+        Ok(call_ids)
+    }
+
+    /// A call's id has its controller's clock, and a restore can change the archive's times. So `call`
+    /// precedes `action` only if both say so.
+    fn may_have_ended_later(
+        &self,
+        call: &CallListing,
+        action: &ActionDetail,
+    ) -> Result<bool, Error> {
+        if call.id.unix_ms() + call.duration_ms >= action.call_id.unix_ms() {
+            return Ok(true);
+        }
+        let archive = self.reader.archive();
+        let requested_ms =
+            match archive.find_first_entry_unix_ms(&action.release.business_key, action.call_id)? {
+                Some(unix_ms) => Some(unix_ms),
+                None => archive.get_archived_unix_ms(action.call_id)?,
+            };
+        Ok(archive.get_archived_unix_ms(call.id)? > requested_ms)
+    }
+
+    /// Returns the later calls that have the action's caller or subject.
+    fn find_related_calls(
+        &self,
+        action: &ActionDetail,
+        snapshot: &CallSnapshot,
+    ) -> Result<BTreeSet<CallId>, Error> {
+        let mut call_ids = BTreeSet::new();
+        for terms in list_searches(action, &get_indexed_labels(&action.labels)) {
+            call_ids.extend(self.find_later_calls(action, &terms, snapshot)?);
+        }
+        Ok(call_ids)
     }
 
     /// Returns the calls that forbid a parked action of a call below `end_id`, or need a review
@@ -183,10 +218,7 @@ impl Admin {
     ) -> Result<Vec<CallLog>, Error> {
         let mut call_ids =
             BTreeSet::from_iter(action.related_events.iter().map(|event| event.call_id));
-        let labels = get_indexed_labels(&action.labels);
-        for terms in list_searches(action, &labels) {
-            call_ids.extend(self.find_later_calls(action, &terms, snapshot)?.into_keys());
-        }
+        call_ids.extend(self.find_related_calls(action, snapshot)?);
         call_ids.remove(&action.call_id);
         let mut logs = Vec::new();
         for call_id in call_ids {
@@ -251,6 +283,11 @@ impl Admin {
         }
         Ok(None)
     }
+}
+
+/// Returns the ids of the calls that may have ended after `call_id` began.
+fn list_search_ids(call_id: CallId) -> Range<CallId> {
+    build_id_bound(call_id.unix_ms().saturating_sub(MAX_START_LEAD_MS))..list_all_ids().end
 }
 
 fn get_indexed_labels(labels: &BTreeMap<String, String>) -> BTreeMap<String, String> {

@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use crate::detail::{format_enum_name, to_milliseconds};
 use crate::index::{CallerNumber, LabelValue, MAX_UNIX_MS, NationalNumber, Term, list_terms};
-use crate::masking::mask_labels;
+use crate::masking::mask_summary;
 use crate::{Admin, Error, to_timestamp, to_unix_ms};
 
 const MAX_LIMIT: u32 = 100_000;
@@ -224,7 +224,7 @@ impl Admin {
         });
         calls.extend(matches.take(fetch_count as usize).map(|call| {
             let mut summary = call.summary.clone();
-            mask_labels(&mut summary.labels);
+            mask_summary(&mut summary);
             CallListing::new(
                 call.call_id,
                 CallState::Live,

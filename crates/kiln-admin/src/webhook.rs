@@ -14,7 +14,7 @@ use kiln_protocol::CallId;
 use serde_json::json;
 
 use crate::masking::mask_call;
-use crate::search::build_id_bound;
+use crate::search::{build_id_bound, list_all_ids};
 use crate::{Admin, CallState, Error, RUNTIME, Settings};
 
 const COLLECTION: &str = "webhook";
@@ -119,11 +119,12 @@ impl Admin {
     /// Raises the watermark to the oldest call that is live or undelivered at `unix_ms`.
     pub fn advance_webhook_watermark(&self, unix_ms: u64) -> Result<(), Error> {
         let watermark = self.read_watermark(unix_ms)?;
+        let limit = self.compute_watermark_limit(unix_ms)?;
         // Live calls are listed first, so a call that is archived in between is seen in the index.
         let live = self.reader.list_all_live_calls()?;
         let oldest_id = (live.calls.iter().map(|call| call.call_id))
             .chain(self.index.find_oldest_undelivered(watermark)?)
-            .fold(build_id_bound(unix_ms - WATERMARK_DELAY_MS), CallId::min);
+            .fold(limit, CallId::min);
         if live.unavailable_groups.is_empty() && oldest_id > watermark {
             self.put_json(COLLECTION, WATERMARK, &oldest_id)?;
         }
@@ -132,13 +133,19 @@ impl Admin {
 
     /// Creates the watermark when the webhook is first enabled.
     fn read_watermark(&self, unix_ms: u64) -> Result<CallId, Error> {
-        let initial_id = build_id_bound(unix_ms - WATERMARK_DELAY_MS);
-        match self.read_json(COLLECTION, WATERMARK)? {
-            Some(watermark) => Ok(watermark),
-            None => self
-                .put_json(COLLECTION, WATERMARK, &initial_id)
-                .map(|()| initial_id),
+        if let Some(watermark) = self.read_json(COLLECTION, WATERMARK)? {
+            return Ok(watermark);
         }
+        let initial_id = self.compute_watermark_limit(unix_ms)?;
+        self.put_json(COLLECTION, WATERMARK, &initial_id)?;
+        Ok(initial_id)
+    }
+
+    /// The watermark never passes the newest archived call, because `unix_ms` may be ahead.
+    fn compute_watermark_limit(&self, unix_ms: u64) -> Result<CallId, Error> {
+        let newest = (self.index).search_archive(&[], list_all_ids(), 1, |_| false)?;
+        let end_ms = newest.first().map_or(0, |call| call.id.unix_ms() + 1);
+        Ok(build_id_bound(end_ms.min(unix_ms - WATERMARK_DELAY_MS)))
     }
 
     /// Returns `None` for an erased call. The audio is not read, as that would be all of the archive.

@@ -104,6 +104,11 @@ impl Archive {
         }
     }
 
+    /// Returns when the call was archived, by the archive's clock.
+    pub fn get_archived_unix_ms(&self, call_id: CallId) -> Result<Option<u64>, Error> {
+        allow_missing(self.get_modified_unix_ms(&build_manifest_path(call_id)))
+    }
+
     /// Returns the call's manifest, or `None` if it is not archived.
     pub fn read_manifest(&self, call_id: CallId) -> Result<Option<Manifest>, Error> {
         allow_missing(self.read_message(&build_manifest_path(call_id)))

@@ -1,6 +1,7 @@
 //! The sequence of each business key: one write-once object for each entry, with dense indexes.
 
 use kiln_consent::sequence::{Admission, check_append};
+use kiln_protocol::CallId;
 use kiln_protocol::sequence::{Append, Entry, EntryKind};
 use object_store::path::Path;
 
@@ -15,6 +16,18 @@ impl Archive {
         let mut entries = Vec::new();
         self.read_new_entries(business_key, &mut entries)?;
         self.sync_entries(business_key, entries)
+    }
+
+    /// Returns when `call_id` first appended to the sequence of `business_key`, by the archive's clock.
+    pub fn find_first_entry_unix_ms(
+        &self,
+        business_key: &str,
+        call_id: CallId,
+    ) -> Result<Option<u64>, Error> {
+        (self.read_sequence(business_key)?.iter())
+            .position(|entry| entry.call_id == call_id)
+            .map(|index| self.get_modified_unix_ms(&build_entry_path(business_key, index)))
+            .transpose()
     }
 
     /// Stores the entry of `append` unless it is stored or forbidden, and returns the sequence.

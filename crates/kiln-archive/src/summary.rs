@@ -24,6 +24,20 @@ pub struct CallSummary {
     /// Absent while the call is open.
     #[prost(enumeration = "CloseReason", optional, tag = 5)]
     pub close_reason: Option<i32>,
+    /// The labels that later plans replaced with other values.
+    #[prost(message, repeated, tag = 6)]
+    pub replaced_labels: Vec<ReplacedLabel>,
+}
+
+/// An earlier value of a label.
+#[derive(Clone, PartialEq, Eq, Hash, Message)]
+pub struct ReplacedLabel {
+    /// The label's key.
+    #[prost(string, tag = 1)]
+    pub key: String,
+    /// The earlier value.
+    #[prost(string, tag = 2)]
+    pub value: String,
 }
 
 impl CallSummary {
@@ -36,13 +50,23 @@ impl CallSummary {
         summary
     }
 
+    fn set_label(&mut self, key: String, new_value: String) {
+        let previous = self.labels.insert(key.clone(), new_value.clone());
+        let replaced = (previous.filter(|value| *value != new_value))
+            .map(|value| ReplacedLabel { key, value })
+            .filter(|label| !self.replaced_labels.contains(label));
+        self.replaced_labels.extend(replaced);
+    }
+
     /// Updates the summary with the next encoded record. Unknown records are ignored.
     pub fn apply_record(&mut self, body: &[u8]) {
         match Record::decode(body).ok().and_then(|record| record.kind) {
             Some(Kind::CallOpened(opened)) => self.caller_number = opened.caller_number,
             Some(Kind::StepCommitted(step)) => {
                 self.turn_count = self.turn_count.max(step.turn);
-                self.labels.extend(step.plan.labels);
+                for (key, value) in step.plan.labels {
+                    self.set_label(key, value);
+                }
             }
             Some(Kind::ActionFinished(result)) => {
                 self.has_parked_action |= result.status() == ActionStatus::Parked

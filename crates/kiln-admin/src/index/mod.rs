@@ -18,13 +18,13 @@ use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, Row, ToSql, TransactionBehavior, params};
 
 pub(crate) use self::terms::{CallerNumber, LabelValue, NationalNumber, Term, list_terms};
-use crate::masking::mask_labels;
+use crate::masking::mask_summary;
 use crate::{CallListing, CallState, Error};
 
 /// The name holds the schema version, so another version builds its own index.
-const FILE_NAME: &str = "calls-3.sqlite";
+const FILE_NAME: &str = "calls-4.sqlite";
 /// Deleted, because erasures no longer reach them.
-const PREVIOUS_FILE_NAMES: [&str; 2] = ["calls-1.sqlite", "calls-2.sqlite"];
+const PREVIOUS_FILE_NAMES: [&str; 3] = ["calls-1.sqlite", "calls-2.sqlite", "calls-3.sqlite"];
 const SCHEMA: &str = "
     PRAGMA secure_delete = ON;
     PRAGMA cache_size = -262144;
@@ -214,7 +214,7 @@ struct Entry {
 impl From<Manifest> for Entry {
     fn from(manifest: Manifest) -> Self {
         let mut summary = CallSummary::from_records(&manifest.records);
-        mask_labels(&mut summary.labels);
+        mask_summary(&mut summary);
         Self {
             call_id: manifest.call_id,
             frame_count: manifest.frame_count,
@@ -243,7 +243,7 @@ fn store_entry(connection: &Connection, entry: &Entry) -> rusqlite::Result<()> {
     connection
         .prepare_cached("INSERT INTO calls VALUES (NULL, ?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE SET is_erased = ?3, summary = ?4")?
         .execute(params![id, entry.frame_count, entry.is_erased, entry.summary.encode_to_vec()])?;
-    let mut insert = connection.prepare_cached("INSERT INTO terms VALUES (?, ?)")?;
+    let mut insert = connection.prepare_cached("INSERT OR IGNORE INTO terms VALUES (?, ?)")?;
     list_terms(&entry.summary, entry.is_erased)
         .try_for_each(|term| insert.execute(params![term, id]).map(drop))
 }

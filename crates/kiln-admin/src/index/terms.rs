@@ -139,9 +139,8 @@ pub(crate) fn list_terms(summary: &CallSummary, is_erased: bool) -> impl Iterato
         .then_some([Term::Parked, Term::Unresolved]);
     let national =
         NationalNumber::parse(&summary.caller_number).map(|number| Term::National(number.value));
-    let labels = summary
-        .labels
-        .iter()
+    let replaced = (summary.replaced_labels.iter()).map(|label| (&label.key, &label.value));
+    let labels = (summary.labels.iter().chain(replaced))
         .map(|(key, value)| Term::Label(key, LabelValue(value)));
     (recorded.into_iter().chain(parked).flatten())
         .chain(national)

@@ -8,7 +8,6 @@ mod speech;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use kiln_agent::spoken::{find_amounts, split_words};
@@ -325,8 +324,14 @@ pub(crate) fn mask_call(mut call: CallDetail) -> Value {
     Mask::new(&std::mem::take(&mut call.records)).mask_value(&call)
 }
 
+/// Applies [`mask_labels`] to the current and the replaced labels of `summary`.
+pub(crate) fn mask_summary(summary: &mut kiln_archive::CallSummary) {
+    let replaced = (summary.replaced_labels.iter_mut()).map(|label| (&label.key, &mut label.value));
+    mask_labels(summary.labels.iter_mut().chain(replaced));
+}
+
 /// Masks the values that their key or their checksum identifies as a card or bank number.
-pub(crate) fn mask_labels(labels: &mut BTreeMap<String, String>) {
+pub(crate) fn mask_labels<'a>(labels: impl IntoIterator<Item = (&'a String, &'a mut String)>) {
     for (key, value) in labels {
         let mut data = Value::from(value.as_str());
         if Mask::default().mask_data(

@@ -138,7 +138,7 @@ fn labels_are_masked_by_key_or_checksum() {
         ("claimCVV2", "737", true),
         ("ticket", "12345678", false),
     ] {
-        let mut labels = [(key.to_owned(), value.to_owned())].into();
+        let mut labels = std::collections::BTreeMap::from([(key.to_owned(), value.to_owned())]);
         mask_labels(&mut labels);
         assert_eq!(labels[key], if is_masked { PLACEHOLDER } else { value });
     }

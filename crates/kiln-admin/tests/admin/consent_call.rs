@@ -21,6 +21,7 @@ const STEP_FRAMES: u32 = 100;
 
 pub struct ConsentCall {
     pub id: CallId,
+    pub duration_minutes: u32,
     action: Action,
     kinds: Vec<Kind>,
 }
@@ -81,9 +82,30 @@ impl ConsentCall {
         ];
         Self {
             id: CallId::new(kiln_net::read_unix_ms() - age_minutes * 60_000, 0, claim),
+            duration_minutes: 0,
             action,
             kinds,
         }
+    }
+
+    /// Adds a step that sets `labels`.
+    pub fn set_labels(mut self, labels: &[(&str, &str)]) -> Self {
+        let mut step = StepCommitted::default();
+        (step.plan.labels).extend(
+            labels
+                .iter()
+                .map(|&(key, value)| (key.into(), value.into())),
+        );
+        self.kinds.push(Kind::StepCommitted(step));
+        self
+    }
+
+    /// Gives the request's step a `policy` label.
+    pub fn set_policy(mut self, policy: &str) -> Self {
+        if let Kind::StepCommitted(step) = &mut self.kinds[1] {
+            step.plan.labels.insert("policy".into(), policy.into());
+        }
+        self
     }
 
     /// Removes every record but the call's opening.
@@ -174,6 +196,7 @@ impl ConsentCall {
                 });
         let manifest = Manifest {
             call_id: self.id,
+            frame_count: self.duration_minutes * 3000,
             records: records.collect(),
             ..Default::default()
         };

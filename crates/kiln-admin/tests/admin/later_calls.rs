@@ -1,5 +1,7 @@
 //! An operator's execution when other calls may have refused or paid the action.
 
+use std::time::{Duration, SystemTime};
+
 use kiln_admin::detail::ActionState;
 use kiln_admin::{Batch, BatchReport, ClusterTools, Decision, Resolution};
 use kiln_agent::{ToolOutcome, Toolbox};
@@ -167,6 +169,63 @@ fn redial_without_a_final_transcript_needs_a_review() {
     let redial_id = archive_redial(&fixture, 30, &[]);
     assert_eq!(execute_batch(&admin).succeeded, [""; 0]);
     assert_not_executed(&admin, &id, &redial_id.to_string());
+}
+
+#[test]
+fn earlier_call_needs_a_review_if_it_ended_after_the_request_by_either_clock() {
+    for (duration_minutes, is_archived_later) in [(5, false), (15, false), (5, true)] {
+        let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+        let mut other = ConsentCall::new(1, 70, 900).remove_dialogue();
+        other.duration_minutes = duration_minutes;
+        other.finish_call(&fixture, ActionStatus::Withdrawn);
+        let (_, id) = park_approval(&fixture, 1);
+        let (now, minute) = (SystemTime::now(), Duration::from_secs(60));
+        let archived_at = if is_archived_later {
+            now + minute
+        } else {
+            now - minute
+        };
+        for path in list_files(&fixture.root.path().join("archive/calls")) {
+            fs::File::open(path)
+                .unwrap()
+                .set_modified(archived_at)
+                .unwrap();
+        }
+        match duration_minutes > 10 || is_archived_later {
+            true => assert_not_executed(&admin, &id, &other.id.to_string()),
+            false => assert_eq!(execute_batch(&admin).succeeded, [id]),
+        }
+    }
+}
+
+#[test]
+fn call_on_the_policy_is_found_and_reviewed_whatever_its_last_labels() {
+    let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+    let id = (ConsentCall::new(1, 60, 900).set_policy("P1"))
+        .say_turns(&["yes"])
+        .finish_call(&fixture, ActionStatus::Parked);
+    let mut other = (ConsentCall::new(2, 30, 900).remove_dialogue())
+        .set_labels(&[
+            ("policy", "P1"),
+            ("claim", "C2"),
+            ("card", "4111111111111111"),
+        ])
+        .set_labels(&[("policy", "p-1")])
+        .set_labels(&[("policy", "P2"), ("claim", "C3"), ("card", "none")]);
+    other.finish_call(&fixture, ActionStatus::Withdrawn);
+    assert_not_executed(&admin, &id, &other.id.to_string());
+    let search_label = |key: &str, value: &str| {
+        let labels = vec![(key.to_owned(), value.to_owned())];
+        search_ids(
+            &admin,
+            CallQuery {
+                labels,
+                ..Default::default()
+            },
+        )
+    };
+    assert_eq!(search_label("claim", "C2"), [other.id]);
+    assert_eq!(search_label("card", "4111111111111111"), []);
 }
 
 #[test]

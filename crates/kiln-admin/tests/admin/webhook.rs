@@ -73,4 +73,9 @@ fn calls_are_delivered_at_least_once_across_failures_and_a_lost_index() {
     );
     assert_eq!(run_jobs("second", StatusCode::OK, 49), (vec![], 0));
     assert_eq!(run_jobs("third", StatusCode::OK, 50), (vec![], 0));
+
+    // The clock was 50 hours ahead.
+    let call = SampleCall::new(4, start_ms + HOUR_MS, ActionStatus::Succeeded);
+    fixture.archive_calls(std::slice::from_ref(&call));
+    assert_eq!(run_jobs("third", StatusCode::OK, 1), (vec![call.caller], 0));
 }
