@@ -15,5 +15,6 @@ Never falling back was rejected, because it would transfer every newer call afte
 **Cost.** After a rollback, newer calls wait for up to 30 s, once for each controller. An outage of over 30 s
 still passes for a rollback, so an older version that misreads the newer state can then answer wrongly.
 
-**Test.** `call_waits_for_its_version_to_restart_without_blocking_older_calls` and
-`rollback_serves_a_newer_call_after_a_delay_and_keeps_its_version` in `kiln-controller`.
+The fallback was [later removed](outage-passed-for-rollback.md).
+
+**Test.** `call_waits_for_its_version_to_restart_without_blocking_older_calls` in `kiln-controller`.

@@ -18,11 +18,8 @@ each owner sends at least one request before it parks an action.
 
 A caller whose reply was already late is now transferred sooner after a takeover, even if the new owner could have answered.
 
-## Open
-
-No frame bounds a record that follows the hang-up, so an action that is first sent then still restarts its retry limit, up to
-`idempotency_window_ms`. That needs a time in each record, which was not tried.
+No frame bounds a record that follows the hang-up, so each such record has the call's age, from which the retry limit continues.
 
 ## Tests
 
-`consent/timers.rs`, whose last test shows the open case.
+`consent/timers.rs`.

@@ -175,7 +175,7 @@ fn parse_response(tool: &ToolSettings, status: u16, body: &[u8]) -> ToolOutcome 
         _ if tool.is_write() => ToolOutcome::NeedsOperator,
         // A redirect may follow a request that was applied.
         (..=399, BodyOutcome::Success | BodyOutcome::Unknown) => ToolOutcome::NeedsOperator,
-        _ => ToolOutcome::Rejected(result.to_string()),
+        _ => ToolOutcome::AttemptRejected(result.to_string()),
     }
 }
 
@@ -231,9 +231,10 @@ mod tests {
             (WRITE, 404, "<html>", "NeedsOperator"),
             (READ, 201, r#"{"error":false}"#, "Succeeded"),
             (READ, 200, r#"{"status":"cancelled"}"#, "Succeeded"),
-            (READ, 200, r#"{"ok":false}"#, "Rejected"),
+            (READ, 200, r#"{"ok":false}"#, "AttemptRejected"),
             (READ, 303, "", "NeedsOperator"),
-            (READ, 404, "{}", "Rejected"),
+            (READ, 404, "{}", "AttemptRejected"),
+            ("rejection_statuses = [404]", 404, "{}", "Rejected"),
         ] {
             let tool = toml::from_str(&format!("description = ''\nurl = '/'\n{settings}")).unwrap();
             let outcome = format!("{:?}", parse_response(&tool, status, body.as_bytes()));

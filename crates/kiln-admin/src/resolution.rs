@@ -291,8 +291,9 @@ impl Admin {
         self.check_execution(action, resolution, snapshot)?;
         let agent = self.read_agent(action)?;
         // A stored release makes the action count as sent.
-        let send_request = tools.connect()?;
-        if !self.append_entry(action, resolution, EntryKind::Release, None)? {
+        let send_request = tools.connect(&agent)?;
+        let is_new_release = self.append_entry(action, resolution, EntryKind::Release, None)?;
+        if !is_new_release {
             self.append_entry(action, resolution, EntryKind::Resend, None)?;
         }
         let response = send_request(Request {
@@ -308,6 +309,11 @@ impl Admin {
         });
         let kind = match response.status() {
             ToolStatus::Succeeded => EntryKind::Success,
+            ToolStatus::Rejected
+                if response.is_attempt_only() && (action.is_sent || !is_new_release) =>
+            {
+                return Ok(());
+            }
             ToolStatus::Rejected => EntryKind::Rejection,
             ToolStatus::Retry | ToolStatus::NeedsOperator => return Ok(()),
         };
@@ -315,7 +321,7 @@ impl Admin {
             .map(drop)
     }
 
-    /// Returns the agent of the action's call, in the version of its last plan.
+    /// Returns the agent of the action's call, in the version that planned the action.
     fn read_agent(&self, action: &ActionDetail) -> Result<AgentId, Error> {
         let mut agent = AgentId {
             name: kiln_protocol::DEFAULT_AGENT.into(),
@@ -325,7 +331,12 @@ impl Admin {
             match record.kind {
                 Some(Kind::CallOpened(opened)) => agent.name = opened.agent.unwrap_or(agent.name),
                 Some(Kind::StepCommitted(step)) => {
-                    agent.version = step.plan.agent_version.unwrap_or(agent.version)
+                    agent.version = step.plan.agent_version.unwrap_or(agent.version);
+                    if (step.iter_actions())
+                        .any(|(id, _)| id.format_with_call(action.call_id) == action.id)
+                    {
+                        break;
+                    }
                 }
                 _ => {}
             }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use kiln_agent::Toolbox;
 use kiln_cluster::{ClusterConfig, NodeKind, Port};
 use kiln_net::{BlockingConnection, ClusterAccess};
-use kiln_protocol::node::{Service, Stage};
+use kiln_protocol::dialogue::AgentId;
+use kiln_protocol::node::Service;
 use kiln_protocol::worker::{Request, Response, ToolResponse, request, response};
 
 use crate::Error;
@@ -19,8 +20,8 @@ pub type ToolAttempt<'a> = Box<dyn FnOnce(Request) -> ToolResponse + 'a>;
 
 /// Reaches the tools.
 pub trait ToolRunner: Send + Sync {
-    /// Prepares one attempt, and sends nothing. Fails if no request could reach a tool.
-    fn connect(&self) -> Result<ToolAttempt<'_>, Error>;
+    /// Prepares one attempt, and sends nothing. Fails if no request could reach a tool of `agent`.
+    fn connect(&self, agent: &AgentId) -> Result<ToolAttempt<'_>, Error>;
 }
 
 /// Runs each request on the `tool` workers of its agent, whatever language they are written in.
@@ -43,13 +44,13 @@ impl ClusterTools {
         }
     }
 
-    fn connect_to_controller(&self, address: &str) -> Option<BlockingConnection> {
+    fn connect_to_controller(&self, address: &str, agent: &AgentId) -> Option<BlockingConnection> {
         // A frozen controller accepts connections, and would take the whole response timeout.
         let status = kiln_net::fetch_statuses([address], &self.access, STATUS_TIMEOUT)
             .ok()?
             .pop()?
             .ok()?;
-        (status.workers.values()).find(|load| load.stage() == Stage::Tool && !load.is_draining)?;
+        (status.tool_versions.get(&agent.name)).filter(|version| **version >= agent.version)?;
         BlockingConnection::open(address, Service::Admin, &self.access).ok()
     }
 }
@@ -63,12 +64,16 @@ fn send_request(mut connection: BlockingConnection, request: &Request) -> Option
 }
 
 impl ToolRunner for ClusterTools {
-    fn connect(&self) -> Result<ToolAttempt<'_>, Error> {
+    fn connect(&self, agent: &AgentId) -> Result<ToolAttempt<'_>, Error> {
+        let required_agent = agent.clone();
         let mut connections = (self.controller_addresses.iter())
-            .filter_map(|address| self.connect_to_controller(address))
+            .filter_map(move |address| self.connect_to_controller(address, &required_agent))
             .peekable();
         connections.peek().ok_or_else(|| {
-            std::io::Error::other("no controller with a tool worker is reachable; nothing was sent")
+            let AgentId { name, version } = agent;
+            std::io::Error::other(format!(
+                "no controller with a tool worker of agent {name:?}, version {version} or newer, is reachable; nothing was sent"
+            ))
         })?;
         Ok(Box::new(move |request| {
             let response = connections.find_map(|connection| send_request(connection, &request));
@@ -82,7 +87,7 @@ impl ToolRunner for ClusterTools {
 
 /// Runs the tools in this process, for any agent.
 impl ToolRunner for Toolbox {
-    fn connect(&self) -> Result<ToolAttempt<'_>, Error> {
+    fn connect(&self, _agent: &AgentId) -> Result<ToolAttempt<'_>, Error> {
         Ok(Box::new(|request| {
             let Some(request::Kind::Tool(input)) = request.kind else {
                 return ToolResponse::default();

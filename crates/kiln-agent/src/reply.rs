@@ -47,6 +47,15 @@ impl Reply {
         self
     }
 
+    /// From this step on, words that the end of the call leaves unanswered start a last step.
+    ///
+    /// That step has `Trigger::ActionResult`, perhaps without a result, and `has_gap`, because the
+    /// words may be a fragment. Its reply is discarded, and its actions run in the background.
+    pub fn accept_last_words(mut self) -> Self {
+        self.plan.accepts_last_words = Some(true);
+        self
+    }
+
     /// Asks the caller for consent after this reply's text, and runs `action` only if it is given.
     ///
     /// The platform conducts the exchange from the templates of `consent`. A later step receives

@@ -26,6 +26,9 @@ pub enum ToolOutcome {
     Succeeded(String),
     /// The action definitely had no effect, with this JSON explanation.
     Rejected(String),
+    /// This attempt had no effect, which proves nothing about an earlier one. The action is rejected
+    /// if this was its first attempt, and otherwise parked.
+    AttemptRejected(String),
     /// The outcome is unknown. The platform retries with the same key.
     Retry,
     /// No retry can determine the outcome. The platform parks the action for an operator.
@@ -34,15 +37,19 @@ pub enum ToolOutcome {
 
 impl From<ToolOutcome> for ToolResponse {
     fn from(outcome: ToolOutcome) -> Self {
+        let is_attempt_only = matches!(outcome, ToolOutcome::AttemptRejected(_)).then_some(true);
         let (status, body) = match outcome {
             ToolOutcome::Succeeded(body) => (ToolStatus::Succeeded, body),
-            ToolOutcome::Rejected(body) => (ToolStatus::Rejected, body),
+            ToolOutcome::Rejected(body) | ToolOutcome::AttemptRejected(body) => {
+                (ToolStatus::Rejected, body)
+            }
             ToolOutcome::Retry => (ToolStatus::Retry, String::new()),
             ToolOutcome::NeedsOperator => (ToolStatus::NeedsOperator, String::new()),
         };
         Self {
             status: status.into(),
             body,
+            is_attempt_only,
             ..Default::default()
         }
     }

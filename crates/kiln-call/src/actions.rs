@@ -59,6 +59,8 @@ struct Execution {
     /// The timeout of `request`, or without one, when to send it.
     deadline: Timestamp,
     failure_count: u32,
+    /// An earlier owner may have sent a request.
+    is_inherited: bool,
 }
 
 #[derive(Debug)]
@@ -168,9 +170,21 @@ impl Actions {
                     request: None,
                     deadline: now,
                     failure_count: 0,
+                    is_inherited: false,
                 };
                 pending.execution = Some(Box::new(execution));
             }
+        }
+    }
+
+    /// Notes that an earlier owner has started every action that is running.
+    pub fn mark_inherited(&mut self) {
+        for execution in self
+            .pending
+            .iter_mut()
+            .flat_map(|pending| &mut pending.execution)
+        {
+            execution.is_inherited = true;
         }
     }
 
@@ -230,6 +244,12 @@ impl Actions {
                     return None;
                 }
                 ToolStatus::Succeeded => ActionStatus::Succeeded,
+                ToolStatus::Rejected
+                    if response.is_attempt_only()
+                        && (execution.failure_count > 0 || execution.is_inherited) =>
+                {
+                    ActionStatus::Parked
+                }
                 ToolStatus::Rejected => ActionStatus::Rejected,
                 ToolStatus::NeedsOperator => ActionStatus::Parked,
             };

@@ -54,6 +54,8 @@ pub(crate) struct History {
     pub ending_count: u32,
     /// Those of the agent's last plan.
     pub closing_actions: Vec<Action>,
+    /// A plan has set `accepts_last_words`.
+    pub accepts_last_words: bool,
     pub reprompt_delay_ms: Option<u32>,
     /// The unfinished actions, and those with unreported results, that the caller does not wait for.
     background_ids: Vec<ActionId>,
@@ -327,6 +329,7 @@ impl History {
         if commit.consent.is_none() || plan.consent.is_some() {
             self.closing_actions.clone_from(&plan.closing_actions);
         }
+        self.accepts_last_words |= plan.accepts_last_words();
         self.reprompt_delay_ms = plan.reprompt_delay_ms;
         self.background_ids.retain(|id| {
             (commit.input.results.iter())
@@ -354,6 +357,13 @@ impl History {
     /// Returns whether the caller's last turn is committed without a plan.
     pub fn has_unplanned_turn(&self) -> bool {
         self.lacks_plan && self.last_step.step == 0
+    }
+
+    /// Returns the transcript of the caller's last turn if that is committed without a plan.
+    pub fn get_unplanned_transcript(&self) -> &str {
+        (self.revocable_turn.as_ref())
+            .filter(|_| self.has_unplanned_turn())
+            .map_or("", |(input, _)| &input.transcript)
     }
 
     /// Returns whether `results` has one that starts a step by itself.

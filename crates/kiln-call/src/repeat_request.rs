@@ -36,6 +36,11 @@ impl RepeatRequests {
             && (self.late_position).is_some_and(|position| !self.consent_frames.contains(&position))
     }
 
+    /// Returns whether the last late words follow the last playout of a request's terms.
+    pub fn may_hide_consent_answer(&self) -> bool {
+        self.is_due() && self.late_position >= Some(self.consent_frames.end)
+    }
+
     pub fn apply_record(&mut self, record: &Record, prompts: &Prompts) {
         match &record.kind {
             Some(Kind::LateTranscript(late))

@@ -18,7 +18,7 @@ const MAX_TIMING_ERROR_FRAMES: u32 = to_frame_count(200);
 /// The frames that the line may lose in any second around a spoken approval. One more could hide
 /// most of an 80 ms word.
 pub const MAX_LOST_FRAMES: u32 = to_frame_count(60) - 1;
-/// The same before an approval by key, and while the terms play.
+/// The same before an approval by key.
 const MAX_LOST_FRAMES_WITH_KEY: u32 = to_frame_count(400) - 1;
 /// After an approval by key, [`MAX_LOST_FRAMES`] applies to each window of this length. No word is
 /// hidden, but scattered losses do not add up.
@@ -60,7 +60,8 @@ pub enum Defect {
     UntranscribedSpeech,
     /// Enough of the caller's audio is missing to hide a word.
     MissingAudio,
-    /// The carrier lost enough of the agent's audio to hide a word of the terms.
+    /// The carrier lost enough of the agent's audio to hide a word of the terms, or the call ended
+    /// before the carrier's report on them.
     UnheardTerms,
 }
 
@@ -196,7 +197,8 @@ fn find_audio_defect(evidence: &Evidence, answer: &Turn) -> Option<Defect> {
     {
         return Some(Defect::UntranscribedSpeech);
     }
-    if iter_missing(MissingCause::Playout, terms_frame)
+    let playout_frame = terms_frame.min(evidence.question_start_frame.unwrap_or(u32::MAX));
+    if iter_missing(MissingCause::Playout, playout_frame)
         .next()
         .is_some()
     {
@@ -208,6 +210,8 @@ fn find_audio_defect(evidence: &Evidence, answer: &Turn) -> Option<Defect> {
         .is_some()
         || (evidence.has_failed_source && evidence.is_line_closed)
         || exceeds_loss_limit(iter_lost(terms_frame), MAX_LOST_FRAMES_WITH_KEY)
+        || request
+            .is_some_and(|request| may_hide_terms(request, iter_lost(request.terms_start_frame)))
         || (answer.keys.is_empty() && exceeds_loss_limit(iter_lost(first_frame), MAX_LOST_FRAMES))
         || exceeds_window_limit(
             iter_lost(answer.frames.start),
@@ -227,8 +231,17 @@ pub fn is_question_void(evidence: &Evidence) -> bool {
         request.terms_end_frame.is_some()
             && request.end_frame.is_none()
             && evidence.turns.is_empty()
-            && exceeds_loss_limit(losses, MAX_LOST_FRAMES_WITH_KEY)
+            && (exceeds_loss_limit(losses.clone(), MAX_LOST_FRAMES_WITH_KEY)
+                || may_hide_terms(request, losses))
     })
+}
+
+/// Returns whether `losses`, which follow the start of the terms, would hide a word of them if the
+/// line lost the same in the other direction.
+fn may_hide_terms(request: &Request, losses: impl Iterator<Item = Range<u32>> + Clone) -> bool {
+    let end_frame = request.terms_end_frame.unwrap_or(u32::MAX);
+    let losses = losses.map(move |frames| frames.start.min(end_frame)..frames.end.min(end_frame));
+    exceeds_window_limit(losses, WORD_WINDOW_FRAMES - 1, 2 * WORD_WINDOW_FRAMES)
 }
 
 /// Returns whether `losses`, which may overlap, cover over `max_frame_count` frames of any second.

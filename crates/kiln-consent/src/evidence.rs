@@ -63,6 +63,8 @@ pub struct Evidence {
     terms: String,
     /// `None` if the agent asked in its own words and judged the answer itself.
     pub(crate) request: Option<Request>,
+    /// Without `request`, the end of the turn before the agent's question.
+    pub(crate) question_start_frame: Option<u32>,
     /// The answer, then the turns in the hold.
     pub(crate) turns: Vec<Turn>,
     /// No step has committed the last of `turns`.
@@ -87,6 +89,7 @@ impl Evidence {
             grammar: grammar.clone(),
             terms,
             request,
+            question_start_frame: None,
             turns: Vec::new(),
             is_turn_open: false,
             is_answer_echo: false,
@@ -118,6 +121,7 @@ impl Evidence {
             .words
             .first()
             .map_or(sound_end_frame, |word| word.first_frame);
+        evidence.question_start_frame = Some(step.first_frame);
         evidence.turns.push(Turn {
             text: step.input.transcript.clone(),
             keys: String::new(),
@@ -146,6 +150,14 @@ impl Evidence {
     /// Returns whether the terms have played, before which no answer can approve.
     pub fn has_played_terms(&self) -> bool {
         (self.request.as_ref()).is_none_or(|request| request.terms_end_frame.is_some())
+    }
+
+    /// Returns a frame by which the terms had played. An agent's own question precedes the answer.
+    pub fn get_terms_end_frame(&self) -> Option<u32> {
+        match &self.request {
+            Some(request) => request.terms_end_frame,
+            None => self.turns.first().map(|answer| answer.frames.start),
+        }
     }
 
     /// Returns whether the caller was invited to approve with the key.

@@ -543,8 +543,9 @@ impl Merger {
         // A feed that has logged no filler since its last audio was delayed, not silent.
         let is_delayed =
             self.inputs[index].source == self.feed && self.content_end == self.mark.frame_count;
-        let follows_silence =
-            frame.flags == 0 && !is_delayed && now - self.content_at >= FEED_TIMEOUT;
+        let follows_silence = frame.flags & !CallerFrame::PLAYOUT_REPORTED == 0
+            && !is_delayed
+            && now - self.content_at >= FEED_TIMEOUT;
         if (follows_silence || frame.has_flag(CallerFrame::LOST | CallerFrame::REVEALS_LOSS))
             && let Some(rank) = self.inputs[index].next_rank.take()
         {
@@ -833,6 +834,10 @@ impl Merger {
                 } else if is_in_step && copy.frame.flags == 0 {
                     own.frame.audio = copy.frame.audio;
                     own.frame.flags &= !CallerFrame::LOST;
+                    // Alone, the bit of `CLIENT_LOSS` would pass for a report.
+                    if own.frame.has_playout_report() {
+                        own.frame.flags &= !CallerFrame::CLIENT_LOSS;
+                    }
                 }
             }
         }

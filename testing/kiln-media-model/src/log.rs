@@ -39,6 +39,7 @@ impl Log {
             frame_count: self.frames.len() as u32,
             client_clock_us: 0,
             kind: Some(kind),
+            ..Default::default()
         };
         self.records.push(record.encode_to_vec());
     }

@@ -147,6 +147,16 @@ impl ConsentCall {
         self
     }
 
+    /// Gives the steps the agent versions 1, 2 and so on.
+    pub fn raise_agent_versions(mut self) -> Self {
+        for kind in &mut self.kinds {
+            if let Kind::StepCommitted(step) = kind {
+                step.plan.agent_version = Some(step.turn);
+            }
+        }
+        self
+    }
+
     pub fn add_missing_audio(mut self, cause: MissingCause) -> Self {
         let end_frame = self.get_frame_count();
         self.kinds.push(Kind::AudioMissing(AudioMissing {

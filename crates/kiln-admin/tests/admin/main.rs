@@ -11,6 +11,7 @@ mod masking;
 mod resolution;
 mod restore;
 mod sample_call;
+mod tool_routing;
 mod webhook;
 
 use std::fs;

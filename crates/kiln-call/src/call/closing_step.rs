@@ -1,4 +1,4 @@
-//! Gives the agent the words of a refusal that no step received before the line closed.
+//! Gives the agent the caller's words that no step received before the line closed.
 //!
 //! The step's reply is discarded, and its actions run in the background.
 
@@ -48,15 +48,12 @@ impl ClosingStep {
 impl Call {
     /// Runs the closing step if one is due. Returns whether the call must wait for it.
     pub(super) fn advance_closing_step(&mut self, context: &mut Context) -> bool {
-        if !self.consents.speech.has_unreported_refusal() {
-            return false;
-        }
-        if self.closing_step.is_none() {
-            if !self.recognizer.is_idle() && !self.has_last_transcript_timed_out(context) {
-                return true;
-            }
+        if self.closing_step.is_none() && !self.consents.has_agent_finished {
+            let Some(input) = self.build_closing_input() else {
+                return false;
+            };
             self.closing_step = Some(Box::new(ClosingStep {
-                input: self.build_closing_input(),
+                input,
                 words: self.history.take_words(),
                 request: None,
                 backoff: Backoff::default(),
@@ -88,7 +85,14 @@ impl Call {
         !is_overdue
     }
 
-    fn build_closing_input(&self) -> StepInput {
+    /// Returns `None` if the agent needs no closing step.
+    fn build_closing_input(&self) -> Option<StepInput> {
+        let has_refusal = self.consents.speech.has_unreported_refusal();
+        // The words may object to an approved action whose outcome the caller has not heard.
+        let has_outcome = (self.history.results.iter()).any(|result| result.spoken_text.is_some());
+        if !has_refusal && !has_outcome && !self.history.accepts_last_words {
+            return None;
+        }
         let mut input = self.history.build_result_input(self.playout.played);
         let mut open_words =
             Vec::from_iter(self.history.iter_turn_utterances().flat_map(|utterance| {
@@ -99,8 +103,12 @@ impl Call {
         });
         let open_words = open_words.iter().map(|(word, _)| word.text.as_str());
         let refusal_words = self.consents.speech.refusal_text.split_whitespace();
-        input.transcript = Vec::from_iter(refusal_words.chain(open_words)).join(" ");
-        input
+        let unplanned_words = self.history.get_unplanned_transcript().split_whitespace();
+        input.transcript =
+            Vec::from_iter(refusal_words.chain(unplanned_words).chain(open_words)).join(" ");
+        // The line's end may have cut the turn short.
+        input.has_gap = !has_refusal;
+        (has_refusal || !input.transcript.is_empty()).then_some(input)
     }
 
     /// Commits `plan` if it answers the closing step's request.

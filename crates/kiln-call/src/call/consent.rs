@@ -105,6 +105,9 @@ impl Call {
                 context,
             );
         }
+        if (self.consents.pending.iter()).any(|consent| self.is_playout_report_due(consent)) {
+            self.log_missing_audio(frame_count..frame_count, MissingCause::Playout, context);
+        }
         let truncated_sound = (self.recognizer.iter_pending())
             .find(|utterance| !utterance.is_keypad && utterance.sound_end_frame >= frame_count)
             .map(|utterance| utterance.first_frame..frame_count);
@@ -196,6 +199,7 @@ impl Call {
     pub(super) fn decide_consent(&self, consent: &PendingConsent, context: &Context) -> Verdict {
         let is_complete = self.recognizer.is_caller_silent()
             && self.has_playout_caught_up()
+            && !self.is_playout_report_due(consent)
             && self.client == Client::Streaming
             && self.phase == Phase::Talking;
         kiln_consent::decide(
@@ -269,7 +273,10 @@ impl Call {
                 Verdict::Approved => return Some(Kind::HoldCompleted(HoldCompleted { id })),
                 Verdict::Holding {
                     end_frame: Some(frame),
-                } if !(is_agent_judged && self.is_confirmation_overdue(frame)) => {
+                } if !(is_agent_judged
+                    && (self.is_confirmation_overdue(frame)
+                        || self.is_playout_report_overdue(consent, frame))) =>
+                {
                     self.wakeup
                         .wake_at_frame(frame.max(self.line.frame_count) + 1);
                     return None;

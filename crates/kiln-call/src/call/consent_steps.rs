@@ -134,7 +134,14 @@ impl Call {
             }
             Some(Verdict::Holding {
                 end_frame: Some(frame),
-            }) if self.is_confirmation_overdue(frame) => {
+            }) if consent.is_some_and(|consent| self.is_playout_report_overdue(consent, frame)) => {
+                self.repeat_request(ConsentStepKind::Request, context)
+            }
+            Some(Verdict::Holding {
+                end_frame: Some(frame),
+            }) if self.is_confirmation_overdue(frame)
+                && !consent.is_some_and(|consent| self.is_playout_report_due(consent)) =>
+            {
                 self.repeat_request(ConsentStepKind::KeyRequest, context)
             }
             _ => {}

@@ -267,6 +267,8 @@ impl Call {
                     && (!self.has_unfinished_speech()
                         || self.history.ending_count > MAX_INTERRUPTED_ENDINGS)
                     && !self.is_result_awaited()
+                    && self.late_speech.is_idle()
+                    && !self.silence.is_repetition_awaited
                     && (self.history.replies.is_empty()
                         || self
                             .durable_step
@@ -337,10 +339,13 @@ impl Call {
             let closing_actions = self.history.closing_actions.clone();
             self.commit_background_actions(notifications, closing_actions, context);
         }
-        if self.advance_closing_step(context) {
+        if !self.recognizer.is_idle() && !self.has_last_transcript_timed_out(context) {
             return;
         }
         self.recognizer.abort_all(context);
+        if self.advance_closing_step(context) {
+            return;
+        }
         let closing_actions = std::mem::take(&mut self.history.closing_actions);
         if !closing_actions.is_empty() {
             self.commit_background_actions(closing_actions, Vec::new(), context);

@@ -104,6 +104,9 @@ impl Call {
         if frame.has_flag(CallerFrame::PLAYOUT_LOSS | CallerFrame::PLAYOUT_LATE) {
             self.record_playout_flags(frame.flags);
         }
+        if frame.has_playout_report() {
+            self.record_playout_report();
+        }
         let gap = self.line.push_frame(frame.flags);
         let has_audio =
             !frame.has_flag(CallerFrame::LOST | CallerFrame::SUPPRESSED | CallerFrame::ON_HOLD);
@@ -290,6 +293,7 @@ impl Call {
                 ends_in_digit: (utterance.words.last())
                     .and_then(|word| lexicon.is_number(&word.text).then_some(true)),
                 line_levels: self.recognizer.detector.save_levels(),
+                playout_report_frame: self.consents.losses.playout_report_frame,
                 words: utterance.words,
                 is_backchannel,
                 is_keypad: utterance.is_keypad,

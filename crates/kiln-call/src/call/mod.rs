@@ -12,6 +12,7 @@ mod ending;
 mod frames;
 mod media;
 mod playout_delay;
+mod playout_report;
 mod silence;
 mod speech;
 mod streaming;
@@ -63,6 +64,8 @@ pub struct Call {
     needs_takeover_epoch: bool,
     phase: Phase,
     history: History,
+    /// When this owner got the call, and the call's age then.
+    first_age: (Timestamp, Duration),
     actions: Actions,
     consents: Consents,
     attempt: Option<Box<Attempt>>,
@@ -130,6 +133,7 @@ impl Call {
             needs_takeover_epoch: false,
             phase: Phase::Talking,
             history: History::default(),
+            first_age: (context.now, age),
             actions: Actions::new(call_id, context.now + key_lifetime),
             consents: Consents::new(call_id),
             attempt: None,
@@ -376,9 +380,14 @@ impl Call {
             self.history.omit_known_state(step);
         }
         let receipt = Receipt::for_record(&kind);
+        let age = self.first_age.1 + (context.now - self.first_age.0);
         let record = Box::new(Record {
             frame_count: self.line.frame_count,
             client_clock_us: context.client_clock_us,
+            call_age_ms: self
+                .phase
+                .is_line_closed()
+                .then_some(age.as_millis() as u64),
             kind: Some(kind),
             ..Default::default()
         });

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kiln_protocol::Timestamp;
+use kiln_protocol::dialogue::Ending;
 use kiln_protocol::record::{ConsentStepKind, EpochCause, Record, record::Kind};
 
 use super::Call;
@@ -36,6 +37,8 @@ pub(super) struct Silence {
     pub counted_from: Timestamp,
     /// The wait after something that may have been an answer but yielded no words.
     missed_answer: Option<Wait>,
+    /// The caller was asked to repeat late words, and still has time to.
+    pub is_repetition_awaited: bool,
     /// Prompts since the caller's last words or the last reply.
     reprompt_count: u32,
     /// When the first filler since the last reply audio was due.
@@ -48,6 +51,7 @@ pub(super) struct Silence {
 
 impl Silence {
     pub fn note_words(&mut self) {
+        self.is_repetition_awaited = false;
         self.missed_answer = None;
         self.reprompt_count = 0;
     }
@@ -205,6 +209,7 @@ impl Call {
     ) -> Option<PromptKind> {
         if self.repeat_requests.is_due() && !self.is_consent_pending() {
             self.silence.missed_answer = None;
+            self.silence.is_repetition_awaited = true;
             return Some(PromptKind::SayAgain);
         }
         let planned_delay_ms = self
@@ -226,7 +231,16 @@ impl Call {
         {
             due = due.min(self.line.estimate_time(end_frame) + LOST_KEY_WAIT);
         }
-        if self.silence.has_said_goodbye(context) || !self.wakeup.has_passed(due, context.now) {
+        // The late words may be the answer.
+        if self.is_consent_unanswered(context) && self.repeat_requests.may_hide_consent_answer() {
+            due = due.min(silent_since + LOST_KEY_WAIT);
+        }
+        if !self.wakeup.has_passed(due, context.now) {
+            return None;
+        }
+        let is_ending_due = std::mem::take(&mut self.silence.is_repetition_awaited)
+            && self.history.ending != Ending::Continue;
+        if is_ending_due || self.silence.has_said_goodbye(context) {
             return None;
         }
         self.silence.missed_answer = None;

@@ -40,8 +40,8 @@ pub struct RestoredLog<'a> {
 }
 
 impl RestoredLog<'_> {
-    /// Returns bounds on when `record` was appended. Records have no time, but the frames before and
-    /// after one take real time. After the line has closed, nothing bounds it.
+    /// Returns bounds on when `record` was appended. The frames before and after it take real time,
+    /// and after the line has closed it has the call's age.
     fn estimate_record_time(
         &self,
         record: &Record,
@@ -49,7 +49,11 @@ impl RestoredLog<'_> {
         now: Timestamp,
     ) -> StartTime {
         if is_line_closed {
-            return StartTime::new(now);
+            let record_age = record.call_age_ms.map_or(self.age, Duration::from_millis);
+            return StartTime {
+                earliest: now - self.age.saturating_sub(record_age),
+                latest: now,
+            };
         }
         let end_frame = self.first_frame + self.frames.len() as u32;
         let latest = now - FRAME_DURATION * end_frame.saturating_sub(record.frame_count);
@@ -133,6 +137,7 @@ impl Call {
                 call.apply_durable_record(receipt, time, context);
             }
         }
+        call.actions.mark_inherited();
         call.silence.forget_old_fillers(context.now, context);
         call.requester.turn = call.history.last_step.turn;
         call.needs_takeover_epoch = true;

@@ -24,6 +24,8 @@ pub(crate) struct Losses {
     pub unlogged_playout_loss: Option<Range<u32>>,
     /// The recent runs of frames with `PLAYOUT_LATE`, in order.
     pub late_playout_runs: Vec<Range<u32>>,
+    /// The last frame with `PLAYOUT_REPORTED`.
+    pub playout_report_frame: Option<u32>,
 }
 
 impl Losses {

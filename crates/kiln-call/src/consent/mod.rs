@@ -31,6 +31,8 @@ pub(crate) struct Consents {
     pub speech: Speech,
     pub rejections: Rejections,
     is_line_closed: bool,
+    /// The closing step or the closing actions are committed, so the agent gets no further step.
+    pub has_agent_finished: bool,
     pub sequence_client: SequenceClient,
     /// After the line has closed, the end of this owner's wait for the last transcript.
     pub transcript_deadline: Option<Timestamp>,
@@ -45,6 +47,7 @@ impl Consents {
             speech: Speech::default(),
             rejections: Rejections::default(),
             is_line_closed: false,
+            has_agent_finished: false,
             sequence_client: SequenceClient::default(),
             transcript_deadline: None,
         }
@@ -193,6 +196,9 @@ impl Consents {
             {
                 self.speech.add_refusal_words(&step.input.transcript)
             }
+            Kind::UtteranceFinalized(utterance) => {
+                self.losses.playout_report_frame = utterance.playout_report_frame
+            }
             Kind::LineClosed(_) => self.is_line_closed = true,
             Kind::TransferFailed(_) => self.speech.reset_request_count(),
             Kind::ConsentPlayed(_) => self.speech.advance_mark(),
@@ -224,6 +230,7 @@ impl Consents {
         let is_notification_step =
             self.is_line_closed && std::mem::take(&mut self.rejections).is_notified_by(plan);
         if (step.consent.is_none() || plan.consent.is_some()) && !is_notification_step {
+            self.has_agent_finished = self.is_line_closed;
             self.speech.add_agent_step(step);
             if !step.is_abandoned() {
                 (self.rejections).add_agent_step(&step.input, &self.speech.outcome_text);

@@ -236,3 +236,32 @@ fn known_issue_fourth_farewell_in_a_row_plays_in_full() {
         "the hang-up preceded the end of the farewell"
     );
 }
+
+#[test]
+fn rejection_of_one_attempt_settles_only_an_action_without_an_earlier_attempt() {
+    for (failure_count, has_takeover, expected) in [
+        (0, false, ActionStatus::Rejected),
+        (1, false, ActionStatus::Parked),
+        (0, true, ActionStatus::Parked),
+    ] {
+        let mut session = start_call();
+        session.host.rewrite_response = Box::new(|response| {
+            if let response::Kind::Tool(response) = response {
+                *response = kiln_agent::ToolOutcome::AttemptRejected("{}".into()).into();
+            }
+        });
+        session.inject_fault(is_tool_response, failure_count, Delivery::Fail);
+        session.say_sentence("lookup");
+        if has_takeover {
+            session.inject_fault(is_tool_response, 1, Delivery::Drop);
+            session.wait_until(|session| !session.host.stages.test_requests.is_empty());
+            session.host.take_over(true, false);
+        }
+        session.send_silence(3_000);
+        let status = session.iter_records().find_map(|kind| match kind {
+            Kind::ActionFinished(result) => Some(result.status()),
+            _ => None,
+        });
+        assert_eq!(status, Some(expected));
+    }
+}

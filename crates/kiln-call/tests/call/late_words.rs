@@ -128,3 +128,34 @@ fn late_audio_without_a_transcript_is_logged_as_an_unknown_word_and_requested() 
         |kind| matches!(kind, Kind::LateTranscript(late) if late.words[0].text == kiln_protocol::UNKNOWN_WORD)
     ));
 }
+
+#[test]
+fn hang_up_waits_for_late_words_and_their_repetition() {
+    for is_repeated in [false, true] {
+        let mut session = Session::start_with_open_claim();
+        session.say_sentence("that is all goodbye");
+        session.wait_for_words("care of");
+        let position = session.host.call.get_frame_count();
+        session.inject_fault(is_final_transcript, 1, Delivery::Delay(2_000));
+        append_late_word(&mut session, position, 0..18);
+        session.wait_for_words("say that again?");
+        session.send_silence(2_000);
+        assert_eq!(session.host.end_requests, []);
+        if is_repeated {
+            assert_contains(&session.take_turn("the ceiling is wet"), "anything else?");
+        }
+        session.send_silence(session.host.context.settings.reprompt_delay_ms - 1_000);
+        assert_eq!(session.host.end_requests.is_empty(), is_repeated);
+    }
+}
+
+#[test]
+fn late_answer_to_an_offer_repeats_it_without_the_reprompt_delay() {
+    let mut session = Session::start_after_offer();
+    let position = session.host.call.get_frame_count();
+    session.send_silence(1_500);
+    append_late_word(&mut session, position, 0..18);
+    assert!(session.wait_for_agent() < 1_500);
+    assert_contains(&session.listen_to_reply(), "approve?");
+    assert!(session.wait_for_agent() > 4_000);
+}

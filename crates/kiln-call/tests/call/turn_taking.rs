@@ -214,3 +214,18 @@ fn setting_out_of_range_is_named() {
         "action_hold_ms is 0, expected 1000 to 60000"
     );
 }
+
+/// Until the caller continues, such a pause equals the end of a turn, which needs a reply in 700 ms.
+#[test]
+#[should_panic(expected = "the agent started in a pause of the caller's turn")]
+fn known_issue_pause_after_a_complete_clause_is_not_interrupted() {
+    let mut session = Session::start_with_open_claim();
+    let played_count = session.host.played_frames.len();
+    session.say_sentence("the water came through the ceiling");
+    session.send_silence(1_200);
+    session.say_sentence("and ruined the carpet");
+    assert!(
+        session.host.played_frames.len() == played_count,
+        "the agent started in a pause of the caller's turn"
+    );
+}

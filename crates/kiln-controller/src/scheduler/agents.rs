@@ -1,9 +1,7 @@
 //! The pools of named agents. The default agent uses the pools of the stages.
 
-use std::time::Duration;
-
 use kiln_protocol::node::Stage;
-use kiln_protocol::worker::{AgentDescription, ReplyWords, request, response};
+use kiln_protocol::worker::{AgentDescription, request};
 use kiln_protocol::{DEFAULT_AGENT, Timestamp};
 
 use super::Scheduler;
@@ -16,9 +14,6 @@ use crate::error::ProtocolError;
 const MAX_UTILIZATION: f64 = 0.85;
 /// Bounds the pools and the metrics that peers can cause.
 const MAX_POOL_COUNT: usize = 512;
-/// A version that has no worker for this long is taken to be rolled back rather than restarting.
-/// It is below the call's `reply_timeout_ms`.
-const ROLLBACK_DELAY: Duration = Duration::from_secs(30);
 
 impl Scheduler {
     /// Returns the index of the pool that runs `stage` for the agent `name`, and creates it if needed.
@@ -93,7 +88,19 @@ impl Scheduler {
 }
 
 impl Pool {
-    /// Chooses a worker of `version` or a newer one.
+    /// For a `tool` pool, returns its agent's name and the newest version that has an available worker.
+    pub(super) fn find_tool_version(&self) -> Option<(String, u32)> {
+        let version = (self.workers.iter())
+            .filter(|(_, worker)| self.stage == Stage::Tool && worker.is_available())
+            .map(|(_, worker)| worker.agent_version)
+            .max()?;
+        Some((
+            self.agent_name.as_deref().unwrap_or(DEFAULT_AGENT).into(),
+            version,
+        ))
+    }
+
+    /// Chooses a worker of `version` or a newer one. An older one could misread the state or the arguments.
     pub(super) fn choose_versioned_worker(
         &self,
         job: &Job,
@@ -119,36 +126,9 @@ impl Pool {
         .or_else(|| choose_if(&|worker| worker.agent_version >= version && !has_failed(worker)))
         .or_else(|| choose_if(&|worker| worker.agent_version >= version))
     }
-
-    pub(super) fn record_missing_version(&mut self, version: u32, now: Timestamp) {
-        let is_usable = |worker: &Worker| worker.agent_version >= version && worker.is_available();
-        // While no worker is available, nothing shows which versions will return.
-        if self.get_available_count() > 0
-            && !self.workers.iter().any(|(_, worker)| is_usable(worker))
-        {
-            self.missing_versions.entry(version).or_insert(now);
-        }
-    }
-
-    /// Returns whether the requests of `version` may go to an older one.
-    pub(super) fn is_rolled_back(&self, version: u32, now: Timestamp) -> bool {
-        (self.missing_versions.get(&version)).is_some_and(|since| now - *since >= ROLLBACK_DELAY)
-    }
 }
 
 impl Job {
-    /// Stops an older worker from lowering the state's version, which would migrate the state twice.
-    pub(super) fn keep_state_version(&self, response: &mut response::Kind) {
-        if let response::Kind::Words(ReplyWords {
-            plan: Some(plan), ..
-        }) = response
-        {
-            plan.agent_version = plan
-                .agent_version
-                .map(|version| version.max(self.get_agent_version().unwrap_or(0)));
-        }
-    }
-
     /// Returns the agent's version that wrote the state or the action of the request, if any did.
     pub(super) fn get_agent_version(&self) -> Option<u32> {
         match &self.request.kind {

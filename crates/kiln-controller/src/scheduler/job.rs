@@ -253,7 +253,6 @@ impl Scheduler {
         let has_copy = |index| job.find_dispatch(index).is_some();
         if let Some(version) = job.get_agent_version()
             && (pool.has_versions || version > 0)
-            && !pool.is_rolled_back(version, now)
         {
             return pool.choose_versioned_worker(job, version, now);
         }
@@ -282,9 +281,6 @@ impl Scheduler {
     fn dispatch_job(&mut self, job_index: usize, is_hedge: bool, now: Timestamp) -> bool {
         let job = &self.jobs[job_index];
         let Some(worker_index) = self.choose_worker(job, now) else {
-            if let Some(version) = job.get_agent_version() {
-                self.pools[job.pool_index].record_missing_version(version, now);
-            }
             return false;
         };
         let job = &mut self.jobs[job_index];

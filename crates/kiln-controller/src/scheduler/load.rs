@@ -119,6 +119,7 @@ impl Scheduler {
             status
                 .histograms
                 .insert(build_name("first_response"), metrics.first_response.clone());
+            status.tool_versions.extend(pool.find_tool_version());
             pool.write_health(stage, self.next_check_at, status);
         }
     }

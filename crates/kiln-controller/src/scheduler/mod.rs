@@ -337,10 +337,6 @@ impl Scheduler {
                 worker.flush_at = now;
             }
         });
-        let worker = &pool.workers[index];
-        if worker.is_available() {
-            (pool.missing_versions).retain(|version, _| *version > worker.agent_version);
-        }
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! The workers of one stage, ranked by load.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kiln_liveness::LinkMonitor;
@@ -47,8 +47,6 @@ pub(super) struct Pool {
     pub agent_name: Option<String>,
     /// A worker has declared a version above 0.
     pub has_versions: bool,
-    /// By the agent's version: since when requests have found no worker of it or of a newer one.
-    pub missing_versions: BTreeMap<u32, Timestamp>,
     pub workers: Slab<Worker>,
     /// Has the indexes of `workers`.
     pub monitor: LinkMonitor,
@@ -90,7 +88,6 @@ impl Pool {
             stage,
             agent_name: None,
             has_versions: false,
-            missing_versions: BTreeMap::new(),
             workers: Slab::new(),
             monitor: LinkMonitor::new(Duration::from_millis(settings.probe_timeout_ms)),
             is_steering: settings.steering,

@@ -44,7 +44,6 @@ impl Scheduler {
             pool.cancel_dispatch(job.dispatches[dispatch_index], now);
             kind = build_failure(FailureReason::InvalidOutput);
         }
-        job.keep_state_version(&mut kind);
         let awaited_since = job.dispatches[0].awaited_since;
         match &kind {
             response::Kind::Failure(failure) => {

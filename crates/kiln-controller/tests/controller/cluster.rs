@@ -22,6 +22,12 @@ use kiln_store::{JournalPair, MemoryDisk};
 use kiln_worker::Worker;
 use zerocopy::{FromZeros, IntoBytes};
 
+thread_local! {
+    /// A worker catches an agent's panic, so the agent cannot fail a test by itself.
+    static UNEXPECTED_STEPS: std::cell::RefCell<Vec<StepInput>> = Default::default();
+}
+
+/// Transfers a caller who presses "#". Any other step fails the test.
 struct SilentAgent;
 
 impl Agent for SilentAgent {
@@ -31,7 +37,10 @@ impl Agent for SilentAgent {
         Prompts::with_greeting("Hello and welcome.")
     }
 
-    fn build_reply(&self, _: &mut (), _: &StepInput) -> Reply {
+    fn build_reply(&self, _: &mut (), input: &StepInput) -> Reply {
+        if input.transcript != "#" {
+            UNEXPECTED_STEPS.with_borrow_mut(|steps| steps.push(input.clone()));
+        }
         Reply::new("One moment.").with_ending(kiln_protocol::dialogue::Ending::Transfer)
     }
 }
@@ -120,6 +129,16 @@ fn report_tool_load(controller: &mut Controller, now: Timestamp) {
         message.encode_to_vec().into(),
         now,
     );
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let steps = UNEXPECTED_STEPS.take();
+        assert!(
+            steps.is_empty() || std::thread::panicking(),
+            "unexpected steps: {steps:?}"
+        );
+    }
 }
 
 impl Cluster {

@@ -10,7 +10,8 @@ use super::{Merger, OVERLAP_FRAME_COUNT};
 use crate::Effect;
 
 /// The flags that say nothing about the caller's audio.
-const PLAYOUT_FLAGS: u8 = CallerFrame::PLAYOUT_LOSS | CallerFrame::PLAYOUT_LATE;
+const PLAYOUT_FLAGS: u8 =
+    CallerFrame::PLAYOUT_LOSS | CallerFrame::PLAYOUT_LATE | CallerFrame::PLAYOUT_REPORTED;
 
 impl Merger {
     /// Returns the position of a copy after the loss that its pending frames start with. A gateway

@@ -257,6 +257,7 @@ fn takeover_is_timed_from_the_resume_that_it_echoes() {
                     term: 2,
                     ..Default::default()
                 })),
+                ..Default::default()
             };
             history.records[3] = record;
         });

@@ -1,4 +1,4 @@
-//! Refusals and rejections that the end of the line overtakes.
+//! Words and rejections that the end of the line overtakes.
 
 use kiln_claims::api::{LedgerEvent, Operation};
 use kiln_protocol::dialogue::ActionStatus::{Refused, Rejected};
@@ -164,4 +164,62 @@ fn rejection_notifies_only_a_caller_who_has_not_heard_it() {
             );
         }
     }
+}
+
+/// Lists the transcripts that the agent's committed plans have answered.
+fn list_planned_transcripts(session: &Session) -> Vec<&str> {
+    let texts = session.iter_records().filter_map(|kind| match kind {
+        Kind::StepCommitted(step) if !step.is_abandoned() && step.consent.is_none() => {
+            Some(step.input.transcript.as_str())
+        }
+        _ => None,
+    });
+    texts.filter(|text| !text.is_empty()).collect()
+}
+
+#[test]
+fn last_words_reach_the_agent_once_whenever_the_caller_hangs_up() {
+    let start_in_flight = || {
+        let mut session = start_in_hold();
+        session.inject_fault(is_tool_response, 1, Delivery::Delay(8_000));
+        session.wait_until(Session::is_payout_released);
+        session
+    };
+    let start_accepting = || {
+        let mut session = start_call();
+        session.take_turn("listen");
+        session
+    };
+    for start_session in [start_in_flight, start_accepting] {
+        for delay_ms in (0..1_500).step_by(60) {
+            for crash_ms in [None, Some(20), Some(400), Some(900)] {
+                let mut session = start_session();
+                let earlier_count = list_planned_transcripts(&session).len();
+                session.say_sentence(REFUSAL);
+                session.send_silence(delay_ms);
+                hang_up(&mut session, crash_ms.unwrap_or(0));
+                if crash_ms.is_some() && session.host.close_reason.is_none() {
+                    session.host.take_over(false, true);
+                }
+                hang_up(&mut session, 20_000);
+                assert!(session.host.close_reason.is_some());
+                assert_eq!(
+                    list_planned_transcripts(&session)[earlier_count..],
+                    [REFUSAL],
+                    "{delay_ms} ms, {crash_ms:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn last_words_are_transcribed_even_if_they_start_no_step() {
+    let mut session = start_call();
+    session.say_sentence("note");
+    session.close_call(CloseReason::CallerHungUp);
+    assert!(session.iter_records().any(
+        |kind| matches!(kind, Kind::UtteranceFinalized(utterance) if utterance.words[0].text == "note")
+    ));
+    assert_eq!(list_planned_transcripts(&session), [""; 0]);
 }

@@ -6,6 +6,7 @@ mod closed_line;
 mod dialogue;
 mod missing_audio;
 mod playout_delay;
+mod playout_report;
 mod sweep;
 mod timers;
 
@@ -58,6 +59,7 @@ impl Agent for PayoutAgent {
             "first offer" | "second offer" => {
                 Reply::new("Paying.").with_action(payout.with_idempotency_key(&input.transcript))
             }
+            "listen" => Reply::new("Please go on.").accept_last_words(),
             "question" => Reply::new("Shall I pay 2400 pounds?"),
             "yes" if input.has_heard_before_turn("pay 2400 pounds") => {
                 Reply::new("One moment.").with_action(payout.with_hold())

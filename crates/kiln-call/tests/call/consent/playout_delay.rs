@@ -54,3 +54,18 @@ fn discarded_late_audio_voids_the_request_but_not_the_hold() {
     session.send_frame(ScriptFrame::Silence, flags, 0);
     assert_eq!(session.settle_call(), [Succeeded]);
 }
+
+#[test]
+fn key_that_precedes_the_echo_of_the_request_does_not_approve() {
+    for (flags, is_paid) in [(LATE, false), (0, true)] {
+        let mut session = start_call();
+        session.send_frames(ScriptFrame::Silence, CallerFrame::LOST, 60);
+        session.send_silence(3_000);
+        session.say_sentence("payout");
+        session.before_frame = Box::new(|_| LATE);
+        session.wait_for_words("press 1.");
+        session.before_frame = Box::new(|_| 0);
+        session.send_frame(ScriptFrame::Silence, flags, b'1');
+        assert_eq!(session.settle_call() == [Succeeded], is_paid);
+    }
+}

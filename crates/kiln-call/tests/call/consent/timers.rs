@@ -95,8 +95,7 @@ fn new_owner_sends_one_request_after_the_retry_limit() {
 }
 
 #[test]
-#[should_panic(expected = "takeovers postponed the retry limit")]
-fn known_issue_takeovers_do_not_postpone_the_retry_limit_of_an_action_sent_after_the_hang_up() {
+fn takeovers_do_not_postpone_the_retry_limit_of_an_action_sent_after_the_hang_up() {
     let mut session = start_with_failing_tool();
     session.host.archive.is_unavailable = true;
     session.send_silence(4_000);

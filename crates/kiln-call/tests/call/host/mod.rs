@@ -250,6 +250,7 @@ impl Host {
             frame_count: self.call.get_frame_count(),
             client_clock_us: self.context.client_clock_us,
             kind: Some(kind.clone()),
+            ..Default::default()
         });
         self.context.outputs.push(Output::Append {
             record,

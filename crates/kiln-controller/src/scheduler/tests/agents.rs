@@ -1,7 +1,7 @@
 //! Requests reach only the workers of their agent, in a version that can read their state.
 
-use kiln_protocol::dialogue::{AgentId, Plan, StepInput};
-use kiln_protocol::worker::{AgentDescription, ReplyWords};
+use kiln_protocol::dialogue::{AgentId, StepInput};
+use kiln_protocol::worker::AgentDescription;
 
 use super::*;
 
@@ -119,29 +119,33 @@ fn call_waits_for_its_version_to_restart_without_blocking_older_calls() {
 }
 
 #[test]
-fn rollback_serves_a_newer_call_after_a_delay_and_keeps_its_version() {
+fn older_worker_gets_no_request_however_long_the_version_is_absent() {
+    for stage in [Stage::Reasoning, Stage::Tool] {
+        let mut fixture = Fixture::new(stage, 0, SchedulerSettings::default());
+        fixture.connect_agent_worker(1, "booking", 1);
+        for _ in 0..3 {
+            assert_eq!(fixture.start_agent_request("booking", 2), None, "{stage:?}");
+            fixture.advance_time(35_000);
+            fixture.scheduler.remove_call(CALL_INDEX, fixture.now);
+        }
+        assert_eq!(fixture.start_agent_request("booking", 1), Some(1));
+        fixture.connect_agent_worker(3, "booking", 3);
+        assert_eq!(fixture.start_agent_request("booking", 2), Some(3));
+    }
+}
+
+#[test]
+fn status_has_the_newest_tool_version_of_each_agent() {
     let mut fixture = Fixture::new(Stage::Reasoning, 0, SchedulerSettings::default());
-    fixture.connect_agent_worker(0, "booking", 1);
-    assert_eq!(fixture.start_agent_request("booking", 2), None);
-    fixture.advance_time(30_000);
-    fixture.take_responses();
-    fixture.submit_agent_request("booking", 2);
-    let build_words = |version| {
-        let plan = Plan {
-            agent_version: Some(version),
-            ..Default::default()
-        };
-        response::Kind::Words(ReplyWords {
-            plan: Some(plan),
-            ..Default::default()
-        })
-    };
-    let received = fixture.take_request();
-    fixture.send_response(&received, build_words(1));
-    assert_eq!(
-        fixture.scheduler.poll_response().unwrap().response.kind,
-        Some(build_words(2))
-    );
+    fixture.connect_agent_worker(0, "survey", 1);
+    fixture.stage = Stage::Tool;
+    for version in 1..4 {
+        fixture.connect_agent_worker(version, "booking", version);
+    }
+    fixture.disconnect_worker(3);
+    let mut status = Default::default();
+    fixture.scheduler.add_to_status(&mut status);
+    assert_eq!(status.tool_versions, [("booking".into(), 2)].into());
 }
 
 #[test]
@@ -174,17 +178,4 @@ fn late_tool_request_counts_only_in_the_pool_of_its_agent() {
         });
         assert!(default_rate == 0.0 && agent_rate > 0.0);
     }
-}
-
-#[test]
-#[should_panic(expected = "an older worker received newer state without a rollback")]
-fn known_issue_long_outage_of_a_version_passes_for_a_rollback() {
-    let mut fixture = Fixture::new(Stage::Reasoning, 0, SchedulerSettings::default());
-    fixture.connect_agent_worker(1, "booking", 1);
-    fixture.submit_agent_request("booking", 2);
-    fixture.advance_time(35_000);
-    assert!(
-        fixture.start_agent_request("booking", 2).is_none(),
-        "an older worker received newer state without a rollback"
-    );
 }

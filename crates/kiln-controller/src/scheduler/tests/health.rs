@@ -18,7 +18,7 @@ fn run_requests(
             request::Kind::Tool(Default::default()),
             response::Kind::Tool(ToolResponse {
                 status: ToolStatus::Succeeded.into(),
-                body: "{}".into(),
+                ..Default::default()
             }),
         ),
         _ => (request::Kind::Tts(Default::default()), build_chunk(true)),
