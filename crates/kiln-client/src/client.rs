@@ -58,6 +58,8 @@ pub struct Client<Id> {
     gateway_report: Option<GatewayReport>,
     /// The log groups in which some live controller has a quorum.
     quorum_group_mask: u64,
+    /// The stages of which some live controller reaches a worker.
+    stage_mask: u32,
     /// How many more stalled calls may leave live controllers.
     trial_allowance: usize,
     last_trial_at: Timestamp,
@@ -87,6 +89,7 @@ impl<Id: Copy + Eq> Client<Id> {
             next_report_at: Timestamp::ZERO,
             gateway_report: None,
             quorum_group_mask: 0,
+            stage_mask: 0,
             trial_allowance: 0,
             last_trial_at: Timestamp::ZERO,
             backlog_ends_at: Timestamp::ZERO,

@@ -37,6 +37,7 @@ pub(crate) struct Connection<Id> {
     pub refused_callers: Vec<u32>,
     pub max_gateway_load: f32,
     pub quorum_group_mask: u64,
+    pub stage_mask: u32,
     /// The controller's last report, plus the calls sent to it since.
     pub load: Load,
     /// Whether an agent frame has been late since the last report. `None` without any frame.
@@ -67,6 +68,7 @@ impl<Id> Connection<Id> {
             refused_callers: Vec::new(),
             max_gateway_load: f32::INFINITY,
             quorum_group_mask: 0,
+            stage_mask: 0,
             load: Load::UNKNOWN,
             has_late_audio: None,
             report: None,

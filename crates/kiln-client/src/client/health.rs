@@ -106,14 +106,17 @@ impl<Id: Copy + Eq> Client<Id> {
         connection.is_draining = downlink.is_draining();
         connection.is_overloaded = downlink.is_overloaded();
         connection.quorum_group_mask = group_mask;
+        connection.stage_mask = downlink.stage_mask.unwrap_or(u32::MAX);
 
         let outbound_silence = Duration::from_micros(downlink.uplink_age_us());
         let sent_at = downlink.echoed_clock_us.map_or(now, Timestamp::from_micros);
         let delay = now - (sent_at + outbound_silence) + self.settings.playout_lead;
         let heartbeat = Heartbeat {
             outbound_silence,
-            // A controller is also at fault if it alone lacks the quorum of a log group.
-            is_late: delay > MAX_LINK_DELAY || self.quorum_group_mask & !group_mask != 0,
+            // A controller is also at fault if it alone lacks a stage or the quorum of a log group.
+            is_late: delay > MAX_LINK_DELAY
+                || self.quorum_group_mask & !group_mask != 0
+                || self.stage_mask & !connection.stage_mask != 0,
         };
         (self.monitor).record_heartbeat(now, connection_index, heartbeat);
     }
@@ -127,6 +130,8 @@ impl<Id: Copy + Eq> Client<Id> {
         self.next_report_at = now + REPORT_INTERVAL;
         self.quorum_group_mask = (self.iter_live_connections())
             .fold(0, |mask, connection| mask | connection.quorum_group_mask);
+        self.stage_mask =
+            (self.iter_live_connections()).fold(0, |mask, connection| mask | connection.stage_mask);
         let loads: Vec<(usize, Load)> = (self.connections.iter())
             .filter(|(index, _)| self.monitor.get_state(*index) != LinkState::Down)
             .map(|(index, connection)| (index, connection.load))

@@ -363,6 +363,8 @@ impl Controller {
             .then_some(true),
             lacks_quorum: (quorum_group_mask == 0).then_some(true),
             quorum_group_mask: Some(quorum_group_mask),
+            stage_mask: (!self.scheduler.has_every_stage())
+                .then(|| self.scheduler.compute_stage_mask()),
             ..Default::default()
         };
         for (_, client) in self

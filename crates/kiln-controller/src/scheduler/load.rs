@@ -14,9 +14,14 @@ const TTS_SATURATED_UTILIZATION: f64 = 1.02;
 
 impl Scheduler {
     pub fn has_every_stage(&self) -> bool {
-        self.pools[..Stage::ALL.len()]
-            .iter()
-            .all(|pool| pool.get_available_count() > 0)
+        self.compute_stage_mask() == u32::MAX
+    }
+
+    /// Returns a mask in which only the bits of the stages without an available worker are clear.
+    pub fn compute_stage_mask(&self) -> u32 {
+        (0..Stage::ALL.len())
+            .filter(|&index| self.pools[index].get_available_count() == 0)
+            .fold(u32::MAX, |mask, index| mask & !(1 << index))
     }
 
     /// Samples each pool. `is_established` takes a call index, and returns `None` once its caller has left.

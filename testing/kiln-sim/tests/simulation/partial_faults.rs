@@ -57,3 +57,13 @@ fn zone_of_slow_workers_is_avoided() {
     let get_count = run_fault(Protocol::Ingest, 4, Action::SlowLink, nodes);
     assert!(get_count("controller.slow_worker_penalties") >= 5);
 }
+
+#[test]
+fn calls_leave_a_controller_that_alone_lacks_a_stage() {
+    for stage in [Stage::Asr, Stage::Reasoning, Stage::Tts, Stage::Tool] {
+        let mut nodes = vec![NodeKind::Controller(0)];
+        nodes.extend((0..3).map(|zone| NodeKind::Worker(stage, zone)));
+        let get_count = run_fault(Protocol::Ingest, 6, Action::BlockLink, nodes);
+        assert!(get_count("controller.takeovers") > 0, "{stage:?}");
+    }
+}
