@@ -5,11 +5,10 @@ rang, and then reported 486. The caller's words in that time were not in the log
 
 **Cause.** The gateway treats a pending transfer as a hold, and discards audio and keys on hold.
 
-**Fix.** If it has discarded speech or a key of a call that the carrier did not hold, the gateway logs a loss when the
-transfer fails. The audio itself is still not logged: every reader of the log takes an `ON_HOLD` frame for one without
-audio.
+**Fix.** Unless the carrier holds the call, its audio is logged in the `ON_HOLD` frames, which enter no turn. If it had speech or a
+key, the gateway also logs a loss when the transfer fails, because the agent has not heard it. The first fix had only that loss.
 
-**Cost.** Ringback that the carrier sends without a hold also causes a gap.
+**Cost.** Ringback that the carrier sends without a hold is logged too, and causes a gap. The audio has no transcript.
 
-**Test.** `speech_during_a_failed_transfer_is_a_gap_unless_the_carrier_held_the_call`;
-`known_issue_speech_during_a_transfer_is_not_logged`.
+**Test.** `speech_during_a_transfer_is_logged_and_hold_music_is_not`, `transfer_has_one_hold_frame_for_each_20_ms_with_or_without_packets`,
+`speech_during_a_failed_transfer_is_a_gap_unless_the_carrier_held_the_call`.

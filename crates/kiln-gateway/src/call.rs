@@ -284,6 +284,15 @@ impl Call {
         self.update_playout(context);
     }
 
+    pub fn report_continuity(&mut self) {
+        if let Media::Rtp(session, _) = &mut self.media
+            && self.role.serves_caller()
+            && let Some(is_continuous) = session.poll_continuity_change()
+        {
+            self.notify_leg(LegEvent::ContinuityChanged(is_continuous));
+        }
+    }
+
     fn close(&mut self, now: Timestamp, context: &mut Context, reason: CloseReason) {
         if !self.is_open() {
             return;

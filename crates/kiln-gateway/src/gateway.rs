@@ -514,6 +514,7 @@ impl Gateway {
             } else if is_partitioned && !call.is_redundant() {
                 call.redirect_stream(now);
             }
+            call.report_continuity();
             call.check_stall(now, context);
         });
     }

@@ -108,6 +108,8 @@ pub enum LegEvent {
     OwnershipChanged(Option<Ownership>),
     /// For the owner: whether another gateway now has a redundant source.
     CopyChanged(bool),
+    /// Whether the carrier now sends RTP during silence too, which the next owner needs to know.
+    ContinuityChanged(bool),
     /// The state of the last `SaveState` is durable.
     StateSaved,
     /// Answer with `Close` and the same reason, or with `FailTransfer`.

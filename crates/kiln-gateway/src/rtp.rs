@@ -75,6 +75,8 @@ pub struct RtpParameters {
     pub(crate) is_established: bool,
     /// The carrier's stream began before this leg.
     pub(crate) is_adopted: bool,
+    /// The carrier has sent packets during silence too.
+    pub(crate) is_source_continuous: bool,
     /// Frames of silence fill the pauses in the agent's audio.
     pub(crate) sends_silence: bool,
 }
@@ -88,6 +90,7 @@ impl RtpParameters {
             remote_key: None,
             is_established,
             is_adopted,
+            is_source_continuous: false,
             sends_silence: false,
         }
     }

@@ -89,10 +89,6 @@ pub struct SipSettings {
     pub public_ip: Option<IpAddr>,
     /// The first and last UDP port for RTP and RTCP.
     pub rtp_ports: [u16; 2],
-    /// Lets calls share RTP ports, which saves gateway CPU (`journal/rtp-ports.md`). It is off because
-    /// the source address then selects the call. Turn it on only if the carrier sends each call from the
-    /// address in its SDP, and never changes that address in an answer.
-    pub share_rtp_ports: bool,
     /// Sends no RTP while the agent is silent, which saves gateway CPU (`journal/rtp-ports.md`). It is
     /// off because some carriers then stop sending or hang up. Turn it on for one that is known not to.
     pub suppress_silence: bool,
@@ -126,7 +122,6 @@ impl Default for SipSettings {
             allowed_networks: Vec::new(),
             public_ip: None,
             rtp_ports: [10_000, 19_999],
-            share_rtp_ports: false,
             suppress_silence: false,
             require_srtp: false,
             transfer_to: None,
@@ -141,7 +136,14 @@ impl Default for SipSettings {
 impl TwilioSettings {
     fn validate_account(&self, listeners: &Listeners) -> anyhow::Result<()> {
         let auth_token = self.read_auth_token()?;
+        let is_local = listeners
+            .twilio
+            .is_none_or(|address| address.ip().is_loopback());
         let Some(account_sid) = &self.account_sid else {
+            ensure!(
+                is_local,
+                "gateway.twilio.account_sid and public_url are required beyond loopback, so that a call can leave a frozen gateway"
+            );
             ensure!(
                 !self.redundant_stream,
                 "gateway.twilio.redundant_stream requires account_sid"
@@ -152,9 +154,6 @@ impl TwilioSettings {
             crate::twilio::is_sid(account_sid),
             "gateway.twilio.account_sid is {account_sid:?}: expected letters and digits"
         );
-        let is_local = listeners
-            .twilio
-            .is_none_or(|address| address.ip().is_loopback());
         ensure!(
             auth_token.is_some() && (is_local || self.public_url.is_some()),
             "gateway.twilio.account_sid requires auth_token_file and public_url"

@@ -8,6 +8,7 @@ mod dialog;
 mod framing;
 mod hosts;
 mod info;
+mod key_queue;
 mod limits;
 mod overload;
 mod recording;

@@ -10,6 +10,8 @@ pub(crate) const SAMPLE_DURATION: Duration = Duration::from_micros(125);
 /// A longer loss is logged as this many samples (5 s), which bounds the work for one packet.
 const MAX_GAP_SAMPLE_COUNT: usize = 40_000;
 const MAX_QUEUED_KEY_COUNT: usize = 32;
+/// How late a packet may be before a frame without audio takes its time.
+pub(crate) const JITTER_ALLOWANCE: Duration = Duration::from_millis(60);
 
 /// One frame, with the flags and key of a [`CallerFrame`].
 #[derive(Clone, Debug, PartialEq)]
@@ -46,15 +48,38 @@ pub(crate) struct Timeline {
     next_hold_frame_at: Option<Timestamp>,
     /// A packet has arrived in this hold, so a later loss hides none of the caller's speech.
     has_packet_on_hold: bool,
+    /// This hold logs the caller's audio, so its timer allows for jitter.
+    has_audio_on_hold: bool,
 }
 
 impl Timeline {
     /// Appends received μ-law samples.
-    pub fn push_audio(&mut self, mut samples: &[u8]) {
+    pub fn push_audio(&mut self, samples: &[u8]) {
         if self.is_on_hold() {
             self.has_packet_on_hold = true;
-            return;
+        } else {
+            self.append_samples(samples);
         }
+    }
+
+    /// Appends the caller's samples on hold. Their frames replace the timer's, and enter no turn.
+    pub fn push_audio_on_hold(&mut self, now: Timestamp, samples: &[u8]) {
+        (self.has_packet_on_hold, self.has_audio_on_hold) = (true, true);
+        let duration = SAMPLE_DURATION * samples.len() as u32;
+        self.next_hold_frame_at =
+            (self.next_hold_frame_at).map(|due_at| (due_at + duration).min(now + JITTER_ALLOWANCE));
+        self.append_samples(samples);
+    }
+
+    /// Appends silence until the next sample has index `offset` in its frame.
+    pub fn align_frame(&mut self, offset: usize) {
+        if !self.is_on_hold() {
+            let sample_count = (FRAME_BYTES + offset - self.partial_samples.len()) % FRAME_BYTES;
+            self.push_filler(sample_count, CallerFrame::SUPPRESSED);
+        }
+    }
+
+    fn append_samples(&mut self, mut samples: &[u8]) {
         while !samples.is_empty() {
             let (head, tail) =
                 samples.split_at(samples.len().min(FRAME_BYTES - self.partial_samples.len()));
@@ -148,7 +173,7 @@ impl Timeline {
         }
         self.flush_partial_frame();
         self.next_hold_frame_at = is_on_hold.then_some(now);
-        self.has_packet_on_hold = false;
+        (self.has_packet_on_hold, self.has_audio_on_hold) = (false, false);
         self.has_unconfirmed_silence |= is_on_hold;
     }
 
@@ -173,14 +198,20 @@ impl Timeline {
 
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.expire_playout_report(now);
-        if let Some(due_at) = self.next_hold_frame_at.filter(|due_at| *due_at <= now) {
+        if let Some(due_at) = self
+            .next_hold_frame_at
+            .filter(|_| self.poll_timeout() <= now)
+        {
+            self.flush_partial_frame();
             self.complete_frame(SILENCE, CallerFrame::ON_HOLD);
             self.next_hold_frame_at = Some(due_at + FRAME_DURATION);
         }
     }
 
     pub fn poll_timeout(&self) -> Timestamp {
-        self.next_hold_frame_at.unwrap_or(Timestamp::MAX)
+        self.next_hold_frame_at.map_or(Timestamp::MAX, |due_at| {
+            due_at + JITTER_ALLOWANCE * self.has_audio_on_hold.into()
+        })
     }
 
     pub fn prefetch_next_frame(&self) {
@@ -226,6 +257,9 @@ impl Timeline {
         let keypad = self.take_key(flags).unwrap_or(0);
         self.is_in_speech = kiln_audio::vad::is_speech(&audio);
         let mut flags = flags | self.playout_flags | std::mem::take(&mut self.pending_flags);
+        if self.has_audio_on_hold {
+            flags |= CallerFrame::ON_HOLD;
+        }
         if flags & (CallerFrame::LOST | CallerFrame::REVEALS_LOSS) == 0
             && self.playout_report_expires_at.take().is_some()
         {

@@ -52,7 +52,7 @@ pub struct CallerFrame {
     pub played_epoch: Epoch,
     /// The number of frames of `played_epoch` that the client had played.
     pub played_frame_count: u32,
-    /// The samples; [`SILENCE`] if the frame is lost, suppressed or on hold.
+    /// The samples; [`SILENCE`] if the frame is lost or suppressed, or the caller holds the call.
     pub audio: Audio,
 }
 

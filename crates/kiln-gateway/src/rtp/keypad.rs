@@ -8,6 +8,8 @@ use crate::timeline::Timeline;
 
 /// How long after the last sign of a press another method may report it.
 const MERGE_PERIOD: Duration = Duration::from_millis(500);
+/// The same if either method is `INFO`, which takes another path. It covers three retransmissions.
+const INFO_MERGE_PERIOD: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy)]
 pub(super) enum KeyMethod {
@@ -30,7 +32,7 @@ pub(super) struct Keypad {
 }
 
 impl Keypad {
-    const MAX_PRESS_COUNT: usize = 8;
+    const MAX_PRESS_COUNT: usize = 32;
 
     /// `overdue` is the audio that was due before the press and has not arrived.
     pub fn start_press(
@@ -42,9 +44,13 @@ impl Keypad {
         timeline: &mut Timeline,
     ) {
         let presses = &mut self.recent_presses;
-        presses.retain(|press| now - press.active_at <= MERGE_PERIOD);
-        let is_same_press =
-            |press: &&mut Press| press.key == key && press.methods & method as u8 == 0;
+        presses.retain(|press| now - press.active_at <= INFO_MERGE_PERIOD);
+        let is_same_press = |press: &&mut Press| {
+            let has_info = (press.methods | method as u8) & KeyMethod::Info as u8 != 0;
+            press.key == key
+                && press.methods & method as u8 == 0
+                && (has_info || now - press.active_at <= MERGE_PERIOD)
+        };
         if let Some(press) = presses.iter_mut().find(is_same_press) {
             (press.methods, press.active_at) = (press.methods | method as u8, now);
             return;

@@ -1,8 +1,7 @@
 //! The UDP ports of SIP calls.
 //!
 //! Each call has its own pair of ports, so no address that a carrier names or sends from can lead its
-//! packets to another call. With `sip.share_rtp_ports`, a packet's source address selects its call
-//! instead, and one `recvmmsg` serves many calls.
+//! packets to another call.
 
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
@@ -24,8 +23,6 @@ use crate::media::RtpPort;
 /// Tokens below this one belong to Twilio streams.
 pub(crate) const FIRST_PORT_TOKEN: usize = 1 << 30;
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
-/// The kernel's memory for about four seconds of one call's packets.
-const BUFFER_BYTES_PER_CALL: usize = 256 << 10;
 const BATCH_SIZE: usize = 32;
 /// The number of batches read from one socket before the others get their turn.
 const MAX_BATCHES_PER_READ: usize = 16;
@@ -44,8 +41,8 @@ const MIN_SPARE_PORT_COUNT: usize = 24;
 /// until the range is about 97% full.
 const MAX_BIND_ATTEMPT_COUNT: usize = 128;
 
-/// A local socket and a peer's address.
-type Route = (Token, SocketAddr);
+/// A local socket and a peer's IP address.
+type Route = (Token, IpAddr);
 
 /// An even RTP port and the RTCP port above it.
 pub(crate) struct Port {
@@ -72,42 +69,20 @@ impl RtpPort for Port {
 
 struct PortEntry {
     port: Rc<Port>,
-    usage: Usage,
-    /// The number of calls that the receive buffer can serve.
-    capacity: usize,
+    call_index: Option<usize>,
     /// The end of the observation period, or of the delay after the last call that owned the port.
     usable_at: Timestamp,
     /// When the port can take a call whose carrier address is not known yet.
     quiet_at: Timestamp,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Usage {
-    Owned { call_index: usize },
-    Shared { call_count: usize },
-}
-
-impl Usage {
-    const FREE: Self = Self::Shared { call_count: 0 };
-}
-
-struct Assignment {
-    port_index: usize,
-    routes: Vec<Route>,
-}
-
 pub(crate) struct PortPool {
     ip: IpAddr,
     range: [u16; 2],
     entries: Vec<PortEntry>,
-    shares_ports: bool,
-    /// The ports that have a call.
-    used_port_count: usize,
-    /// By call index.
-    assignments: FxHashMap<usize, Assignment>,
-    /// The call index of each route.
-    routes: FxHashMap<Route, usize>,
-    /// When each route without a call can be used again. Port 0 stands for any of an IP address.
+    /// The index in `entries`, by call index.
+    assignments: FxHashMap<usize, usize>,
+    /// When each route that has received packets without a call can be used again.
     blocked_routes: FxHashMap<Route, Timestamp>,
     next_expiry_at: Timestamp,
     headers: MultiHeaders<SockaddrStorage>,
@@ -119,11 +94,8 @@ impl PortPool {
         Self {
             ip,
             range: settings.rtp_ports,
-            shares_ports: settings.share_rtp_ports,
             entries: Vec::new(),
-            used_port_count: 0,
             assignments: FxHashMap::default(),
-            routes: FxHashMap::default(),
             blocked_routes: FxHashMap::default(),
             next_expiry_at: Timestamp::ZERO,
             headers: MultiHeaders::preallocate(BATCH_SIZE, None),
@@ -131,7 +103,7 @@ impl PortPool {
         }
     }
 
-    /// Returns the port for a call with `remote`, which is its current port if possible.
+    /// Returns the port for a call with `remote`, which keeps it until its end.
     /// After `WouldBlock`, a port may be available in [`PORT_OBSERVATION_PERIOD`].
     pub fn assign_port(
         &mut self,
@@ -140,40 +112,21 @@ impl PortPool {
         call_index: usize,
         remote: Option<&RemoteMedia>,
     ) -> io::Result<Rc<Port>> {
-        if let Some(assignment) = self.assignments.get(&call_index)
-            && let entry = &self.entries[assignment.port_index]
-            && entry.usage == (Usage::Owned { call_index })
-        {
-            return Ok(entry.port.clone());
+        if let Some(port_index) = self.assignments.get(&call_index) {
+            return Ok(self.entries[*port_index].port.clone());
         }
         if now >= self.next_expiry_at {
             self.next_expiry_at = now + ROUTE_REUSE_DELAY;
             self.blocked_routes.retain(|_, end| *end > now);
         }
-        let shared_remote =
-            remote.filter(|remote| self.shares_ports && !remote.rtp_address.ip().is_unspecified());
-        let current_index = self.release_port(now, call_index).filter(|index| {
-            shared_remote.is_some()
-                && list_routes(*index, remote).all(|route| !self.routes.contains_key(&route))
-        });
-        // Filling the lowest ports first makes the batches large.
-        let Some(port_index) = current_index.or_else(|| {
-            (0..self.entries.len())
-                .find(|index| self.is_available(now, *index, remote, shared_remote.is_some()))
-        }) else {
+        let Some(port_index) =
+            (0..self.entries.len()).find(|index| self.is_available(now, *index, remote))
+        else {
             self.open_port(now, registry)?;
             return Err(ErrorKind::WouldBlock.into());
         };
-        let routes: Vec<Route> = list_routes(port_index, shared_remote).collect();
-        self.routes
-            .extend(routes.iter().map(|route| (*route, call_index)));
-        self.assignments
-            .insert(call_index, Assignment { port_index, routes });
-        self.used_port_count += usize::from(self.entries[port_index].usage == Usage::FREE);
-        match &mut self.entries[port_index].usage {
-            Usage::Shared { call_count } if shared_remote.is_some() => *call_count += 1,
-            usage => *usage = Usage::Owned { call_index },
-        }
+        self.assignments.insert(call_index, port_index);
+        self.entries[port_index].call_index = Some(call_index);
         self.open_spare_ports(now, registry);
         Ok(self.entries[port_index].port.clone())
     }
@@ -183,42 +136,35 @@ impl PortPool {
         now: Timestamp,
         port_index: usize,
         remote: Option<&RemoteMedia>,
-        is_shared: bool,
     ) -> bool {
         let entry = &self.entries[port_index];
-        let is_free = |route: Route| {
-            !self.routes.contains_key(&route)
-                && self
-                    .blocked_routes
-                    .get(&route)
-                    .is_none_or(|end| *end <= now)
+        let is_free = |ip| {
+            (self.blocked_routes.get(&(get_tokens(port_index)[0], ip)))
+                .is_none_or(|end| *end <= now)
         };
-        match (entry.usage, remote) {
-            _ if now < entry.usable_at => false,
-            (Usage::Shared { call_count }, _) if is_shared => {
-                call_count < entry.capacity && list_routes(port_index, remote).all(is_free)
+        match remote {
+            _ if entry.call_index.is_some() || now < entry.usable_at => false,
+            Some(remote) if !remote.rtp_address.ip().is_unspecified() => {
+                remote.list_ips().all(is_free)
             }
-            (Usage::FREE, Some(remote)) if !remote.rtp_address.ip().is_unspecified() => {
-                (remote.list_ips()).all(|ip| is_free((get_tokens(port_index)[0], (ip, 0).into())))
-            }
-            (usage, _) => usage == Usage::FREE && entry.quiet_at <= now,
+            _ => entry.quiet_at <= now,
         }
     }
 
     /// Binds the spare ports, as far as the range allows.
     pub fn open_spare_ports(&mut self, now: Timestamp, registry: &Registry) {
-        while self.entries.len() < self.used_port_count + self.count_spare_ports()
+        while self.entries.len() < self.assignments.len() + self.count_spare_ports()
             && self.open_port(now, registry).is_ok()
         {}
     }
 
     /// Leaves the ports of a past peak to other gateways on the host. Calls fill the first entries.
     fn close_surplus_ports(&mut self, now: Timestamp) {
-        while self.entries.len() > self.used_port_count + 2 * self.count_spare_ports()
+        while self.entries.len() > self.assignments.len() + 2 * self.count_spare_ports()
             && self
                 .entries
                 .pop_if(|entry| {
-                    entry.usage == Usage::FREE
+                    entry.call_index.is_none()
                         && entry.usable_at + ROUTE_REUSE_DELAY <= now
                         && entry.quiet_at <= now
                 })
@@ -227,25 +173,16 @@ impl PortPool {
     }
 
     fn count_spare_ports(&self) -> usize {
-        self.used_port_count / 4 + MIN_SPARE_PORT_COUNT
+        self.assignments.len() / 4 + MIN_SPARE_PORT_COUNT
     }
 
-    /// Removes a call's routes, and returns the index of the port that it had.
-    pub fn release_port(&mut self, now: Timestamp, call_index: usize) -> Option<usize> {
+    pub fn release_port(&mut self, now: Timestamp, call_index: usize) {
         self.close_surplus_ports(now);
-        let assignment = self.assignments.remove(&call_index)?;
-        for route in assignment.routes {
-            self.routes.remove(&route);
-            self.blocked_routes.insert(route, now + ROUTE_REUSE_DELAY);
+        if let Some(port_index) = self.assignments.remove(&call_index) {
+            let entry = &mut self.entries[port_index];
+            entry.quiet_at = now + ROUTE_REUSE_DELAY;
+            (entry.call_index, entry.usable_at) = (None, entry.quiet_at);
         }
-        let entry = &mut self.entries[assignment.port_index];
-        entry.quiet_at = now + ROUTE_REUSE_DELAY;
-        match &mut entry.usage {
-            Usage::Shared { call_count } => *call_count -= 1,
-            Usage::Owned { .. } => (entry.usage, entry.usable_at) = (Usage::FREE, entry.quiet_at),
-        }
-        self.used_port_count -= usize::from(entry.usage == Usage::FREE);
-        Some(assignment.port_index)
     }
 
     /// Passes each waiting packet, with its call's index if it has one and its source, to `handle_packet`.
@@ -260,13 +197,9 @@ impl PortPool {
         let Some(entry) = self.entries.get_mut(socket_index / 2) else {
             return false;
         };
-        let (port, usage) = (&entry.port, entry.usage);
+        let (port, call_index) = (&entry.port, entry.call_index);
         // Preparing a header has a cost, and a call's own port seldom has more than one packet.
-        let mut batch_size = if matches!(usage, Usage::Owned { .. }) {
-            2
-        } else {
-            BATCH_SIZE
-        };
+        let mut batch_size = 2;
         let descriptor = [&port.rtp_socket, &port.rtcp_socket][socket_index % 2].as_raw_fd();
         for _ in 0..MAX_BATCHES_PER_READ {
             let mut slices = self
@@ -288,16 +221,11 @@ impl PortPool {
                 let Some(source) = message.address.as_ref().and_then(convert_address) else {
                     continue;
                 };
-                let call_index = match usage {
-                    Usage::Owned { call_index } => Some(call_index),
-                    Usage::Shared { .. } => self.routes.get(&(token, source)).copied(),
-                };
                 if call_index.is_none() {
                     entry.quiet_at = now + ROUTE_REUSE_DELAY;
                     if self.blocked_routes.len() < MAX_BLOCKED_ROUTE_COUNT {
-                        let sources = [source, (source.ip(), 0).into()];
                         self.blocked_routes
-                            .extend(sources.map(|source| ((token, source), entry.quiet_at)));
+                            .insert((token, source.ip()), entry.quiet_at);
                     }
                 }
                 let call_index =
@@ -335,18 +263,14 @@ impl PortPool {
             let [rtp_token, rtcp_token] = get_tokens(index);
             registry.register(&mut rtp_socket, rtp_token, Interest::READABLE)?;
             registry.register(&mut rtcp_socket, rtcp_token, Interest::READABLE)?;
-            // `net.core.rmem_max` caps the buffer, and so the number of calls on the port.
-            let socket = SockRef::from(&rtp_socket);
-            socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-            let capacity = socket.recv_buffer_size()?.div_ceil(BUFFER_BYTES_PER_CALL);
+            SockRef::from(&rtp_socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
             self.entries.push(PortEntry {
                 port: Rc::new(Port {
                     number,
                     rtp_socket,
                     rtcp_socket,
                 }),
-                usage: Usage::FREE,
-                capacity,
+                call_index: None,
                 usable_at: now + PORT_OBSERVATION_PERIOD,
                 quiet_at: now,
             });
@@ -361,14 +285,6 @@ impl PortPool {
 
 fn get_tokens(port_index: usize) -> [Token; 2] {
     [0, 1].map(|offset| Token(FIRST_PORT_TOKEN + 2 * port_index + offset))
-}
-
-fn list_routes(port_index: usize, remote: Option<&RemoteMedia>) -> impl Iterator<Item = Route> {
-    remote.into_iter().flat_map(move |remote| {
-        get_tokens(port_index)
-            .into_iter()
-            .zip([remote.rtp_address, remote.rtcp_address])
-    })
 }
 
 fn convert_address(address: &SockaddrStorage) -> Option<SocketAddr> {
@@ -387,8 +303,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn route_that_receives_packets_of_an_unknown_call_is_not_assigned() {
-        [false, true].into_iter().for_each(check_blocked_route);
+    fn each_call_has_its_own_port_and_sharing_cannot_be_configured() {
+        assert!(serde_json::from_str::<SipSettings>(r#"{"share_rtp_ports": true}"#).is_err());
+        let poll = Poll::new().unwrap();
+        let mut pool = PortPool::new([127, 0, 0, 1].into(), &SipSettings::default());
+        pool.open_spare_ports(Timestamp::ZERO, poll.registry());
+        let [first, second] = [0, 1].map(|call_index| {
+            let remote =
+                RemoteMedia::for_plain_audio(([127, 0, 0, 1], 4000 + call_index as u16).into());
+            let now = Timestamp::ZERO + PORT_OBSERVATION_PERIOD;
+            pool.assign_port(now, poll.registry(), call_index, Some(&remote))
+                .unwrap()
+        });
+        assert_ne!(first.number, second.number);
     }
 
     #[test]
@@ -425,16 +352,13 @@ mod tests {
         assert_eq!(pool.entries.len(), 2 * MIN_SPARE_PORT_COUNT + 1);
     }
 
-    fn check_blocked_route(share_rtp_ports: bool) {
+    #[test]
+    fn route_that_receives_packets_of_an_unknown_call_is_not_assigned() {
         let mut poll = Poll::new().unwrap();
         let carrier = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
         let address = carrier.local_addr().unwrap();
         let remote = RemoteMedia::for_plain_audio(address);
-        let settings = SipSettings {
-            share_rtp_ports,
-            ..Default::default()
-        };
-        let mut pool = PortPool::new(address.ip(), &settings);
+        let mut pool = PortPool::new(address.ip(), &SipSettings::default());
         pool.open_spare_ports(Timestamp::ZERO, poll.registry());
         let early_result = pool.assign_port(Timestamp::ZERO, poll.registry(), 0, Some(&remote));
         assert_eq!(early_result.err().unwrap().kind(), ErrorKind::WouldBlock);

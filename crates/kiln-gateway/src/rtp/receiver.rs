@@ -14,11 +14,9 @@ use super::reorder::{Continuity, ReorderBuffer};
 use super::tones::{MIN_BLOCK_COUNT, ToneDetector, ToneState};
 use super::{COMFORT_NOISE, PCMA, PCMU, UNORDERED_KEY};
 use crate::pacing::{AudioBudget, MAX_LEAD};
-use crate::timeline::{SAMPLE_DURATION, Timeline};
+use crate::timeline::{JITTER_ALLOWANCE, SAMPLE_DURATION, Timeline};
 
-/// How late a packet may be before its time is logged as suppressed silence.
-const JITTER_ALLOWANCE: Duration = Duration::from_millis(60);
-/// The same for the first frame of a silence that no comfort noise or event packet announced.
+/// How late a packet may be before it starts a silence that no comfort noise or event packet announced.
 /// The agent needs 200 ms of silence to end a turn, so this wait does not delay a reply.
 const UNANNOUNCED_SILENCE_DELAY: Duration = Duration::from_millis(200);
 /// The same directly after speech. A sender's detector keeps sending for a while after speech, so
@@ -65,6 +63,16 @@ impl RtpReceiver {
 
     pub fn is_source_continuous(&self) -> bool {
         self.depacketizer.is_source_continuous
+    }
+
+    /// Returns whether an absence of packets would now be a stall, and not silence.
+    pub fn is_silence_sent(&self) -> bool {
+        self.depacketizer.is_source_continuous && !self.depacketizer.is_silence_announced
+    }
+
+    /// Logs the time before the first packet as a stall, in which the caller may be speaking.
+    pub fn assume_stall(&mut self) {
+        self.depacketizer.may_stall_in_speech = true;
     }
 
     /// `is_established` starts the silence timer, which otherwise starts at the first packet.
@@ -176,12 +184,14 @@ impl RtpReceiver {
             self.handle_timeout(now, timeline);
         }
         timeline.set_hold(now, is_on_hold);
+        self.depacketizer.is_aligned = false;
         if std::mem::take(&mut self.depacketizer.has_discarded_input) {
             self.depacketizer.report_discarded_input(now, timeline);
         }
     }
 
-    /// `is_discarding_caller` means that the timeline is on hold although the carrier sends the caller's audio.
+    /// `is_discarding_caller` means that the timeline is on hold although the carrier sends the caller's audio,
+    /// which is logged but not recognized.
     pub fn set_discarding_caller(&mut self, is_discarding_caller: bool) {
         self.depacketizer.is_discarding_caller = is_discarding_caller;
     }
@@ -248,6 +258,8 @@ struct Depacketizer {
     event_payload_types: [Option<u8>; 2],
     /// The RTP timestamp after the last audio packet's samples.
     next_timestamp: Option<u32>,
+    /// The frames are cut as [`compute_frame_offset`] requires, for audio at `next_timestamp`.
+    is_aligned: bool,
     /// When the next audio packet is due.
     next_audio_at: Option<Timestamp>,
     /// When a packet or a sender report last showed that every loss is known.
@@ -265,11 +277,11 @@ struct Depacketizer {
     /// The samples received since the last speech or suppressed silence.
     quiet_sample_count: u32,
     is_source_continuous: bool,
-    /// A continuous source's last audio was speech, and no sender report has shown a pause since.
+    /// A continuous source's last audio was speech or went to another gateway, and no sender report has shown a pause since.
     may_stall_in_speech: bool,
     /// See [`RtpReceiver::set_discarding_caller`].
     is_discarding_caller: bool,
-    /// The current hold has discarded the caller's speech or key.
+    /// The current hold has kept the caller's speech or key from the agent.
     has_discarded_input: bool,
     /// A tone that is detected within this many blocks may have started at the previous gateway.
     handover_block_count: u8,
@@ -432,9 +444,13 @@ impl Depacketizer {
             .first_audio_timestamp
             .get_or_insert(packet.timestamp());
         let lost_count = lost_count + std::mem::take(&mut self.unlogged_loss_count);
+        self.is_aligned &= self.next_timestamp == Some(packet.timestamp());
         self.resolve_interval(now, packet, lost_count, timeline);
         self.record_excess(packet.timestamp());
         let payload = packet.payload();
+        if !std::mem::replace(&mut self.is_aligned, true) {
+            timeline.align_frame(compute_frame_offset(packet.timestamp(), payload.len()));
+        }
         for chunk in payload.chunks(FRAME_BYTES) {
             let samples = &mut [0; FRAME_BYTES][..chunk.len()];
             samples.copy_from_slice(chunk);
@@ -447,7 +463,11 @@ impl Depacketizer {
                 self.has_discarded_input |= is_speech(&audio);
             }
             self.replace_tones(now, samples, timeline);
-            timeline.push_audio(samples);
+            if self.is_discarding_caller {
+                timeline.push_audio_on_hold(now, samples);
+            } else {
+                timeline.push_audio(samples);
+            }
         }
         self.budget.record_samples(now, payload.len());
         self.next_timestamp = Some(packet.timestamp().wrapping_add(payload.len() as u32));
@@ -611,6 +631,17 @@ impl Depacketizer {
             due_at + first_delay.max(JITTER_ALLOWANCE + SAMPLE_DURATION * self.filled_sample_count)
         })
     }
+}
+
+/// Returns the index in its frame of a packet's first sample. It does not depend on earlier packets, so
+/// every gateway that receives a stream cuts equal frames. Packets of whole frames are never split.
+fn compute_frame_offset(timestamp: u32, sample_count: usize) -> usize {
+    let common_divisor = (1..=FRAME_BYTES)
+        .rfind(|divisor| {
+            FRAME_BYTES.is_multiple_of(*divisor) && sample_count.is_multiple_of(*divisor)
+        })
+        .expect("1 divides both");
+    timestamp as usize % FRAME_BYTES / common_divisor * common_divisor
 }
 
 #[cfg(test)]

@@ -52,6 +52,8 @@ pub(crate) struct RtpSession {
     parameters: RtpParameters,
     latch: SourceLatch,
     receiver: RtpReceiver,
+    /// The last result of [`Self::poll_continuity_change`].
+    is_reported_continuous: bool,
     decryptor: Option<Box<SrtpDecryptor>>,
     previous_media: Option<Box<PreviousMedia>>,
     sender: RtpSender,
@@ -85,6 +87,7 @@ impl RtpSession {
             },
             latch: SourceLatch::new(None),
             receiver: RtpReceiver::new(parameters.is_adopted),
+            is_reported_continuous: false,
             decryptor: None,
             previous_media: None,
             sender: RtpSender::new(
@@ -104,6 +107,9 @@ impl RtpSession {
             origin_unix_ms: unix_ms.saturating_sub(now.as_micros() / 1000),
             rng,
         };
+        if parameters.is_adopted && parameters.is_source_continuous {
+            session.receiver.assume_stall();
+        }
         session.reconfigure(now, parameters);
         session
     }
@@ -150,6 +156,15 @@ impl RtpSession {
     /// Returns whether the carrier is expected to send packets during silence too.
     pub fn expects_continuous_packets(&self) -> bool {
         self.receiver.is_source_continuous() && !self.is_on_hold()
+    }
+
+    /// Returns whether the carrier sends packets during silence, if that has changed.
+    pub fn poll_continuity_change(&mut self) -> Option<bool> {
+        let is_continuous = self.receiver.is_silence_sent();
+        // Hold music says nothing about the caller's own stream.
+        (!self.is_on_hold()
+            && std::mem::replace(&mut self.is_reported_continuous, is_continuous) != is_continuous)
+            .then_some(is_continuous)
     }
 
     /// Returns whether the carrier has yet to accept the re-INVITE of an adoption or a handover.

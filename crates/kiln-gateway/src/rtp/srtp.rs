@@ -1,10 +1,14 @@
 //! SRTP with keys from SDP security descriptions (RFC 4568).
 
+mod sequence_run;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use webrtc_srtp::context::Context;
 use webrtc_srtp::option::{srtcp_replay_protection, srtp_replay_protection};
 use webrtc_srtp::protection_profile::ProtectionProfile;
+
+use self::sequence_run::{PacketNumbers, SequenceRun};
 
 const MASTER_KEY_BYTES: usize = 16;
 const REPLAY_WINDOW: usize = 128;
@@ -70,53 +74,100 @@ impl SrtpKey {
 /// Authenticates and decrypts the carrier's packets.
 pub(super) struct SrtpDecryptor {
     key: SrtpKey,
-    context: Context,
-    /// The sources that have sent an authentic packet. Only they get state in `context`.
-    sources: Vec<u32>,
-    max_initial_rollover_count: u32,
+    rtcp_context: Context,
+    /// At most one for each SSRC, oldest first. Only an authentic packet starts a run.
+    open_runs: Vec<(SequenceRun, Context)>,
+    /// A packet within one of these is a replay.
+    closed_runs: Vec<SequenceRun>,
+    is_mid_stream: bool,
 }
 
 impl SrtpDecryptor {
-    const MAX_SOURCE_COUNT: usize = 64;
+    const MAX_OPEN_RUN_COUNT: usize = 8;
+    const MAX_CLOSED_RUN_COUNT: usize = 1024;
 
     pub fn new(key: SrtpKey, is_mid_stream: bool) -> Self {
         Self {
-            context: key.create_context(),
+            rtcp_context: key.create_context(),
             key,
-            sources: Vec::new(),
-            max_initial_rollover_count: if is_mid_stream {
-                MAX_ADOPTED_ROLLOVER_COUNT
-            } else {
-                // The packets before the first wrap of the sequence number may be lost.
-                1
-            },
+            open_runs: Vec::new(),
+            closed_runs: Vec::new(),
+            is_mid_stream,
         }
     }
 
     pub fn decrypt_rtp(&mut self, packet: &[u8]) -> Option<Bytes> {
-        let ssrc = read_u32(packet, 8)?;
-        if !self.sources.contains(&ssrc) {
-            if self.sources.len() == Self::MAX_SOURCE_COUNT {
+        let numbers = PacketNumbers {
+            sequence: read_u32(packet, 0)? as u16,
+            timestamp: read_u32(packet, 4)?,
+            ssrc: read_u32(packet, 8)?,
+        };
+        if self
+            .closed_runs
+            .iter()
+            .any(|run| run.contains_packet(numbers))
+        {
+            return None;
+        }
+        if let Some((run, context)) = self
+            .open_runs
+            .iter_mut()
+            .find(|(run, _)| run.ssrc == numbers.ssrc)
+        {
+            if let Ok(plaintext) = context.decrypt_rtp(packet) {
+                run.record_packet(numbers);
+                return Some(plaintext);
+            }
+            if run.contains_packet(numbers) {
                 return None;
             }
-            let mut trial_context = self.key.create_context();
-            let rollover_count = (0..=self.max_initial_rollover_count).find(|rollover_count| {
-                trial_context.set_roc(ssrc, *rollover_count);
-                trial_context.decrypt_rtp(packet).is_ok()
-            })?;
-            self.context.set_roc(ssrc, rollover_count);
-            self.sources.push(ssrc);
         }
-        self.context.decrypt_rtp(packet).ok()
+        self.start_run(packet, numbers)
+    }
+
+    /// Decrypts the first packet of a new source, or of one that has reset its sequence numbers.
+    fn start_run(&mut self, packet: &[u8], numbers: PacketNumbers) -> Option<Bytes> {
+        if self.closed_runs.len() == Self::MAX_CLOSED_RUN_COUNT {
+            return None;
+        }
+        let max_rollover_count = if self.is_mid_stream || !self.open_runs.is_empty() {
+            MAX_ADOPTED_ROLLOVER_COUNT
+        } else {
+            // The packets before the first wrap of the sequence number may be lost.
+            1
+        };
+        let mut context = self.key.create_context();
+        let plaintext = (0..=max_rollover_count).find_map(|rollover_count| {
+            context.set_roc(numbers.ssrc, rollover_count);
+            context.decrypt_rtp(packet).ok()
+        })?;
+        let run = SequenceRun::new(numbers, self.is_mid_stream && self.open_runs.is_empty());
+        let replaced_index = (self
+            .open_runs
+            .iter()
+            .position(|(run, _)| run.ssrc == numbers.ssrc))
+        .or((self.open_runs.len() == Self::MAX_OPEN_RUN_COUNT).then_some(0));
+        self.closed_runs
+            .extend(replaced_index.map(|index| self.open_runs.remove(index).0));
+        self.open_runs.push((run, context));
+        Some(plaintext)
+    }
+
+    fn iter_runs(&self) -> impl Iterator<Item = &SequenceRun> {
+        self.open_runs
+            .iter()
+            .map(|(run, _)| run)
+            .chain(&self.closed_runs)
     }
 
     pub fn decrypt_rtcp(&mut self, packet: &[u8]) -> Option<Bytes> {
-        if packet.len() < MIN_SRTCP_BYTES || !self.sources.contains(&read_u32(packet, 4)?) {
+        let ssrc = read_u32(packet, 4)?;
+        if packet.len() < MIN_SRTCP_BYTES || self.iter_runs().all(|run| run.ssrc != ssrc) {
             return None;
         }
         // The library skips authentication if the E flag is clear.
         let is_encrypted = packet[packet.len() - SRTCP_TRAILER_BYTES] & 0x80 != 0;
-        is_encrypted.then(|| self.context.decrypt_rtcp(packet).ok())?
+        is_encrypted.then(|| self.rtcp_context.decrypt_rtcp(packet).ok())?
     }
 }
 
@@ -146,6 +197,72 @@ mod tests {
         let mut decryptor = SrtpDecryptor::new(key, true);
         assert_eq!(decryptor.decrypt_rtp(&packet).unwrap(), RTP_PACKET[..]);
         assert_eq!(decryptor.decrypt_rtp(&packet), None);
+    }
+
+    /// Encrypts 300 consecutive packets with a new context.
+    fn encrypt_run(
+        key: &SrtpKey,
+        ssrc: u32,
+        first_sequence: u16,
+        first_timestamp: u32,
+    ) -> Vec<Bytes> {
+        let mut sender = key.create_context();
+        let packets = (0..300).map(|index| {
+            let mut packet = RTP_PACKET;
+            packet[2..4].copy_from_slice(&first_sequence.wrapping_add(index).to_be_bytes());
+            packet[4..8].copy_from_slice(
+                &first_timestamp
+                    .wrapping_add(160 * u32::from(index))
+                    .to_be_bytes(),
+            );
+            packet[8..12].copy_from_slice(&ssrc.to_be_bytes());
+            sender.encrypt_rtp(&packet).unwrap()
+        });
+        packets.collect()
+    }
+
+    fn count_decrypted(decryptor: &mut SrtpDecryptor, packets: &[Bytes]) -> usize {
+        packets
+            .iter()
+            .filter_map(|packet| decryptor.decrypt_rtp(packet))
+            .count()
+    }
+
+    #[test]
+    fn each_packet_is_decrypted_once_across_sequence_resets_and_new_sources() {
+        let key = SrtpKey::generate(CryptoSuite::Tag80);
+        let (mut decryptor, mut all_packets) = (SrtpDecryptor::new(key.clone(), false), Vec::new());
+        let resets = [
+            (7, 65_400, u32::MAX - 999),
+            (7, 10, 50_000),
+            (7, 10, 100_000),
+            (7, 40_000, 0),
+            (7, 1000, 0),
+        ];
+        for (ssrc, sequence, timestamp) in resets
+            .into_iter()
+            .chain((100..170).map(|ssrc| (ssrc, 0, 0)))
+        {
+            let packets = encrypt_run(&key, ssrc, sequence, timestamp);
+            assert_eq!(
+                count_decrypted(&mut decryptor, &packets),
+                300,
+                "ssrc {ssrc}, sequence {sequence}"
+            );
+            all_packets.extend(packets);
+            if ssrc == 7 || ssrc == 169 {
+                assert_eq!(count_decrypted(&mut decryptor, &all_packets), 0);
+            }
+        }
+    }
+
+    #[test]
+    fn packets_of_the_previous_gateway_do_not_pass_for_a_sequence_reset() {
+        let key = SrtpKey::generate(CryptoSuite::Tag80);
+        let packets = encrypt_run(&key, 7, 1000, 0);
+        let mut decryptor = SrtpDecryptor::new(key, true);
+        assert_eq!(count_decrypted(&mut decryptor, &packets[250..]), 50);
+        assert_eq!(count_decrypted(&mut decryptor, &packets[..100]), 0);
     }
 
     #[test]

@@ -24,6 +24,13 @@ pub(super) fn parse_dialog_key(request: &Request) -> Option<DialogKey> {
     Some((request.header_value("Call-ID")?, local_tag, remote_tag))
 }
 
+pub(super) fn read_sequence(request: &Request) -> u32 {
+    request
+        .cseq_header()
+        .and_then(|header| header.seq())
+        .unwrap_or(0)
+}
+
 #[derive(Clone, Deserialize, Serialize)]
 pub(super) struct Dialog {
     pub key: DialogKey,
@@ -32,7 +39,7 @@ pub(super) struct Dialog {
     remote_party: String,
     remote_target: String,
     route_set: Vec<String>,
-    remote_sequence: u32,
+    pub remote_sequence: u32,
 
     local_sequence: u32,
     /// The CSeq of our last INVITE, which is logged before it is sent.
@@ -102,12 +109,8 @@ impl Dialog {
         self.local_sequence += 1;
     }
 
-    /// Records the CSeq of `request`. Returns false if the request is out of order.
-    pub fn accept_sequence(&mut self, request: &Request) -> bool {
-        let sequence = request
-            .cseq_header()
-            .and_then(|header| header.seq())
-            .unwrap_or(0);
+    /// Records the CSeq of a request. Returns false if the request is out of order.
+    pub fn accept_sequence(&mut self, sequence: u32) -> bool {
         let is_in_order = sequence >= self.remote_sequence;
         self.remote_sequence = self.remote_sequence.max(sequence);
         is_in_order

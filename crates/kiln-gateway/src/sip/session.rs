@@ -22,7 +22,8 @@ pub(super) use self::answer::answer_call;
 use self::transfer::Transfer;
 use super::build_header;
 use super::client::exchange_request;
-use super::dialog::Dialog;
+use super::dialog::{Dialog, read_sequence};
+use super::key_queue::KeyQueue;
 use super::limits::PendingInvite;
 use super::sdp::Negotiation;
 use super::server::{DialogQueue, SipServer, send_capabilities, send_reply};
@@ -44,6 +45,9 @@ pub(crate) struct SessionState {
     /// The carrier has accepted a REFER and has not reported its outcome.
     #[serde(default)]
     has_pending_refer: bool,
+    /// The carrier sends RTP during silence too.
+    #[serde(default)]
+    is_source_continuous: bool,
 }
 
 pub(super) enum Input {
@@ -63,6 +67,7 @@ struct Session {
     leg: Leg,
     call_id: CallId,
     state: SessionState,
+    keys: KeyQueue,
     /// The TCP or TLS connection of the carrier's last request.
     connection: Option<SipConnection>,
     rtp_port: u16,
@@ -136,6 +141,7 @@ impl Session {
             queue,
             leg,
             call_id,
+            keys: KeyQueue::new(state.dialog.remote_sequence),
             connection: None,
             rtp_port: 0,
             is_adopted: false,
@@ -161,6 +167,10 @@ impl Session {
             tokio::select! {
                 Some(input) = self.queue.receiver.recv() => self.handle_input(input).await,
                 event = self.leg.next_event(), if self.phase.has_leg() => self.handle_leg_event(event).await,
+                () = wait_until(self.keys.deadline) => {
+                    let keys = self.keys.handle_timeout();
+                    self.press_keys(keys).await;
+                }
                 () = wait_until(self.reinvite_at) => self.send_reinvite().await,
                 () = wait_until(self.phase.get_transfer().map(|transfer| transfer.expires_at)) => self.finish_transfer(false).await,
                 () = wait_until(self.expires_at) => {
@@ -202,14 +212,21 @@ impl Session {
         if self.phase.is_terminated() {
             return send_reply(transaction, StatusCode::CallTransactionDoesNotExist, None);
         }
-        if !self.state.dialog.accept_sequence(&transaction.original) {
-            let request = &transaction.original;
-            if request.method == Method::Info && super::info::read_key(request).is_some() {
-                self.leg
-                    .send_command(Command::PressKey(UNORDERED_KEY))
-                    .await;
-            }
+        let request = &transaction.original;
+        let (sequence, is_info) = (read_sequence(request), request.method == Method::Info);
+        if !(self.state.dialog.accept_sequence(sequence)
+            || is_info && self.keys.is_awaited(sequence))
+        {
+            let has_key = is_info && super::info::read_key(request).is_some();
+            self.record_request(sequence, has_key.then_some(UNORDERED_KEY))
+                .await;
             return send_reply(transaction, StatusCode::ServerInternalError, None);
+        }
+        if !is_info {
+            // The keys that wait precede a hold or a hang-up.
+            self.record_request(sequence, None).await;
+            let keys = self.keys.flush_keys();
+            self.press_keys(keys).await;
         }
         if Protocol::from_connection(transaction.connection.as_ref()) == self.state.protocol {
             self.connection = transaction.connection.clone();
@@ -219,9 +236,8 @@ impl Session {
             Method::Notify => self.handle_notify(transaction).await,
             Method::PRack => send_reply(transaction, StatusCode::OK, None),
             Method::Info => {
-                if let Some(key) = super::info::answer_info(transaction) {
-                    self.leg.send_command(Command::PressKey(key)).await;
-                }
+                let key = super::info::answer_info(transaction);
+                self.record_request(sequence, key).await;
             }
             Method::Bye => {
                 // Some carriers complete a transfer with a BYE and no final NOTIFY.
@@ -240,6 +256,17 @@ impl Session {
         }
     }
 
+    async fn record_request(&mut self, sequence: u32, key: Option<u8>) {
+        let keys = self.keys.push_request(Instant::now(), sequence, key);
+        self.press_keys(keys).await;
+    }
+
+    async fn press_keys(&self, keys: Vec<u8>) {
+        for key in keys {
+            self.leg.send_command(Command::PressKey(key)).await;
+        }
+    }
+
     async fn handle_leg_event(&mut self, event: LegEvent) {
         match event {
             LegEvent::TransferRequested(reason) => self.start_transfer(reason).await,
@@ -248,6 +275,10 @@ impl Session {
             LegEvent::Ended(LegOutcome::Moved) => self.phase = Phase::Ended,
             LegEvent::Ended(outcome) => self.send_bye(outcome != LegOutcome::Completed),
             LegEvent::OwnershipChanged(ownership) => self.handle_ownership(ownership).await,
+            LegEvent::ContinuityChanged(is_continuous) => {
+                self.state.is_source_continuous = is_continuous;
+                self.save_state().await;
+            }
             LegEvent::Started(_) | LegEvent::CopyChanged(_) | LegEvent::StateSaved => {}
         }
     }

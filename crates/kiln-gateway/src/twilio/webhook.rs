@@ -283,10 +283,13 @@ impl Webhooks {
                     is_transferring = true;
                     leg.save_state(&CarrierState::TwilioTransfer(reason)).await;
                 }
-                LegEvent::StateSaved if is_transferring => {
+                LegEvent::StateSaved | LegEvent::ContinuityChanged(_) if is_transferring => {
                     leg.send_command(Command::Redirect).await
                 }
-                LegEvent::StateSaved | LegEvent::Started(_) | LegEvent::OwnershipChanged(_) => {}
+                LegEvent::StateSaved
+                | LegEvent::ContinuityChanged(_)
+                | LegEvent::Started(_)
+                | LegEvent::OwnershipChanged(_) => {}
                 LegEvent::CopyChanged(value) => _ = has_copy.send_replace(value),
                 LegEvent::Ended(_) => return,
             }

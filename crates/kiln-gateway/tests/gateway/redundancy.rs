@@ -205,3 +205,21 @@ fn redundant_stream_goes_to_another_gateway_and_is_restored() {
         [copy_url, &CALL_ID.to_string(), "copy"]
     );
 }
+
+#[test]
+fn twilio_listener_beyond_loopback_requires_the_rest_api() {
+    let token_file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&token_file, "token").unwrap();
+    let mut settings = kiln_gateway::Settings::default();
+    settings.twilio.auth_token_file = Some(token_file.path().into());
+    let listeners = kiln_gateway::Listeners {
+        twilio: Some(([192, 0, 2, 1], 8080).into()),
+        sip: None,
+        sip_tls: None,
+    };
+    let error = settings.validate(&listeners).unwrap_err();
+    assert!(error.to_string().contains("account_sid"), "{error}");
+    settings.twilio.account_sid = Some("AC1".to_owned());
+    settings.twilio.public_url = Some("https://voice.example.com".to_owned());
+    settings.validate(&listeners).unwrap();
+}

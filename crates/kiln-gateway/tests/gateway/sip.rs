@@ -736,52 +736,53 @@ fn slow_gateway_plays_again_after_a_rejected_handover_while_the_carrier_suppress
     assert_eq!(carrier.receive_rtp().0[12..], [9; 160]);
 }
 
-/// Sends the keys 1, 2 and 3 as `INFO` requests, of which the second overtakes the first.
-fn send_overtaken_key() -> (Cluster, Gateway) {
-    let mut cluster = Cluster::start();
+/// Sends the keys 1, 2 and 3 as `INFO` requests, of which the second overtakes the first. With
+/// `is_late`, the first follows only once the second is logged. Returns the logged keys.
+fn send_overtaken_key(cluster: &mut Cluster, is_late: bool) -> Vec<u8> {
     let gateway = cluster.start_gateway();
-    let (mut carrier, _) = start_call(&cluster, &gateway);
+    let (mut carrier, _) = start_call(cluster, &gateway);
     carrier.rewrite_message = |message| {
         message
             .replace("application/sdp", "application/dtmf")
             .into_bytes()
     };
-    for (previous_sequence, key, expected_status) in
-        [(2, "2", "200"), (1, "1", "500"), (3, "3", "200")]
+    for (previous_sequence, key, late_status) in [(2, "2", "200"), (1, "1", "500"), (3, "3", "200")]
     {
         carrier.sequence = previous_sequence;
-        let response = carrier.send_request("INFO", "", key);
-        assert!(response[8..].starts_with(expected_status), "{response}");
+        if is_late {
+            let response = carrier.send_request("INFO", "", key);
+            assert!(response[8..].starts_with(late_status), "{response}");
+            cluster
+                .wait_for_controller(|state| state.frames.iter().any(|frame| frame.keypad == b'2'));
+        } else {
+            carrier.sequence += 1;
+            carrier.write_request("INFO", "", key);
+        }
     }
     cluster.wait_for_controller(|state| state.frames.iter().any(|frame| frame.keypad == b'3'));
-    (cluster, gateway)
+    let controller = cluster.lock_controller();
+    let keys = controller.frames.iter().map(|frame| frame.keypad);
+    keys.filter(|key| *key != 0).collect()
 }
 
 #[test]
-#[should_panic(expected = "the overtaken key is missing")]
-fn known_issue_overtaken_info_key_is_not_logged() {
-    let (cluster, _gateway) = send_overtaken_key();
-    let mut keys = Vec::from_iter(
-        cluster
-            .lock_controller()
-            .frames
-            .iter()
-            .map(|frame| frame.keypad),
-    );
-    keys.retain(|key| *key != 0);
+fn overtaken_info_key_is_logged_in_order() {
+    let keys = send_overtaken_key(&mut Cluster::start(), false);
     assert_eq!(keys, b"123", "the overtaken key is missing");
 }
 
 #[test]
-fn overtaken_info_key_is_a_gap() {
-    let (cluster, _gateway) = send_overtaken_key();
-    cluster.wait_for_controller(|state| {
-        let frames = state.frames.iter();
+fn info_key_that_misses_the_reorder_timeout_is_a_gap() {
+    let mut cluster = Cluster::start();
+    assert_eq!(send_overtaken_key(&mut cluster, true), b"23");
+    let controller = cluster.lock_controller();
+    let frames = controller.frames.iter();
+    assert_eq!(
         frames
             .filter(|frame| frame.has_flag(CallerFrame::LOST))
-            .count()
-            == 30
-    });
+            .count(),
+        30
+    );
 }
 
 #[test]
@@ -807,6 +808,24 @@ fn multipart_answer_completes_an_adoption() {
     carrier.send_audio(parse_media_address(&reinvite), 1, 2);
     cluster.wait_for_controller(|state| state.list_audio() == [(0, 1), (1, 2)]);
     assert_eq!(cluster.lock_controller().close_reason, None);
+}
+
+#[test]
+fn adopter_of_a_continuous_stream_logs_missing_packets_as_loss() {
+    let mut cluster = Cluster::start();
+    let gateways = [(); 2].map(|()| cluster.start_gateway());
+    let (mut carrier, answer) = start_call(&cluster, &gateways[0]);
+    let previous_state = cluster.lock_controller().carrier_state.clone();
+    (1..60).for_each(|sequence| carrier.send_audio(parse_media_address(&answer), sequence, 0xFF));
+    cluster.wait_for_controller(|state| state.carrier_state != previous_state);
+    cluster
+        .lock_controller()
+        .request_adoption(&gateways[1].name);
+    carrier.answer_request("INVITE", "200 OK", &carrier.build_sdp("sendrecv"));
+    cluster.wait_for_controller(|state| state.frames.iter().any(|frame| frame.leg == 1));
+    let controller = cluster.lock_controller();
+    let first_frame = controller.frames.iter().find(|frame| frame.leg == 1);
+    assert_eq!(first_frame.unwrap().flags, CallerFrame::LOST);
 }
 
 /// Returns once a second gateway holds a call whose REFER the carrier accepted from the first.

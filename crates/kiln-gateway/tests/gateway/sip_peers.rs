@@ -147,24 +147,21 @@ fn offer_after_a_hold_has_telephone_events_and_their_offered_type_is_accepted() 
 
 #[test]
 fn invite_without_sdp_is_never_offered_the_port_of_another_call() {
-    for share_rtp_ports in [false, true] {
-        let mut cluster = Cluster::start();
-        cluster.settings.sip.share_rtp_ports = share_rtp_ports;
-        let gateway = cluster.start_gateway();
-        let (first_carrier, first_answer) = start_call(&cluster, &gateway);
-        let mut second_carrier = Carrier::new(gateway.sip_address);
-        second_carrier.sequence = 10;
-        let address = parse_media_address(&request_offer(
-            &mut second_carrier,
-            &first_carrier.build_sdp("sendrecv"),
-        ));
-        assert_ne!(address, parse_media_address(&first_answer));
-        // The controller records and plays to its newest call.
-        first_carrier.send_audio(address, 1, 2);
-        wait_for_sample(&cluster, 2);
-        cluster.lock_controller().play_frame([9; 160]);
-        assert_eq!(first_carrier.receive_rtp().1, address);
-    }
+    let mut cluster = Cluster::start();
+    let gateway = cluster.start_gateway();
+    let (first_carrier, first_answer) = start_call(&cluster, &gateway);
+    let mut second_carrier = Carrier::new(gateway.sip_address);
+    second_carrier.sequence = 10;
+    let address = parse_media_address(&request_offer(
+        &mut second_carrier,
+        &first_carrier.build_sdp("sendrecv"),
+    ));
+    assert_ne!(address, parse_media_address(&first_answer));
+    // The controller records and plays to its newest call.
+    first_carrier.send_audio(address, 1, 2);
+    wait_for_sample(&cluster, 2);
+    cluster.lock_controller().play_frame([9; 160]);
+    assert_eq!(first_carrier.receive_rtp().1, address);
 }
 
 #[test]

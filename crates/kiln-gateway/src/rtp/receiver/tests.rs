@@ -361,6 +361,25 @@ fn every_sample_keeps_its_position_for_any_packet_time_loss_and_reordering() {
         for index in (0..60).filter(|index| !indexes.contains(index)) {
             expected[index * packet_size..][..packet_size].fill(0xFF);
         }
+        // By its timestamps, this stream starts and ends in the middle of a frame.
+        let padding_count = 80 * usize::from(packet_size % 160 != 0 && first_timestamp % 160 >= 80);
+        let pad_samples = |sample| {
+            [
+                vec![sample; padding_count],
+                expected.clone(),
+                vec![sample; padding_count],
+            ]
+            .concat()
+        };
+        let expected_losses = Vec::from_iter(
+            pad_samples(0)
+                .chunks(160)
+                .map(|audio| audio.contains(&0xFF)),
+        );
+        let expected = pad_samples(0xFF);
+        if padding_count > 0 {
+            line.timeline.flush_partial_frame();
+        }
         let frames = line.take_frames();
         assert_eq!(
             frames
@@ -373,7 +392,8 @@ fn every_sample_keeps_its_position_for_any_packet_time_loss_and_reordering() {
         assert!(
             frames
                 .iter()
-                .all(|frame| (frame.flags == CallerFrame::LOST) == frame.audio.contains(&0xFF)),
+                .map(|frame| frame.flags == CallerFrame::LOST)
+                .eq(expected_losses),
             "seed {seed}"
         );
     }
@@ -910,14 +930,54 @@ fn known_issue_tone_that_starts_at_a_move_is_a_gap() {
 }
 
 #[test]
-#[should_panic(expected = "the adopter logged the stall as silence")]
-fn known_issue_stall_in_speech_is_silence_after_a_move() {
+fn stall_in_speech_is_a_loss_after_a_move() {
     let mut line = start_continuous_speech();
+    assert!(line.receiver.is_silence_sent());
     line.receiver = RtpReceiver::new(true);
+    line.receiver.assume_stall();
     line.receiver.configure(line.now, [None, None], true);
     line.advance_ms(8000);
     assert!(
         !line.take_summary().contains('.'),
         "the adopter logged the stall as silence"
     );
+}
+
+#[test]
+fn frames_do_not_depend_on_the_first_packet_received() {
+    let rng = &mut SmallRng::seed_from_u64(0);
+    let samples = Vec::from_iter((0..9600).map(|_| rng.random_range(0xF0..0xFF)));
+    for packet_size in [80, 160, 240, 320] {
+        for first_timestamp in [0, 37, 80, 1_000_111] {
+            let cuts = [0, 1, 2].map(|skipped_count| {
+                let mut line = Line::new();
+                for (index, payload) in samples.chunks(packet_size).enumerate().skip(skipped_count)
+                {
+                    let timestamp = first_timestamp + (index * packet_size) as u32;
+                    line.send_packet(PCMU, index as u16, timestamp, payload);
+                    line.advance_ms(packet_size as u64 / 8);
+                }
+                line.timeline.flush_partial_frame();
+                Vec::from_iter(line.take_frames().into_iter().map(|frame| frame.audio))
+            });
+            assert!(
+                cuts.iter().all(|frames| cuts[0].ends_with(&frames[1..])),
+                "packet_size {packet_size}"
+            );
+            let mut logged_samples = cuts[0].concat();
+            assert!(packet_size % 160 != 0 || logged_samples == samples);
+            logged_samples.retain(|sample| *sample != 0xFF);
+            assert_eq!(logged_samples, samples);
+        }
+    }
+}
+
+#[test]
+fn retransmitted_info_does_not_repeat_the_key_of_an_event() {
+    let mut line = Line::new();
+    line.send_press(b'5', 0, 0);
+    line.advance_ms(1500);
+    line.receiver
+        .handle_info_key(line.now, b'5', &mut line.timeline);
+    assert_eq!(line.take_keys(), "5");
 }

@@ -25,6 +25,7 @@ fn build_parameters() -> RtpParameters {
         remote_key: None,
         is_established: true,
         is_adopted: false,
+        is_source_continuous: false,
         sends_silence: true,
     }
 }
@@ -386,8 +387,7 @@ fn encrypted_stream_is_heard_if_its_packets_before_the_first_wrap_are_lost() {
 }
 
 #[test]
-#[should_panic(expected = "the packets after the reset were dropped")]
-fn known_issue_encrypted_stream_is_not_heard_after_a_sequence_reset() {
+fn encrypted_stream_is_heard_after_a_sequence_reset() {
     let key = SrtpKey::generate(CryptoSuite::Tag80);
     let mut call = TestCall::new(build_secure_parameters(&key));
     call.receive_encrypted(&mut key.create_context(), 1000, 1);
@@ -426,10 +426,34 @@ fn speech_during_a_failed_transfer_is_a_gap_unless_the_carrier_held_the_call() {
 }
 
 #[test]
-#[should_panic(expected = "the speech was discarded")]
-fn known_issue_speech_during_a_transfer_is_not_logged() {
+fn speech_during_a_transfer_is_logged_and_hold_music_is_not() {
     let samples = run_failed_transfer(false, 1).take_samples();
     assert_eq!(samples, [1; 10], "the speech was discarded");
+    assert_eq!(run_failed_transfer(true, 1).take_samples(), [0u8; 0]);
+}
+
+#[test]
+fn transfer_has_one_hold_frame_for_each_20_ms_with_or_without_packets() {
+    let mut call = TestCall::new(build_parameters());
+    call.run_frames(10, &[(NEGOTIATED, 1)]);
+    call.take_samples();
+    call.session.set_hold(call.now, true, &mut call.timeline);
+    for index in 0..200 {
+        call.run_frames(1, &[(NEGOTIATED, 2)][..usize::from(index % 100 < 50)]);
+        call.timeline.handle_timeout(call.now);
+    }
+    let frames = Vec::from_iter(call.timeline.drain_frames());
+    assert!(
+        frames
+            .iter()
+            .all(|frame| frame.flags & CallerFrame::ON_HOLD != 0)
+    );
+    assert!((195..=200).contains(&frames.len()), "{}", frames.len());
+    let talkspurts = frames.split(|frame| frame.audio[0] != 2).map(<[_]>::len);
+    assert_eq!(
+        Vec::from_iter(talkspurts.filter(|length| *length > 0)),
+        [50, 50]
+    );
 }
 
 #[test]

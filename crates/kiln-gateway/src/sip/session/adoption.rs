@@ -37,6 +37,9 @@ pub(in crate::sip) async fn adopt_call(
 
 impl Session {
     pub(super) async fn handle_ownership(&mut self, ownership: Option<Ownership>) {
+        // The requests in between may go to another gateway.
+        let keys = std::mem::take(&mut self.keys).flush_keys();
+        self.press_keys(keys).await;
         self.role = if ownership.is_some() {
             Role::Owner
         } else {

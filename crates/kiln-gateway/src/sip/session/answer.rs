@@ -117,6 +117,7 @@ fn parse_invite(
         protocol,
         timer: None,
         has_pending_refer: false,
+        is_source_continuous: false,
     };
     (state.apply_request(invite)).map_err(|(status, header)| (status, Some(header)))?;
     if let Some(call) = recorded_call {

@@ -208,6 +208,7 @@ impl Session {
             remote_key: negotiation.remote_key.clone(),
             is_established: self.is_established,
             is_adopted: self.is_adopted,
+            is_source_continuous: self.state.is_source_continuous,
             sends_silence: self.role != Role::Copy && !self.server.settings.suppress_silence,
         };
         let port = self.leg.configure_rtp(parameters).await;
@@ -236,11 +237,7 @@ impl Session {
             return self.close_call(CloseReason::Lost).await;
         }
         self.is_established = true;
-        let offered_port = self.rtp_port;
-        if self.configure_media().await && self.rtp_port != offered_port {
-            // Another call on the offered port has the answer's address.
-            self.reinvite_at = Some(Instant::now());
-        }
+        self.configure_media().await;
         self.save_state().await;
     }
 

@@ -46,6 +46,7 @@ fn parse_invite(bytes: &[u8]) -> Option<String> {
         protocol: Protocol::Udp,
         timer: None,
         has_pending_refer: false,
+        is_source_continuous: false,
     };
     state.apply_request(&invite).ok()?;
     state.negotiation.build_description(address, false);

@@ -1,0 +1,13 @@
+# A stall in speech became silence when the call moved
+
+**Found by** an independent test of the SIP gateway, by a model. RTP stopped for 8 s inside a sentence, the call moved, and the
+agent spoke over the caller in 3 of 3 runs.
+
+**Cause.** The new gateway did not know that the carrier sends its silence, and took the missing packets for suppressed silence.
+
+**Fix.** The logged dialog state says whether the carrier sends its silence. If it does, the time before an adopter's first
+packet is a loss, for up to 15 s. Doing that for every carrier would block the agent after each move on a trunk that suppresses silence.
+
+**Cost.** One more record of the dialog state in each such call.
+
+**Test.** `stall_in_speech_is_a_loss_after_a_move`, `adopter_of_a_continuous_stream_logs_missing_packets_as_loss`.
