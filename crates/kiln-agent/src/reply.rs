@@ -47,12 +47,19 @@ impl Reply {
         self
     }
 
-    /// From this step on, words that the end of the call leaves unanswered start a last step.
+    /// From this step on, words and results that the end of the call leaves unanswered start a last step.
     ///
-    /// That step has `Trigger::ActionResult`, perhaps without a result, and `has_gap`, because the
-    /// words may be a fragment. Its reply is discarded, and its actions run in the background.
+    /// That step has `Trigger::ActionResult`, perhaps without a result. Words have `has_gap`, because
+    /// they may be a fragment. Its reply is discarded, and its actions run in the background.
     pub fn accept_last_words(mut self) -> Self {
         self.plan.accepts_last_words = Some(true);
+        self
+    }
+
+    /// Until the next step, keeps an approved action whose release is not stored from being sent.
+    /// If the call ends first, the action is parked.
+    pub fn pause_release(mut self) -> Self {
+        self.plan.pauses_release = Some(true);
         self
     }
 

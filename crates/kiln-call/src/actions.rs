@@ -15,6 +15,8 @@ use crate::{CommittedAction, Context, Output, RequestBody, RequestId};
 
 const MIN_BACKOFF_MS: u32 = 200;
 const MAX_BACKOFF_MS: u32 = 8_000;
+/// A new owner retries for this long if only the wall clocks, which may differ, show that the retry limit has passed.
+const MIN_INHERITED_RETRY_TIME: Duration = Duration::from_secs(120);
 
 /// The kind of record that authorizes an action.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,8 +61,8 @@ struct Execution {
     /// The timeout of `request`, or without one, when to send it.
     deadline: Timestamp,
     failure_count: u32,
-    /// An earlier owner may have sent a request.
-    is_inherited: bool,
+    /// The time of the takeover, if an earlier owner may have sent a request.
+    inherited_at: Option<Timestamp>,
 }
 
 #[derive(Debug)]
@@ -170,7 +172,7 @@ impl Actions {
                     request: None,
                     deadline: now,
                     failure_count: 0,
-                    is_inherited: false,
+                    inherited_at: None,
                 };
                 pending.execution = Some(Box::new(execution));
             }
@@ -178,13 +180,13 @@ impl Actions {
     }
 
     /// Notes that an earlier owner has started every action that is running.
-    pub fn mark_inherited(&mut self) {
+    pub fn mark_inherited(&mut self, now: Timestamp) {
         for execution in self
             .pending
             .iter_mut()
             .flat_map(|pending| &mut pending.execution)
         {
-            execution.is_inherited = true;
+            execution.inherited_at = Some(now);
         }
     }
 
@@ -199,8 +201,7 @@ impl Actions {
             let Some(execution) = &mut pending.execution else {
                 continue;
             };
-            let retry_limit =
-                execution.start_time.earliest + to_duration(context.settings.action_retry_limit_ms);
+            let retry_limit = execution.compute_retry_deadline(context);
             while wakeup.has_passed(execution.deadline, context.now) {
                 if let Some(id) = execution.request {
                     context.outputs.push(Output::Abort(id));
@@ -246,7 +247,7 @@ impl Actions {
                 ToolStatus::Succeeded => ActionStatus::Succeeded,
                 ToolStatus::Rejected
                     if response.is_attempt_only()
-                        && (execution.failure_count > 0 || execution.is_inherited) =>
+                        && (execution.failure_count > 0 || execution.inherited_at.is_some()) =>
                 {
                     ActionStatus::Parked
                 }
@@ -277,6 +278,14 @@ impl PendingAction {
 }
 
 impl Execution {
+    fn compute_retry_deadline(&self, context: &Context) -> Timestamp {
+        let limit = to_duration(context.settings.action_retry_limit_ms);
+        (self.inherited_at.unwrap_or(Timestamp::ZERO) + MIN_INHERITED_RETRY_TIME).clamp(
+            self.start_time.earliest + limit,
+            self.start_time.latest + limit,
+        )
+    }
+
     fn schedule_retry(&mut self, call_id: CallId, context: &mut Context) {
         context.metrics.action_retries += 1;
         let backoff_ms = (MIN_BACKOFF_MS << self.failure_count.min(8)).min(MAX_BACKOFF_MS);

@@ -56,6 +56,8 @@ pub(crate) struct History {
     pub closing_actions: Vec<Action>,
     /// A plan has set `accepts_last_words`.
     pub accepts_last_words: bool,
+    /// That of the agent's last plan.
+    pub pauses_release: bool,
     pub reprompt_delay_ms: Option<u32>,
     /// The unfinished actions, and those with unreported results, that the caller does not wait for.
     background_ids: Vec<ActionId>,
@@ -328,6 +330,7 @@ impl History {
         }
         if commit.consent.is_none() || plan.consent.is_some() {
             self.closing_actions.clone_from(&plan.closing_actions);
+            self.pauses_release = plan.pauses_release();
         }
         self.accepts_last_words |= plan.accepts_last_words();
         self.reprompt_delay_ms = plan.reprompt_delay_ms;
@@ -368,9 +371,11 @@ impl History {
 
     /// Returns whether `results` has one that starts a step by itself.
     pub fn has_awaited_results(&self) -> bool {
-        self.results
-            .iter()
-            .any(|result| !self.background_ids.contains(&result.id))
+        self.iter_awaited_results().next().is_some()
+    }
+
+    pub fn iter_awaited_results(&self) -> impl Iterator<Item = &ActionResult> {
+        (self.results.iter()).filter(|result| !self.background_ids.contains(&result.id))
     }
 
     /// Returns whether `word` is the remainder of the last final word, which a stall interrupted.

@@ -221,17 +221,20 @@ fn find_audio_defect(evidence: &Evidence, answer: &Turn) -> Option<Defect> {
     is_audio_missing.then_some(Defect::MissingAudio)
 }
 
-/// Returns whether the question is playing although line loss has already voided any approval.
+/// Returns whether the question is playing although a loss has already voided any approval.
 pub fn is_question_void(evidence: &Evidence) -> bool {
     evidence.request.as_ref().is_some_and(|request| {
         let first_frame = request.terms_start_frame;
         let losses = (evidence.missing.iter())
             .filter(|(cause, frames)| *cause == MissingCause::Line && frames.end >= first_frame)
             .map(|(_, frames)| frames.start.max(first_frame)..frames.end);
+        let has_playout_loss = (evidence.missing.iter())
+            .any(|(cause, frames)| *cause == MissingCause::Playout && frames.end >= first_frame);
         request.terms_end_frame.is_some()
             && request.end_frame.is_none()
             && evidence.turns.is_empty()
-            && (exceeds_loss_limit(losses.clone(), MAX_LOST_FRAMES_WITH_KEY)
+            && (has_playout_loss
+                || exceeds_loss_limit(losses.clone(), MAX_LOST_FRAMES_WITH_KEY)
                 || may_hide_terms(request, losses))
     })
 }

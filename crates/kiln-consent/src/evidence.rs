@@ -167,6 +167,12 @@ impl Evidence {
             .is_some_and(|request| request.invites_key)
     }
 
+    /// Returns whether a key has followed the last request to confirm the hold's silence.
+    pub fn is_key_request_answered_by_key(&self) -> bool {
+        (self.key_request_turn_count)
+            .is_some_and(|count| self.turns[count..].iter().any(|turn| !turn.keys.is_empty()))
+    }
+
     /// Applies the next record of the call.
     pub fn apply_record(&mut self, record: &Record) {
         let frame = record.frame_count;

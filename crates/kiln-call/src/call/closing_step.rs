@@ -1,8 +1,8 @@
-//! Gives the agent the caller's words that no step received before the line closed.
+//! Gives the agent the caller's words and the results that no step received before the line closed.
 //!
 //! The step's reply is discarded, and its actions run in the background.
 
-use kiln_protocol::dialogue::{Ending, Plan, StepInput};
+use kiln_protocol::dialogue::{ActionStatus, Ending, Plan, StepInput};
 use kiln_protocol::record::{StepCommitted, Word, record::Kind};
 use kiln_protocol::{Message, Timestamp};
 
@@ -49,6 +49,9 @@ impl Call {
     /// Runs the closing step if one is due. Returns whether the call must wait for it.
     pub(super) fn advance_closing_step(&mut self, context: &mut Context) -> bool {
         if self.closing_step.is_none() && !self.consents.has_agent_finished {
+            if self.history.accepts_last_words && self.actions.has_foreground_request() {
+                return true;
+            }
             let Some(input) = self.build_closing_input() else {
                 return false;
             };
@@ -107,8 +110,14 @@ impl Call {
         input.transcript =
             Vec::from_iter(refusal_words.chain(unplanned_words).chain(open_words)).join(" ");
         // The line's end may have cut the turn short.
-        input.has_gap = !has_refusal;
-        (has_refusal || !input.transcript.is_empty()).then_some(input)
+        let has_words = !input.transcript.is_empty();
+        input.has_gap = has_words && !has_refusal;
+        // The agent may have kept earlier words until this result.
+        let has_tool_result = self.history.accepts_last_words
+            && self.history.iter_awaited_results().any(|result| {
+                result.spoken_text.is_none() && result.status() != ActionStatus::Withdrawn
+            });
+        (has_refusal || has_words || has_tool_result).then_some(input)
     }
 
     /// Commits `plan` if it answers the closing step's request.

@@ -189,11 +189,13 @@ impl Call {
         self.phase.is_line_closed() && self.recognizer.is_idle()
     }
 
-    /// Returns whether the caller has words, or a sound that may be words, that no plan has answered.
+    /// Returns whether the caller has words, or a sound that may be words, that no plan has answered,
+    /// or the agent is asking what they meant.
     fn may_object(&self) -> bool {
         !self.recognizer.is_caller_silent()
             || self.history.iter_turn_utterances().next().is_some()
             || self.history.has_unplanned_turn()
+            || self.history.pauses_release
     }
 
     pub(super) fn decide_consent(&self, consent: &PendingConsent, context: &Context) -> Verdict {

@@ -175,11 +175,14 @@ impl Call {
             .consents
             .speech
             .limit_requests(kind, consent.action.business_key());
-        let invites_key = consent.evidence.invites_key()
-            || self
-                .consents
-                .losses
-                .is_line_unreliable(self.line.frame_count);
+        let invites_key = match kind {
+            // A key that arrives by signalling confirms no silence, and speech does.
+            ConsentStepKind::KeyRequest => !consent.evidence.is_key_request_answered_by_key(),
+            _ => {
+                consent.evidence.invites_key()
+                    || (self.consents.losses).is_line_unreliable(self.line.frame_count)
+            }
+        };
         let mut reply = TemplateReply::new(consent.id, script, kind, invites_key);
         // Only the announcement commits an answer without a new request.
         let is_announced = consent.evidence.get_turns().len()

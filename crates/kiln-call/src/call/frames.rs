@@ -126,6 +126,10 @@ impl Call {
         if has_event {
             if was_on_hold != self.line.is_on_hold {
                 self.silence.counted_from = context.now;
+                // The signalling of a hold may lag its audio, in both directions.
+                if self.line.is_on_hold {
+                    self.record_playout_loss();
+                }
             }
             self.handle_line_event(starts_sound, frame.keypad, gap, context);
         }

@@ -128,16 +128,23 @@ impl Call {
         if log.has_open_source {
             call.log_open_until = Timestamp::MAX;
         }
+        let is_line_open =
+            !(log.records.iter()).any(|record| matches!(record.kind, Some(Kind::LineClosed(_))));
         for record in log.records {
             call.apply_record(record, context);
-            let time = log.estimate_record_time(record, call.phase.is_line_closed(), context.now);
+            let mut time =
+                log.estimate_record_time(record, call.phase.is_line_closed(), context.now);
+            // Frames cover the whole time of an open line, and do not depend on wall clocks.
+            if is_line_open {
+                time.earliest = time.latest;
+            }
             call.consents.restore_storing_time(time.latest);
             call.silence.restore_fillers(record, time.latest, context);
             if let Some(receipt) = record.kind.as_ref().and_then(Receipt::for_record) {
                 call.apply_durable_record(receipt, time, context);
             }
         }
-        call.actions.mark_inherited();
+        call.actions.mark_inherited(context.now);
         call.silence.forget_old_fillers(context.now, context);
         call.requester.turn = call.history.last_step.turn;
         call.needs_takeover_epoch = true;

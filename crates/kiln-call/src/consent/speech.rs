@@ -29,7 +29,8 @@ impl TemplateReply {
             }
             ConsentStepKind::Announcement => script.render(Template::Announcement),
             ConsentStepKind::Acknowledgement => script.render(Template::Acknowledgement),
-            ConsentStepKind::KeyRequest => script.render(Template::KeyQuestion),
+            ConsentStepKind::KeyRequest if invites_key => script.render(Template::KeyQuestion),
+            ConsentStepKind::KeyRequest => script.render(Template::Question),
             ConsentStepKind::Transfer => script.render(Template::Transfer),
         };
         Self { text, step }

@@ -112,15 +112,22 @@ impl Pool {
                 job.find_dispatch(index).is_some() || !is_eligible(&self.workers[index])
             })
         };
-        let has_failed = |worker: &Worker| job.budget.last_worker == Some(worker.connection);
+        let has_failed = self.build_retry_filter(job);
         // A call stays with its version while that has room, so that the first new worker is not swamped.
         choose_if(&|worker| {
             worker.agent_version == version && worker.has_spare_slots() && !has_failed(worker)
         })
-        // Nothing migrates a tool's arguments, so load alone does not move them to a newer version.
+        // Nothing migrates a tool's arguments, so neither load nor an unknown outcome moves them to a newer version.
         .or_else(|| {
             choose_if(&|worker| {
                 job.stage == Stage::Tool && worker.agent_version == version && !has_failed(worker)
+            })
+        })
+        .or_else(|| {
+            choose_if(&|worker| {
+                job.stage == Stage::Tool
+                    && worker.agent_version == version
+                    && !job.budget.has_failures()
             })
         })
         .or_else(|| choose_if(&|worker| worker.agent_version >= version && !has_failed(worker)))

@@ -256,6 +256,7 @@ impl Scheduler {
         {
             return pool.choose_versioned_worker(job, version, now);
         }
+        let has_failed = pool.build_retry_filter(job);
         let owes_transcript = |index| {
             job.stage == Stage::Asr
                 && (self.jobs_by_call[&job.call_index].iter())
@@ -272,7 +273,7 @@ impl Scheduler {
                 || owes_transcript(index)
                 // It gives no result, so it would only block the probe of a recovering worker.
                 || (job.is_background() && pool.workers[index].trusted_count == 1)
-                || job.budget.last_worker == Some(pool.workers[index].connection)
+                || has_failed(&pool.workers[index])
         })
         .or_else(|| pool.choose_worker(now, has_copy))
     }

@@ -9,7 +9,7 @@ use kiln_protocol::node::{Histogram, Stage};
 use kiln_protocol::worker::ToWorker;
 use slab::Slab;
 
-use super::job::Dispatch;
+use super::job::{Dispatch, Job};
 use super::latency::LatencyWindow;
 use super::worker::Worker;
 use crate::output::OutputQueue;
@@ -173,6 +173,25 @@ impl Pool {
         due_indexes
             .chain(self.ranking.iter().map(|(_, index)| *index))
             .find(|index| !is_excluded(*index))
+    }
+
+    /// Returns a test for the workers that the retry `job` should avoid: the one that has just failed it,
+    /// and for a tool, the rest of this zone, which shares its route to the external system.
+    pub fn build_retry_filter(&self, job: &Job) -> impl Fn(&Worker) -> bool {
+        let last_worker = job.budget.last_worker;
+        let mut workers = self.workers.iter().map(|(_, worker)| worker);
+        let avoids_zone = self.stage == Stage::Tool
+            && (workers.clone())
+                .find(|worker| Some(worker.connection) == last_worker && worker.is_local)
+                .is_some_and(|failed| {
+                    workers.any(|worker| {
+                        !worker.is_local
+                            && worker.is_available()
+                            && !worker.is_avoided()
+                            && worker.agent_version == failed.agent_version
+                    })
+                });
+        move |worker| Some(worker.connection) == last_worker || (avoids_zone && worker.is_local)
     }
 
     pub fn cancel_dispatch(&mut self, dispatch: Dispatch, now: Timestamp) {

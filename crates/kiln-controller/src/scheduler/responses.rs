@@ -45,15 +45,18 @@ impl Scheduler {
             kind = build_failure(FailureReason::InvalidOutput);
         }
         let awaited_since = job.dispatches[0].awaited_since;
+        let connection = pool.workers[worker_index].connection;
+        let is_retry =
+            matches!(&kind, response::Kind::Tool(tool) if tool.status() == ToolStatus::Retry);
         match &kind {
             response::Kind::Failure(failure) => {
                 return self.handle_failure(job_index, worker_index, failure.reason(), now);
             }
             response::Kind::Transcript(transcript) if !transcript.is_final => {}
-            _ if job.is_background() => {}
-            response::Kind::Tool(tool) if tool.status() == ToolStatus::Retry => {
-                pool.record_result(worker_index, true, now)
-            }
+            // A late response of a background request may only show that its tool queued it.
+            _ if job.is_background()
+                && now - job.started_at >= pool.latency.get_late_threshold() => {}
+            _ if job.is_background() || is_retry => pool.record_result(worker_index, is_retry, now),
             _ => {
                 pool.record_wait(&mut job.dispatches[dispatch_index], true, now);
                 let sent_at =
@@ -73,6 +76,10 @@ impl Scheduler {
         {
             self.failure_budgets
                 .remove(&self.jobs[job_index].get_budget_key());
+        }
+        if is_retry {
+            let key = self.jobs[job_index].get_budget_key();
+            self.failure_budgets.entry(key).or_default().last_worker = Some(connection);
         }
         self.push_response(job_index, kind);
         if is_finished {

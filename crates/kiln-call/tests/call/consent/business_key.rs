@@ -312,3 +312,19 @@ fn approval_beside_an_unfinished_release_follows_its_outcome() {
         assert_eq!(redial.close_call(CloseReason::CallerHungUp), expected);
     }
 }
+
+#[test]
+fn paused_release_waits_for_the_next_plan_and_is_parked_at_a_hang_up() {
+    for (answer, expected) in [(Some("hello"), Succeeded), (None, Parked)] {
+        let mut session = start_in_hold();
+        session.host.archive.is_unavailable = true;
+        session.wait_for_words("Anything else?");
+        session.take_turn("i spoke too soon");
+        session.host.archive.is_unavailable = false;
+        session.host.take_over(true, false);
+        session.send_silence(4_000);
+        assert!(!session.is_payout_released());
+        answer.map(|text| session.take_turn(text));
+        assert_eq!(session.settle_call(), [Delayed, expected]);
+    }
+}

@@ -223,3 +223,21 @@ fn last_words_are_transcribed_even_if_they_start_no_step() {
     ));
     assert_eq!(list_planned_transcripts(&session), [""; 0]);
 }
+
+#[test]
+fn result_after_the_hang_up_reaches_an_agent_that_accepts_last_words() {
+    for (first_turn, expected_count) in [("listen", 1), ("hello", 0)] {
+        let mut session = start_call();
+        session.take_turn(first_turn);
+        session.inject_fault(is_tool_response, 1, Delivery::Delay(25_000));
+        session.take_turn("lookup");
+        hang_up(&mut session, 30_000);
+        assert!(session.host.close_reason.is_some());
+        let results = session.iter_records().flat_map(|kind| match kind {
+            Kind::StepCommitted(step) => &step.input.results[..],
+            _ => &[],
+        });
+        let successes = results.filter(|result| result.status() == ActionStatus::Succeeded);
+        assert_eq!(successes.count(), expected_count);
+    }
+}

@@ -302,3 +302,53 @@ fn loss_in_both_directions_that_hides_the_amount_repeats_the_request() {
         assert_eq!(offer_count, expected_count, "{loss_ms} ms");
     }
 }
+
+#[test]
+fn carrier_hold_repeats_the_request_once_the_terms_have_begun() {
+    for (last_words, expected_count) in
+        [("stay", 1), ("offer is", 2), ("approve?", 2), ("Paying", 2)]
+    {
+        let mut session = start_call();
+        session.say_sentence("payout");
+        let start = session.get_time();
+        if last_words == "Paying" {
+            session.listen_to_reply();
+            session.say_sentence("yes");
+        }
+        session.wait_for_words(last_words);
+        session.send_frames(Silence, CallerFrame::ON_HOLD, 4_000);
+        if last_words == "approve?" {
+            session.say_sentence("go ahead");
+        }
+        session.wait_for_words("approve?");
+        assert!(!session.is_payout_released());
+        let offer_count = session.get_heard_text(start).matches("offer is").count();
+        assert_eq!(offer_count, expected_count, "{last_words}");
+        session.send_silence(400);
+        session.say_sentence("yes");
+        assert_eq!(session.settle_call(), [Succeeded], "{last_words}");
+    }
+}
+
+#[test]
+fn key_that_confirms_no_silence_is_followed_by_a_spoken_question() {
+    for (flags, expected) in [
+        (CallerFrame::CONFIRMS_SILENCE, Succeeded),
+        (CallerFrame::REVEALS_LOSS, Parked),
+    ] {
+        let mut session = start_in_hold();
+        session.before_frame = Box::new(|_| CallerFrame::SUPPRESSED);
+        session.wait_for_words("To approve, press 1.");
+        session.send_frame(Silence, 0, b'1');
+        session.wait_for_words("Do you approve?");
+        session.send_silence(400);
+        assert!(!session.is_payout_released());
+        session.before_frame = Box::new(|_| 0);
+        session.send_frame(Silence, flags, 0);
+        session.say_sentence("yes");
+        // The sender's hangover.
+        session.send_silence(200);
+        session.send_frames(Silence, CallerFrame::SUPPRESSED, 2_000);
+        assert_eq!(session.close_call(CloseReason::CallerHungUp), [expected]);
+    }
+}

@@ -60,6 +60,8 @@ impl Agent for PayoutAgent {
                 Reply::new("Paying.").with_action(payout.with_idempotency_key(&input.transcript))
             }
             "listen" => Reply::new("Please go on.").accept_last_words(),
+            "lookup" => Reply::new("One moment.").with_action(build_action("test_lookup")),
+            "i spoke too soon" => Reply::new("Do you still want it?").pause_release(),
             "question" => Reply::new("Shall I pay 2400 pounds?"),
             "yes" if input.has_heard_before_turn("pay 2400 pounds") => {
                 Reply::new("One moment.").with_action(payout.with_hold())

@@ -108,3 +108,22 @@ fn takeovers_do_not_postpone_the_retry_limit_of_an_action_sent_after_the_hang_up
         "takeovers postponed the retry limit"
     );
 }
+
+#[test]
+fn wall_clock_of_a_new_owner_does_not_park_an_action_at_its_first_failure() {
+    for (is_line_closed, duration_s) in [(false, 200), (true, 100)] {
+        let mut session = start_with_failing_tool();
+        session.wait_until(Session::is_payout_released);
+        let host = &mut session.host;
+        if is_line_closed {
+            host.call
+                .handle_close(CloseReason::CallerHungUp, &mut host.context);
+        }
+        host.context.settings.action_retry_limit_ms = 300_000;
+        // The host derives the call's age from this clock.
+        host.context.now += Duration::from_secs(1_000);
+        host.take_over(true, true);
+        host.run_until(host.context.now + Duration::from_secs(duration_s));
+        assert!(!has_status(&session, Parked), "{is_line_closed}");
+    }
+}

@@ -179,3 +179,19 @@ fn late_tool_request_counts_only_in_the_pool_of_its_agent() {
         assert!(default_rate == 0.0 && agent_rate > 0.0);
     }
 }
+
+#[test]
+fn tool_retry_changes_its_worker_but_not_its_version() {
+    let mut fixture = Fixture::new(Stage::Tool, 0, SchedulerSettings::default());
+    for (worker, version) in [(0, 1), (1, 2), (REMOTE_WORKER, 1)] {
+        fixture.connect_agent_worker(worker, "default", version);
+    }
+    let retry_request =
+        |fixture: &mut Fixture| super::health::retry_background_request(fixture, 1, 30_000);
+    assert_eq!(
+        [(); 2].map(|()| retry_request(&mut fixture)),
+        [0, REMOTE_WORKER]
+    );
+    fixture.disconnect_worker(REMOTE_WORKER);
+    assert_eq!([(); 2].map(|()| retry_request(&mut fixture)), [0, 0]);
+}

@@ -327,3 +327,54 @@ fn background_request_that_keeps_failing_does_not_park_the_other_actions_of_its_
     assert_eq!((0..10).filter_map(|_| fail_request(true)).count(), 6);
     assert!(fail_request(false).is_some());
 }
+
+/// Sends a background request of `version`, answers `Retry` after `delay_ms`, and returns its worker.
+pub(super) fn retry_background_request(fixture: &mut Fixture, version: u32, delay_ms: u64) -> u32 {
+    let tool = kiln_protocol::worker::ToolRequest {
+        is_background: Some(true),
+        ..Default::default()
+    };
+    let request = Request {
+        kind: Some(request::Kind::Tool(tool)),
+        agent: Some(kiln_protocol::dialogue::AgentId {
+            name: "default".into(),
+            version,
+        }),
+        ..Default::default()
+    };
+    (fixture.scheduler).start_request(CALL_INDEX, request, Urgency::Unknown, fixture.now);
+    fixture.run_iteration();
+    let received = fixture.take_request();
+    fixture.advance_time(delay_ms);
+    fixture.send_response(&received, response::Kind::Tool(Default::default()));
+    received.worker
+}
+
+#[test]
+fn tool_retry_leaves_the_zone_whose_worker_had_no_outcome() {
+    for delay_ms in [1, 30_000] {
+        let fixture = &mut Fixture::new(Stage::Tool, 2, SchedulerSettings::default());
+        fixture.connect_worker(REMOTE_WORKER);
+        assert_ne!(
+            retry_background_request(fixture, 0, delay_ms),
+            REMOTE_WORKER
+        );
+        assert_eq!(
+            retry_background_request(fixture, 0, delay_ms),
+            REMOTE_WORKER
+        );
+    }
+}
+
+#[test]
+fn worker_whose_background_requests_fail_at_once_is_avoided() {
+    let fixture = &mut Fixture::new(Stage::Tool, 1, SchedulerSettings::default());
+    fixture.connect_worker(REMOTE_WORKER);
+    fixture.advance_time(10_000);
+    for _ in 0..3 {
+        assert_eq!(retry_background_request(fixture, 0, 1), 0);
+        fixture.scheduler.remove_call(CALL_INDEX, fixture.now);
+        fixture.advance_time(100);
+    }
+    assert_eq!(retry_background_request(fixture, 0, 1), REMOTE_WORKER);
+}
