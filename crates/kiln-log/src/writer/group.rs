@@ -22,6 +22,13 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A replica that has answered nothing for this long may be stopped, not only slow.
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
+/// A strained group admits as many calls as it has in this time, about a call's duration, so that
+/// its load stays level. Refusing only once it is slow would overshoot during a surge.
+const STRAINED_TURNOVER: Duration = Duration::from_secs(100);
+/// The calls of this much of that time may arrive at once, so that a short strain refuses none.
+const STRAINED_BURST: Duration = Duration::from_secs(4);
+/// Fewer calls than this are not the cause of a group's latency.
+const MIN_STRAINED_CALL_COUNT: usize = 50;
 /// A group at its call limit gets a call only if all are.
 const FULL_GROUP_COST: usize = usize::MAX / 2;
 const SLOT_PAIRS: [(usize, usize); 3] = [(0, 1), (0, 2), (1, 2)];
@@ -234,6 +241,8 @@ pub(super) struct Group {
     pub batch: BatchBuilder,
     /// The calls of this writer in the group.
     pub call_count: usize,
+    /// When a strained group admits its next call.
+    next_open_at: Timestamp,
     pub flushed_at: Timestamp,
     /// `batch` has an entry that is sent with the next flush of immediate records.
     pub is_batch_urgent: bool,
@@ -365,7 +374,11 @@ impl Group {
     /// Returns the cost of opening a call here; the cheapest group is chosen. A group without
     /// three healthy replicas gets calls only while it has a quarter of the load of the others.
     /// Spreading a writer's calls over all groups keeps the rate of each connection low.
-    pub fn compute_open_cost(&self, now: Timestamp) -> Result<usize, OpenError> {
+    pub fn compute_open_cost(
+        &self,
+        limits_growth: bool,
+        now: Timestamp,
+    ) -> Result<usize, OpenError> {
         let count_quorums = |predicate: &dyn Fn(&Link) -> bool| {
             let qualifies = |slot: usize| {
                 self.links[slot]
@@ -376,7 +389,9 @@ impl Group {
                 .filter(|&(first, second)| qualifies(first) && qualifies(second))
                 .count()
         };
-        if count_quorums(&|_| true) == 0 {
+        let is_growing =
+            limits_growth && self.call_count >= MIN_STRAINED_CALL_COUNT && now < self.next_open_at;
+        if count_quorums(&|link| !(is_growing && link.health.is_strained(now))) == 0 {
             return Err(OpenError::NoQuorum);
         }
         if count_quorums(&|link| link.status.has_capacity) == 0 {
@@ -389,6 +404,17 @@ impl Group {
             count_quorums(&|link| link.status.has_capacity && !link.status.is_degraded)
                 == SLOT_PAIRS.len();
         Ok((self.call_count + 1) * if is_healthy { 1 } else { 4 })
+    }
+
+    /// Counts a new call against the admission rate of a strained group.
+    pub fn record_open(&mut self, now: Timestamp) {
+        let links = self.links.iter().flatten();
+        let quick_links =
+            links.filter(|link| link.is_responsive(now) && !link.health.is_strained(now));
+        if self.call_count >= MIN_STRAINED_CALL_COUNT && quick_links.count() <= REPLICA_COUNT / 2 {
+            self.next_open_at = self.next_open_at.max(now - STRAINED_BURST)
+                + STRAINED_TURNOVER / self.call_count as u32;
+        }
     }
 
     pub fn list_initial_replicas(&self) -> [InitialReplica; REPLICA_COUNT] {

@@ -4,20 +4,56 @@ use std::time::Duration;
 
 use kiln_protocol::Timestamp;
 
-/// A replica is slow once its replies have been later than this for `SLOW_WINDOW` longer than they
-/// have been on time. A single disk stall counts as at most half of the window.
-const SLOW_LATENCY: Duration = Duration::from_millis(100);
-const SLOW_WINDOW: Duration = Duration::from_millis(500);
-/// How long it counts as slow after the last such reply.
-const SLOW_STATE_DURATION: Duration = Duration::from_secs(2);
+/// The disk or the event loop is close to saturation.
+const STRAINED: Threshold = Threshold {
+    latency: Duration::from_millis(40),
+    window: Duration::from_millis(250),
+    hold: Duration::from_millis(250),
+};
+const SLOW: Threshold = Threshold {
+    latency: Duration::from_millis(100),
+    window: Duration::from_millis(500),
+    hold: Duration::from_secs(2),
+};
 /// How long a replica counts as lagging after it rejected a large share of a batch.
 const LAG_STATE_DURATION: Duration = Duration::from_millis(250);
+
+/// Exceeded once replies have been later than `latency` for `window` longer than they have been on
+/// time. A single disk stall counts as at most half of `window`.
+struct Threshold {
+    latency: Duration,
+    window: Duration,
+    /// How long it counts as exceeded after the last reply that exceeded it.
+    hold: Duration,
+}
+
+#[derive(Default)]
+struct ThresholdState {
+    replied_at: Timestamp,
+    late_duration: Duration,
+    exceeded_until: Timestamp,
+}
+
+impl ThresholdState {
+    fn record_latency(&mut self, latency: Duration, threshold: &Threshold, now: Timestamp) {
+        let elapsed =
+            (now - std::mem::replace(&mut self.replied_at, now)).min(threshold.window / 2);
+        if latency <= threshold.latency {
+            self.late_duration = self.late_duration.saturating_sub(elapsed);
+            return;
+        }
+        self.late_duration = threshold.window.min(self.late_duration + elapsed);
+        if self.late_duration == threshold.window {
+            self.exceeded_until = now + threshold.hold;
+        }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Health {
     pub replied_at: Timestamp,
-    late_duration: Duration,
-    slow_until: Timestamp,
+    strained: ThresholdState,
+    slow: ThresholdState,
     lagging_until: Timestamp,
 }
 
@@ -30,22 +66,20 @@ impl Health {
         run_count: usize,
         now: Timestamp,
     ) {
-        let elapsed = (now - std::mem::replace(&mut self.replied_at, now)).min(SLOW_WINDOW / 2);
-        if latency <= SLOW_LATENCY {
-            self.late_duration = self.late_duration.saturating_sub(elapsed);
-        } else {
-            self.late_duration = SLOW_WINDOW.min(self.late_duration + elapsed);
-            if self.late_duration == SLOW_WINDOW {
-                self.slow_until = now + SLOW_STATE_DURATION;
-            }
-        }
+        self.replied_at = now;
+        self.strained.record_latency(latency, &STRAINED, now);
+        self.slow.record_latency(latency, &SLOW, now);
         if gap_count > 1 + run_count / 8 {
             self.lagging_until = now + LAG_STATE_DURATION;
         }
     }
 
     pub fn is_slow(&self, now: Timestamp) -> bool {
-        now < self.slow_until
+        now < self.slow.exceeded_until
+    }
+
+    pub fn is_strained(&self, now: Timestamp) -> bool {
+        now < self.strained.exceeded_until
     }
 
     /// A lagging replica replies quickly because it rejects runs, so its replies are few votes.

@@ -301,9 +301,9 @@ impl Writer {
         self.outbox.statistics
     }
 
-    /// Returns whether a group accepts calls.
+    /// Returns whether a group accepts calls. One that is close to saturation limits their rate.
     pub fn can_open(&self, now: Timestamp) -> bool {
-        self.choose_group(now).is_ok()
+        self.choose_group(false, now).is_ok()
     }
 
     /// Returns the calls, of all writers, that the groups can serve.
@@ -333,8 +333,9 @@ impl Writer {
 
     /// Opens a call in the least loaded healthy group. `unix_ms` only orders call ids.
     pub fn open_call(&mut self, unix_ms: u64, now: Timestamp) -> Result<OpenedCall, OpenError> {
-        let log_group = self.choose_group(now)?;
+        let log_group = self.choose_group(true, now)?;
         let group_index = self.intern_group(log_group);
+        self.groups[usize::from(group_index)].record_open(now);
         let call_id = CallId::new(unix_ms, log_group, self.rng.random());
         let resume_token = Bytes::copy_from_slice(&self.rng.random::<[u8; 16]>());
         let origin = Origin {
@@ -513,13 +514,13 @@ impl Writer {
         Ok(tail)
     }
 
-    fn choose_group(&self, now: Timestamp) -> Result<u16, OpenError> {
+    fn choose_group(&self, limits_growth: bool, now: Timestamp) -> Result<u16, OpenError> {
         let mut error = OpenError::NoQuorum;
         let costs = self
             .group_indexes
             .iter()
             .filter_map(|(&log_group, &index)| {
-                let cost = self.groups[usize::from(index)].compute_open_cost(now);
+                let cost = self.groups[usize::from(index)].compute_open_cost(limits_growth, now);
                 if cost == Err(OpenError::DiskFull) {
                     error = OpenError::DiskFull;
                 }
