@@ -114,7 +114,8 @@ impl Recording {
         self.frames.extend(frames);
     }
 
-    fn push_gap(&mut self, range: Range<u32>, error: Error) {
+    /// Appends the frames of `range` as lost because of `error`.
+    pub fn push_gap(&mut self, range: Range<u32>, error: Error) {
         let previous = self
             .frames
             .last()

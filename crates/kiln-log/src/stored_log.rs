@@ -38,7 +38,7 @@ pub(crate) struct StoredLog {
     last_term: u32,
     /// A lower bound on the committed entries. No later term changes them.
     committed_count: u32,
-    /// The first frame that a new owner needs; 0 if the writer has not declared one.
+    /// The first frame that a new owner needs.
     pub replay_start: u32,
     is_closed: bool,
     pub frames: FrameBuffer,
@@ -307,7 +307,7 @@ impl StoredLog {
 
     /// Returns the first frame that stays in memory for a takeover.
     fn find_resident_replay_start(&self) -> u32 {
-        let is_recent = self.replay_start > self.frames.end().saturating_sub(MAX_REPLAY_FRAMES);
+        let is_recent = self.replay_start >= self.frames.end().saturating_sub(MAX_REPLAY_FRAMES);
         if is_recent && !self.is_close_committed() {
             self.replay_start
         } else {

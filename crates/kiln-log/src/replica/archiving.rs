@@ -75,6 +75,9 @@ impl Replica {
                 self.handle_tombstone_result(call_id, request_id, None, now)
             }
             (ArchiveJob::Read(connection, reply), Some(Response::Frames(frames))) => {
+                if let Some(call) = self.calls.get_mut(&reply.request.call_id) {
+                    call.archive_read_since = None;
+                }
                 self.finish_read(connection, *reply, frames)
             }
             (ArchiveJob::Sequence(connection, request), Some(Response::Sequence(entries))) => {

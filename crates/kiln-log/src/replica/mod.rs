@@ -187,7 +187,7 @@ impl Replica {
         match body {
             Body::WriterHello(hello) => self.handle_writer_hello(connection, &hello, now),
             Body::Fence(fence) => self.handle_fence(connection, &fence, now)?,
-            Body::Read(read) => self.handle_read(connection, read),
+            Body::Read(read) => self.handle_read(connection, read, now),
             Body::SequenceRequest(request) => self.handle_sequence_request(connection, request),
             Body::Status(status) => self.handle_peer_status(connection, &status, now)?,
             Body::Fetch(fetch) => self.handle_fetch(connection, &fetch, now),
@@ -226,7 +226,7 @@ impl Replica {
                 Event::Read(id, results) => {
                     match self.loader.finish_load(id, results, &mut self.calls)? {
                         Some(WaitingRequest::Read(connection, read)) => {
-                            self.handle_read(connection, read)
+                            self.handle_read(connection, read, now)
                         }
                         Some(WaitingRequest::Fetch(connection, fetch)) => {
                             self.handle_fetch(connection, &fetch, now)

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kiln_archive::{CallSummary, Recording};
@@ -14,6 +15,9 @@ use super::backlog::{Selection, WaitingRequest};
 use crate::stored_log::StoredLog;
 use crate::wire::{Body, CallList, Fetch, FetchReply, ListedCall, Read, ReadReply};
 use crate::{CallLog, LogLength};
+
+/// A takeover then continues with a gap, well before its client gives up.
+const ARCHIVE_READ_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Replica {
     /// Returns the entries of a call that this replica knows to be committed, or `None` if it does
@@ -77,7 +81,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_read(&mut self, connection: ConnectionId, request: Read) {
+    pub(super) fn handle_read(&mut self, connection: ConnectionId, request: Read, now: Timestamp) {
         let mut reply = ReadReply {
             request,
             ..Default::default()
@@ -115,17 +119,24 @@ impl Replica {
         if request.range.is_none() {
             reply.records = log.records.clone();
         }
-        if start < reply.first_frame {
-            let request = kiln_archive::Request::ReadFrames {
-                parts: log.parts.clone(),
-                frames: start..reply.first_frame,
-            };
-            // If too many lookups are in flight, the writer's timeout repeats the read.
-            self.archiver
-                .try_submit_lookup(request, ArchiveJob::Read(connection, Box::new(reply)));
-        } else {
-            self.outbox.send_control(connection, Body::ReadReply(reply));
+        let frames = start..reply.first_frame;
+        if frames.is_empty() {
+            return self.outbox.send_control(connection, Body::ReadReply(reply));
         }
+        let call = self.calls.get_mut(&request.call_id).expect("found above");
+        let deadline = *call.archive_read_since.get_or_insert(now) + ARCHIVE_READ_TIMEOUT;
+        if request.allows_gap() && now >= deadline {
+            let mut recording = Recording::default();
+            let cause = format!("no frames within {ARCHIVE_READ_TIMEOUT:?}");
+            recording.push_gap(frames, kiln_archive::Error::Unavailable(cause));
+            return self.finish_read(connection, reply, recording);
+        }
+        let parts = call.log.parts.clone();
+        // If too many lookups are in flight, the writer's timeout repeats the read.
+        self.archiver.try_submit_lookup(
+            kiln_archive::Request::ReadFrames { parts, frames },
+            ArchiveJob::Read(connection, Box::new(reply)),
+        );
     }
 
     /// Sends `reply` with the frames from the archive that precede its own.

@@ -117,17 +117,28 @@ fn slow_archive_stops_neither_admission_nor_appends() {
 
 #[test]
 fn parts_are_deferred_while_syncs_are_slow() {
-    let mut cluster = Cluster::start(6);
-    let (owner, _) = cluster.start_call(100);
-    let list_packs = |cluster: &Cluster| cluster.archive.archive.list_packs(0..=0).unwrap();
-    cluster.sync_probabilities = [0.0; 3];
-    for _ in 0..15 {
-        cluster.stream_entries(&[owner], 300);
-        (0..3).for_each(|slot| while cluster.disks[slot].complete_write() {});
+    for seed in 0..8 {
+        let mut cluster = Cluster::start(seed);
+        let owner = cluster.open_call(WRITERS[0]);
+        let list_packs = |cluster: &Cluster| cluster.archive.archive.list_packs(0..=0).unwrap();
+        cluster.sync_probabilities = [0.0; 3];
+        // Each sync takes 300 ms. Frames start once that has lasted for 1.5 s.
+        for round in 0..20 {
+            for _ in 0..15 {
+                let kind = if round < 5 {
+                    EntryKind::Record
+                } else {
+                    EntryKind::Frame
+                };
+                cluster.append_entry(owner, kind).unwrap();
+                cluster.run_for(20);
+            }
+            (0..3).for_each(|slot| _ = cluster.disks[slot].complete_write());
+        }
+        assert_eq!(list_packs(&cluster), []);
+        cluster.sync_probabilities = [1.0; 3];
+        cluster.wait_until(2000, |cluster| !list_packs(cluster).is_empty());
     }
-    assert_eq!(list_packs(&cluster), []);
-    cluster.sync_probabilities = [1.0; 3];
-    cluster.wait_until(2000, |cluster| !list_packs(cluster).is_empty());
 }
 
 #[test]

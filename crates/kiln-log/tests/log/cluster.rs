@@ -93,7 +93,8 @@ pub struct Cluster {
     /// The archive answers no request of this slot.
     pub hung_archive_slot: Option<usize>,
     pub max_delay_ms: u64,
-    pub declares_replay_starts: bool,
+    /// Writers declare a replay start at each multiple of this frame count.
+    pub replay_start_interval: u32,
     /// If present, collects every delivered message.
     pub captured_messages: Option<Vec<bytes::Bytes>>,
     /// Each with its slot, which is `None` once that incarnation is dead, and its request id.
@@ -120,7 +121,7 @@ impl Cluster {
             next_pack_at: Timestamp::ZERO,
             hung_archive_slot: None,
             max_delay_ms: 0,
-            declares_replay_starts: false,
+            replay_start_interval: 1,
             captured_messages: None,
             archive_operations: Vec::new(),
         };
@@ -305,7 +306,7 @@ impl Cluster {
             EntryKind::Record => writer.append_record(owner.1, entry.to_record(), Flush::Immediate),
             EntryKind::Close => writer.close_call(owner.1, entry.to_record()),
         }?;
-        if self.declares_replay_starts && length.frame_count % 70 == 0 {
+        if length.frame_count % self.replay_start_interval == 0 {
             writer.set_replay_start(owner.1, length.frame_count);
         }
         history.push_entry(entry, length);
