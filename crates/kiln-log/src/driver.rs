@@ -464,6 +464,11 @@ impl Driver {
                 "the journal has no room for new calls",
             ),
             (
+                self.replica.is_short_of_space(read_clock()),
+                "agent_audio_omitted",
+                "the archive is down and the journal is nearly full, so recordings may lack the agent's audio",
+            ),
+            (
                 self.replica.statistics().damaged_calls > 0,
                 "data_damaged",
                 "damaged journals lost acknowledged entries; `kiln archive verify` names the calls",

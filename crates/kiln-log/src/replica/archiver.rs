@@ -144,6 +144,11 @@ impl Archiver {
         self.is_failing
     }
 
+    /// Whether uploads fail, or a backlog makes no progress.
+    pub fn is_unavailable(&self, now: Timestamp) -> bool {
+        self.is_failing || (self.has_backlog && !self.is_uploading_backlog(now))
+    }
+
     /// Peers leave such a replica's calls to it, so this needs evidence of progress.
     pub fn is_uploading_backlog(&self, now: Timestamp) -> bool {
         let has_progress = (self.progress_at).is_some_and(|time| now < time + PROGRESS_TIMEOUT);

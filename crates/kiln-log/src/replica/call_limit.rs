@@ -102,6 +102,12 @@ impl CallLimit {
         (self.journal).record_sample(call_count, growth_share / MAX_GROWTH_SHARE);
     }
 
+    /// Whether the open calls could continue for `JOURNAL_HORIZON_S` without the archive.
+    pub fn has_space_for_outage(&self, usage: &Usage) -> bool {
+        let required_bytes = f64::from(self.call_count) * CALL_BYTES_PER_S * JOURNAL_HORIZON_S;
+        usage.quota_bytes.saturating_sub(usage.used_bytes) >= required_bytes as u64
+    }
+
     /// Returns the bytes of padding that have become due since the previous call.
     pub fn take_padding_bytes(&mut self, now: Timestamp) -> usize {
         let elapsed = (now - std::mem::replace(&mut self.padded_at, now)).min(MAX_ADDED_SYNC_DELAY);

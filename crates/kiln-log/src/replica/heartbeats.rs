@@ -168,6 +168,15 @@ impl Replica {
             && usage.used_bytes.max(reserved_bytes) < usage.quota_bytes / 4 * 3
     }
 
+    /// Whether the journal will fill before the open calls end, unless the archive returns.
+    pub fn is_short_of_space(&self, now: Timestamp) -> bool {
+        self.archiver.is_unavailable(now)
+            && !self.has_disk_capacity()
+            && !self
+                .call_limit
+                .has_space_for_outage(&self.disk.journals.usage())
+    }
+
     pub(super) fn build_status(&self, now: Timestamp) -> ReplicaStatus {
         let is_serving = self.phase == Phase::Running && !self.disk.is_stalled();
         let is_ready = self.is_ready();
@@ -175,6 +184,7 @@ impl Replica {
         ReplicaStatus {
             call_limit: load.map(|load| load.limit),
             is_full: load.map(|load| load.compute_headroom() == 0),
+            is_short_of_space: self.is_short_of_space(now).then_some(true),
             group: self.id.group.into(),
             slot: self.id.slot.into(),
             incarnation: self.incarnation,

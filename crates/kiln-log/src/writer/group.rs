@@ -345,6 +345,17 @@ impl Group {
             .any(|(first, second)| is_reachable(first) && is_reachable(second))
     }
 
+    /// Whether every quorum needs a replica whose journal is about to fill.
+    #[inline]
+    pub fn is_short_of_space(&self) -> bool {
+        let links = self.links.iter().flatten();
+        let short_count = links
+            .clone()
+            .filter(|link| link.status.is_short_of_space())
+            .count();
+        short_count > 0 && links.count() - short_count <= REPLICA_COUNT / 2
+    }
+
     /// Whether every quorum needs a replica that replies slowly.
     pub fn is_slow(&self, now: Timestamp) -> bool {
         let mut links = self.links.iter().flatten();

@@ -399,12 +399,16 @@ impl Writer {
         Ok(length)
     }
 
-    /// Stores agent frames that were sent with the next caller frame. They are not entries.
+    /// Stores agent frames that were sent with the next caller frame. They are not entries, and
+    /// are omitted while the group needs its remaining disk space for the entries.
     #[inline]
     pub fn attach_agent_frames(&mut self, handle: CallHandle, frames: &[AgentFrame]) {
         if let Some(Call {
-            tail: Some(tail), ..
+            tail: Some(tail),
+            group_index,
+            ..
         }) = self.calls.get_mut(handle.index())
+            && !self.groups[usize::from(*group_index)].is_short_of_space()
         {
             tail.push_agent_frames(frames);
         }

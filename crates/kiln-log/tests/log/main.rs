@@ -7,6 +7,7 @@ mod cluster;
 mod history;
 mod malformed_input;
 mod network;
+mod overload;
 mod processes;
 mod random_faults;
 mod recovery;
