@@ -11,6 +11,7 @@ use kiln_protocol::{ConnectionId, Timestamp};
 use kiln_store::{JournalPair, Position};
 use serde::{Deserialize, Serialize};
 
+use crate::crash_file::CrashFile;
 use crate::membership::{Identity, Membership};
 use crate::pacing::Pacing;
 use crate::{REPLICA_COUNT, Replay, Replica, ReplicaId, ReplicaSettings};
@@ -139,12 +140,23 @@ pub fn run(
         replay,
         read_clock(),
     );
+    // After the journal is open, because its lock shows that the previous process has ended.
+    let directory = std::path::absolute(&settings.store.directory)?;
+    let (crash_file, crash_record) = CrashFile::open(&format!(
+        "{id} {} {}",
+        node.member().address,
+        directory.display()
+    ));
+    if let Some(record) = crash_record {
+        replica.resume_after_crash(&record);
+    }
     replica.set_remote_archive(is_remote);
     tracing::info!(replica = %id, call_count = replica.call_count(), "replayed the journal");
     let peer_slots = (0..REPLICA_COUNT as u8).filter(|&slot| slot != id.slot);
     let driver = Driver {
         node,
         replica,
+        crash_file,
         archive: worker,
         membership: Membership::spawn(identity, archive)?,
         held_requests: Vec::new(),
@@ -222,6 +234,7 @@ struct PeerDialer {
 struct Driver {
     node: Node,
     replica: Replica,
+    crash_file: CrashFile,
     archive: ArchiveWorker,
     membership: Membership,
     /// Requests that wait until the archive is known to be the group's.
@@ -250,7 +263,13 @@ impl Driver {
                 self.handle_event(event, now);
             }
             self.handle_archive_responses(now);
-            self.replica.handle_timeout(now)?;
+            self.replica.handle_timeout(now).or_else(|error| {
+                // The disk has failed, so the next process recovers from its peers.
+                self.crash_file.discard_record().and(Err(error))
+            })?;
+            if let Some(update) = self.replica.poll_crash_record(now) {
+                self.crash_file.apply_update(update)?;
+            }
             while let Some((connection, message)) = self.replica.poll_transmit() {
                 self.pacing.record_message(connection, message.len(), now);
                 self.node.send_parts(connection, &[message]);
@@ -312,6 +331,7 @@ impl Driver {
     }
 
     fn stop(mut self, now: Timestamp) -> Result<(), RunError> {
+        self.crash_file.discard_record()?;
         self.replica.stop(now);
         while !self.replica.has_stopped() && read_clock() < now + STOP_TIMEOUT {
             std::thread::park_timeout(STATUS_INTERVAL);

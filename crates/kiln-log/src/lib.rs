@@ -7,6 +7,7 @@
 //! The state machines do no I/O. They exchange encoded messages over connections that deliver in
 //! order or close.
 
+mod crash_file;
 mod driver;
 mod extent;
 mod frame_buffer;
@@ -26,7 +27,7 @@ pub use driver::{RunError, Settings, check_not_retired, run};
 pub use kiln_archive::LoggedRecord;
 use kiln_protocol::frame::CallerFrame;
 pub use reader::{CallLog, LiveCall, LiveCalls, LogReader, ReadError};
-pub use replica::{Replay, Replica, ReplicaSettings, ReplicaStatistics};
+pub use replica::{CrashRecordUpdate, Replay, Replica, ReplicaSettings, ReplicaStatistics};
 pub use wire::ProtocolError;
 pub use writer::{
     AppendError, CallHandle, Claim, Flush, OpenError, OpenedCall, TakeoverError, Writer,

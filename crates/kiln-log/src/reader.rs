@@ -23,7 +23,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// A read failed.
 #[derive(Debug, thiserror::Error)]
 pub enum ReadError {
-    /// The call is not archived, and fewer than two replicas of its group answered.
+    /// The call is not archived, and fewer than two recovered replicas of its group answered.
     #[error("log group {0} has no reachable quorum")]
     Unavailable(u16),
     /// The archive could not be read.
@@ -177,6 +177,25 @@ impl LiveCalls {
     }
 }
 
+/// Counts the replies of one group.
+#[derive(Default)]
+struct ReplyCounts {
+    total_count: usize,
+    complete_count: usize,
+}
+
+impl ReplyCounts {
+    fn add_reply(&mut self, is_incomplete: bool) {
+        self.total_count += 1;
+        self.complete_count += usize::from(!is_incomplete);
+    }
+
+    /// Whether the replies hold every committed entry. At most one replica has lost any.
+    fn has_quorum(&self) -> bool {
+        self.complete_count > REPLICA_COUNT / 2 || self.total_count >= REPLICA_COUNT
+    }
+}
+
 struct ReplicaClient {
     id: ReplicaId,
     address: String,
@@ -267,16 +286,19 @@ impl LogReader {
     /// Lists the calls that are not yet archived.
     pub fn list_live_calls(&self) -> Result<LiveCalls, ReadError> {
         let mut calls: BTreeMap<CallId, LiveCall> = BTreeMap::new();
-        let mut reply_counts: BTreeMap<u16, usize> = self
+        let mut reply_counts: BTreeMap<u16, ReplyCounts> = self
             .replicas
             .iter()
-            .map(|replica| (replica.id.group, 0))
+            .map(|replica| (replica.id.group, ReplyCounts::default()))
             .collect();
         for (group, reply) in self.ask_replicas(None, Body::ListCalls(ListCalls::default())) {
             let Message::Control(Body::CallList(list)) = decode_message(reply)? else {
                 return Err(ProtocolError::Unexpected.into());
             };
-            *reply_counts.entry(group).or_default() += 1;
+            reply_counts
+                .entry(group)
+                .or_default()
+                .add_reply(list.is_incomplete());
             for entry in list.calls {
                 let length = LogLength {
                     frame_count: entry.frame_count,
@@ -300,7 +322,7 @@ impl LogReader {
                 }
             }
         }
-        reply_counts.retain(|_, reply_count| *reply_count <= REPLICA_COUNT / 2);
+        reply_counts.retain(|_, counts| !counts.has_quorum());
         Ok(LiveCalls {
             calls: calls.into_values().collect(),
             unavailable_groups: reply_counts.into_keys().collect(),
@@ -320,12 +342,13 @@ impl LogReader {
                 ..Default::default()
             }),
         );
-        let has_quorum = replies.len() > REPLICA_COUNT / 2;
+        let mut reply_counts = ReplyCounts::default();
         let mut log: Option<StoredLog> = None;
         for (_, reply) in replies {
             let Message::Control(Body::FetchReply(reply)) = decode_message(reply)? else {
                 return Err(ProtocolError::Unexpected.into());
             };
+            reply_counts.add_reply(reply.is_incomplete());
             if let Some(state) = reply.state {
                 let origin = Origin::parse(&state.origin)?;
                 log.get_or_insert_with(|| StoredLog::new(origin))
@@ -340,7 +363,9 @@ impl LogReader {
             .replicas
             .iter()
             .any(|replica| replica.id.group == group);
-        if !has_quorum && (is_configured || self.list_unconfigured_groups()?.contains(&group)) {
+        if !reply_counts.has_quorum()
+            && (is_configured || self.list_unconfigured_groups()?.contains(&group))
+        {
             return Err(ReadError::Unavailable(group));
         }
         Ok(log.map(|log| CallLog::from_stored_log(call_id, &log)))

@@ -102,6 +102,8 @@ pub(crate) struct Batch {
     /// The position after the last blob.
     pub end: Position,
     pub buffer: AlignedBuffer,
+    /// Set by [`Self::encode`].
+    pub salt: u32,
     previous_end: Position,
 }
 
@@ -116,6 +118,7 @@ impl Batch {
             start,
             end,
             buffer,
+            salt: 0,
             previous_end,
         }
     }
@@ -147,6 +150,7 @@ impl Batch {
 
     /// Fills in the header, the checksums and the padding. Idempotent.
     pub fn encode(&mut self, salt: u32, block_bytes: u32) {
+        self.salt = salt;
         let length = self.end.offset - self.start.offset;
         let header = BatchHeader {
             checksum: U32::ZERO,

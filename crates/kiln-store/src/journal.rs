@@ -14,6 +14,7 @@ use crate::format::{BATCH_HEADER_BYTES, BLOB_HEADER_BYTES, Batch};
 use crate::read::execute_reads;
 use crate::segments::{Device, Segments};
 use crate::settings::Limits;
+use crate::sync_mark::{ScannedContent, SegmentEnd, SyncMark};
 use crate::{Location, Position, ScatteredRead};
 
 /// The length of the largest blob.
@@ -110,6 +111,9 @@ pub struct Journal {
     active_segment: u32,
     appended: Position,
     synced: Position,
+    /// The salt of the segment of `synced`.
+    synced_salt: u32,
+    scanned: ScannedContent,
     backlog_bytes: u64,
     is_disk_full: bool,
     /// The size to which the file system lets the journal grow. Updated by the executor.
@@ -147,6 +151,13 @@ impl Journal {
             live_segments,
             appended: end,
             synced: end,
+            synced_salt: segments
+                .salts
+                .lock()
+                .get(&end.segment)
+                .copied()
+                .unwrap_or(0),
+            scanned: segments.scanned.clone(),
             backlog_bytes: 0,
             is_disk_full: false,
             capacity_bytes: Arc::new(u64::MAX.into()),
@@ -252,6 +263,23 @@ impl Journal {
         self.synced
     }
 
+    /// Identifies the blobs that are synced and not deleted.
+    pub fn build_sync_mark(&self) -> SyncMark {
+        SyncMark {
+            oldest_segment: self.oldest_segment(),
+            last_segment: self.synced.segment,
+            end: SegmentEnd {
+                salt: self.synced_salt,
+                offset: self.synced.offset,
+            },
+        }
+    }
+
+    /// Whether the scan at start visited every blob of `mark`, which is of the previous process.
+    pub fn has_replayed(&self, mark: &SyncMark) -> bool {
+        self.scanned.includes_mark(mark)
+    }
+
     /// The position after the last appended blob.
     pub fn appended_position(&self) -> Position {
         self.appended
@@ -333,7 +361,7 @@ impl Journal {
     }
 
     fn handle_written(&mut self, batch: Batch) {
-        self.synced = batch.end;
+        (self.synced, self.synced_salt) = (batch.end, batch.salt);
         self.unsynced_segments.pop_front();
         self.backlog_bytes -= batch.blob_bytes() as u64;
         self.is_disk_full = false;

@@ -34,6 +34,7 @@ mod read;
 mod scan;
 mod segments;
 mod settings;
+mod sync_mark;
 
 pub use checksum::compute_crc32c;
 pub use direct_io::{BulkReader, write_bulk_file};
@@ -45,3 +46,4 @@ pub use memory_disk::{DiskSnapshot, MemoryDisk};
 pub use read::ScatteredRead;
 pub use scan::ScanReport;
 pub use settings::{IoMode, Settings};
+pub use sync_mark::SyncMark;

@@ -43,8 +43,9 @@ struct Partition {
 #[derive(Clone, Default)]
 pub struct DiskSnapshot([Content; 2]);
 
+/// The bytes and the salt of each segment.
 #[derive(Clone, Default)]
-struct Content(BTreeMap<u32, Vec<u8>>);
+struct Content(BTreeMap<u32, Vec<u8>>, BTreeMap<u32, u32>);
 
 impl Journal {
     /// Opens the journal on `disk`, and calls `visit` for every valid blob in append order.
@@ -249,29 +250,28 @@ struct Executor {
     reads: Vec<ReadJob>,
 }
 
-/// Memory is never recycled, so a segment's number serves as its salt.
 #[derive(Default)]
 struct MemoryDevice {
     content: Mutex<Content>,
     is_full: Mutex<bool>,
+    /// Serves as the salt. A rollback does not lower it.
+    created_count: AtomicU32,
 }
 
 impl Device for MemoryDevice {
     fn list_segments(&self) -> Vec<(u32, u32)> {
-        self.content
-            .lock()
-            .0
-            .keys()
-            .map(|&segment| (segment, segment))
-            .collect()
+        self.content.lock().1.clone().into_iter().collect()
     }
 
     fn create_segment(&self, segment: u32) -> io::Result<u32> {
         if *self.is_full.lock() {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        self.content.lock().0.insert(segment, Vec::new());
-        Ok(segment)
+        let salt = self.created_count.fetch_add(1, Ordering::Relaxed);
+        let mut content = self.content.lock();
+        content.0.insert(segment, Vec::new());
+        content.1.insert(segment, salt);
+        Ok(salt)
     }
 
     fn write_synced(&self, segment: u32, offset: u32, bytes: &[u8]) -> io::Result<()> {
@@ -305,7 +305,9 @@ impl Device for MemoryDevice {
     }
 
     fn delete_segment(&self, segment: u32) -> io::Result<()> {
-        self.content.lock().0.remove(&segment);
+        let mut content = self.content.lock();
+        content.0.remove(&segment);
+        content.1.remove(&segment);
         Ok(())
     }
 }

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 
 use crate::format::{BatchHeader, FORMAT_VERSION};
 use crate::segments::{Device, Segments};
+use crate::sync_mark::{ScannedContent, SegmentEnd};
 use crate::{Location, OpenError, Position};
 
 /// The result of the scan at start.
@@ -35,7 +36,9 @@ pub(crate) fn scan_device(
     let listing = device.list_segments();
     let mut report = ScanReport::default();
     report.end.segment = listing.first().map_or(0, |&(segment, _)| segment);
+    let mut scanned = ScannedContent::default();
     for &(segment, salt) in &listing {
+        let end = (scanned.segment_ends.entry(segment)).or_insert(SegmentEnd { salt, offset: 0 });
         let content = device.read_segment(segment).unwrap_or_else(|error| {
             tracing::error!(segment, %error, "skipping an unreadable segment");
             report.add_corrupt_range(
@@ -65,6 +68,7 @@ pub(crate) fn scan_device(
             for location in locations.into_iter().flatten() {
                 report.blob_count += 1;
                 report.end = location.end();
+                end.offset = report.end.offset;
                 offset = report.end.offset.next_multiple_of(block_bytes);
                 visit(
                     location,
@@ -73,8 +77,10 @@ pub(crate) fn scan_device(
             }
         }
     }
+    scanned.is_corrupt = !report.corrupt_ranges.is_empty();
     Ok((
         Segments {
+            scanned,
             device,
             block_bytes,
             salts: Mutex::new(listing.into_iter().collect()),

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use crate::Location;
 use crate::format::Batch;
+use crate::sync_mark::ScannedContent;
 
 /// Blocking access to numbered segments: files, or memory in a simulation.
 pub(crate) trait Device: Send + Sync {
@@ -32,6 +33,7 @@ pub(crate) struct Segments {
     pub block_bytes: u32,
     /// The salt of each live segment.
     pub salts: Mutex<BTreeMap<u32, u32>>,
+    pub scanned: ScannedContent,
 }
 
 impl Segments {

@@ -151,6 +151,7 @@ impl Replica {
     pub(super) fn drop_archived_calls(&mut self, mut call_ids: Vec<CallId>) {
         call_ids.retain(|&call_id| {
             self.archived_calls.insert(call_id);
+            self.crash_recorder.add_archived_call(call_id);
             self.unrecovered_calls.remove(&call_id);
             self.catch_up.cancel_job(call_id);
             self.calls.remove(&call_id).is_some()

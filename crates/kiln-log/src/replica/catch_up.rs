@@ -375,8 +375,10 @@ impl Replica {
             return;
         }
         let was_unrecovered = self.unrecovered_calls.remove(&call_id);
-        if let Some(call) = self.calls.get_mut(&call_id) {
-            call.is_trusted = true;
+        if let Some(call) = self.calls.get(&call_id) {
+            if !call.is_trusted {
+                self.trust_call(call_id);
+            }
         } else if let Some(log) = job.staged_log {
             let state = log.build_state(call_id, Some(0));
             let (entry, end_address) = self.disk.encode_state(&state);

@@ -31,6 +31,7 @@ impl Replica {
             witness,
             incarnations: self.incarnations.ids().to_vec(),
             calls: calls.collect(),
+            is_complete: Some(self.is_complete()),
         }));
         self.disk.journals.entries.commit();
     }
@@ -50,14 +51,10 @@ impl Replica {
         else {
             return;
         };
-        let mut expected = IncarnationSet::default();
-        expected.merge(&record.incarnations);
-        expected.merge(&[self.incarnation]);
-        if self.incarnations.count_in_slot_of(self.incarnation)
-            > expected.count_in_slot_of(self.incarnation)
-        {
+        if self.has_incarnation_after(&record.incarnations) {
             return;
         }
+        let mut is_complete = record.is_complete();
         for stopped in record.calls {
             // Damage to the journal leaves a call with a lower version, or without a log.
             if let Some(call) = self.calls.get_mut(&stopped.call_id)
@@ -66,12 +63,25 @@ impl Replica {
             {
                 call.log.promised_term = call.log.promised_term.max(stopped.promised_term);
                 call.log.claim = call.log.claim.max(stopped.claim);
-                call.is_trusted = true;
                 self.disk
                     .append_entry(Body::State(call.log.build_promise(stopped.call_id)));
+                self.trust_call(stopped.call_id);
                 self.statistics.resumed_calls += 1;
             }
+            is_complete &= (self.calls.get(&stopped.call_id)).is_some_and(|call| call.is_trusted)
+                || self.archived_calls.contains(stopped.call_id);
         }
+        self.has_complete_journal = is_complete;
         self.recovered_position = self.disk.journals.entries.appended_position();
+    }
+
+    /// Whether this slot has had an incarnation between the one that knew `incarnations` and this one.
+    pub(super) fn has_incarnation_after(&self, incarnations: &[u64]) -> bool {
+        let mut expected = IncarnationSet::default();
+        expected.merge(incarnations);
+        expected.merge(&[self.incarnation]);
+        let expected_count = expected.count_in_slot_of(self.incarnation);
+        expected.merge(self.incarnations.ids());
+        expected.count_in_slot_of(self.incarnation) > expected_count
     }
 }

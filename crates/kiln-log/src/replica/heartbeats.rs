@@ -124,6 +124,8 @@ impl Replica {
         self.clean_stop = None;
         self.catch_up = Default::default();
         self.calls.distrust_calls();
+        self.crash_recorder.distrust_calls();
+        self.has_complete_journal = false;
         self.unrecovered_calls
             .extend(self.calls.iter().map(|(call_id, _)| call_id));
         self.peers
@@ -136,6 +138,7 @@ impl Replica {
     }
 
     pub(super) fn send_heartbeats(&mut self, now: Timestamp) {
+        self.has_complete_journal = self.is_complete();
         self.announce_status(now);
         self.send_to_peers(Body::Status(self.announced_status.clone()));
     }

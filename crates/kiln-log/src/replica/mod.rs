@@ -14,6 +14,7 @@ mod calls;
 mod catch_up;
 mod checkpoints;
 mod clean_stop;
+mod crash_record;
 mod disk;
 mod fence;
 mod heartbeats;
@@ -29,6 +30,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use calls::Replay;
+pub use crash_record::CrashRecordUpdate;
 use kiln_protocol::{CallId, ConnectionId, Timestamp};
 use kiln_store::{Event, JournalPair, Position};
 use rustc_hash::FxHashSet;
@@ -80,6 +82,9 @@ pub struct Replica {
     incarnations: IncarnationSet,
     /// The record of the previous process, until its witness has answered.
     clean_stop: Option<CleanStop>,
+    crash_recorder: crash_record::CrashRecorder,
+    /// This incarnation, or one that it has resumed, has been ready.
+    has_complete_journal: bool,
     phase: Phase,
     calls: CallMap,
     /// The calls known to exist on which this incarnation may not vote yet.
@@ -130,6 +135,8 @@ impl Replica {
             incarnation,
             incarnations,
             clean_stop: replay.clean_stop,
+            crash_recorder: Default::default(),
+            has_complete_journal: false,
             phase: Phase::Running,
             unrecovered_calls: replay.logs.keys().copied().collect(),
             calls: replay
@@ -312,6 +319,11 @@ impl Replica {
             && self.peers.links.iter().all(|peer| peer.has_listed_calls)
     }
 
+    /// Whether the replica has every entry that its slot has voted for.
+    fn is_complete(&self) -> bool {
+        self.has_complete_journal || self.is_ready()
+    }
+
     /// The number of calls that are not yet archived.
     pub fn call_count(&self) -> usize {
         self.calls.len()
@@ -398,5 +410,15 @@ impl Replica {
             call_id,
             Call::new(log, true, self.disk.journals.entries.active_segment(), now),
         );
+        self.trust_call(call_id);
+    }
+
+    /// Starts to vote on a call whose whole state has been appended to the journal.
+    fn trust_call(&mut self, call_id: CallId) {
+        if let Some(call) = self.calls.get_mut(&call_id) {
+            call.is_trusted = true;
+            let position = self.disk.journals.entries.appended_position();
+            self.crash_recorder.add_trusted_call(call_id, position);
+        }
     }
 }

@@ -173,6 +173,7 @@ impl Replica {
                 return;
             }
         }
+        let is_trusted = call.is_some_and(|call| call.is_trusted);
         let reply = FetchReply {
             call_id: fetch.call_id,
             incarnation: fetch.incarnation,
@@ -181,7 +182,8 @@ impl Replica {
                     (call.log.version() > fetch.version).then_some(fetch.committed_count);
                 call.log.build_state(fetch.call_id, first_index)
             }),
-            is_trusted: call.is_some_and(|call| call.is_trusted),
+            is_trusted,
+            is_incomplete: Some(!is_trusted && !self.is_complete()),
             is_archived: self.archived_calls.contains(fetch.call_id),
         };
         self.outbox
@@ -217,6 +219,7 @@ impl Replica {
                 incarnation,
                 calls: calls.collect(),
                 status,
+                is_incomplete: Some(!self.is_complete()),
             }),
         );
     }

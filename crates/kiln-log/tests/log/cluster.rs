@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use kiln_archive::{MemoryArchive, Request, Response};
 use kiln_log::{
-    AppendError, CallHandle, CallLog, Claim, Flush, Replay, Replica, ReplicaId, ReplicaSettings,
-    TakeoverError, Writer, WriterEvent, WriterSettings,
+    AppendError, CallHandle, CallLog, Claim, CrashRecordUpdate, Flush, Replay, Replica, ReplicaId,
+    ReplicaSettings, TakeoverError, Writer, WriterEvent, WriterSettings,
 };
 use kiln_protocol::frame::{AgentFrame, CallerFrame, parse_packed};
 use kiln_protocol::{CallId, Timestamp};
@@ -77,6 +77,8 @@ pub struct Cluster {
     pub rng: StdRng,
     pub network: Network,
     pub disks: [MemoryDisk; 3],
+    /// The memory of each replica's machine.
+    pub crash_records: [Vec<u8>; 3],
     pub replicas: [Option<Replica>; 3],
     pub writers: BTreeMap<usize, Writer>,
     pub archive: MemoryArchive,
@@ -109,6 +111,7 @@ impl Cluster {
             rng: StdRng::seed_from_u64(seed),
             network: Network::default(),
             disks: [(); 3].map(|()| create_disk()),
+            crash_records: Default::default(),
             replicas: [None, None, None],
             writers: BTreeMap::new(),
             archive: MemoryArchive::default(),
@@ -158,19 +161,23 @@ impl Cluster {
                 group: 0,
                 slot: node as u8,
             };
-            self.replicas[node] = Some(Replica::new(
-                id,
-                settings,
-                self.rng.random(),
-                journals,
-                replay,
-                self.now,
-            ));
+            let mut replica =
+                Replica::new(id, settings, self.rng.random(), journals, replay, self.now);
+            replica.resume_after_crash(&std::mem::take(&mut self.crash_records[node]));
+            self.replicas[node] = Some(replica);
         }
     }
 
     /// Stops a node; its unsynced writes are lost. See `Network::close_all` for `delivers_sent`.
     pub fn kill_node(&mut self, node: usize, delivers_sent: bool) {
+        self.kill_process(node, delivers_sent);
+        if let Some(record) = self.crash_records.get_mut(node) {
+            record.clear();
+        }
+    }
+
+    /// Like [`Self::kill_node`], but the machine keeps its memory.
+    pub fn kill_process(&mut self, node: usize, delivers_sent: bool) {
         self.network.close_all(node, delivers_sent, self.now);
         self.is_paused[node] = false;
         self.writers.remove(&node);
@@ -515,6 +522,11 @@ impl Cluster {
             }
         }
         replica.handle_timeout(self.now).unwrap();
+        match replica.poll_crash_record(self.now) {
+            Some(CrashRecordUpdate::Replace(bytes)) => self.crash_records[node] = bytes,
+            Some(CrashRecordUpdate::Append(bytes)) => self.crash_records[node].extend(bytes),
+            None => {}
+        }
         while let Some(transmission) = replica.poll_transmit() {
             self.send_message(node, transmission);
         }

@@ -269,3 +269,31 @@ fn replaced_machine_is_retired_and_an_old_disk_is_not() {
         .chain([replacement])
         .for_each(stop_replica);
 }
+
+#[test]
+fn reader_does_not_count_an_emptied_replica_in_its_quorum() {
+    let root = tempfile::tempdir().unwrap();
+    let (directory, cluster) = (root.path(), create_cluster_access());
+    let start = |slot| start_replica(&cluster, slot, directory, "archive");
+    let [emptied, survivor, lost] = [0, 1, 2].map(start);
+    wait_until(|| (0..3).all(|slot| directory.join(format!("log-{slot}/archive-id")).exists()));
+    [lost, emptied].into_iter().for_each(stop_replica);
+    fs::remove_dir_all(directory.join("log-0")).unwrap();
+    let emptied = start(0);
+    wait_until(|| directory.join("log-0/archive-id").exists());
+
+    let archive = Archive::open(&build_archive_settings(directory, "archive")).unwrap();
+    let reader = LogReader::new(&cluster, archive);
+    let call_id = CallId::new(1, 0, 1);
+    assert!(matches!(
+        reader.read_call(call_id),
+        Err(ReadError::Unavailable(0))
+    ));
+    assert_eq!(reader.list_live_calls().unwrap().unavailable_groups, [0]);
+    let returned = start(2);
+    wait_until(|| matches!(reader.read_call(call_id), Ok(None)));
+    wait_until(|| !reader.list_live_calls().unwrap().may_hold(call_id));
+    [emptied, survivor, returned]
+        .into_iter()
+        .for_each(stop_replica);
+}

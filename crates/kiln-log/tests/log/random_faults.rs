@@ -20,8 +20,10 @@ struct Scenario {
     /// The incarnation of the replaced process that returned last. It reports itself ready until it
     /// learns of its successor, but its disk is old.
     returned_incarnation: Option<u64>,
-    /// The processes that were replaced while they were only cut off, with their disks.
-    replaced_machines: [(Option<Replica>, MemoryDisk); 3],
+    /// The processes that were replaced while they were only cut off, with their disks and crash records.
+    replaced_machines: [(Option<Replica>, MemoryDisk, Vec<u8>); 3],
+    /// The probability that a killed replica's machine keeps its memory.
+    process_crash_probability: Option<f64>,
     takeover_probability: f64,
 }
 
@@ -128,8 +130,12 @@ impl Scenario {
         let node = cluster.rng.random_range(0..NODE_COUNT);
         let slot = node % 3;
         let delivers_sent = cluster.rng.random();
+        let kill = match self.process_crash_probability {
+            Some(probability) if cluster.rng.random_bool(probability) => Cluster::kill_process,
+            _ => Cluster::kill_node,
+        };
         match cluster.rng.random_range(0..25) {
-            0 => cluster.kill_node(node, delivers_sent),
+            0 => kill(cluster, node, delivers_sent),
             1 => cluster.is_paused[node] = true,
             2 => cluster.reset_connections(node, delivers_sent),
             3..7 => {
@@ -151,12 +157,12 @@ impl Scenario {
             11 => self.snapshots[slot] = cluster.disks[slot].snapshot(),
             12 => {
                 let node_count = if cluster.rng.random() { 3 } else { NODE_COUNT };
-                (0..node_count).for_each(|node| cluster.kill_node(node, delivers_sent));
+                (0..node_count).for_each(|node| kill(cluster, node, delivers_sent));
                 (0..node_count).for_each(|node| cluster.start_node(node));
             }
             13..16 => {
                 let slot = *self.bad_disk.get_or_insert(slot);
-                cluster.kill_node(slot, delivers_sent);
+                kill(cluster, slot, delivers_sent);
                 match cluster.rng.random_range(0..3) {
                     0 => cluster.disks[slot].wipe(),
                     1 => cluster.disks[slot].restore(&self.snapshots[slot]),
@@ -168,7 +174,8 @@ impl Scenario {
                 let slot = *self.bad_disk.get_or_insert(slot);
                 cluster.reset_connections(slot, delivers_sent);
                 cluster.fail_archive_requests(slot);
-                let (replica, disk) = &mut self.replaced_machines[slot];
+                let (replica, disk, crash_record) = &mut self.replaced_machines[slot];
+                std::mem::swap(crash_record, &mut cluster.crash_records[slot]);
                 std::mem::swap(replica, &mut cluster.replicas[slot]);
                 std::mem::swap(disk, &mut cluster.disks[slot]);
                 self.returned_incarnation =
@@ -206,7 +213,7 @@ impl Scenario {
 }
 
 /// Returns the number of durable entries.
-fn run_seed(seed: u64) -> usize {
+fn run_seed(seed: u64, process_crash_probability: Option<f64>) -> usize {
     let mut cluster = Cluster::start(seed);
     cluster.max_delay_ms = [2, 20, 60][cluster.rng.random_range(0..3)];
     cluster.replay_start_interval = if seed.is_multiple_of(2) { 70 } else { 1 };
@@ -218,7 +225,8 @@ fn run_seed(seed: u64) -> usize {
         clients: BTreeMap::new(),
         bad_disk: None,
         returned_incarnation: None,
-        replaced_machines: [(); 3].map(|()| (None, create_disk())),
+        replaced_machines: [(); 3].map(|()| (None, create_disk(), Vec::new())),
+        process_crash_probability,
     };
     for _ in 0..1000 {
         if scenario.cluster.rng.random_bool(fault_probability) {
@@ -271,13 +279,23 @@ fn run_seed(seed: u64) -> usize {
 
 #[test]
 fn every_durable_entry_is_archived() {
+    run_seeds(None);
+}
+
+#[test]
+fn every_durable_entry_is_archived_when_replicas_resume_after_crashes() {
+    run_seeds(Some(0.8));
+}
+
+fn run_seeds(process_crash_probability: Option<f64>) {
     let seeds = std::env::var("KILN_LOG_SEEDS").unwrap_or_else(|_| "0..200".to_owned());
     let (first_seed, end_seed) = seeds
         .split_once("..")
         .expect("KILN_LOG_SEEDS must be FIRST..END");
     let seeds: std::ops::Range<u64> = first_seed.parse().unwrap()..end_seed.parse().unwrap();
     let run_named_seed = |seed| {
-        std::panic::catch_unwind(|| run_seed(seed)).unwrap_or_else(|_| panic!("seed {seed} failed"))
+        std::panic::catch_unwind(|| run_seed(seed, process_crash_probability))
+            .unwrap_or_else(|_| panic!("seed {seed} failed"))
     };
     let durable_count: usize = seeds.clone().map(run_named_seed).sum();
     assert!(

@@ -196,3 +196,33 @@ fn entries_lost_from_two_disks_are_reported() {
         );
     }
 }
+
+/// Removes the last 2 s from the only two journals that have them, and counts the reports.
+fn count_reports_of_lost_journal_ends(kill: fn(&mut Cluster, usize, bool)) -> u64 {
+    let mut cluster = Cluster::start(8);
+    cluster.archive.is_unavailable = true;
+    let (owner, _) = cluster.start_call(100);
+    cluster.kill_node(2, false);
+    let snapshots = cluster.disks.each_ref().map(MemoryDisk::snapshot);
+    cluster.stream_entries(&[owner], 2000);
+    (0..NODE_COUNT).for_each(|node| kill(&mut cluster, node, false));
+    (0..2).for_each(|slot| cluster.disks[slot].restore(&snapshots[slot]));
+    cluster.archive.is_unavailable = false;
+    (0..3).for_each(|slot| cluster.start_node(slot));
+    cluster.wait_until_ready();
+    (0..3)
+        .map(|slot| cluster.get_replica(slot).statistics().damaged_calls)
+        .sum()
+}
+
+#[test]
+fn entries_lost_from_the_ends_of_two_journals_are_reported() {
+    assert!(count_reports_of_lost_journal_ends(Cluster::kill_process) > 0);
+}
+
+#[test]
+#[should_panic(expected = "the loss is not reported")]
+fn known_issue_entries_lost_from_the_ends_of_two_journals_are_reported_after_a_reboot() {
+    let report_count = count_reports_of_lost_journal_ends(Cluster::kill_node);
+    assert!(report_count > 0, "the loss is not reported");
+}

@@ -121,3 +121,45 @@ fn stop_completes_although_a_write_is_in_flight() {
     assert!(cluster.disks[0].has_pending_write());
     assert!(cluster.try_stop_replica(0));
 }
+
+#[test]
+fn calls_continue_through_process_crashes_of_both_survivors() {
+    let (mut cluster, mut owners) = start_without_third_zone(5);
+    for slots in [&[0][..], &[1], &[1], &[0, 1]] {
+        cluster.stream_entries(&owners, 2300);
+        owners.push(cluster.start_call(20).0);
+        slots
+            .iter()
+            .for_each(|&slot| cluster.kill_process(slot, false));
+        cluster.stream_entries(&owners, 1000);
+        slots.iter().for_each(|&slot| cluster.start_node(slot));
+        cluster.wait_until(500, |cluster| {
+            (owners.iter()).all(|&owner| cluster.count_pending_entries(owner) == 0)
+        });
+    }
+    owners
+        .into_iter()
+        .for_each(|owner| cluster.finish_call(owner));
+}
+
+#[test]
+fn crashed_process_does_not_resume_with_an_old_damaged_or_empty_disk() {
+    for fault_index in 0..3 {
+        let (mut cluster, owners) = start_without_third_zone(1);
+        let snapshot = cluster.disks[0].snapshot();
+        cluster.append_entry(owners[0], EntryKind::Record).unwrap();
+        cluster.wait_until_durable(owners[0]);
+        cluster.kill_process(0, false);
+        match fault_index {
+            0 => cluster.disks[0].restore(&snapshot),
+            1 => assert!(cluster.disks[0].corrupt(1)),
+            _ => cluster.disks[0].wipe(),
+        }
+        cluster.start_node(0);
+        assert_call_has_no_quorum(&mut cluster, owners[0]);
+        // The second process has an intact journal, but has recovered nothing.
+        cluster.kill_process(0, false);
+        cluster.start_node(0);
+        assert_call_has_no_quorum(&mut cluster, owners[0]);
+    }
+}
