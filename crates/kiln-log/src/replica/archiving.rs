@@ -76,7 +76,7 @@ impl Replica {
             }
             (ArchiveJob::Read(connection, reply), Some(Response::Frames(frames))) => {
                 if let Some(call) = self.calls.get_mut(&reply.request.call_id) {
-                    call.archive_read_since = None;
+                    call.archive_reads = None;
                 }
                 self.finish_read(connection, *reply, frames)
             }

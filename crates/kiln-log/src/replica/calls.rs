@@ -44,8 +44,8 @@ pub(super) struct Call {
     pub idle_state: (u32, Timestamp),
     /// When the call was last seen to have no manifest, or to be still in use.
     pub unarchived_at: Option<Timestamp>,
-    /// Since when new owners have waited for frames from the archive.
-    pub archive_read_since: Option<Timestamp>,
+    /// The times of the first and the latest of consecutive reads that the archive has not answered.
+    pub archive_reads: Option<(Timestamp, Timestamp)>,
     pub activity: Activity,
     /// The encoded summary of the first `summarized_record_count` records.
     pub summary: Bytes,
@@ -65,7 +65,7 @@ impl Call {
             shared_since: now,
             idle_state: (0, now),
             unarchived_at: is_trusted.then_some(now),
-            archive_read_since: None,
+            archive_reads: None,
             activity: Activity::new(None, now),
             summary: Bytes::new(),
             summarized_record_count: 0,

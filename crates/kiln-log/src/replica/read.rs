@@ -124,8 +124,11 @@ impl Replica {
             return self.outbox.send_control(connection, Body::ReadReply(reply));
         }
         let call = self.calls.get_mut(&request.call_id).expect("found above");
-        let deadline = *call.archive_read_since.get_or_insert(now) + ARCHIVE_READ_TIMEOUT;
-        if request.allows_gap() && now >= deadline {
+        let first_read_at = (call.archive_reads)
+            .filter(|&(_, latest_at)| now < latest_at + ARCHIVE_READ_TIMEOUT)
+            .map_or(now, |(first_at, _)| first_at);
+        call.archive_reads = Some((first_read_at, now));
+        if request.allows_gap() && now >= first_read_at + ARCHIVE_READ_TIMEOUT {
             let mut recording = Recording::default();
             let cause = format!("no frames within {ARCHIVE_READ_TIMEOUT:?}");
             recording.push_gap(frames, kiln_archive::Error::Unavailable(cause));
