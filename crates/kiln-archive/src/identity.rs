@@ -1,13 +1,14 @@
 //! The archive's marker and random id. A location without them is unavailable, never empty: there
 //! an archived call would have no tombstone, and a replica would delete what it uploaded.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use object_store::{ObjectStoreExt, PutMode};
 
+use crate::directory_sync::sync_directory;
 use crate::envelope::{decode_envelope, encode_envelope, retry_corrupt};
 use crate::error::allow_missing;
 use crate::{Archive, Error, Settings};
@@ -170,6 +171,6 @@ fn create_directory(directory: &std::path::Path, must_exist: bool) -> Result<(),
         .recursive(true)
         .mode(0o700)
         .create(directory))
-    .and_then(|()| changed_directories.try_for_each(|path| File::open(path)?.sync_all()))
+    .and_then(|()| changed_directories.try_for_each(sync_directory))
     .map_err(|error| format!("{name}: {error}"))
 }

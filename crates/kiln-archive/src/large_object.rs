@@ -11,6 +11,7 @@ use kiln_store::{BulkReader, write_bulk_file};
 use object_store::path::Path;
 use tempfile::TempPath;
 
+use crate::directory_sync::sync_directory;
 use crate::{Archive, Error};
 
 /// Holds the packs that are being written, and recycled ones.
@@ -55,7 +56,7 @@ impl Archive {
             .ancestors()
             .take_while(|path| path.starts_with(directory))
         {
-            File::open(ancestor)?.sync_all()?;
+            sync_directory(ancestor)?;
         }
         self.check_identity()
     }

@@ -14,6 +14,7 @@
 //! a simulation uses [`MemoryArchive`].
 
 mod changes;
+mod directory_sync;
 mod documents;
 mod envelope;
 mod erasure;

@@ -15,6 +15,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ListResult, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
 use rayon::prelude::*;
 
+use crate::directory_sync::sync_directory;
 use crate::envelope::{decode_envelope, retry_corrupt};
 use crate::error::allow_missing;
 use crate::identity::Identity;
@@ -296,7 +297,7 @@ impl Archive {
         if let Some(directory) = self.get_directory()
             && let Some(parent) = directory.join(path.as_ref()).parent()
         {
-            File::open(parent)?.sync_all()?;
+            sync_directory(parent)?;
         }
         self.sync_ancestor_entries(path)
     }
@@ -316,7 +317,7 @@ impl Archive {
         let directories = path.ancestors().skip(1).take_while(|path| path != root);
         for (directory, parent) in directories.zip(path.ancestors().skip(2)) {
             if !lock().contains(directory) {
-                File::open(parent)?.sync_all()?;
+                sync_directory(parent)?;
                 let mut directories = lock();
                 if directories.len() == MAX_DURABLE_DIRECTORIES {
                     directories.clear();

@@ -10,6 +10,7 @@
 mod crash_file;
 mod driver;
 mod extent;
+mod fragments;
 mod frame_buffer;
 mod incarnation;
 mod membership;

@@ -13,6 +13,7 @@ use kiln_protocol::frame::{SentFrame, parse_packed};
 use kiln_protocol::node::Service;
 use prost::Message as _;
 
+use crate::fragments::Assembler;
 use crate::incarnation::Origin;
 use crate::stored_log::StoredLog;
 use crate::wire::{Body, Fetch, ListCalls, Message, decode_message, encode_control};
@@ -216,7 +217,7 @@ impl ReplicaClient {
                 None => BlockingConnection::open(&self.address, Service::Log, cluster)?,
             };
             connection.send_bytes(request.clone());
-            match connection.receive_bytes(REQUEST_TIMEOUT) {
+            match receive_reply(&mut connection) {
                 Ok(reply) => {
                     self.lock_connections().push(connection);
                     return Ok(reply);
@@ -232,6 +233,19 @@ impl ReplicaClient {
         self.idle_connections
             .lock()
             .unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn receive_reply(connection: &mut BlockingConnection) -> Result<Bytes, kiln_net::Error> {
+    let mut assembler = Assembler::default();
+    loop {
+        let message = connection.receive_bytes(REQUEST_TIMEOUT)?;
+        if let Some(reply) = assembler
+            .push_message(message)
+            .map_err(std::io::Error::other)?
+        {
+            return Ok(reply);
+        }
     }
 }
 

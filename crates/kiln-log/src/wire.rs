@@ -21,6 +21,8 @@ const APPEND_TAG: u8 = 2;
 const RETRANSMISSION_TAG: u8 = 3;
 /// A journal entry that only the process which wrote it reads.
 pub(crate) const SPILL_TAG: u8 = 4;
+pub(crate) const FRAGMENT_TAG: u8 = 5;
+pub(crate) const LAST_FRAGMENT_TAG: u8 = 6;
 
 /// A peer violated the log protocol. The driver closes that connection.
 #[derive(Debug, thiserror::Error)]

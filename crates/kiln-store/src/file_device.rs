@@ -21,8 +21,6 @@ use crate::{IoMode, Location, Settings};
 
 /// An unused spare is unlinked after this long, which frees its space and removes old content.
 const SPARE_LIFETIME: Duration = Duration::from_secs(30);
-/// Left free for the appends that let the caller delete segments.
-pub(crate) const RESERVED_BYTES: u64 = 128 << 20;
 const LIVE_EXTENSION: &str = "segment";
 const SPARE_EXTENSION: &str = "spare";
 
@@ -68,18 +66,14 @@ impl FileDevice {
         }
     }
 
-    /// Returns the size to which the journal can grow and leave [`RESERVED_BYTES`] free, but at
-    /// least one segment.
+    /// Returns the size at which the journal would fill the file system.
     pub fn measure_capacity(&self) -> io::Result<u64> {
         let statistics = rustix::fs::fstatvfs(&self.directory)?;
         let available_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
         let segment_bytes = u64::from(self.settings.segment_bytes);
         let live_count = self.files.lock().len();
         let allocated_bytes = (live_count + self.spares.lock().len()) as u64 * segment_bytes;
-        Ok(available_bytes
-            .saturating_add(allocated_bytes)
-            .saturating_sub(RESERVED_BYTES)
-            .max(segment_bytes))
+        Ok(available_bytes.saturating_add(allocated_bytes))
     }
 
     fn open_existing_files(&self) -> io::Result<()> {
@@ -107,7 +101,7 @@ impl FileDevice {
                 _ => {}
             }
         }
-        self.directory.sync_all()
+        sync_directory(&self.directory)
     }
 
     fn open_file(&self, path: &Path) -> io::Result<File> {
@@ -168,7 +162,7 @@ impl Device for FileDevice {
         let file = self.open_file(&path)?;
         let result = self
             .preallocate_file(&file)
-            .and_then(|()| self.directory.sync_all());
+            .and_then(|()| sync_directory(&self.directory));
         if let Err(error) = result {
             fs::remove_file(&path)?;
             return Err(error);
@@ -226,7 +220,7 @@ fn create_directory(path: &Path) -> io::Result<File> {
             .recursive(true)
             .mode(0o700)
             .create(&path)?;
-        parent.sync_all()?;
+        sync_directory(&parent)?;
     }
     File::open(path)
 }
@@ -239,4 +233,50 @@ fn parse_file_name(path: &Path) -> Option<(u32, u32, &str)> {
         u32::from_str_radix(salt, 16).ok()?,
         path.extension()?.to_str()?,
     ))
+}
+
+fn sync_directory(directory: &File) -> io::Result<()> {
+    #[cfg(test)]
+    tests::record_durable_names(directory);
+    directory.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use super::*;
+
+    thread_local! {
+        /// The directory entries that any file system would keep in a power loss.
+        static DURABLE_NAMES: RefCell<Vec<String>> = const { RefCell::new(Vec::new()) };
+    }
+
+    pub fn record_durable_names(directory: &File) {
+        for entry in rustix::fs::Dir::read_from(directory).unwrap() {
+            let name = entry.unwrap().file_name().to_string_lossy().into_owned();
+            DURABLE_NAMES.with_borrow_mut(|names| names.push(name));
+        }
+    }
+
+    #[test]
+    fn path_of_a_new_or_recycled_segment_is_durable() {
+        let root = tempfile::tempdir().unwrap();
+        let settings = Settings {
+            directory: root.path().join("nested/log"),
+            segment_bytes: PAGE_BYTES as u32,
+            ..Settings::default()
+        };
+        let device = FileDevice::open(&settings).unwrap();
+        for segment in 0..2 {
+            device.create_segment(segment).unwrap();
+            let path = device.get_file(segment).unwrap().path.clone();
+            for name in path.strip_prefix(root.path()).unwrap() {
+                let is_durable = DURABLE_NAMES
+                    .with_borrow(|names| names.iter().any(|durable| name == durable.as_str()));
+                assert!(is_durable, "the entry {name:?} is not synced");
+            }
+            device.delete_segment(segment).unwrap();
+        }
+    }
 }

@@ -9,7 +9,6 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use bytes::Bytes;
 
 use crate::aligned_buffer::AlignedBuffer;
-use crate::file_device::RESERVED_BYTES;
 use crate::format::{BATCH_HEADER_BYTES, BLOB_HEADER_BYTES, Batch};
 use crate::read::execute_reads;
 use crate::segments::{Device, Segments};
@@ -25,6 +24,10 @@ pub(crate) const MAX_BATCH_BYTES: u32 = 32 << 20;
 /// A backlog beyond these buffers uses ordinary pages, which are cheaper to allocate.
 const POOLED_BUFFER_COUNT: usize = 3;
 const LOW_SPACE_BYTES: u64 = 512 << 20;
+/// An eighth of the journal's space, within these bounds, is left free for the appends that let the
+/// caller delete segments.
+const MIN_RESERVED_BYTES: u64 = 64 << 20;
+const MAX_RESERVED_BYTES: u64 = 128 << 20;
 
 /// A completed disk operation.
 #[derive(Debug)]
@@ -43,8 +46,8 @@ pub enum Event {
 pub struct Usage {
     /// The number of live segments times `segment_bytes`, segments not yet written included.
     pub used_bytes: u64,
-    /// The limit on `used_bytes`: the setting, or less if that would leave under 128 MiB of the
-    /// file system free. The reserve is for the appends that let the caller delete segments.
+    /// The limit on `used_bytes`: the setting, or less if that would use the file system's last
+    /// 64 to 128 MiB. That reserve is for the appends that let the caller delete segments.
     pub quota_bytes: u64,
     /// Data that is appended but not yet synced.
     pub backlog_bytes: u64,
@@ -116,7 +119,7 @@ pub struct Journal {
     scanned: ScannedContent,
     backlog_bytes: u64,
     is_disk_full: bool,
-    /// The size to which the file system lets the journal grow. Updated by the executor.
+    /// The size at which the journal would fill the file system. Updated by the executor.
     pub(crate) capacity_bytes: Arc<AtomicU64>,
     /// Declared last: its destructor joins threads that end when the senders above are dropped.
     pub(crate) executor_guard: Option<Box<dyn Send>>,
@@ -301,17 +304,26 @@ impl Journal {
     /// Whether under 512 MiB of the file system is free. Appends are still accepted.
     pub fn is_space_low(&self) -> bool {
         let capacity_bytes = self.capacity_bytes.load(Ordering::Relaxed);
-        capacity_bytes < self.usage().used_bytes + LOW_SPACE_BYTES - RESERVED_BYTES
+        capacity_bytes < self.usage().used_bytes + LOW_SPACE_BYTES
     }
 
     /// Current disk and memory use.
     pub fn usage(&self) -> Usage {
+        let capacity_bytes = self.capacity_bytes.load(Ordering::Relaxed);
+        let reserved_bytes = (capacity_bytes / 8).clamp(MIN_RESERVED_BYTES, MAX_RESERVED_BYTES);
+        // The rest of the active segment is already allocated.
+        let is_active = self.appended.segment == self.active_segment && self.appended.offset > 0;
+        let unwritten_bytes = u32::from(is_active)
+            * self
+                .limits
+                .segment_bytes
+                .saturating_sub(self.appended.offset);
+        let usable_bytes = (capacity_bytes.saturating_sub(reserved_bytes))
+            .max(self.limits.segment_bytes.into())
+            .saturating_add(unwritten_bytes.into());
         Usage {
             used_bytes: self.live_segments.len() as u64 * u64::from(self.limits.segment_bytes),
-            quota_bytes: self
-                .limits
-                .quota_bytes
-                .min(self.capacity_bytes.load(Ordering::Relaxed)),
+            quota_bytes: self.limits.quota_bytes.min(usable_bytes),
             backlog_bytes: self.backlog_bytes,
             max_backlog_bytes: self.limits.max_backlog_bytes,
             is_disk_full: self.is_disk_full,
@@ -371,5 +383,24 @@ impl Journal {
         if self.is_commit_deferred {
             self.commit();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryDisk;
+
+    #[test]
+    fn appends_use_all_of_a_small_file_system_but_the_reserve() {
+        let disk = MemoryDisk::new(32 << 20, u64::MAX);
+        let (mut journal, _) = Journal::open_in_memory(&disk, |_, _| {}).unwrap();
+        journal.capacity_bytes.store(120 << 20, Ordering::Relaxed);
+        let (blob, mut appended_mib) = (vec![0; 1 << 20], 0);
+        while !journal.usage().is_over_limit() {
+            journal.append(&[&blob]);
+            appended_mib += 1;
+        }
+        assert_eq!(appended_mib, 55);
     }
 }

@@ -16,7 +16,7 @@ impl Replica {
         let Some(peer) = self.peers.links.iter_mut().find(|peer| peer.slot == slot) else {
             return;
         };
-        peer.connection = Some(connection);
+        (peer.connection, peer.assembler) = (Some(connection), Default::default());
         if !peer.has_listed_calls {
             self.outbox.send_control(
                 connection,

@@ -184,6 +184,14 @@ impl Replica {
             return Ok(());
         }
         self.writers.record_message(connection, now);
+        let mut peers = self.peers.links.iter_mut();
+        let message = match peers.find(|peer| peer.connection == Some(connection)) {
+            Some(peer) => peer.assembler.push_message(message)?,
+            None => Some(message),
+        };
+        let Some(message) = message else {
+            return Ok(());
+        };
         let byte_count = message.len();
         let body = match decode_message(message)? {
             Message::Append(header, runs) => {

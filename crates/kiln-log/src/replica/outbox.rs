@@ -6,6 +6,7 @@ use bytes::Bytes;
 use kiln_protocol::ConnectionId;
 use kiln_store::{Journal, Position};
 
+use crate::fragments::split_message;
 use crate::wire::{Body, FenceOutcome, encode_control};
 
 #[derive(Default)]
@@ -22,6 +23,13 @@ impl Outbox {
 
     pub fn send_control(&mut self, connection: ConnectionId, body: Body) {
         self.messages.push_back((connection, encode_control(body)));
+    }
+
+    /// Sends a reply of any length to a peer or a reader.
+    pub fn send_bulk_reply(&mut self, connection: ConnectionId, body: Body) {
+        split_message(encode_control(body), |message| {
+            self.messages.push_back((connection, message))
+        });
     }
 
     pub fn send_to_all(&mut self, connections: impl Iterator<Item = ConnectionId>, body: Body) {

@@ -7,6 +7,7 @@ use kiln_protocol::{ConnectionId, Timestamp};
 
 use super::PEER_COUNT;
 use super::archiver::Rank;
+use crate::fragments::Assembler;
 use crate::wire::ReplicaStatus;
 use crate::{ProtocolError, REPLICA_COUNT, ReplicaId};
 
@@ -18,6 +19,7 @@ pub(super) struct Peer {
     pub slot: u8,
     /// The connection that this replica dialled. It carries this replica's requests and notices.
     pub connection: Option<ConnectionId>,
+    pub assembler: Assembler,
     pub has_listed_calls: bool,
     heard_at: Option<Timestamp>,
     status: ReplicaStatus,

@@ -190,7 +190,7 @@ impl Replica {
             is_archived: self.archived_calls.contains(fetch.call_id),
         };
         self.outbox
-            .send_control(connection, Body::FetchReply(reply));
+            .send_bulk_reply(connection, Body::FetchReply(reply));
     }
 
     pub(super) fn handle_list_calls(
@@ -216,7 +216,7 @@ impl Replica {
                 },
             }
         });
-        self.outbox.send_control(
+        self.outbox.send_bulk_reply(
             connection,
             Body::CallList(CallList {
                 incarnation,

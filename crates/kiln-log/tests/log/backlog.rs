@@ -216,3 +216,24 @@ fn peers_archive_the_calls_of_a_replica_whose_requests_hang() {
         assert!(cluster.get_replica(0).statistics().archive_errors > 0);
     }
 }
+
+#[test]
+fn call_that_exceeds_the_message_limit_is_recovered_during_an_outage() {
+    let mut cluster = Cluster::start_with_disks(1, kiln_store::MemoryDisk::default);
+    cluster.archive.is_unavailable = true;
+    let (owner, call_id) = cluster.start_call(100);
+    while cluster.get_replica(0).statistics().journal_bytes < 70 << 20 {
+        let agent_frames = [zerocopy::FromZeros::new_zeroed(); 60];
+        let writer = cluster.writers.get_mut(&owner.0).unwrap();
+        writer.attach_agent_frames(owner.1, &agent_frames);
+        cluster.append_entry(owner, EntryKind::Frame).unwrap();
+        cluster.run_for(8);
+    }
+    cluster.wait_until_durable(owner);
+    cluster.kill_node(0, false);
+    cluster.disks[0].wipe();
+    cluster.start_node(0);
+    cluster.wait_until_ready();
+    let [recovered, expected] = [0, 1].map(|slot| cluster.get_replica(slot).get_log_head(call_id));
+    assert_eq!(recovered, expected);
+}

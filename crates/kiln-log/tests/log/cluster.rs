@@ -110,6 +110,10 @@ pub struct Cluster {
 impl Cluster {
     /// Starts all nodes and waits until they are ready.
     pub fn start(seed: u64) -> Self {
+        Self::start_with_disks(seed, create_disk)
+    }
+
+    pub fn start_with_disks(seed: u64, create_disk: fn() -> MemoryDisk) -> Self {
         let mut cluster = Self {
             now: Timestamp::ZERO,
             rng: StdRng::seed_from_u64(seed),
@@ -505,6 +509,10 @@ impl Cluster {
         node: usize,
         (connection, message): (kiln_protocol::ConnectionId, bytes::Bytes),
     ) {
+        assert!(
+            message.len() <= 64 << 20,
+            "a message exceeds the transport's limit"
+        );
         if let Some(messages) = &mut self.captured_messages {
             messages.push(message.clone());
         }
