@@ -95,6 +95,14 @@ impl MemoryDisk {
         }
     }
 
+    /// Numbers later salts from `first_salt`. Disks that exchange snapshots need distinct salts, which
+    /// real ones draw at random.
+    pub fn set_first_salt(&self, first_salt: u32) {
+        for partition in self.partitions.iter() {
+            (partition.device.next_salt).store(first_salt, Ordering::Relaxed);
+        }
+    }
+
     /// Whether a committed batch, a deletion or a read awaits [`Self::complete_write`].
     pub fn has_pending_write(&self) -> bool {
         let mut executors = self.partitions.iter().filter_map(Partition::lock_executor);
@@ -254,8 +262,8 @@ struct Executor {
 struct MemoryDevice {
     content: Mutex<Content>,
     is_full: Mutex<bool>,
-    /// Serves as the salt. A rollback does not lower it.
-    created_count: AtomicU32,
+    /// A rollback does not lower it.
+    next_salt: AtomicU32,
 }
 
 impl Device for MemoryDevice {
@@ -267,7 +275,7 @@ impl Device for MemoryDevice {
         if *self.is_full.lock() {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        let salt = self.created_count.fetch_add(1, Ordering::Relaxed);
+        let salt = self.next_salt.fetch_add(1, Ordering::Relaxed);
         let mut content = self.content.lock();
         content.0.insert(segment, Vec::new());
         content.1.insert(segment, salt);

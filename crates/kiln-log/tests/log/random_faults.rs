@@ -229,6 +229,9 @@ fn run_seed(seed: u64, process_crash_probability: Option<f64>) -> usize {
         replaced_machines: [(); 3].map(|()| (None, create_disk(), Vec::new())),
         process_crash_probability,
     };
+    for (_, disk, _) in &scenario.replaced_machines {
+        disk.set_first_salt(1 << 31);
+    }
     for _ in 0..1000 {
         if scenario.cluster.rng.random_bool(fault_probability) {
             scenario.inject_fault();
