@@ -88,6 +88,7 @@ impl Controller {
             ("calls_refused", self.clients.refusals.count),
             ("log_retransmissions", log.retransmissions),
             ("log_replica_overflows", log.replica_overflows),
+            ("log_omitted_agent_frames", log.omitted_agent_frames),
             ("takeover_retries", log.takeover_retries),
         ];
         let counters = self

@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 use super::call_map::CallMap;
 use super::calls::Call;
 use super::disk::Disk;
+use super::drain_pace::DrainPace;
 use crate::extent::{AddressMap, Backing, Extents};
 use crate::stored_log::EvictedItem;
 use crate::wire::{Fetch, Read};
@@ -31,8 +32,6 @@ const MAX_WAITING_REQUESTS: usize = 64;
 /// What a call appends in about 2 s. A span is the next power of two above that for all calls.
 const SPAN_BYTES_PER_CALL: u64 = 24_000;
 const MIN_SPAN_BYTES: u64 = 16 << 20;
-/// So a backlog is uploaded at four to eight times the rate at which it was written.
-const SPAN_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_LOADED_FRAMES_PER_CALL: u32 = 3000;
 /// The most calls whose records are loaded at once.
 pub(super) const MAX_LOADED_CALLS: usize = 128;
@@ -65,6 +64,7 @@ pub(super) struct Loader {
     /// The end of the latest span of the current backlog.
     span_end_address: u64,
     next_span_at: Timestamp,
+    pub pace: DrainPace,
 }
 
 impl Loader {
@@ -104,7 +104,10 @@ impl Loader {
             if now < self.next_span_at {
                 return;
             }
-            (self.span_end_address, self.next_span_at) = (end_address, now + SPAN_INTERVAL);
+            let interval = self
+                .pace
+                .compute_span_interval(span_bytes, calls.count_open_calls());
+            (self.span_end_address, self.next_span_at) = (end_address, now + interval);
         }
         let (mut selections, mut manifest_count) = (Vec::new(), 0);
         for &call_id in call_ids {

@@ -28,7 +28,7 @@ const JOURNAL_HORIZON_S: f64 = 300.0;
 /// The growth is the largest of those over 10, 60 and 300 s, because few calls fill a segment slowly.
 const GROWTH_SAMPLE_COUNTS: [usize; 3] = [40, 240, 1200];
 /// What an open call appends. Space is allocated by segments, so a faster growth is only rounding.
-const CALL_BYTES_PER_S: f64 = 14_000.0;
+pub(super) const CALL_BYTES_PER_S: f64 = 14_000.0;
 /// How much of an open call the journal holds while the archive works.
 const WORKING_SET_S: f64 = 15.0;
 
@@ -38,7 +38,7 @@ pub(super) struct CallLimit {
     pub cpu: CpuLimit,
     bandwidth: LimitEstimator,
     /// The lowest sync delay since the calls were last too few to cause it.
-    fixed_sync_delay: Duration,
+    pub fixed_sync_delay: Duration,
     probe: BandwidthProbe,
     padded_at: Timestamp,
     journal: LimitEstimator,

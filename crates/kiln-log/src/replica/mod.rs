@@ -16,6 +16,7 @@ mod checkpoints;
 mod clean_stop;
 mod crash_record;
 mod disk;
+mod drain_pace;
 mod fence;
 mod heartbeats;
 mod orphans;
@@ -295,7 +296,7 @@ impl Replica {
     }
 
     /// Records the CPU's load and the mean time from an append to its sync, every 250 ms. With the journal's
-    /// growth they limit new calls. A busy CPU also slows catch-up.
+    /// growth they limit new calls. They slow the upload of a backlog, and a busy CPU also slows catch-up.
     pub fn record_load_sample(
         &mut self,
         event_loop: kiln_liveness::LoopSample,
@@ -307,6 +308,10 @@ impl Replica {
         let limit = &mut self.call_limit;
         limit.cpu.record_sample(call_count, event_loop, machine);
         limit.record_disk_sample(call_count, sync_delay, &usage, now);
+        let added_delay = sync_delay.saturating_sub(limit.fixed_sync_delay);
+        self.loader
+            .pace
+            .record_sample(event_loop.utilization, added_delay);
         self.is_cpu_busy = event_loop.is_saturated();
     }
 

@@ -202,4 +202,6 @@ pub struct WriterStatistics {
     pub replica_overflows: u64,
     /// Times that a takeover started again with a higher term.
     pub takeover_retries: u64,
+    /// Agent frames that were not logged, for lack of disk space or bandwidth.
+    pub omitted_agent_frames: u64,
 }

@@ -345,13 +345,13 @@ impl Group {
             .any(|(first, second)| is_reachable(first) && is_reachable(second))
     }
 
-    /// Whether every quorum needs a replica whose journal is about to fill.
+    /// Whether every quorum needs a replica whose disk is about to fill or cannot keep up.
     #[inline]
-    pub fn is_short_of_space(&self) -> bool {
+    pub fn is_disk_exhausted(&self, now: Timestamp) -> bool {
         let links = self.links.iter().flatten();
         let short_count = links
             .clone()
-            .filter(|link| link.status.is_short_of_space())
+            .filter(|link| link.status.is_short_of_space() || link.health.is_saturated(now))
             .count();
         short_count > 0 && links.count() - short_count <= REPLICA_COUNT / 2
     }

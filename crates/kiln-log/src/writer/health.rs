@@ -15,6 +15,12 @@ const SLOW: Threshold = Threshold {
     window: Duration::from_millis(500),
     hold: Duration::from_secs(2),
 };
+/// The replica is falling behind its admitted calls.
+const SATURATED: Threshold = Threshold {
+    latency: Duration::from_millis(750),
+    window: Duration::from_secs(3),
+    hold: Duration::from_secs(60),
+};
 /// How long a replica counts as lagging after it rejected a large share of a batch.
 const LAG_STATE_DURATION: Duration = Duration::from_millis(250);
 
@@ -54,6 +60,7 @@ pub(super) struct Health {
     pub replied_at: Timestamp,
     strained: ThresholdState,
     slow: ThresholdState,
+    saturated: ThresholdState,
     lagging_until: Timestamp,
 }
 
@@ -69,6 +76,7 @@ impl Health {
         self.replied_at = now;
         self.strained.record_latency(latency, &STRAINED, now);
         self.slow.record_latency(latency, &SLOW, now);
+        self.saturated.record_latency(latency, &SATURATED, now);
         if gap_count > 1 + run_count / 8 {
             self.lagging_until = now + LAG_STATE_DURATION;
         }
@@ -76,6 +84,10 @@ impl Health {
 
     pub fn is_slow(&self, now: Timestamp) -> bool {
         now < self.slow.exceeded_until
+    }
+
+    pub fn is_saturated(&self, now: Timestamp) -> bool {
+        now < self.saturated.exceeded_until
     }
 
     pub fn is_strained(&self, now: Timestamp) -> bool {

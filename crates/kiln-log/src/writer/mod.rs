@@ -400,7 +400,7 @@ impl Writer {
     }
 
     /// Stores agent frames that were sent with the next caller frame. They are not entries, and
-    /// are omitted while the group needs its remaining disk space for the entries.
+    /// are omitted while the group needs all of its disks' space or bandwidth for the entries.
     #[inline]
     pub fn attach_agent_frames(&mut self, handle: CallHandle, frames: &[AgentFrame]) {
         if let Some(Call {
@@ -408,9 +408,12 @@ impl Writer {
             group_index,
             ..
         }) = self.calls.get_mut(handle.index())
-            && !self.groups[usize::from(*group_index)].is_short_of_space()
         {
-            tail.push_agent_frames(frames);
+            if self.groups[usize::from(*group_index)].is_disk_exhausted(self.now) {
+                self.outbox.statistics.omitted_agent_frames += frames.len() as u64;
+            } else {
+                tail.push_agent_frames(frames);
+            }
         }
     }
 

@@ -54,3 +54,103 @@ fn last_disk_space_of_an_archive_outage_is_kept_for_the_entries() {
     stream_with_agent_audio(&mut cluster, owner, 2);
     assert!(count_agent_frames(&cluster) >= previous_count + 100);
 }
+
+/// Lets each disk write `bytes_per_s`, and returns the most entries that were pending.
+fn stream_on_limited_disks(cluster: &mut Cluster, owner: Owner, bytes_per_s: u64) -> u32 {
+    cluster.sync_probabilities = [0.0; 3];
+    let (mut completions, mut max_pending_count) = ([cluster.now; 3], 0);
+    for _ in 0..120 * 50 {
+        let writer = cluster.writers.get_mut(&owner.0).unwrap();
+        writer.attach_agent_frames(owner.1, &[AgentFrame::new_zeroed()]);
+        cluster.append_entry(owner, EntryKind::Frame).unwrap();
+        let is_due = completions.map(|time| time <= cluster.now);
+        let due_slots = (0..3).filter(|&slot| is_due[slot]);
+        due_slots
+            .clone()
+            .for_each(|slot| _ = cluster.disks[slot].complete_write());
+        cluster.run_for(20);
+        for slot in due_slots {
+            let byte_count = cluster
+                .get_replica(slot)
+                .journals()
+                .entries
+                .usage()
+                .backlog_bytes;
+            completions[slot] =
+                cluster.now + Duration::from_millis(byte_count * 1000 / bytes_per_s);
+        }
+        max_pending_count = max_pending_count.max(cluster.count_pending_entries(owner));
+    }
+    max_pending_count
+}
+
+#[test]
+fn saturated_disks_keep_their_bandwidth_for_the_entries() {
+    // The call appends about 9 kB/s of entries, and as much agent audio.
+    for (bytes_per_s, is_saturated) in [(13_000, true), (30_000, false)] {
+        let mut cluster = Cluster::start_with_disks(2, kiln_store::MemoryDisk::default);
+        let (owner, _) = cluster.start_call(0);
+        let max_pending_count = stream_on_limited_disks(&mut cluster, owner, bytes_per_s);
+        assert!(
+            max_pending_count < 250,
+            "{max_pending_count} frames were pending"
+        );
+        let statistics = cluster.writers[&owner.0].statistics();
+        assert_eq!(statistics.omitted_agent_frames > 0, is_saturated);
+    }
+}
+
+#[test]
+fn one_stall_of_every_disk_omits_no_agent_audio() {
+    let mut cluster = Cluster::start(3);
+    let (owner, _) = cluster.start_call(100);
+    for probability in [0.0, 1.0] {
+        cluster.sync_probabilities = [probability; 3];
+        stream_with_agent_audio(&mut cluster, owner, 8);
+    }
+    assert_eq!(
+        cluster.writers[&owner.0].statistics().omitted_agent_frames,
+        0
+    );
+}
+
+#[test]
+fn backlog_is_uploaded_more_slowly_while_it_delays_syncs() {
+    let [idle_duration, loaded_duration] = [0, 25].map(|sync_delay_ms| {
+        let mut cluster = Cluster::start_with_disks(4, kiln_store::MemoryDisk::default);
+        let owners = [(); 70].map(|()| cluster.open_call(WRITERS[0]));
+        cluster.archive.is_unavailable = true;
+        while cluster.get_replica(0).statistics().journal_bytes < 70 << 20 {
+            for owner in owners {
+                let writer = cluster.writers.get_mut(&owner.0).unwrap();
+                writer.attach_agent_frames(owner.1, &[AgentFrame::new_zeroed(); 4]);
+                cluster.append_entry(owner, EntryKind::Frame).unwrap();
+            }
+            cluster.run_for(80);
+        }
+        cluster.run_for(20_000);
+        cluster.archive.is_unavailable = false;
+        let started_at = cluster.now;
+        let count_archived_frames = |cluster: &Cluster| -> u64 {
+            (0..3)
+                .map(|slot| cluster.get_replica(slot).statistics().archived_frames)
+                .sum()
+        };
+        let frame_count =
+            owners.len() as u64 * u64::from(cluster.owners[&owners[0]].appended_count);
+        while count_archived_frames(&cluster) < frame_count {
+            assert!(
+                cluster.now < started_at + Duration::from_secs(60),
+                "the backlog remains"
+            );
+            let sync_delay = Duration::from_millis(sync_delay_ms);
+            record_load_samples(&mut cluster, LoopSample::default(), sync_delay);
+            cluster.run_for(248);
+        }
+        cluster.now - started_at
+    });
+    assert!(
+        loaded_duration > idle_duration * 3 / 2,
+        "{loaded_duration:?}, and {idle_duration:?} when idle"
+    );
+}
