@@ -13,4 +13,5 @@ Each handle syncs the parents of a directory the first time that it relies on it
 One or two more syncs for each new directory, not measured.
 
 ## Test
-None: the power-loss tests run on ext4, where the order of its journal hides the fault.
+The power-loss tests run on ext4, where the order of its journal hides the fault. So `writes_sync_the_directories_that_another_process_has_created`
+observes the syncs themselves, and `path_of_a_new_or_recycled_segment_is_durable` does so for the journal.

@@ -339,7 +339,7 @@ impl Driver {
         }
         self.node.flush();
         if self.replica.call_count() == 0 && self.replica.is_ready() {
-            self.membership.leave();
+            self.membership.leave(self.node.is_removed());
         }
         Ok(())
     }
@@ -506,6 +506,8 @@ impl Driver {
             .node
             .members()
             .iter()
+            .filter(|member| !member.is_down)
+            .chain([self.node.member()])
             .filter_map(ReplicaId::from_member);
         let missing_groups = (self.membership.active_groups.iter())
             .filter(|&&group| replica_ids.clone().all(|id| id.group != group));
@@ -513,7 +515,7 @@ impl Driver {
             kind: "log_group_missing".to_owned(),
             subject: format!("log group {group}"),
             detail: format!(
-                "it may hold calls and payouts, but is not in the cluster; start it again and remove it with `kiln cluster reload`, or if its disks are lost run `kiln archive forget-group {group} --yes`"
+                "it may hold calls and payouts, but none of its replicas is running; start it again, and remove it only with `kiln cluster reload`, or if its disks are lost run `kiln archive forget-group {group} --yes`"
             ),
         });
         own_problems.chain(group_problems).collect()

@@ -127,6 +127,22 @@ impl Identity {
         Ok(owner)
     }
 
+    /// Retries until the archive is available, since a group that stays active counts as missing.
+    fn deactivate_slot(&self, archive: &Archive) {
+        let Some(archive_id) = self.archive_id else {
+            return;
+        };
+        let mut has_failed = false;
+        while let Err(error) = (archive.verify_id(archive_id))
+            .and_then(|()| archive.deactivate_slot(self.id.group, self.id.slot))
+        {
+            if !std::mem::replace(&mut has_failed, true) {
+                tracing::warn!(%error, "the removed replica waits for the archive");
+            }
+            thread::sleep(RETRY_INTERVAL);
+        }
+    }
+
     fn claim_slot(&mut self, archive: &Archive) -> Result<SlotOwner, RunError> {
         let ReplicaId { group, slot } = self.id;
         loop {
@@ -163,7 +179,9 @@ type Registration = (Identity, SlotOwner, Vec<u16>);
 enum Command {
     /// Holds the id that the archive must have, unless the group is new.
     Join(Option<u64>),
-    Leave,
+    Leave {
+        is_final: bool,
+    },
 }
 
 /// Keeps the archive's entries for one replica, on a thread of its own.
@@ -225,6 +243,9 @@ impl Membership {
                         RETRY_INTERVAL
                     }) {
                         Err(RecvTimeoutError::Timeout) => {}
+                        Ok(Command::Leave { is_final: true }) => {
+                            return own.deactivate_slot(&archive);
+                        }
                         Ok(_) if has_joined => {
                             return drop(archive.deactivate_slot(own.id.group, own.id.slot));
                         }
@@ -276,10 +297,16 @@ impl Membership {
         }
     }
 
-    /// Records that the replica stops without calls.
-    pub fn leave(self) {
-        let _ = self.commands.send(Command::Leave);
-        while self.results.recv_timeout(ARCHIVE_TIMEOUT).is_ok() {}
+    /// Records that the replica stops without calls. With `is_final`, no later process can do that, so
+    /// this waits for the archive.
+    pub fn leave(self, is_final: bool) {
+        let _ = self.commands.send(Command::Leave { is_final });
+        let timeout = if is_final {
+            Duration::MAX
+        } else {
+            ARCHIVE_TIMEOUT
+        };
+        while self.results.recv_timeout(timeout).is_ok() {}
     }
 }
 
@@ -312,4 +339,45 @@ fn write_file(directory: &Path, name: &str, content: &str) -> io::Result<()> {
     file.write_all(content.as_bytes())?;
     file.sync_all()?;
     File::open(directory)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replica_that_is_removed_in_an_archive_outage_deactivates_its_slot_afterwards() {
+        let root = tempfile::tempdir().unwrap();
+        let [directory, unmounted] = ["archive", "unmounted"].map(|name| root.path().join(name));
+        let settings = kiln_archive::Settings {
+            directory: directory.clone(),
+            ..Default::default()
+        };
+        let archive = Archive::create(&settings).unwrap();
+        archive.activate_slot(1, 1).unwrap();
+        let identity = Identity {
+            id: ReplicaId { group: 1, slot: 0 },
+            directory: root.path().to_owned(),
+            machine: "machine".to_owned(),
+            archive_id: None,
+            generation: None,
+        };
+        let membership = Membership::spawn(identity, archive.clone()).unwrap();
+        membership.commands.send(Command::Join(None)).unwrap();
+        assert_eq!(membership.results.recv().unwrap().unwrap().2, [1]);
+
+        fs::rename(&directory, &unmounted).unwrap();
+        let (sender, departures) = channel();
+        thread::spawn(move || {
+            membership.leave(true);
+            sender.send(())
+        });
+        assert!(
+            departures.recv_timeout(RETRY_INTERVAL).is_err(),
+            "the replica has left"
+        );
+        fs::rename(&unmounted, &directory).unwrap();
+        departures.recv().unwrap();
+        assert_eq!(archive.list_active_groups().unwrap(), [0_u16; 0]);
+    }
 }

@@ -68,7 +68,8 @@ fn stream_on_limited_disks(cluster: &mut Cluster, owner: Owner, bytes_per_s: u64
         due_slots
             .clone()
             .for_each(|slot| _ = cluster.disks[slot].complete_write());
-        cluster.run_for(20);
+        // After one step, the backlog is the next batch.
+        cluster.run_for(4);
         for slot in due_slots {
             let byte_count = cluster
                 .get_replica(slot)
@@ -79,6 +80,7 @@ fn stream_on_limited_disks(cluster: &mut Cluster, owner: Owner, bytes_per_s: u64
             completions[slot] =
                 cluster.now + Duration::from_millis(byte_count * 1000 / bytes_per_s);
         }
+        cluster.run_for(16);
         max_pending_count = max_pending_count.max(cluster.count_pending_entries(owner));
     }
     max_pending_count
@@ -152,5 +154,20 @@ fn backlog_is_uploaded_more_slowly_while_it_delays_syncs() {
     assert!(
         loaded_duration > idle_duration * 3 / 2,
         "{loaded_duration:?}, and {idle_duration:?} when idle"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the call has stalled")]
+fn known_issue_admitted_calls_continue_once_the_journals_are_full() {
+    let mut cluster = Cluster::start(5);
+    let owners = [(); 10].map(|()| cluster.open_call(WRITERS[0]));
+    cluster.archive.is_unavailable = true;
+    cluster.stream_entries(&owners, 25_000);
+    cluster.run_for(1000);
+    assert_eq!(
+        cluster.count_pending_entries(owners[0]),
+        0,
+        "the call has stalled"
     );
 }

@@ -163,3 +163,18 @@ fn crashed_process_does_not_resume_with_an_old_damaged_or_empty_disk() {
         assert_call_has_no_quorum(&mut cluster, owners[0]);
     }
 }
+
+#[test]
+#[should_panic(expected = "the call has no quorum")]
+fn known_issue_calls_continue_after_a_survivors_machine_crashes() {
+    let (mut cluster, owners) = start_without_third_zone(1);
+    cluster.kill_node(0, false);
+    cluster.start_node(0);
+    cluster.stream_entries(&owners, 100);
+    cluster.run_for(8000);
+    assert_eq!(
+        cluster.count_pending_entries(owners[0]),
+        0,
+        "the call has no quorum"
+    );
+}
