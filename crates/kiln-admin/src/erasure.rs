@@ -92,7 +92,10 @@ impl Admin {
         for call in list.calls {
             record_access(call.id)?;
             let result = match self.reader.archive().read_manifest(call.id) {
-                Ok(Some(_)) if forbidding_ids.contains(&call.id) => {
+                Ok(Some(manifest))
+                    if forbidding_ids.contains(&call.id)
+                        || self.forbids_live_action(&manifest)? =>
+                {
                     report.unresolved_calls.push(call.id);
                     continue;
                 }
@@ -116,7 +119,8 @@ impl Admin {
         match archive.read_manifest(call_id) {
             Ok(Some(manifest))
                 if manifest.erased_unix_ms.is_none()
-                    && self.list_forbidding_calls(call_id)?.contains(&call_id) =>
+                    && (self.forbids_live_action(&manifest)?
+                        || self.list_forbidding_calls(call_id)?.contains(&call_id)) =>
             {
                 report.unresolved_calls.push(call_id)
             }

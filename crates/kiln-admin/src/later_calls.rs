@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use kiln_archive::{CallSummary, Manifest};
 use kiln_consent::sequence::Obstacle;
 use kiln_log::{CallLog, LiveCalls};
 use kiln_protocol::CallId;
@@ -182,31 +183,64 @@ impl Admin {
         Ok(call_ids)
     }
 
-    /// Returns the calls that forbid a parked action of a call below `end_id`, or need a review
+    /// Returns at least the calls up to `last_id` that forbid a parked action, or need a review
     /// before it is executed. Erasing one would allow that action again.
-    pub(crate) fn list_forbidding_calls(&self, end_id: CallId) -> Result<BTreeSet<CallId>, Error> {
+    pub(crate) fn list_forbidding_calls(&self, last_id: CallId) -> Result<BTreeSet<CallId>, Error> {
+        let end_id = build_id_bound(last_id.unix_ms() + MAX_START_LEAD_MS + 1);
         let mut query = ActionQuery::default();
         let mut call_ids = BTreeSet::new();
         loop {
             let mut list = self.list_parked_actions(&query)?;
-            (list.actions).retain(|action| action.call_id < end_id && action.needs_consent());
-            if let Some(first) = list.actions.first() {
-                let snapshot = self.take_call_snapshot(first.call_id)?;
-                for action in &list.actions {
-                    let logs = self.read_related_calls(action, &snapshot, &mut Vec::new())?;
-                    call_ids.extend(self.list_calls_to_review(action, &logs, &snapshot)?);
-                    for log in logs {
-                        let result = self.find_logged_obstacle(action, &log);
-                        let obstacle = Error::collect_damage(result, &mut Vec::new())?;
-                        call_ids.extend((obstacle != Some(None)).then_some(log.call_id));
-                    }
-                }
-            }
+            list.actions.retain(|action| action.call_id < end_id);
+            call_ids.extend(self.list_calls_that_forbid(list.actions)?);
             match list.next_after.filter(|&id| id < end_id) {
                 Some(id) => query.after = Some(id),
                 None => return Ok(call_ids),
             }
         }
+    }
+
+    /// Returns whether the call of `manifest` would forbid an action of a live call, once that is parked.
+    pub(crate) fn forbids_live_action(&self, manifest: &Manifest) -> Result<bool, Error> {
+        let summary = CallSummary::from_records(&manifest.records);
+        let terms = Vec::from_iter(
+            list_terms(&summary, false)
+                .filter(|term| matches!(term, Term::National(_) | Term::Label(..))),
+        );
+        let mut actions = Vec::new();
+        for call in &self.list_live_calls()?.calls {
+            if list_terms(&call.summary, false).any(|term| terms.contains(&term))
+                && let Some(log) = self.reader.read_call(call.call_id)?
+            {
+                actions.extend(self.read_actions(call.call_id, &decode_records(&log.records)?)?);
+            }
+        }
+        actions.retain(|action| matches!(action.state, ActionState::Held | ActionState::Running));
+        Ok(self
+            .list_calls_that_forbid(actions)?
+            .contains(&manifest.call_id))
+    }
+
+    fn list_calls_that_forbid(
+        &self,
+        mut actions: Vec<ActionDetail>,
+    ) -> Result<BTreeSet<CallId>, Error> {
+        actions.retain(ActionDetail::needs_consent);
+        let mut call_ids = BTreeSet::new();
+        let Some(first_id) = actions.iter().map(|action| action.call_id).min() else {
+            return Ok(call_ids);
+        };
+        let snapshot = self.take_call_snapshot(first_id)?;
+        for action in &actions {
+            let logs = self.read_related_calls(action, &snapshot, &mut Vec::new())?;
+            call_ids.extend(self.list_calls_to_review(action, &logs, &snapshot)?);
+            for log in logs {
+                let result = self.find_logged_obstacle(action, &log);
+                let obstacle = Error::collect_damage(result, &mut Vec::new())?;
+                call_ids.extend((obstacle != Some(None)).then_some(log.call_id));
+            }
+        }
+        Ok(call_ids)
     }
 
     /// Reads the other calls that have the action's caller or subject, or are in its sequence.

@@ -15,6 +15,7 @@ mod masking;
 mod monitoring;
 mod operators;
 mod parked;
+mod private_files;
 mod prometheus;
 mod recording;
 mod resolution;

@@ -5,9 +5,8 @@
 //! also remember the ends of the change streams, which show that a restore has lost calls.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
@@ -16,6 +15,7 @@ use kiln_protocol::sequence::Append;
 use kiln_protocol::{CallId, Message};
 
 use crate::Error;
+use crate::private_files::{create_private_directory, inherit_owner};
 
 const COLLECTION: &str = "safeguards";
 const CURSOR_FILE: &str = "streams.json";
@@ -198,7 +198,7 @@ impl RestoreGuard {
     fn create_directory(&self) -> Result<PathBuf, Error> {
         let directory = (self.directory).join(format!("{:016x}", self.archive.read_id()?));
         if !directory.exists() {
-            (DirBuilder::new().recursive(true).mode(0o700)).create(&directory)?;
+            create_private_directory(&directory)?;
             (directory.ancestors().skip(1).take(2))
                 .try_for_each(|parent| File::open(parent)?.sync_all())?;
         }
@@ -213,6 +213,7 @@ fn parse_names<T: FromStr>(names: &BTreeSet<String>, prefix: &str) -> impl Itera
 /// Replaces a file atomically and durably.
 fn write_file(directory: &Path, name: &str, content: &[u8]) -> io::Result<()> {
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    inherit_owner(file.path())?;
     file.write_all(content)?;
     file.as_file().sync_all()?;
     file.persist(directory.join(name))?;

@@ -52,6 +52,21 @@ pub struct Console {
     browser_calls: talk::BrowserCalls,
 }
 
+/// Loads the certificate and its key, if `settings` names them.
+pub fn load_tls(settings: &crate::Settings) -> std::io::Result<Option<RustlsConfig>> {
+    let (Some(certificate), Some(key)) = (&settings.certificate_file, &settings.key_file) else {
+        return Ok(None);
+    };
+    let result = RUNTIME.block_on(RustlsConfig::from_pem_file(certificate, key));
+    result.map(Some).map_err(|error| {
+        std::io::Error::other(format!(
+            "cannot load {} and {}: {error}",
+            certificate.display(),
+            key.display()
+        ))
+    })
+}
+
 impl Console {
     /// Creates a console that executes resolved actions with `tools`.
     pub fn new(admin: Admin, tools: impl crate::ToolRunner + 'static) -> Arc<Self> {
@@ -123,12 +138,7 @@ impl Console {
     /// Serves requests on `listener`, with TLS if a certificate is set. Returns only on an error.
     pub fn serve(self: Arc<Self>, listener: TcpListener) -> std::io::Result<()> {
         self.spawn_job("operators", OPERATOR_INTERVAL, Self::refresh_operators)?;
-        let tls_files = self
-            .admin
-            .settings
-            .certificate_file
-            .clone()
-            .zip(self.admin.settings.key_file.clone());
+        let tls = load_tls(&self.admin.settings)?;
         let service = Router::new()
             .route(
                 "/talk/{ticket}",
@@ -140,17 +150,8 @@ impl Console {
             .into_make_service();
         RUNTIME.block_on(async {
             let server = create_server(listener)?;
-            match tls_files {
-                Some((certificate, key)) => {
-                    let config = RustlsConfig::from_pem_file(&certificate, &key)
-                        .await
-                        .map_err(|error| {
-                            std::io::Error::other(format!(
-                                "cannot load {} and {}: {error}",
-                                certificate.display(),
-                                key.display()
-                            ))
-                        })?;
+            match tls {
+                Some(config) => {
                     let mut config = (*config.get_inner()).clone();
                     config.alpn_protocols = vec![b"http/1.1".to_vec()];
                     let acceptor = RustlsAcceptor::new(RustlsConfig::from_config(Arc::new(config)));

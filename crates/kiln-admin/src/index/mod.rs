@@ -6,9 +6,8 @@ mod refresh;
 mod terms;
 
 use std::collections::BTreeMap;
-use std::fs::DirBuilder;
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -19,6 +18,7 @@ use rusqlite::{Connection, OptionalExtension, Row, ToSql, TransactionBehavior, p
 
 pub(crate) use self::terms::{CallerNumber, LabelValue, NationalNumber, Term, list_terms};
 use crate::masking::mask_summary;
+use crate::private_files::{create_private_directory, inherit_owner};
 use crate::{CallListing, CallState, Error};
 
 /// The name holds the schema version, so another version builds its own index.
@@ -53,10 +53,7 @@ pub(crate) struct SearchIndex {
 
 impl SearchIndex {
     pub fn open(directory: &Path, archive: Archive) -> Result<Self, Error> {
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(directory)?;
+        create_private_directory(directory)?;
         for name in PREVIOUS_FILE_NAMES {
             match std::fs::remove_file(directory.join(name)) {
                 Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
@@ -64,6 +61,7 @@ impl SearchIndex {
             }
         }
         let mut connection = Connection::open(directory.join(FILE_NAME))?;
+        inherit_owner(&directory.join(FILE_NAME))?;
         connection.busy_timeout(Duration::from_secs(60))?;
         connection.set_transaction_behavior(TransactionBehavior::Immediate);
         connection.execute_batch(SCHEMA)?;

@@ -192,7 +192,13 @@ fn earlier_call_needs_a_review_if_it_ended_after_the_request_by_either_clock() {
                 .unwrap();
         }
         match duration_minutes > 10 || is_archived_later {
-            true => assert_not_executed(&admin, &id, &other.id.to_string()),
+            true => {
+                assert_eq!(
+                    admin.erase_call(other.id).unwrap().unresolved_calls,
+                    [other.id]
+                );
+                assert_not_executed(&admin, &id, &other.id.to_string())
+            }
             false => assert_eq!(execute_batch(&admin).succeeded, [id]),
         }
     }

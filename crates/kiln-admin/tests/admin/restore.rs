@@ -51,6 +51,28 @@ fn revoked_and_replaced_tokens_stay_invalid_through_another_hosts_copy() {
 }
 
 #[test]
+fn files_in_the_data_directory_belong_to_its_owner() {
+    use std::os::unix::fs::{MetadataExt, chown};
+    let (fixture, _) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
+    let directory = fixture.root.path().join("service");
+    fs::create_dir(&directory).unwrap();
+    let get_owner = |path: &Path| path.metadata().unwrap().uid();
+    if get_owner(&directory) == 0 {
+        chown(&directory, Some(1000), Some(1000)).unwrap();
+    }
+    let admin = fixture.open_admin("service", Settings::default());
+    admin.list_operators().unwrap();
+    let paths = list_files(&directory);
+    assert!(paths.len() >= 2, "{paths:?}");
+    for path in paths
+        .iter()
+        .flat_map(|path| path.ancestors().take_while(|path| *path != directory))
+    {
+        assert_eq!(get_owner(path), get_owner(&directory), "{path:?}");
+    }
+}
+
+#[test]
 fn resolutions_survive_a_restore() {
     let (fixture, admin) = create_admin(&[make_call(0, 0, ActionStatus::Succeeded)]);
     let [(dismissed, dismissed_id), (paid, paid_id)] =

@@ -63,6 +63,13 @@ impl ClusterConfig {
             hasher.update(&counts.sum::<u32>().to_le_bytes());
             hasher.update(self.get_claims_url().unwrap_or_default().as_bytes());
         }
+        if kind == NodeKind::Gateway && self.has_direct_stream_copies() {
+            for node in self.list_nodes().iter().filter(|node| node.kind == kind) {
+                hasher.update(
+                    format!("{} {}\n", node.name, node.get_address(Port::Twilio)).as_bytes(),
+                );
+            }
+        }
         if let Some(token) = self
             .file
             .console
@@ -72,6 +79,14 @@ impl ClusterConfig {
             hasher.update(token.to_string().as_bytes());
         }
         Ok(format!("{:016x}", hasher.digest()))
+    }
+
+    /// Returns whether a gateway tells Twilio the other gateways' addresses.
+    fn has_direct_stream_copies(&self) -> bool {
+        self.file.gateway.get("twilio").is_some_and(|twilio| {
+            twilio.get("redundant_stream") == Some(&Value::Boolean(true))
+                && twilio.get("stream_url").is_none()
+        })
     }
 
     /// Records the settings that `node` starts with, for `kiln cluster reload`.
@@ -135,5 +150,27 @@ fn is_read_at_startup(kind: NodeKind, key: &str) -> bool {
         "worker" | "profile" => matches!(kind, Worker { .. }),
         "claims" | "claims_server" => matches!(kind, ClaimsServer | Worker { stage: Stage::Tool }),
         _ => true,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gateway_restarts_for_another_gateways_address_only_if_it_names_that_to_twilio() {
+        for has_copies in [false, true] {
+            let [before, after] = ["192.0.2.11", "192.0.2.99"].map(|address| {
+                let text =
+                    include_str!("../../../../deploy/cluster.toml").replace("192.0.2.11", address);
+                let text = format!("{text}\n[gateway.twilio]\nredundant_stream = {has_copies}");
+                let config = ClusterConfig {
+                    file: toml::from_str(&text).unwrap(),
+                    path: "/cluster.toml".into(),
+                };
+                config.compute_startup_digest(NodeKind::Gateway).unwrap()
+            });
+            assert_eq!(before != after, has_copies);
+        }
     }
 }

@@ -140,7 +140,16 @@ impl ClusterFile {
                 url.starts_with("http://") || url.starts_with("https://"),
                 "`claims.url`: {url:?} must start with http:// or https://"
             );
+            ensure!(
+                !url.contains(char::is_whitespace),
+                "`claims.url`: {url:?} contains white space"
+            );
+            url::Url::parse(url).with_context(|| format!("`claims.url`: {url:?}"))?;
         }
+        ensure!(
+            !(self.claims.token.iter()).any(|token| token.contains(char::is_control)),
+            "`claims.token`: contains a line break or another control character"
+        );
         ensure!(
             self.claims.max_in_flight != Some(0),
             "`claims.max_in_flight`: must be at least 1"

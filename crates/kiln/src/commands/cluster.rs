@@ -131,7 +131,12 @@ fn reload_cluster(cluster: &Cluster, host: Option<&str>) -> Result<()> {
         Some(host) => format!("--host {host}: it is not running on this machine"),
         None => "the cluster is not running on this machine".to_owned(),
     })?;
-    list_host_nodes(cluster, host)?;
+    for spec in list_host_nodes(cluster, host)? {
+        if spec.kind == kiln_cluster::NodeKind::Console {
+            let config = cluster.config.clone();
+            crate::nodes::console::check_certificate(&crate::nodes::NodeContext { config, spec })?;
+        }
+    }
     cluster.check_moved_nodes(host)?;
     let outdated_nodes = cluster.list_outdated_nodes(host)?;
     let added_nodes = cluster.list_stopped_nodes(host);

@@ -105,8 +105,17 @@ fn load_node_settings(NodeContext { config, spec }: &NodeContext) -> Result<Sett
     Ok(settings)
 }
 
+/// A host without the console need not have its certificate.
 pub(super) fn check_settings(context: &NodeContext) -> Result<()> {
-    load_node_settings(context).map(drop)
+    match load_node_settings(context)?.key_file {
+        Some(path) if path.exists() => check_certificate(context),
+        _ => Ok(()),
+    }
+}
+
+pub(crate) fn check_certificate(context: &NodeContext) -> Result<()> {
+    let result = kiln_admin::console::load_tls(&load_node_settings(context)?);
+    result.map(drop).context("`console.certificate_file`")
 }
 
 pub(crate) fn run(context: &NodeContext) -> Result<()> {

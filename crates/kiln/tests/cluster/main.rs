@@ -4,4 +4,5 @@ mod directory;
 mod local;
 mod operation;
 mod released_data;
+mod settings;
 mod storage;

@@ -1,0 +1,34 @@
+//! Settings that `kiln cluster check` refuses.
+
+use crate::directory::ClusterDirectory;
+
+#[test]
+fn settings_that_would_fail_at_their_first_use_are_refused() {
+    let directory = ClusterDirectory::new();
+    let text = include_str!("../../../../deploy/cluster.toml");
+    let write_config =
+        |text: &str| std::fs::write(directory.0.path().join("cluster.toml"), text).unwrap();
+    write_config(text);
+    for name in ["other", "tls"] {
+        directory.read_output(&format!(
+            "cluster certificates --config cluster.toml {name}"
+        ));
+    }
+    directory.read_output("cluster check --config cluster.toml");
+    let mismatched_key =
+        "[console]\ncertificate_file = 'tls/node.pem'\nkey_file = 'other/node.key'";
+    for (valid, invalid, key) in [
+        ("claims.example.com", "claims.example.com ", "claims.url"),
+        ("claims.example.com", "", "claims.url"),
+        ("claims-token", "claims-token\\n", "claims.token"),
+        ("[console]", mismatched_key, "console.certificate_file"),
+    ] {
+        write_config(&text.replace(valid, invalid));
+        let output = directory.run_command("cluster check --config cluster.toml");
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !output.status.success() && error.contains(key),
+            "{invalid}: {error}"
+        );
+    }
+}
