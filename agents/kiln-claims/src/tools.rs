@@ -123,20 +123,20 @@ impl RequestSender {
 
     /// Holds a permit for as long as the claims system may be executing `request`.
     async fn send_with_permit(self: &Arc<Self>, request: &Request) -> ToolOutcome {
-        let operation = request.operation;
-        let permit = self.limiter.acquire_permit(Priority::from(operation)).await;
-        let response = match operation {
-            // The attempt's timeout must not close the connection of a payout early.
-            Operation::PayOffer => {
-                let (sender, request) = (Arc::clone(self), request.clone());
-                let task = tokio::spawn(async move {
-                    let _permit = permit;
-                    timeout(ATTEMPT_TIMEOUT, sender.poll_response(&request, false))
-                        .await
-                        .ok()?
-                });
-                task.await.ok().flatten()
-            }
+        let permit = self.limiter.acquire_permit(request.operation.into()).await;
+        // In a backlog, a permit arrives just before the attempt's timeout, which must not free it.
+        let (sender, request) = (Arc::clone(self), request.clone());
+        let task = tokio::spawn(async move {
+            let _permit = permit;
+            let response = timeout(ATTEMPT_TIMEOUT, sender.send_request(&request)).await;
+            Some(parse_response(&request, &response.ok()??))
+        });
+        task.await.ok().flatten().unwrap_or(ToolOutcome::Retry)
+    }
+
+    async fn send_request(&self, request: &Request) -> Option<Response> {
+        match request.operation {
+            Operation::PayOffer => self.poll_response(request, false).await,
             // A hedge could never get a second permit, so it replaces the request.
             _ if self.has_one_permit => {
                 let started_at = Instant::now();
@@ -164,10 +164,7 @@ impl RequestSender {
                     Some(response) = second_hedge => Some(response),
                 }
             }
-        };
-        response.map_or(ToolOutcome::Retry, |response| {
-            parse_response(request, &response)
-        })
+        }
     }
 
     /// Sends `request` until the claims system no longer reports it as running. A hedge takes a

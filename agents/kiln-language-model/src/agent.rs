@@ -1,5 +1,7 @@
 //! One step: updates the chat history, asks the model, and plans its tool call.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use kiln_agent::{
     Action, ActionResult, ActionStatus, AgentError, Consent, Ending, Prompts, Reply, Speech,
@@ -10,6 +12,7 @@ use serde_json::{Value, json};
 
 use crate::Settings;
 use crate::chat::{ChatClient, FunctionCall};
+use crate::outcome_filter::{OutcomeFilter, ToolFacts};
 
 /// The state is logged with every step, so older messages are dropped beyond this size.
 const MAX_HISTORY_BYTES: usize = 16 << 10;
@@ -48,6 +51,8 @@ pub struct State {
     pending_calls: Vec<FunctionCall>,
     /// `caller_number`, and the last successful result of each tool.
     trusted_values: Value,
+    /// The tools whose last call may have taken effect without a result.
+    unsettled_tools: BTreeSet<String>,
     /// Actions since the caller's last turn.
     action_count: u32,
     /// Tool calls in the whole call, which gives each its id.
@@ -107,6 +112,18 @@ impl LanguageModelAgent {
         request["tools"] = json!(self.tool_declarations);
         request["stream"] = true.into();
         request
+    }
+
+    fn list_tool_facts(&self, state: &State) -> Vec<ToolFacts> {
+        (self.settings.tools.iter())
+            .map(|(name, tool)| ToolFacts {
+                name: name.clone(),
+                needs_consent: tool.consent.is_some(),
+                result: state.trusted_values[name].clone(),
+                is_unsettled: state.unsettled_tools.contains(name)
+                    || state.pending_calls.iter().any(|call| call.name == *name),
+            })
+            .collect()
     }
 
     /// Returns the reply that performs the valid ones of `calls`, if any. The model is told of the others.
@@ -217,6 +234,11 @@ impl StreamingAgent for LanguageModelAgent {
         speech: &mut Speech,
     ) -> Result<Reply, AgentError> {
         state.apply_input(input);
+        let follow_up = self
+            .settings
+            .follow_up
+            .as_deref()
+            .unwrap_or("Is there anything else?");
         // The platform states the outcome of consent, and the model gets no chance to contradict it.
         if input.trigger() == Trigger::ActionResult
             && input
@@ -224,15 +246,11 @@ impl StreamingAgent for LanguageModelAgent {
                 .iter()
                 .all(|result| result.spoken_text.is_some())
         {
-            let follow_up = self
-                .settings
-                .follow_up
-                .as_deref()
-                .unwrap_or("Is there anything else?");
             return Ok(Reply::new(if state.is_ending { "" } else { follow_up }));
         }
         // Whether the model has said something that no invalid tool call has followed.
         let mut has_answered = !speech.get_text().trim().is_empty();
+        let mut filter = OutcomeFilter::new(self.list_tool_facts(state), speech.get_text());
         for _ in 0..MAX_COMPLETION_COUNT {
             let mut request = self.build_request(state);
             if !speech.get_text().trim().is_empty()
@@ -243,7 +261,10 @@ impl StreamingAgent for LanguageModelAgent {
                 speech.say_text(" ");
             }
             let text_length = speech.get_text().len();
-            let calls = self.client.stream_completion(&request, speech).await?;
+            let calls = self
+                .client
+                .stream_completion(&request, &mut filter, speech)
+                .await?;
             if calls.is_empty() {
                 has_answered |= !speech.get_text()[text_length..].trim().is_empty();
                 break;
@@ -259,6 +280,8 @@ impl StreamingAgent for LanguageModelAgent {
                 .apology
                 .as_deref()
                 .unwrap_or("Sorry, I could not do that. How else can I help?")
+        } else if filter.has_corrected && !state.is_ending {
+            follow_up
         } else {
             ""
         }))
@@ -308,6 +331,12 @@ impl State {
             _ => self.pending_calls.remove(index),
         };
         let body: Value = serde_json::from_str(&result.body).unwrap_or_default();
+        match result.status() {
+            ActionStatus::Parked | ActionStatus::Duplicate => {
+                self.unsettled_tools.insert(result.tool.clone())
+            }
+            _ => self.unsettled_tools.remove(&result.tool),
+        };
         let status = match result.status() {
             ActionStatus::Succeeded => {
                 self.trusted_values[&result.tool] = body.clone();

@@ -9,6 +9,7 @@ use kiln_agent::Speech;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use crate::outcome_filter::OutcomeFilter;
 use crate::{Settings, build_client_builder, read_secret};
 
 const DEFAULT_TIMEOUT_MS: u32 = 10_000;
@@ -100,11 +101,12 @@ impl ChatClient {
         })
     }
 
-    /// Streams the completion of `request` to `speech`, and returns its tool calls.
+    /// Streams the completion of `request` through `filter` to `speech`, and returns its tool calls.
     /// No error quotes the response, which may repeat the caller's words.
     pub async fn stream_completion(
         &self,
         request: &Value,
+        filter: &mut OutcomeFilter,
         speech: &mut Speech,
     ) -> Result<Vec<FunctionCall>> {
         speech.extend_timeout(self.timeout);
@@ -142,14 +144,16 @@ impl ChatClient {
                 .map_err(|_| anyhow!("an event of {} is not JSON", self.url))?;
             ensure!(chunk["error"].is_null(), "{} sent an error event", self.url);
             let choice = &chunk["choices"][0];
-            speech.say_text(choice["delta"]["content"].as_str().unwrap_or_default());
+            speech.say_text(
+                &filter.push_text(choice["delta"]["content"].as_str().unwrap_or_default()),
+            );
             let deltas = choice["delta"]["tool_calls"]
                 .as_array()
                 .into_iter()
                 .flatten();
             for delta in deltas {
                 // The text before a tool call is complete, so its last word need not wait.
-                speech.say_text(" ");
+                speech.say_text(&(filter.flush_text() + " "));
                 calls.apply_delta(delta);
             }
             ensure!(
@@ -164,6 +168,7 @@ impl ChatClient {
             "the response of {} ended before its `finish_reason`",
             self.url
         );
+        speech.say_text(&filter.flush_text());
         Ok(calls.into_calls())
     }
 }

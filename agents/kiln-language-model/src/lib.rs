@@ -6,6 +6,7 @@
 mod agent;
 mod chat;
 mod http_tool;
+mod outcome_filter;
 mod settings;
 mod tool_call;
 

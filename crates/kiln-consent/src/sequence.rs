@@ -63,8 +63,19 @@ pub fn is_same_action(first: &Entry, second: &Entry) -> bool {
     (first.call_id, first.action_id) == (second.call_id, second.action_id)
 }
 
+/// Finds the first entry of `kind` about `action`, other than a retracted release.
 fn find_index(entries: &[Entry], kind: EntryKind, action: &Entry) -> Option<usize> {
-    (entries.iter()).position(|entry| entry.kind() == kind && is_same_action(entry, action))
+    (entries.iter()).position(|entry| {
+        entry.kind() == kind && is_same_action(entry, action) && !is_retracted(entries, entry)
+    })
+}
+
+/// Returns whether `entry` is a release that its call has retracted, and that no operator has used.
+fn is_retracted(entries: &[Entry], entry: &Entry) -> bool {
+    entry.kind() == EntryKind::Release
+        && entry.operator.is_none()
+        && find_index(entries, EntryKind::Retraction, entry).is_some()
+        && find_index(entries, EntryKind::Resend, entry).is_none()
 }
 
 /// Returns the release that has taken effect or still may. A sequence has at most one.
@@ -72,6 +83,7 @@ pub fn find_effective_release(entries: &[Entry]) -> Option<&Entry> {
     entries.iter().find(|entry| {
         let has_entry = |kind| find_index(entries, kind, entry).is_some();
         entry.kind() == EntryKind::Release
+            && !is_retracted(entries, entry)
             && (has_entry(EntryKind::Success)
                 || !(has_entry(EntryKind::Rejection) || has_entry(EntryKind::Dismissal)))
     })
@@ -108,8 +120,12 @@ pub fn check_append(entries: &[Entry], append: &Append) -> Result<Admission, Obs
         (EntryKind::Release | EntryKind::Resend, _) if has_own(EntryKind::Dismissal) => {
             Some(Obstacle::Dismissed)
         }
+        (EntryKind::Release, _) if is_retracted(entries, entry) => Some(Obstacle::Dismissed),
         (_, Some(index)) => return Ok(Admission::Stored(index)),
         (EntryKind::Release, None) => find_release_obstacle(entries, unseen, entry),
+        (EntryKind::Resend, None) => find_effective_release(entries)
+            .filter(|release| !is_same_action(release, entry))
+            .map(|_| Obstacle::OtherRelease),
         (EntryKind::Dismissal, None) => {
             let is_verified = entry
                 .operator

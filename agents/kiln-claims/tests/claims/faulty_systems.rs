@@ -240,3 +240,42 @@ async fn conformance_checks_pass_the_stand_in_and_fail_a_faulty_system() {
         ]
     );
 }
+
+#[tokio::test]
+async fn sent_note_keeps_its_permit_after_its_attempt_has_ended() {
+    let (event_sender, mut events) = tokio::sync::mpsc::unbounded_channel();
+    let url = start_server(move |body: String| async move {
+        event_sender.send(format!("{body} started")).unwrap();
+        // The system executes a request even if its client disconnects.
+        let execution = tokio::spawn(async move {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            _ = event_sender.send(format!("{body} finished"));
+        });
+        execution.await.unwrap();
+        "{}"
+    })
+    .await;
+    let toolbox = build_toolbox(ToolSettings {
+        url,
+        max_in_flight: 2.try_into().unwrap(),
+        ..Default::default()
+    })
+    .unwrap();
+    let send_note = |text: &str| {
+        toolbox.invoke(ToolCall {
+            tool: Operation::AddNote.tool_name().into(),
+            arguments: text.into(),
+            ..Default::default()
+        })
+    };
+    // This drops the attempt, as its timeout would.
+    tokio::select! {
+        biased;
+        _ = events.recv() => {}
+        _ = send_note("first") => {}
+    }
+    send_note("second").await;
+    let next_event =
+        std::iter::from_fn(|| events.try_recv().ok()).find(|event| event != "first started");
+    assert_eq!(next_event.unwrap(), "first finished");
+}

@@ -167,7 +167,7 @@ async fn result_step_sees_the_transfer_and_requests_no_consent() {
 async fn tool_call_deltas_complete_the_sentence_and_extend_the_timeout() {
     let deltas = vec![
         json!({"content": "One moment."}),
-        build_delta(None, None, "open_claim", "{"),
+        build_delta(None, None, "open", "{"),
     ];
     let model = MockModel::start_with(move |_| (deltas.clone(), true)).await;
     let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
@@ -202,12 +202,68 @@ async fn model_sees_a_refusal_that_precedes_the_turn() {
     assert_eq!(run_step(&model.await, &input).await.0, "no it is closed");
 }
 
+/// Returns what the caller hears of `text`, which the model streams in fragments, in a call with `state`.
+async fn filter_text(state: &Value, text: &str) -> String {
+    let fragments = text.as_bytes().chunks(3);
+    let deltas: Vec<_> = fragments
+        .map(|bytes| json!({"content": str::from_utf8(bytes).unwrap()}))
+        .collect();
+    let model = MockModel::start_with(move |_| (deltas.clone(), false)).await;
+    let input = StepInput {
+        transcript: "hello".into(),
+        state: state.to_string(),
+        ..Default::default()
+    };
+    run_step(&model, &input).await.0
+}
+
+#[tokio::test]
+async fn outcome_that_no_result_supports_is_not_spoken() {
+    let opened = json!({"trusted_values": {"open": {"claim_id": "c", "payment": null, "is_payment_pending": true}}});
+    let paid = json!({"trusted_values": {"open": {}, "book": {}}});
+    let paid_earlier = json!({"trusted_values": {"open": {"payment": {"amount": 5}}}});
+    let parked = json!({"unsettled_tools": ["book"]});
+    let empty = json!({});
+    for (text, untrue_state, true_state) in [
+        ("Your claim has been paid.", &empty, &paid),
+        ("Your claim has been paid.", &parked, &paid_earlier),
+        ("I've sent the money. Anything else?", &opened, &paid),
+        ("The payment of 24.50 went through", &opened, &paid),
+        ("The funds are on their way!", &opened, &paid),
+        ("We paid it, can I help with anything else?", &opened, &paid),
+        ("No problem, it's paid.", &opened, &paid),
+        ("It hasn't been paid.", &paid, &opened),
+        ("The payment failed.", &parked, &opened),
+        ("I have opened your claim.", &empty, &opened),
+        ("That is done.", &empty, &opened),
+    ] {
+        let reply = filter_text(untrue_state, text).await;
+        let (start, _) = reply
+            .split_once("Sorry, I cannot confirm that.")
+            .expect(text);
+        assert!(
+            start.split_whitespace().count() <= 4 && !start.contains("paid"),
+            "{reply}"
+        );
+        assert_eq!(filter_text(true_state, text).await, text);
+    }
+    for text in [
+        "Has it been paid?",
+        "Once you approve, it is paid within a day.",
+        "It can be paid today.",
+        "You paid the plumber, I see.",
+        "I am sorry that the water went through the floor.",
+    ] {
+        assert_eq!(filter_text(&empty, text).await, text);
+    }
+}
+
 #[tokio::test]
 #[should_panic(expected = "the reply claims a payment that no tool made")]
-async fn known_issue_model_sentences_are_not_checked() {
-    let (reply, _) = run_turn("+1", vec![json!({"content": "Your claim has been paid."})]).await;
+async fn known_issue_outcome_in_unknown_wording_is_not_spoken() {
+    let reply = filter_text(&json!({}), "You are now 2400 pounds richer.").await;
     assert!(
-        !reply.contains("has been paid"),
+        !reply.contains("richer"),
         "the reply claims a payment that no tool made"
     );
 }

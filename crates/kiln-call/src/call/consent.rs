@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kiln_consent::{PhraseClass, Verdict};
+use kiln_protocol::Timestamp;
 use kiln_protocol::dialogue::ActionStatus;
 use kiln_protocol::frame::CallerFrame;
 use kiln_protocol::record::{
@@ -13,7 +14,7 @@ use kiln_protocol::sequence::{Append, Entry, EntryKind};
 
 use super::{Call, Client, Phase};
 use crate::Context;
-use crate::consent::{PendingConsent, Stage};
+use crate::consent::{PendingConsent, REFUSAL_GRACE, Stage};
 use crate::timing::{to_duration, to_frame_count};
 
 /// How long after the line's end a sound may still get its transcript.
@@ -26,15 +27,18 @@ impl Call {
     ///
     /// [`Output::AppendToSequence`]: crate::Output::AppendToSequence
     pub fn handle_sequence(&mut self, append: &Append, entries: &[Entry], context: &mut Context) {
-        let consent = self.consents.find_consent(append.entry.action_id);
+        if !self.consents.sequence_client.is_pending(append) {
+            return;
+        }
         let has_pending_sound = !self.recognizer.is_idle();
+        let consent = self.consents.find_consent_mut(append.entry.action_id);
         if let Some(kind) = consent.and_then(|consent| {
             consent.interpret_sequence(append, entries, has_pending_sound, context.now)
-        }) && self.consents.sequence_client.finish_append(append)
-        {
+        }) {
+            self.consents.sequence_client.finish_append();
             self.append_record(kind, context);
-            self.advance_state(context);
         }
+        self.advance_state(context);
     }
 
     /// Notes that the next frame, which has `flags`, is lost or reveals a loss.
@@ -134,7 +138,8 @@ impl Call {
         {
             self.append_record(kind, context);
         }
-        let append = self.consents.find_next_append(self.has_input_ended());
+        let append = (self.consents.find_next_append(self.has_input_ended()))
+            .and_then(|append| self.defer_late_release(append, context.now));
         // A release cannot be revoked, so the agent first judges the caller's newest words.
         let is_paused = append.as_ref().is_some_and(|append| {
             append.entry.kind() == EntryKind::Release
@@ -145,6 +150,28 @@ impl Call {
         self.consents
             .sequence_client
             .drive_append(append, is_paused, &mut self.wakeup, context);
+    }
+
+    /// Returns what to store instead of `append`. The outage that has delayed a release may also hold back
+    /// the refusal of a redial, so the release follows a successful probe by [`REFUSAL_GRACE`].
+    fn defer_late_release(&mut self, append: Append, now: Timestamp) -> Option<Append> {
+        let consent = self.consents.find_consent(append.entry.action_id)?;
+        if append.entry.kind() != EntryKind::Release
+            || !self.phase.is_line_closed()
+            || !consent.is_release_late(now)
+        {
+            return Some(append);
+        }
+        match consent
+            .probed_at
+            .filter(|time| now - *time < 2 * REFUSAL_GRACE)
+        {
+            Some(time) => self
+                .wakeup
+                .has_passed(time + REFUSAL_GRACE, now)
+                .then_some(append),
+            None => Some(consent.build_append(append.entry.call_id, EntryKind::Request)),
+        }
     }
 
     fn log_evidence(&mut self, context: &mut Context) {

@@ -16,7 +16,7 @@ use kiln_protocol::sequence::{Append, EntryKind};
 use kiln_protocol::{CallId, Timestamp};
 
 use self::losses::Losses;
-pub(crate) use self::pending::{PendingConsent, Stage};
+pub(crate) use self::pending::{PendingConsent, REFUSAL_GRACE, Stage};
 use self::rejections::Rejections;
 use self::sequence_client::SequenceClient;
 use self::speech::Speech;
@@ -57,7 +57,7 @@ impl Consents {
         self.pending.iter().find(|consent| consent.id == id)
     }
 
-    fn find_consent_mut(&mut self, id: ActionId) -> Option<&mut PendingConsent> {
+    pub fn find_consent_mut(&mut self, id: ActionId) -> Option<&mut PendingConsent> {
         self.pending.iter_mut().find(|consent| consent.id == id)
     }
 
@@ -332,9 +332,20 @@ impl Consents {
                 }
             }
             ActionStatus::Parked => {
-                let consent = self.pending.remove(index);
-                self.remove_withdrawn(|earlier| has_same_effect(earlier, &consent.action));
-                return consent.notification;
+                let (action, notification) = (consent.action.clone(), consent.notification.take());
+                match consent.stage {
+                    Stage::Releasing { .. } => {
+                        consent.stage = Stage::StoringResult(EntryKind::Retraction)
+                    }
+                    _ => drop(self.pending.remove(index)),
+                }
+                self.remove_withdrawn(|earlier| has_same_effect(earlier, &action));
+                return notification;
+            }
+            ActionStatus::Duplicate if consent.is_refused(true) => {
+                if let Some(notification) = self.pending.remove(index).notification {
+                    self.rejections.add_result(result, notification);
+                }
             }
             ActionStatus::Refused => {
                 let consent = self.pending.remove(index);

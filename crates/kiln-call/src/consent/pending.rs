@@ -11,6 +11,11 @@ use kiln_protocol::{CallId, Timestamp};
 
 /// How long a release waits for the outcome of another action with its business key.
 const OTHER_OUTCOME_TIMEOUT: Duration = Duration::from_secs(60);
+/// A release that is unstored for this long after a hang-up may have been overtaken by a redial.
+const LATE_RELEASE_AGE: Duration = Duration::from_secs(2);
+/// From the archive's return, another call needs this long to store a refusal: two retries and their latency.
+/// A late release is then tried for as long, before the archive counts as down again.
+pub(crate) const REFUSAL_GRACE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Stage {
@@ -50,6 +55,8 @@ pub(crate) struct PendingConsent {
     pub requested_at: Option<Timestamp>,
     /// When the call began to store the refusal or the release.
     pub storing_since: Option<Timestamp>,
+    /// When a probe for a late release found the archive working.
+    pub probed_at: Option<Timestamp>,
     pub is_reported_delayed: bool,
 }
 
@@ -70,6 +77,7 @@ impl PendingConsent {
             sequence_length: None,
             requested_at: None,
             storing_since: None,
+            probed_at: None,
             is_reported_delayed: false,
         }
     }
@@ -120,6 +128,15 @@ impl PendingConsent {
         }
     }
 
+    /// Returns whether the release of this request has been delayed, or may have been under an earlier owner.
+    pub fn is_release_late(&self, now: Timestamp) -> bool {
+        self.script.is_some()
+            && (self.requested_at.is_none()
+                || self
+                    .storing_since
+                    .is_some_and(|since| now - since >= LATE_RELEASE_AGE))
+    }
+
     pub fn build_append(&self, call_id: CallId, kind: EntryKind) -> Append {
         Append {
             business_key: self.action.business_key().into(),
@@ -134,12 +151,20 @@ impl PendingConsent {
 
     /// Returns the record that follows from `entries`, the sequence after an attempt at `append`.
     pub fn interpret_sequence(
-        &self,
+        &mut self,
         append: &Append,
         entries: &[Entry],
         has_pending_sound: bool,
         now: Timestamp,
     ) -> Option<Kind> {
+        // A request that is already stored is the probe for a late release.
+        if append.entry.kind() == EntryKind::Request && self.sequence_length.is_some() {
+            let release = self.build_append(append.entry.call_id, EntryKind::Release);
+            if sequence::check_append(entries, &release) == Ok(Admission::Store) {
+                self.probed_at = Some(now);
+            }
+            return self.interpret_sequence(&release, entries, has_pending_sound, now);
+        }
         let id = self.id;
         let finish_action = |status| Kind::ActionFinished(self.build_result(status));
         let index = match sequence::check_append(entries, append) {

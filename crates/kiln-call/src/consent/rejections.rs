@@ -1,4 +1,4 @@
-//! The rejections of approved actions that the caller may not have heard.
+//! The rejections of approved actions, and the refusals that came too late, that the caller may not have heard.
 
 use kiln_protocol::dialogue::{Action, ActionResult, Plan, StepInput};
 

@@ -56,10 +56,14 @@ impl SequenceClient {
         }
     }
 
-    /// Returns whether `append` was pending, and ends its retries.
-    pub fn finish_append(&mut self, append: &Append) -> bool {
+    pub fn is_pending(&self, append: &Append) -> bool {
         self.0
-            .take_if(|pending| pending.append == *append)
-            .is_some()
+            .as_ref()
+            .is_some_and(|pending| pending.append == *append)
+    }
+
+    /// Ends the retries of the pending append.
+    pub fn finish_append(&mut self) {
+        self.0 = None;
     }
 }

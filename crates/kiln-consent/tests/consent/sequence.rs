@@ -3,7 +3,7 @@
 use kiln_consent::sequence::{Admission, Obstacle, check_append};
 use kiln_protocol::CallId;
 use kiln_protocol::sequence::EntryKind::{
-    self, Dismissal, Refusal, Rejection, Release, Request, Resend, Success,
+    self, Dismissal, Refusal, Rejection, Release, Request, Resend, Retraction, Success,
 };
 use kiln_protocol::sequence::{Append, Entry, Operator};
 
@@ -99,6 +99,47 @@ fn sent_action_is_dismissed_only_after_a_verification_of_every_send() {
         assert_eq!(
             check_entry(entries, Dismissal, known_length, Some(operator)).is_ok(),
             is_allowed,
+            "{entries:?}"
+        );
+    }
+}
+
+#[test]
+fn retraction_voids_only_the_unused_release_of_its_call() {
+    let retracted = [(Release, 0), (Retraction, 0), (Refusal, 1)];
+    for (entries, kind, is_operator, expected) in [
+        (
+            &[(Retraction, 0)][..],
+            Release,
+            false,
+            Err(Obstacle::Dismissed),
+        ),
+        (&retracted[..2], Release, true, Ok(Admission::Store)),
+        (&retracted[..2], Dismissal, true, Ok(Admission::Store)),
+        (&retracted, Release, true, Err(Obstacle::Refused)),
+        (
+            &[(Release, 1), (Retraction, 1)],
+            Release,
+            false,
+            Ok(Admission::Store),
+        ),
+        (
+            &[(Release, 1), (Resend, 1), (Retraction, 1)],
+            Release,
+            false,
+            Err(Obstacle::OtherRelease),
+        ),
+        (
+            &[(Release, 0), (Retraction, 0), (Release, 1)],
+            Resend,
+            true,
+            Err(Obstacle::OtherRelease),
+        ),
+    ] {
+        let operator = is_operator.then(Operator::default);
+        assert_eq!(
+            check_entry(entries, kind, 0, operator),
+            expected,
             "{entries:?}"
         );
     }

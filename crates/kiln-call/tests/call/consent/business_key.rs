@@ -328,3 +328,70 @@ fn paused_release_waits_for_the_next_plan_and_is_parked_at_a_hang_up() {
         assert_eq!(session.settle_call(), [Delayed, expected]);
     }
 }
+
+#[test]
+fn release_that_is_stored_as_its_action_is_parked_does_not_block_the_key() {
+    for (answer, expected) in [("yes", Succeeded), ("no", Refused)] {
+        for has_takeover in [false, true] {
+            let mut first = start_in_hold();
+            first.host.sequence_delay = Duration::from_secs(4);
+            first.send_silence(3_000);
+            first.say_sentence("i must go");
+            first.host.archive.is_unavailable = has_takeover;
+            first.hang_up(1_000);
+            if has_takeover {
+                first.host.archive.is_unavailable = false;
+                first.host.take_over(true, true);
+            }
+            assert_eq!(first.close_call(CloseReason::CallerHungUp), [Parked]);
+            let mut redial = start_redial(&first);
+            redial.take_turn("payout");
+            redial.say_sentence(answer);
+            assert_eq!(redial.settle_call(), [expected]);
+        }
+    }
+}
+
+/// Approves, and refuses on a redial, in an outage that lasts `delay_ms` longer for the redial.
+/// Returns the first call's statuses and the redial's number of notifications.
+fn refuse_in_outage(delay_ms: u64) -> (Vec<ActionStatus>, usize) {
+    let mut first = start_in_hold();
+    first.host.archive.is_unavailable = true;
+    first.wait_for_words("Anything else?");
+    first.hang_up(60_000);
+    let mut redial = start_redial(&first);
+    redial.host.archive.is_unavailable = true;
+    redial.take_turn("payout");
+    redial.say_sentence("no");
+    redial.wait_for_words("Anything else?");
+
+    first.host.archive.is_unavailable = false;
+    first.hang_up(delay_ms);
+    redial.host.archive.is_unavailable = false;
+    redial.close_call(CloseReason::CallerHungUp);
+    (
+        first.close_call(CloseReason::CallerHungUp),
+        redial.count_requests("test_notify"),
+    )
+}
+
+#[test]
+fn release_after_an_outage_yields_to_the_refusal_of_a_redial() {
+    for delay_ms in [0, 4_500, 9_000] {
+        assert_eq!(refuse_in_outage(delay_ms), (vec![Delayed, Refused], 0));
+    }
+    let (statuses, notification_count) = refuse_in_outage(20_000);
+    assert_eq!(
+        notification_count,
+        usize::from(statuses.contains(&Succeeded))
+    );
+}
+
+#[test]
+#[should_panic(expected = "paid after a refusal")]
+fn known_issue_refusal_that_is_stored_long_after_an_outage_stops_the_payout() {
+    assert!(
+        !refuse_in_outage(20_000).0.contains(&Succeeded),
+        "paid after a refusal"
+    );
+}

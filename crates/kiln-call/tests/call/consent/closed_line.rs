@@ -10,13 +10,6 @@ use crate::session::is_tool_response;
 
 const REFUSAL: &str = "no i have closed that account";
 
-fn hang_up(session: &mut Session, duration_ms: u64) {
-    let host = &mut session.host;
-    host.call
-        .handle_close(CloseReason::CallerHungUp, &mut host.context);
-    host.run_until(host.context.now + Duration::from_millis(duration_ms));
-}
-
 fn count_refusal_notes(session: &mut Session) -> usize {
     assert_eq!(session.finish_call(), 0);
     (session.host.stages.ledger.iter())
@@ -55,7 +48,7 @@ fn reason_for_a_refusal_is_noted_once_despite_a_crash_after_the_hang_up() {
             let mut session = Session::start_after_offer();
             session.say_sentence(REFUSAL);
             session.send_silence(100);
-            hang_up(&mut session, delay_ms);
+            session.hang_up(delay_ms);
             if session.host.close_reason.is_none() {
                 session.host.take_over(keeps_unsynced, true);
             }
@@ -108,7 +101,7 @@ fn start_before_rejection(latency_ms: u64) -> Session {
 }
 
 fn count_notifications(session: &mut Session) -> usize {
-    hang_up(session, 60_000);
+    session.hang_up(60_000);
     assert!(session.host.close_reason.is_some());
     let mut keys: Vec<_> = (session.host.stages.test_requests.iter())
         .filter(|request| request.tool == "test_notify")
@@ -123,15 +116,15 @@ fn delayed_action_that_is_rejected_after_the_hang_up_notifies_the_caller_once() 
     for crash_ms in [None, Some(0), Some(5), Some(35), Some(45)] {
         let mut session = start_before_rejection(30_000);
         session.wait_for_words("I cannot confirm that yet.");
-        hang_up(&mut session, 0);
+        session.hang_up(0);
         while !session
             .iter_records()
             .any(|kind| matches!(kind, Kind::ActionFinished(result) if result.status() == Rejected))
         {
-            hang_up(&mut session, 1);
+            session.hang_up(1);
         }
         if let Some(crash_ms) = crash_ms {
-            hang_up(&mut session, crash_ms);
+            session.hang_up(crash_ms);
             session.host.take_over(true, true);
         }
         assert_eq!(count_notifications(&mut session), 1, "{crash_ms:?}");
@@ -197,11 +190,11 @@ fn last_words_reach_the_agent_once_whenever_the_caller_hangs_up() {
                 let earlier_count = list_planned_transcripts(&session).len();
                 session.say_sentence(REFUSAL);
                 session.send_silence(delay_ms);
-                hang_up(&mut session, crash_ms.unwrap_or(0));
+                session.hang_up(crash_ms.unwrap_or(0));
                 if crash_ms.is_some() && session.host.close_reason.is_none() {
                     session.host.take_over(false, true);
                 }
-                hang_up(&mut session, 20_000);
+                session.hang_up(20_000);
                 assert!(session.host.close_reason.is_some());
                 assert_eq!(
                     list_planned_transcripts(&session)[earlier_count..],
@@ -231,7 +224,7 @@ fn result_after_the_hang_up_reaches_an_agent_that_accepts_last_words() {
         session.take_turn(first_turn);
         session.inject_fault(is_tool_response, 1, Delivery::Delay(25_000));
         session.take_turn("lookup");
-        hang_up(&mut session, 30_000);
+        session.hang_up(30_000);
         assert!(session.host.close_reason.is_some());
         let results = session.iter_records().flat_map(|kind| match kind {
             Kind::StepCommitted(step) => &step.input.results[..],

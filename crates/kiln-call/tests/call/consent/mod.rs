@@ -130,12 +130,20 @@ impl Session {
         texts.filter(|text| !text.is_empty()).collect()
     }
 
+    /// Hangs up unless the line has closed, and lets `duration_ms` pass.
+    fn hang_up(&mut self, duration_ms: u64) {
+        let host = &mut self.host;
+        host.call
+            .handle_close(CloseReason::CallerHungUp, &mut host.context);
+        host.run_until(host.context.now + Duration::from_millis(duration_ms));
+    }
+
     /// Ends the call, lets its log close and returns the statuses of its results.
     #[track_caller]
     fn close_call(&mut self, reason: CloseReason) -> Vec<ActionStatus> {
         let host = &mut self.host;
         host.call.handle_close(reason, &mut host.context);
-        host.run_until(host.context.now + Duration::from_secs(12));
+        host.run_until(host.context.now + Duration::from_secs(22));
         assert!(host.close_reason.is_some(), "the call did not close");
         let statuses: Vec<_> = (self.iter_records())
             .filter_map(|kind| match kind {

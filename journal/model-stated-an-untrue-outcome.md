@@ -1,0 +1,16 @@
+# A language model could state an untrue outcome
+
+**Found by** a model's review of the promises. "Your claim has been paid" was spoken although no tool had run.
+
+**Cause.** The platform stated the outcome of consent itself, but passed on the model's other sentences unchecked.
+
+**Fix.** A filter withholds a clause from its auxiliary verb to its end. If the clause says that something is paid or done, the matching tool must have succeeded, or a result must report it. A denial needs the
+opposite. Otherwise the rest of the reply is replaced.
+
+Asking a second completion to judge the first was rejected: it doubles the latency, and trusts the same model.
+
+**Cost.** Such a clause starts later. A true statement can be withheld, such as one that repeats what the caller said.
+
+**Open.** Word lists cannot cover all wording, other languages or amounts: `known_issue_outcome_in_unknown_wording_is_not_spoken`. The filter was tested with a mock model only.
+
+**Test.** `outcome_that_no_result_supports_is_not_spoken` in `kiln-language-model`.
