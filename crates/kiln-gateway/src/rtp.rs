@@ -73,6 +73,8 @@ pub struct RtpParameters {
     pub(crate) remote_key: Option<SrtpKey>,
     /// The carrier knows our address, so an absence of packets counts as silence.
     pub(crate) is_established: bool,
+    /// Our offer in a response awaits its answer, which the carrier may already be using.
+    pub(crate) is_answer_pending: bool,
     /// The carrier's stream began before this leg.
     pub(crate) is_adopted: bool,
     /// The carrier has sent packets during silence too.
@@ -90,6 +92,7 @@ impl RtpParameters {
             remote_key: None,
             is_established,
             is_adopted,
+            is_answer_pending: false,
             is_source_continuous: false,
             sends_silence: false,
         }

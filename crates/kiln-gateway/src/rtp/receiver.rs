@@ -1,5 +1,8 @@
 //! Turns a carrier's RTP packets into audio, gaps, suppressed silence and key presses.
 
+mod hold_sound;
+mod suppression;
+
 use std::time::Duration;
 
 use kiln_audio::g711::{ULAW_SILENCE, convert_alaw_to_ulaw};
@@ -8,6 +11,8 @@ use kiln_protocol::frame::SILENCE;
 use kiln_protocol::{FRAME_BYTES, Timestamp};
 use rtp_types::RtpPacket;
 
+use self::hold_sound::HoldSound;
+use self::suppression::SuppressionHistory;
 use super::events::{PressTracker, TelephoneEvent};
 use super::keypad::{KeyMethod, Keypad};
 use super::reorder::{Continuity, ReorderBuffer};
@@ -185,7 +190,13 @@ impl RtpReceiver {
         }
         timeline.set_hold(now, is_on_hold);
         self.depacketizer.is_aligned = false;
-        if std::mem::take(&mut self.depacketizer.has_discarded_input) {
+        let ended_hold = std::mem::replace(
+            &mut self.depacketizer.hold_sound,
+            is_on_hold.then(|| HoldSound::new(now)),
+        );
+        if std::mem::take(&mut self.depacketizer.has_discarded_input)
+            || ended_hold.is_some_and(|sound| sound.may_be_caller(now))
+        {
             self.depacketizer.report_discarded_input(now, timeline);
         }
     }
@@ -285,6 +296,9 @@ struct Depacketizer {
     has_discarded_input: bool,
     /// A tone that is detected within this many blocks may have started at the previous gateway.
     handover_block_count: u8,
+    /// Present on hold.
+    hold_sound: Option<HoldSound>,
+    suppression: SuppressionHistory,
     presses: PressTracker,
     tones: ToneDetector,
     keypad: Keypad,
@@ -457,10 +471,12 @@ impl Depacketizer {
             if packet.payload_type() == PCMA {
                 convert_alaw_to_ulaw(samples);
             }
-            if self.is_discarding_caller {
+            if self.hold_sound.is_some() {
                 let mut audio = SILENCE;
                 audio[..samples.len()].copy_from_slice(samples);
-                self.has_discarded_input |= is_speech(&audio);
+                if is_speech(&audio) {
+                    self.record_sound(now);
+                }
             }
             self.replace_tones(now, samples, timeline);
             if self.is_discarding_caller {
@@ -480,6 +496,9 @@ impl Depacketizer {
         } else {
             self.quiet_sample_count.saturating_add(payload.len() as u32)
         };
+        if !timeline.is_on_hold() {
+            self.suppression.record_audio(self.quiet_sample_count);
+        }
         self.is_source_continuous |= self.quiet_sample_count >= MAX_HANGOVER_SAMPLE_COUNT;
         self.may_stall_in_speech = self.is_source_continuous && self.is_in_speech;
     }
@@ -496,9 +515,17 @@ impl Depacketizer {
             packet.timestamp().wrapping_sub(expected) as i32
         });
         // A relay that renumbers its packets shows an upstream loss only in the timestamps.
-        let is_unexplained_jump = advance >= FRAME_BYTES as i32
+        let is_jump = advance >= FRAME_BYTES as i32 && !self.has_press;
+        let starts_talkspurt = packet.marker_bit()
+            && self
+                .suppression
+                .is_pause_plausible(self.is_in_speech, self.is_source_continuous);
+        let is_unexplained_jump = is_jump
             && (self.is_in_speech || self.is_source_continuous)
-            && !(self.is_silence_announced || self.has_press || packet.marker_bit());
+            && !(self.is_silence_announced || starts_talkspurt);
+        if is_jump && lost_count == 0 {
+            self.suppression.record_skip(self.quiet_sample_count);
+        }
         if advance >= FRAME_BYTES as i32 * 2 && lost_count == 0 {
             self.tones = ToneDetector::default();
         }
@@ -584,9 +611,17 @@ impl Depacketizer {
     /// A continuous source gets no timer, which would log the time of a stall after the press twice.
     fn record_press(&mut self, now: Timestamp) {
         self.has_press = true;
-        self.has_discarded_input |= self.is_discarding_caller;
+        self.record_sound(now);
         if !self.is_source_continuous {
             self.announce_silence(now);
+        }
+    }
+
+    /// Records speech or a key, which the agent does not get on hold.
+    fn record_sound(&mut self, now: Timestamp) {
+        self.has_discarded_input |= self.is_discarding_caller;
+        if let Some(sound) = &mut self.hold_sound {
+            sound.record_sound(now);
         }
     }
 

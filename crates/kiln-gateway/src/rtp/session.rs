@@ -64,8 +64,10 @@ pub(crate) struct RtpSession {
     pub last_received_at: Timestamp,
     /// The packets that precede the answer to an adoption. Only that answer has their SRTP key, and
     /// shows whether they are hold music, because the logged direction may be stale. Likewise for the
-    /// answer to a first offer, which names the carrier's address.
+    /// answer to a first offer, which names the carrier's address, and for one that may end a hold.
     early_packets: Option<Vec<EarlyPacket>>,
+    /// The answer may name another address, so `early_packets` are from any source.
+    retains_any_source: bool,
     /// The carrier's packets that a limit of this session has discarded.
     discarded_count: u32,
     /// The sum of `discarded_count` and the socket's drop count at the last loss.
@@ -101,6 +103,7 @@ impl RtpSession {
             next_report_at: now + draw_report_interval(&mut rng),
             last_received_at: now,
             early_packets: (parameters.is_adopted || parameters.remote.is_none()).then(Vec::new),
+            retains_any_source: !parameters.is_adopted,
             discarded_count: 0,
             known_drop_count: 0,
             drop_attribution_end: Timestamp::ZERO,
@@ -144,6 +147,9 @@ impl RtpSession {
         }
         if new_address != old_address {
             self.latch = SourceLatch::new(old_address);
+        }
+        if parameters.is_answer_pending && self.is_on_hold() && self.early_packets.is_none() {
+            (self.early_packets, self.retains_any_source) = (Some(Vec::new()), true);
         }
         let event_payload_types = parameters.remote.as_ref().map_or([None; 2], |remote| {
             [remote.event_payload_type, remote.offered_event_payload_type]
@@ -193,7 +199,13 @@ impl RtpSession {
         if RTCP_PACKET_TYPES.contains(datagram.get(1)?) {
             return self.handle_rtcp(now, source, datagram, timeline);
         }
-        let Some(remote) = &self.parameters.remote else {
+        let is_source_unknown = self.retains_any_source && self.early_packets.is_some();
+        let Some(remote) = self
+            .parameters
+            .remote
+            .as_ref()
+            .filter(|_| !is_source_unknown)
+        else {
             return self.retain_early_packet(now, source, datagram);
         };
         let verdict = self.latch.check_rtp_source(remote, source);
@@ -318,7 +330,7 @@ impl RtpSession {
     pub fn set_hold(&mut self, now: Timestamp, is_on_hold: bool, timeline: &mut Timeline) {
         self.receiver.set_hold(now, is_on_hold, timeline);
         (self.receiver).set_discarding_caller(is_on_hold && !self.is_on_hold());
-        if !self.is_move_pending() {
+        if !(self.is_move_pending() || self.parameters.is_answer_pending && self.is_on_hold()) {
             self.release_early_packets(timeline);
         }
     }
@@ -328,8 +340,7 @@ impl RtpSession {
             return;
         };
         let mut packets = self.early_packets.take().unwrap_or_default();
-        if !self.parameters.is_adopted {
-            // These were retained from any source.
+        if self.retains_any_source {
             packets.retain(|packet| {
                 self.latch.check_rtp_source(remote, packet.source) != Verdict::Rejected
             });

@@ -981,3 +981,38 @@ fn retransmitted_info_does_not_repeat_the_key_of_an_event() {
         .handle_info_key(line.now, b'5', &mut line.timeline);
     assert_eq!(line.take_keys(), "5");
 }
+
+/// Sends a frame for each `s` (speech) and `q` (quiet) of `pattern`, with consecutive sequence numbers.
+/// A `-` skips 15 frames and sets the marker bit. Returns whether the last skip was logged as a loss.
+fn is_marked_jump_lost(pattern: &str) -> bool {
+    let (mut line, mut sequence, mut timestamp) = (Line::new(), 0, 0);
+    for symbol in pattern.chars() {
+        if symbol == '-' {
+            line.take_frames();
+            line.advance_ms(300);
+            (line.has_marker, timestamp) = (true, timestamp + 2400);
+            continue;
+        }
+        let sample = if symbol == 's' { b'0' } else { 0xFE };
+        line.send_packet(PCMU, sequence, timestamp, &[sample; 160]);
+        line.advance_ms(20);
+        (sequence, timestamp) = (sequence + 1, timestamp + 160);
+    }
+    line.take_summary().contains(['_', '!'])
+}
+
+#[test]
+fn marker_bit_excuses_a_jump_only_where_the_source_suppresses_silence() {
+    let [hangover, second, long_silence] = [10, 60, 160].map(|count| "q".repeat(count));
+    for (pattern, expected) in [
+        (format!("{second}ss-ss"), true),
+        (format!("{second}-qq"), true),
+        (format!("ss{hangover}-ss-ss"), true),
+        (format!("{second}-{long_silence}-qq"), true),
+        (format!("ss{hangover}-ss{hangover}-ss"), false),
+        (format!("ss{second}-ss{second}-ss"), false),
+        (format!("{hangover}-ss-ss-ss"), false),
+    ] {
+        assert_eq!(is_marked_jump_lost(&pattern), expected, "{pattern}");
+    }
+}

@@ -25,6 +25,7 @@ fn build_parameters() -> RtpParameters {
         remote_key: None,
         is_established: true,
         is_adopted: false,
+        is_answer_pending: false,
         is_source_continuous: false,
         sends_silence: true,
     }
@@ -473,4 +474,56 @@ fn packets_that_precede_the_answer_to_a_first_offer_are_logged() {
         Vec::from_iter(frames.map(|frame| (frame.audio[0], frame.flags))),
         [(1, 0); 76]
     );
+}
+
+impl TestCall {
+    fn apply_parameters(&mut self, parameters: RtpParameters) {
+        self.session.reconfigure(self.now, parameters);
+        self.session
+            .set_hold(self.now, self.session.is_on_hold(), &mut self.timeline);
+    }
+}
+
+#[test]
+fn packets_that_precede_the_answer_that_ends_a_hold_are_logged() {
+    const MOVED: &str = "192.0.2.10:4000";
+    for (address, stays_on_hold, expected_count) in [
+        (NEGOTIATED, false, 26),
+        (MOVED, false, 26),
+        (NEGOTIATED, true, 0),
+    ] {
+        let mut call = TestCall::new(build_parameters());
+        call.apply_parameters(build_parameters_for(NEGOTIATED, true));
+        call.run_frames(100, &[(NEGOTIATED, 66)]);
+        call.apply_parameters(RtpParameters {
+            is_answer_pending: true,
+            ..build_parameters_for(NEGOTIATED, true)
+        });
+        call.run_frames(25, &[(STRANGER, 67), (address, 1)]);
+        call.apply_parameters(build_parameters_for(address, stays_on_hold));
+        call.run_frames(1, &[(address, 1)]);
+        assert_eq!(call.take_samples(), vec![1; expected_count]);
+    }
+}
+
+#[test]
+fn sound_that_starts_just_before_the_end_of_a_hold_is_a_gap() {
+    for (pause_frame_count, sound_frame_count, expects_gap) in [
+        (10, 15, true),
+        (0, 15, false),
+        (10, 100, false),
+        (10, 0, false),
+    ] {
+        let mut call = TestCall::new(build_parameters());
+        call.apply_parameters(build_parameters_for(NEGOTIATED, true));
+        call.run_frames(100, &[(NEGOTIATED, 2)]);
+        call.run_frames(pause_frame_count, &[(NEGOTIATED, 0xFE)]);
+        call.run_frames(sound_frame_count, &[(NEGOTIATED, 1)]);
+        call.apply_parameters(build_parameters());
+        let has_gap = call.take_flags().contains(&CallerFrame::LOST);
+        assert_eq!(
+            has_gap, expects_gap,
+            "{pause_frame_count}, {sound_frame_count}"
+        );
+    }
 }

@@ -70,11 +70,12 @@ impl Session {
         }
         resolve_hosts(&mut request.body).await;
         let request = &transaction.original;
+        let requests_offer = request.method == Method::Invite && request.body.is_empty();
         if self.is_offer_pending && (request.method == Method::Invite || !request.body.is_empty()) {
             send_reply(transaction, StatusCode::RequestPending, None);
         } else if let Err((status, header)) = self.state.apply_request(request) {
             send_reply(transaction, status, [header]);
-        } else if !self.phase.has_leg() || self.configure_media().await {
+        } else if !self.phase.has_leg() || self.send_media_parameters(requests_offer).await {
             self.accept_request(transaction).await;
         } else {
             send_reply(transaction, StatusCode::ServerInternalError, None);
@@ -201,12 +202,17 @@ impl Session {
 
     /// Sends the negotiated parameters to the event loop. On a failure, gives up the call.
     pub(super) async fn configure_media(&mut self) -> bool {
+        self.send_media_parameters(false).await
+    }
+
+    async fn send_media_parameters(&mut self, is_answer_pending: bool) -> bool {
         let negotiation = &self.state.negotiation;
         let parameters = RtpParameters {
             remote: negotiation.remote.clone(),
             local_key: negotiation.local_key.clone(),
             remote_key: negotiation.remote_key.clone(),
             is_established: self.is_established,
+            is_answer_pending,
             is_adopted: self.is_adopted,
             is_source_continuous: self.state.is_source_continuous,
             sends_silence: self.role != Role::Copy && !self.server.settings.suppress_silence,

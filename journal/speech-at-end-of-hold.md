@@ -1,0 +1,13 @@
+# Speech at the end of a hold vanished without a gap
+
+**Found by** an independent test of the carrier connectors, by a model. The ACK that ended a hold was lost once, so it came
+500 ms after the caller's audio. "Don't go ahead" was logged as "go ahead", and paid.
+
+**Cause.** The gateway discarded audio until the signalling arrived.
+
+**Fix.** Packets that arrive on hold while our offer awaits its answer are kept, and logged if that answer ends the hold. A late
+re-INVITE gives no such notice. So a sound that starts after a pause in the last 1.6 s of any hold is logged as a gap.
+
+**Cost.** A beep or the start of a tune in that time makes the agent ask again. Music is logged while a lost 200 is retransmitted.
+
+**Test.** `packets_that_precede_the_answer_that_ends_a_hold_are_logged`, `sound_that_starts_just_before_the_end_of_a_hold_is_a_gap`.
