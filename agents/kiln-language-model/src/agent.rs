@@ -14,7 +14,7 @@ use crate::Settings;
 use crate::chat::{ChatClient, FunctionCall};
 use crate::outcome_filter::{OutcomeFilter, ToolFacts};
 
-/// The state is logged with every step, so older messages are dropped beyond this size.
+/// The state is logged with every step, so the messages of earlier turns are dropped beyond this size.
 const MAX_HISTORY_BYTES: usize = 16 << 10;
 /// Completions in one step. Each after the first follows an invalid tool call.
 const MAX_COMPLETION_COUNT: usize = 2;
@@ -60,6 +60,9 @@ pub struct State {
     /// An ending follows this step's reply.
     #[serde(skip)]
     is_ending: bool,
+    /// This step has the words of a refusal, or the last words before a hang-up.
+    #[serde(skip)]
+    has_refusal: bool,
 }
 
 /// What the valid tool calls of one completion do.
@@ -199,6 +202,7 @@ impl LanguageModelAgent {
         );
         if tool.consent.is_some() {
             ensure!(!state.is_ending, "the call is ending");
+            ensure!(!state.has_refusal, "the caller has just refused");
             ensure!(
                 planned.consent.is_none(),
                 "the caller can approve only one tool call at a time"
@@ -241,6 +245,7 @@ impl StreamingAgent for LanguageModelAgent {
             .unwrap_or("Is there anything else?");
         // The platform states the outcome of consent, and the model gets no chance to contradict it.
         if input.trigger() == Trigger::ActionResult
+            && input.transcript.is_empty()
             && input
                 .results
                 .iter()
@@ -306,6 +311,7 @@ impl State {
         }
         self.is_ending =
             input.trigger() == Trigger::ActionResult && input.pending_ending() != Ending::Continue;
+        self.has_refusal = input.trigger() == Trigger::ActionResult && !input.transcript.is_empty();
         self.add_message("user", input.refusal_transcript().into());
         let warning = if input.has_gap {
             " (The line lost part of this. Ask the caller to repeat it.)"
@@ -313,7 +319,14 @@ impl State {
             ""
         };
         self.add_message("user", format!("{}{warning}", input.transcript));
-        while self.history.len() > 1 && json!(self.history).to_string().len() > MAX_HISTORY_BYTES {
+        let turn_index = self
+            .history
+            .iter()
+            .rposition(|group| group[0]["role"] == "user");
+        let turn_length = turn_index.map_or(1, |index| self.history.len() - index);
+        while self.history.len() > turn_length
+            && json!(self.history).to_string().len() > MAX_HISTORY_BYTES
+        {
             self.history.remove(0);
         }
     }

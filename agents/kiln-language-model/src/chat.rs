@@ -60,11 +60,12 @@ impl CallAccumulator {
         }
     }
 
-    /// Returns the distinct calls in order.
-    fn into_calls(self) -> Vec<FunctionCall> {
+    /// Returns the distinct calls in order. If `is_truncated`, the last one needs its own arguments to be valid.
+    fn into_calls(self, is_truncated: bool) -> Vec<FunctionCall> {
         let mut calls = Vec::new();
-        for (_, _, mut call) in self.0 {
-            if call.arguments.is_empty() {
+        let complete_count = self.0.len().saturating_sub(is_truncated.into());
+        for (index, (_, _, mut call)) in self.0.into_iter().enumerate() {
+            if call.arguments.is_empty() && index < complete_count {
                 call.arguments = "{}".into();
             }
             if !calls.contains(&call) {
@@ -126,6 +127,7 @@ impl ChatClient {
             });
         let mut events = std::pin::pin!(chunks.eventsource());
         let (mut calls, mut is_finished) = (CallAccumulator::default(), false);
+        let mut is_truncated = false;
         // Reading to the end lets the next request reuse the connection.
         while let Some(event) = events.next().await {
             let data = match event {
@@ -161,7 +163,15 @@ impl ChatClient {
                 "{} sent over {MAX_CALL_COUNT} tool calls",
                 self.url
             );
-            is_finished |= choice["finish_reason"].is_string();
+            let finish_reason = choice["finish_reason"].as_str();
+            if let Some(reason @ ("error" | "abort" | "content_filter")) = finish_reason {
+                bail!(
+                    "the response of {} ended with the `finish_reason` {reason}",
+                    self.url
+                );
+            }
+            is_finished |= finish_reason.is_some();
+            is_truncated |= finish_reason == Some("length");
         }
         ensure!(
             is_finished,
@@ -169,6 +179,6 @@ impl ChatClient {
             self.url
         );
         speech.say_text(&filter.flush_text());
-        Ok(calls.into_calls())
+        Ok(calls.into_calls(is_truncated))
     }
 }

@@ -40,7 +40,7 @@ impl MockModel {
                 json!({"delta": {}, "finish_reason": "stop"})
             });
             let choices = stream::iter(deltas)
-                .map(|delta| json!({"delta": delta}))
+                .map(|delta| json!({"delta": delta, "finish_reason": delta["finish_reason"]}))
                 .chain(last_choice);
             Sse::new(choices.map(|choice| {
                 Ok::<_, Infallible>(Event::default().data(json!({"choices": [choice]}).to_string()))

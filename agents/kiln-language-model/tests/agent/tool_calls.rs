@@ -267,3 +267,84 @@ async fn known_issue_outcome_in_unknown_wording_is_not_spoken() {
         "the reply claims a payment that no tool made"
     );
 }
+
+#[tokio::test]
+async fn large_results_do_not_evict_the_current_turn() {
+    let model = MockModel::start_with(|messages| {
+        let text = format!(
+            "{} {}",
+            messages[1]["content"].as_str().unwrap(),
+            messages.len()
+        );
+        (vec![json!({"content": text})], false)
+    });
+    let names = ["open", "book"];
+    let input = StepInput {
+        trigger: Trigger::ActionResult.into(),
+        state: json!({
+            "history": [[{"role": "user", "content": "old"}], [{"role": "user", "content": "current"}]],
+            "pending_calls": names.map(|name| json!({"name": name, "arguments": "{}"})),
+        })
+        .to_string(),
+        results: Vec::from(names.map(|name| ActionResult {
+            tool: name.into(),
+            status: ActionStatus::Succeeded.into(),
+            body: json!("x".repeat(8_100)).to_string(),
+            ..Default::default()
+        })),
+        ..Default::default()
+    };
+    assert_eq!(run_step(&model.await, &input).await.0, "current 6");
+}
+
+#[tokio::test]
+async fn truncated_tool_call_does_not_run() {
+    let deltas = vec![
+        build_delta(Some(0), None, "open", ""),
+        json!({"finish_reason": "length"}),
+    ];
+    assert_eq!(run_turn("+1", deltas).await.1.actions, []);
+}
+
+#[tokio::test]
+async fn aborted_completion_fails_the_step() {
+    for reason in ["error", "content_filter"] {
+        let delta = json!({"content": "Your claim is covered unless", "finish_reason": reason});
+        let model = MockModel::start_with(move |_| (vec![delta.clone()], false)).await;
+        let mut speech = Speech::new("", drop);
+        let agent = build_agent(&model, 60_000);
+        assert!(
+            agent
+                .run_step(&StepInput::default(), &mut speech)
+                .await
+                .is_err()
+        );
+    }
+}
+
+#[tokio::test]
+async fn model_answers_the_words_of_a_refusal_but_cannot_ask_again() {
+    let model = MockModel::start_with(|messages| {
+        let delta = match messages.last().unwrap()["role"] == "user" {
+            true => build_delta(Some(0), None, "book", r#"{"is_urgent":true}"#),
+            false => json!({"content": "Please leave the house."}),
+        };
+        (vec![delta], false)
+    });
+    let input = StepInput {
+        trigger: Trigger::ActionResult.into(),
+        caller_number: "+1".into(),
+        transcript: "no i can smell gas".into(),
+        results: vec![ActionResult {
+            status: ActionStatus::Refused.into(),
+            spoken_text: Some("That is cancelled.".into()),
+            ..Default::default()
+        }],
+        ..Default::default()
+    };
+    let (reply, plan) = run_step(&model.await, &input).await;
+    assert_eq!(
+        (reply.as_str(), plan.consent),
+        ("Please leave the house.", None)
+    );
+}

@@ -183,10 +183,15 @@ impl PendingConsent {
                     .filter(|since| now - *since >= OTHER_OUTCOME_TIMEOUT)
                     .map(|_| finish_action(ActionStatus::Parked));
             }
-            Err(Obstacle::Refused) if append.known_length > 0 => {
+            Err(Obstacle::Refused)
+                if append.known_length > 0
+                    && (entries.iter().skip(append.known_length as usize)).any(|entry| {
+                        entry.kind() == EntryKind::Refusal && entry.call_id >= append.entry.call_id
+                    }) =>
+            {
                 return Some(finish_action(ActionStatus::Refused));
             }
-            // With an unknown length, the refusal may be older than this approval.
+            // With an unknown length, or from an earlier call, the refusal may be older than this approval.
             Err(_) => return Some(finish_action(ActionStatus::Withdrawn)),
         };
         Some(match append.entry.kind() {

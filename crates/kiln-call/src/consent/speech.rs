@@ -86,6 +86,8 @@ pub(crate) struct Speech {
     /// The business key of the last request, and its requests since the last decision.
     requested_key: String,
     request_count: u32,
+    /// The requests that `request_count` omits, because a turn for the agent came before their terms.
+    unheard_request_count: u32,
     /// The outcome that precedes the agent's last reply.
     pub outcome_text: String,
     /// The caller's words from a refusal on, which templates answered and the agent has not received.
@@ -97,6 +99,17 @@ pub(crate) struct Speech {
 impl Speech {
     /// `business_key` is that of the action that `step` speaks about.
     pub fn add_step(&mut self, step: &StepCommitted, business_key: &str) {
+        let is_agent_turn =
+            step.step == 0 && (step.consent.is_none() || step.plan.consent.is_some());
+        if is_agent_turn
+            && self
+                .get_next_mark()
+                .is_some_and(|pending| pending.mark == ConsentMark::Terms)
+            && self.unheard_request_count < MAX_REQUEST_COUNT
+        {
+            self.unheard_request_count += 1;
+            self.request_count = self.request_count.saturating_sub(1);
+        }
         self.marks.clear();
         self.logged_mark_count = 0;
         let Some(consent) = step.consent else {
@@ -192,7 +205,7 @@ impl Speech {
     }
 
     pub fn reset_request_count(&mut self) {
-        self.request_count = 0;
+        (self.request_count, self.unheard_request_count) = (0, 0);
     }
 
     /// Returns `kind`, or a transfer if the caller has had the last request for `business_key`.

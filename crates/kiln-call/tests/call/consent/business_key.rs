@@ -395,3 +395,19 @@ fn known_issue_refusal_that_is_stored_long_after_an_outage_stops_the_payout() {
         "paid after a refusal"
     );
 }
+
+#[test]
+fn late_refusal_of_an_earlier_call_does_not_refuse_for_the_redial() {
+    let mut first = start_after_request();
+    first.host.archive.is_unavailable = true;
+    first.take_turn("no");
+    let mut redial = start_redial(&first);
+    redial.take_turn("payout");
+    first.host.archive.is_unavailable = false;
+    first.close_call(CloseReason::CallerHungUp);
+    redial.say_sentence("yes");
+    redial.wait_for_words("Anything else?");
+    redial.take_turn("payout");
+    redial.say_sentence("yes");
+    assert_eq!(redial.settle_call(), [Withdrawn, Succeeded]);
+}

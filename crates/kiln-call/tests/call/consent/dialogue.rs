@@ -126,3 +126,15 @@ fn exhausted_stage_transfers_the_call_and_is_named_in_the_log() {
         ));
     }
 }
+
+#[test]
+fn requests_that_the_caller_talks_over_have_their_own_limit() {
+    for (interruption_count, expected) in [(8, "Do you approve?"), (16, "transferring you")] {
+        let mut session = start_call();
+        for _ in 0..interruption_count {
+            session.say_sentence("please confirm the amount");
+            session.wait_for_words("Please stay");
+        }
+        assert_contains(&session.take_turn("please confirm the amount"), expected);
+    }
+}
