@@ -35,10 +35,17 @@ pub enum Error {
     Index(#[from] rusqlite::Error),
     /// The OpenTelemetry collector did not accept the spans.
     #[error("cannot export spans: {0}")]
-    Export(#[from] reqwest::Error),
+    Export(#[source] reqwest::Error),
     /// A file, socket or thread could not be created.
     #[error(transparent)]
     Io(#[from] std::io::Error),
+}
+
+/// The URL may hold a key.
+impl From<reqwest::Error> for Error {
+    fn from(error: reqwest::Error) -> Self {
+        Self::Export(error.without_url())
+    }
 }
 
 impl Error {

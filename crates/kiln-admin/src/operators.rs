@@ -70,7 +70,7 @@ impl Admin {
                  or .@_+-' other than {SHARED_TOKEN_NAME:?}"
             )));
         }
-        self.delete_operator(&name)?;
+        self.revoke_tokens(&name, 0)?;
         let token = format!("kiln_{}", hex::encode(rand::random::<[u8; 24]>()));
         let operator = Operator {
             name,
@@ -78,12 +78,14 @@ impl Admin {
             created_at: Timestamp::now(),
         };
         self.put_json(COLLECTION, &hash_token(&token), &operator)?;
+        // Of two concurrent additions, at least one sees the other here.
+        self.revoke_tokens(&operator.name, 1)?;
         Ok(token)
     }
 
     /// Removes an operator. Consoles refuse the token and the name from their next refresh.
     pub fn revoke_operator(&self, name: &str) -> Result<(), Error> {
-        match self.delete_operator(name)? {
+        match self.revoke_tokens(name, 0)? {
             0 => Err(Error::NotFound(format!("operator {name:?}"))),
             _ => Ok(()),
         }
@@ -116,13 +118,27 @@ impl Admin {
         Ok(table)
     }
 
-    fn delete_operator(&self, name: &str) -> Result<usize, Error> {
-        let mut table = self.read_operators(&OperatorTable::new())?;
-        table.retain(|_, operator| operator.name.eq_ignore_ascii_case(name));
-        for hash in table.keys() {
+    /// Revokes the tokens of `name` except the newest `kept_count`, and returns their number. A damaged
+    /// document is revoked too: it may be of `name`, and a console may have read it before the damage.
+    fn revoke_tokens(&self, name: &str, kept_count: usize) -> Result<usize, Error> {
+        let mut hashes = self.reader.archive().list_documents(COLLECTION)?;
+        let table = self.read_operators(&OperatorTable::new())?;
+        hashes.retain(|hash| !table.contains_key(hash));
+        let mut tokens = Vec::from_iter(table.into_iter().filter_map(|(hash, operator)| {
+            (operator.name.eq_ignore_ascii_case(name)).then_some((operator.created_at, hash))
+        }));
+        tokens.sort();
+        hashes.extend(
+            tokens
+                .into_iter()
+                .rev()
+                .skip(kept_count)
+                .map(|(_, hash)| hash),
+        );
+        for hash in &hashes {
             self.restore_guard.record_revocation(hash)?;
             self.reader.archive().delete_document(COLLECTION, hash)?;
         }
-        Ok(table.len())
+        Ok(hashes.len())
     }
 }

@@ -63,6 +63,13 @@ impl Cluster {
     pub fn check_moved_nodes(&self, host: Option<&str>) -> Result<()> {
         for node in self.list_host_nodes(host) {
             let settings = self.config.load_startup_settings(&node.name).flatten();
+            let is_new = settings.is_none() && !self.is_running(node);
+            if is_new && node.kind.role() == Role::Log {
+                let address = node.get_listen_address(Port::Main);
+                TcpListener::bind(address).with_context(|| {
+                    format!("{} cannot start on {address}; let a removed log group drain before adding one in its position", node.name)
+                })?;
+            }
             let Some(old) = settings.filter(|_| self.is_running(node)) else {
                 continue;
             };

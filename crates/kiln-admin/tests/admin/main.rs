@@ -8,6 +8,7 @@ mod evidence;
 mod http;
 mod later_calls;
 mod masking;
+mod operators;
 mod resolution;
 mod restore;
 mod sample_call;

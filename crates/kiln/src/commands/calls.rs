@@ -2,9 +2,9 @@
 
 pub(super) mod output;
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -212,7 +212,13 @@ fn export_call(admin: &Admin, call_id: CallId, path: &Path, operator: &str) -> R
         .truncate(true)
         .mode(0o600)
         .open(path))
-    .and_then(|mut file| file.write_all(&content))
+    .and_then(|mut file| {
+        // `mode` does not apply to an existing file.
+        if file.metadata()?.is_file() {
+            file.set_permissions(Permissions::from_mode(0o600))?;
+        }
+        file.write_all(&content)
+    })
     .with_context(|| format!("cannot write {}", path.display()))?;
     Ok(report_omissions(&[], &call.damaged_objects))
 }

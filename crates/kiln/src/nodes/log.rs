@@ -33,6 +33,14 @@ pub(super) fn check_settings(context: &NodeContext) -> Result<()> {
 }
 
 pub(crate) fn run(context: &NodeContext) -> Result<()> {
+    run_replica(context).or_else(|error| match error.downcast_ref() {
+        // A removed replica is restarted until it has drained, which its successor makes needless.
+        Some(kiln_log::RunError::Retired { .. }) if context.config.file.is_superseded => Ok(()),
+        _ => Err(error),
+    })
+}
+
+fn run_replica(context: &NodeContext) -> Result<()> {
     let settings = load_settings(context)?;
     let archive = context.config.load_archive_settings()?;
     let member = context.config.build_member(&context.spec);

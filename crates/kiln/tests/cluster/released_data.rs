@@ -94,7 +94,13 @@ fn check_released_data(version: &str) -> ClusterDirectory {
             &expected["call"],
         );
         assert_frames(&directory, id, &expected);
+        let path = directory.0.path().join(format!("{id}.wav"));
+        std::fs::write(&path, "").unwrap();
         directory.read_output(&format!("calls export {id} {id}.wav"));
+        assert_eq!(
+            std::os::unix::fs::MetadataExt::mode(&path.metadata().unwrap()) & 0o777,
+            0o600
+        );
         // Release 0.1.0 did not log the agent's audio.
         if version != "0.1.0" {
             let recording = std::fs::read(directory.0.path().join(format!("{id}.wav"))).unwrap();
