@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Claims system API required by Kiln
-  version: 1.1.0
+  version: 1.2.0
   description: |
     The operations that the Kinross agent calls. `kiln claims-server` implements them, and
     `kiln claims-conformance` tests another implementation.
@@ -91,7 +91,7 @@ paths:
   /v1/notes:
     post:
       operationId: add_note
-      summary: Store something that the caller said, for the claim's handler.
+      summary: Store something that the caller said, for the claim's handler. If the policy is unverified or unconfirmed, the text says so.
       parameters: *parameters
       requestBody:
         required: true
@@ -164,6 +164,12 @@ components:
       properties:
         policy_number: { type: string }
         status: { enum: [verified, not_holder, unknown] }
+        unpaid_claims:
+          type: array
+          items: { $ref: "#/components/schemas/Claim" }
+          description: >-
+            For a verified policy, its claims that have an offer and no payment, whichever phone opened them.
+            Without it, a caller who redials can cancel a parked payout only after describing the loss again.
       if: { properties: { status: { const: verified } } }
       then: { $ref: "#/components/schemas/Cover" }
     Cover:

@@ -86,6 +86,9 @@ pub struct Policy {
     /// Whether the caller may claim on it.
     #[serde(flatten)]
     pub status: PolicyStatus,
+    /// A verified policy's claims that have an offer and no payment, whichever phone opened them.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub unpaid_claims: Vec<Claim>,
 }
 
 /// Whether a caller may claim on a policy.

@@ -16,6 +16,8 @@ use crate::api::{
 };
 
 const FIRST_PAYMENT_REFERENCE: u64 = 100_001;
+/// A policy lookup lists the newest ones. The callers of a workload may share a policy.
+const MAX_UNPAID_CLAIMS: usize = 4;
 const CLAIM_ID_PREFIX: &str = "claim-";
 const OFFER_ID_PREFIX: &str = "offer-";
 
@@ -122,6 +124,7 @@ pub struct ClaimsSystem {
     payment_count: u64,
     keys: FxHashMap<String, KeyState>,
     claims: FxHashMap<String, StoredClaim>,
+    claim_ids_by_policy: FxHashMap<String, Vec<String>>,
 }
 
 impl ClaimsSystem {
@@ -136,6 +139,7 @@ impl ClaimsSystem {
             payment_count: 0,
             keys: FxHashMap::default(),
             claims: FxHashMap::default(),
+            claim_ids_by_policy: FxHashMap::default(),
         })
     }
 
@@ -180,6 +184,13 @@ impl ClaimsSystem {
             && let Ok(claim) = serde_json::from_str::<Claim>(&response.body)
         {
             let caller_number = entry.caller_number.clone();
+            if !self.claims.contains_key(&claim.claim_id) {
+                (self
+                    .claim_ids_by_policy
+                    .entry(claim.policy_number.clone())
+                    .or_default())
+                .push(claim.claim_id.clone());
+            }
             self.claims
                 .entry(claim.claim_id.clone())
                 .or_insert(StoredClaim {
@@ -273,7 +284,17 @@ impl ClaimsSystem {
             Operation::LookUpPolicy => {
                 let query: PolicyQuery = serde_json::from_str(&request.body)?;
                 let status = look_up_policy(&query.policy_number);
+                let claim_ids = self.claim_ids_by_policy.get(&query.policy_number);
+                let unpaid_claims = (claim_ids.into_iter().flatten().rev())
+                    .map(|claim_id| &self.claims[claim_id].claim)
+                    .filter(|claim| claim.payment.is_none())
+                    .take(MAX_UNPAID_CLAIMS)
+                    .map(|claim| Claim {
+                        description: String::new(),
+                        ..claim.clone()
+                    });
                 serde_json::to_string(&Policy {
+                    unpaid_claims: unpaid_claims.collect(),
                     policy_number: query.policy_number,
                     status,
                 })?

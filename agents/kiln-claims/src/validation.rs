@@ -72,8 +72,18 @@ pub(crate) fn validate_body(request: &Request, body: &Value) -> Result<String, D
     )?;
     let result = match request.operation {
         Operation::LookUpPolicy => {
-            let (query, policy): (PolicyQuery, Policy) =
-                (parse_request(request)?, parse_value(body)?);
+            let mut body = body.clone();
+            let claims = body
+                .as_object_mut()
+                .and_then(|fields| fields.remove("unpaid_claims"));
+            let claims: Option<Vec<Value>> = parse_value(&claims.unwrap_or_default())?;
+            let (query, mut policy): (PolicyQuery, Policy) =
+                (parse_request(request)?, parse_value(&body)?);
+            for claim in claims.iter().flatten() {
+                let claim = validate_claim(claim)?;
+                require_same_policy(&claim.policy_number, &query.policy_number)?;
+                policy.unpaid_claims.push(claim);
+            }
             require_same_policy(&policy.policy_number, &query.policy_number)?;
             serde_json::to_string(&Policy {
                 policy_number: query.policy_number,

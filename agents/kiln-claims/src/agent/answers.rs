@@ -2,9 +2,11 @@
 
 use kiln_agent::{Ending, HeardHistory};
 
-use super::state::{Confirmation, Payout};
+use super::state::{Confirmation, Payout, Topic};
 use super::{Closing, Step};
-use crate::language::loss::have_different_causes;
+use crate::api::NoteKind;
+use crate::language::explanation::find_unexplained_clauses;
+use crate::language::loss::{count_shared_subjects, have_different_causes};
 use crate::language::{Rule, Utterance};
 
 /// Returns whether `utterance` answers `confirmation` with yes, or `None` if it is no answer.
@@ -12,7 +14,7 @@ fn parse_answer(confirmation: &Confirmation, utterance: &Utterance) -> Option<bo
     let is_separate_loss = *confirmation == Confirmation::SeparateLoss;
     if utterance.matches(Rule::SameLoss) && is_separate_loss {
         Some(false)
-    } else if utterance.matches_any(&[Rule::Affirmation, Rule::LeadingYes]) {
+    } else if utterance.matches_any(&[Rule::ReadBackAffirmation, Rule::LeadingYes]) {
         Some(true)
     } else if utterance.matches(Rule::SeparateLoss) && is_separate_loss {
         None
@@ -24,6 +26,38 @@ fn parse_answer(confirmation: &Confirmation, utterance: &Utterance) -> Option<bo
 }
 
 impl Step<'_> {
+    /// Returns whether the rest of `utterance` may contradict its answer `is_yes` to `confirmation`.
+    fn is_answer_unclear(
+        &self,
+        confirmation: &Confirmation,
+        utterance: &Utterance,
+        is_yes: bool,
+    ) -> bool {
+        let has_reservation = || {
+            utterance.matches(Rule::LossReservation)
+                || !find_unexplained_clauses(utterance, &[Rule::Occasion]).is_empty()
+        };
+        match (confirmation, is_yes) {
+            (Confirmation::SeparateLoss, true) if utterance.matches(Rule::SeparateLoss) => {
+                utterance.matches(Rule::NoClaimRequest)
+            }
+            (Confirmation::SeparateLoss, true) => {
+                let names_claim = (self.state.get_claim()).is_some_and(|claim| {
+                    count_shared_subjects(utterance, &claim.description)
+                        > count_shared_subjects(utterance, &self.state.description)
+                });
+                names_claim || utterance.matches(Rule::LossLink) || has_reservation()
+            }
+            (Confirmation::SeparateLoss, false) => {
+                !utterance.matches(Rule::SameLoss) && utterance.matches(Rule::LossDistinction)
+            }
+            (Confirmation::Loss(_), true) => has_reservation(),
+            (Confirmation::EarlierPayout, true) => !utterance.matches(Rule::GeneralAgreement),
+            (Confirmation::EarlierPayout, false) => utterance.matches(Rule::MixedAnswer),
+            _ => false,
+        }
+    }
+
     /// Applies `utterance` as the answer to `confirmation`. Returns whether it is one.
     pub(super) fn apply_answer(
         &mut self,
@@ -43,11 +77,25 @@ impl Step<'_> {
                 self.state.confirmation = is_only_answer.then(|| confirmation.clone());
                 return is_only_answer;
             }
+            _ if self.is_answer_unclear(confirmation, utterance, is_yes) => {
+                self.state.confirmation = Some(confirmation.clone());
+                self.remark = "I need a clear yes or no.".into();
+                return true;
+            }
             Confirmation::Loss(description) if is_yes => {
                 self.state.description.clone_from(description)
             }
             Confirmation::SeparateLoss if is_yes => self.apply_separate_loss(None),
             Confirmation::Transfer if is_yes => self.closing = Closing::End(Ending::Transfer),
+            Confirmation::EarlierPayout => {
+                self.remark = "Thank you.".into();
+                match (is_yes, std::mem::take(&mut self.state.is_offer_due)) {
+                    (true, true) => self.request_topic(Topic::Payout),
+                    (true, false) => {}
+                    (false, _) => self.hand_over(NoteKind::Request, utterance),
+                }
+                return true;
+            }
             _ => {
                 self.state.description.clear();
                 self.remark = "Understood, thank you for making that clear.".into();

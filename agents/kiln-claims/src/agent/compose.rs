@@ -14,9 +14,6 @@ use super::{Closing, Step};
 use crate::language::loss::summarize_loss;
 use crate::language::number::POLICY_DIGITS;
 
-/// Questions about one request, after which the call is transferred. This bounds every cycle of
-/// the dialogue, including those in which no single turn fails.
-const MAX_QUESTION_COUNT: u32 = 8;
 /// Ends a reply when no request is in progress.
 const IDLE_QUESTION: &str = "Is there anything else?";
 const LOSS_QUESTION: &str = "What happened?";
@@ -29,17 +26,16 @@ const PAUSE_DURATION: Duration = Duration::from_secs(90);
 
 impl Step<'_> {
     pub(super) fn compose_reply(mut self) -> Reply {
+        self.check_policy_of_next_claim();
         self.open_claim_if_described();
         let cancellation = self.start_cancellation();
-        let is_cancelling = self
-            .state
-            .iter_claims()
-            .any(|(_, payout)| payout == Payout::Cancelling);
+        self.update_payout_pause();
+        let is_cancelling = self.state.has_payout_state(Payout::Cancelling);
         if is_cancelling {
             self.notices
                 .retain(|notice| *notice != Notice::PayoutOutcome);
         } else {
-            self.count_question();
+            self.apply_question_limits();
         }
         self.conclude_dialogue(is_cancelling);
         self.look_up_claim_if_asked();
@@ -75,7 +71,7 @@ impl Step<'_> {
         sentences.push(last_sentence);
         sentences.retain(|sentence| !sentence.is_empty());
 
-        let mut reply = Reply::new(sentences.join(" "));
+        let mut reply = Reply::new(sentences.join(" ")).accept_last_words();
         reply = match (self.closing, answer_kind) {
             (Closing::End(ending), _) => reply.with_ending(ending),
             (Closing::Pause, _) => reply.with_reprompt_delay(PAUSE_DURATION),
@@ -96,6 +92,9 @@ impl Step<'_> {
         }
         if self.state.has_policy() {
             reply = reply.with_label("policy", &self.state.policy_number);
+        }
+        if self.state.is_payout_paused() {
+            reply = reply.pause_release();
         }
         if let Some(claim) = self.state.get_claim() {
             reply = reply.with_label("claim", &claim.claim_id);
@@ -119,20 +118,17 @@ impl Step<'_> {
         }
     }
 
-    fn count_question(&mut self) {
+    fn apply_question_limits(&mut self) {
         let (sentence, _) = self.build_last_sentence();
         let has_number_grown = self.state.partial_digits.len() > self.previous_digit_count;
         if sentence.ends_with(IDLE_QUESTION) {
-            self.state.question_count = 0;
+            self.reset_question_counts();
         } else if sentence != ACKNOWLEDGEMENT
             && !matches!(self.closing, Closing::End(_))
             && !has_number_grown
             && !self.is_emergency
         {
-            self.state.question_count += 1;
-            if self.state.question_count > MAX_QUESTION_COUNT {
-                self.end_stalled_call();
-            }
+            self.count_question();
         }
     }
 
@@ -180,7 +176,9 @@ impl Step<'_> {
             (Closing::RepeatRequest, Phase::AwaitingDescription, None) => {
                 ("Could you say that again?", Description)
             }
-            _ if state.payout == Payout::Offered && !state.is_awaiting_result() => {
+            _ if state.is_payout_paused()
+                || (state.payout == Payout::Offered && !state.is_awaiting_result()) =>
+            {
                 let question = state
                     .get_blocking_doubt()
                     .map(|doubt| doubt.build_question(state));

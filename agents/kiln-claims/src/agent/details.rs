@@ -56,7 +56,12 @@ pub(super) fn has_content(utterance: &Utterance) -> bool {
 impl Step<'_> {
     /// Keeps `utterance` as a detail if it has content that no description or note has.
     pub(super) fn keep_unused_words(&mut self, utterance: &Utterance) {
-        if !self.is_text_stored && has_content(utterance) {
+        // Without a policy, the agent cannot act on these.
+        let is_early_withdrawal = !self.state.has_policy()
+            && utterance.matches_any(&[Rule::Withdrawal, Rule::PayoutHold]);
+        if !self.is_text_stored
+            && (is_early_withdrawal || self.has_raised_doubt || has_content(utterance))
+        {
             self.append_detail(&redact_text(utterance));
             if self.state.unsent_details.len() >= DETAIL_BATCH_BYTES {
                 self.send_details();
@@ -120,16 +125,27 @@ impl Step<'_> {
     pub(super) fn build_closing_notes(&self) -> Vec<Action> {
         let state = &*self.state;
         let text = match state.phase {
-            Phase::AwaitingPolicy | Phase::VerifyingPolicy => String::new(),
+            Phase::AwaitingPolicy => String::new(),
+            Phase::VerifyingPolicy => {
+                let request = state
+                    .deferred_handover
+                    .as_ref()
+                    .map_or("", |(_, text)| text);
+                format!("{}{} {request}", state.description, state.unsent_details)
+                    .trim()
+                    .into()
+            }
             // If the claim exists already, `open_claim` stores no description.
             Phase::AwaitingDescription | Phase::OpeningClaim => {
                 format!("{}{}", state.description, state.unsent_details)
             }
             Phase::ClaimOpen(_) => state.unsent_details.clone(),
         };
-        let suffix = match text.is_empty() || state.read_back == ReadBack::Accepted {
-            true => "",
-            false => " [the caller did not confirm the policy number]",
+        let suffix = match state.read_back {
+            _ if text.is_empty() => "",
+            _ if !state.has_policy() => " [the call ended before the policy was verified]",
+            ReadBack::Accepted => "",
+            _ => " [the caller did not confirm the policy number]",
         };
         self.build_notes(NoteKind::Detail, &(text + suffix))
     }

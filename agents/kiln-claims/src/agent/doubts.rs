@@ -1,16 +1,13 @@
-//! Turns that may object to the policy, the bank account or the policyholder.
-//!
-//! The grammar cannot know every objection. So any turn that touches one of these subjects stops an
-//! unsent payout, unless it only mentions the account, and no offer follows until the caller has confirmed the subject.
+//! Questions that the caller must answer before a payout. Only a turn that agrees as a whole settles one.
 
 use kiln_agent::HeardHistory;
 use kiln_agent::spoken::spell_digits;
 use serde::{Deserialize, Serialize};
 
 use super::Step;
-use super::details::has_content;
-use super::read_back::{ReadBack, is_plain_agreement};
-use super::state::{Notice, Payout, Phase, State, push_unique};
+use super::details::redact_text;
+use super::read_back::ReadBack;
+use super::state::{Payout, State, push_unique};
 use crate::api::NoteKind;
 use crate::language::{Rule, Utterance};
 
@@ -20,6 +17,14 @@ pub(super) enum Doubt {
     Policy,
     Holder,
     Account,
+    /// Somebody may already have paid for the loss.
+    Payment,
+    /// The caller may mean another claim.
+    Claim,
+    /// A turn had words that the agent cannot account for.
+    Unexplained,
+    /// Likewise, after an approval. The payout is paused until the caller answers.
+    Withdrawal,
 }
 
 impl Doubt {
@@ -31,13 +36,45 @@ impl Doubt {
             ),
             Self::Holder => "I can only pay the policyholder, and I understand that to be you",
             Self::Account => "I would pay into the bank account that we already hold for you",
+            Self::Payment => "I understand that you are still waiting to be paid for this loss",
+            Self::Withdrawal => {
+                "I understand that you still want this payout, on your own policy and into the account that we hold for you"
+            }
+            Self::Claim => &format!(
+                "I understand that you mean this report: {}",
+                state.get_claim().map_or("", |claim| &claim.description)
+            ),
+            Self::Unexplained => &format!(
+                "Let me check first. I found {}. That is your own policy, and you want this claim paid into the account that we hold for you",
+                spell_digits(&state.policy_number)
+            ),
         };
         format!("{statement}. Is that right?")
     }
 
-    fn get_note_kind(self) -> NoteKind {
+    /// Returns whether the question about `self` also asks about `other`.
+    fn covers(self, other: Self) -> bool {
+        self == other
+            || (self == Self::Unexplained
+                && matches!(other, Self::Policy | Self::Holder | Self::Account))
+    }
+
+    fn get_agreement_rule(self) -> Rule {
         match self {
-            Self::Policy => NoteKind::Request,
+            Self::Policy => Rule::PolicyAgreement,
+            Self::Holder => Rule::HolderAgreement,
+            Self::Account => Rule::AccountAgreement,
+            Self::Payment | Self::Claim | Self::Unexplained | Self::Withdrawal => {
+                Rule::GeneralAgreement
+            }
+        }
+    }
+
+    pub(super) fn get_note_kind(self) -> NoteKind {
+        match self {
+            Self::Policy | Self::Payment | Self::Claim | Self::Unexplained | Self::Withdrawal => {
+                NoteKind::Request
+            }
             Self::Holder => NoteKind::ThirdParty,
             Self::Account => NoteKind::BankDetails,
         }
@@ -45,83 +82,55 @@ impl Doubt {
 }
 
 impl State {
-    /// Returns the doubt that the agent asks about instead of making the offer.
+    pub(super) fn is_payout_paused(&self) -> bool {
+        self.doubts.contains(&Doubt::Withdrawal)
+    }
+
+    /// Returns the doubt that the agent asks about instead of making the offer or paying.
     pub(super) fn get_blocking_doubt(&self) -> Option<Doubt> {
+        if self.is_payout_paused() {
+            return Some(Doubt::Withdrawal);
+        }
         let is_offer_due = self.payout == Payout::Offered && self.topics.is_empty();
-        self.doubts.first().copied().filter(|_| is_offer_due)
+        let is_covered =
+            |doubt: Doubt| (self.doubts.iter()).any(|other| *other != doubt && other.covers(doubt));
+        (self.doubts.iter().copied()).find(|doubt| is_offer_due && !is_covered(*doubt))
     }
 }
 
 impl Step<'_> {
-    /// Records each doubt that `utterance` raises, except `settled`.
-    pub(super) fn record_doubts(&mut self, utterance: &Utterance, settled: Option<Doubt>) {
-        let doubts = [
-            self.may_object_to_policy(utterance)
-                .then_some(Doubt::Policy),
-            utterance
-                .matches_any(&[Rule::HolderDoubt, Rule::ThirdParty])
-                .then_some(Doubt::Holder),
-            utterance
-                .matches_any(&[Rule::AccountDoubt, Rule::BankChange])
-                .then_some(Doubt::Account),
-        ];
-        for doubt in doubts
-            .into_iter()
-            .flatten()
-            .filter(|doubt| Some(*doubt) != settled)
-        {
-            // After an offer, the words are likely to be about its payment.
-            if doubt != Doubt::Policy
-                && self.state.has_stated_offer
-                && !self.state.doubts.contains(&doubt)
-                && self.find_handover_reason(utterance).is_none()
-            {
-                self.add_note(doubt.get_note_kind(), utterance);
-            }
-            if doubt != Doubt::Account
-                || utterance.matches_any(&[Rule::AccountTrouble, Rule::BankChange])
-            {
-                self.add_doubt(doubt);
-            } else {
-                push_unique(&mut self.state.doubts, doubt);
-            }
-        }
-        // A condition in unknown words may be about the payee.
-        if self.state.payout == Payout::Offered
-            && settled.is_none()
-            && utterance.matches(Rule::Condition)
-            && !utterance.matches(Rule::Question)
-            && has_content(utterance)
-        {
-            self.add_doubt(Doubt::Account);
-        }
-    }
-
     pub(super) fn add_doubt(&mut self, doubt: Doubt) {
+        self.has_raised_doubt = true;
         if doubt == Doubt::Policy && self.state.is_policy_unused() {
             return self.state.read_back = ReadBack::Doubted;
+        } else if doubt == Doubt::Unexplained && self.has_unsent_payout() {
+            return push_unique(&mut self.state.doubts, Doubt::Withdrawal);
         }
         push_unique(&mut self.state.doubts, doubt);
         let due_count = self.state.due_cancellations.len();
         self.cancel_unsent_payouts();
         if self.state.due_cancellations.len() > due_count {
             self.state.is_offer_due = true;
+            let words = redact_text(&Utterance::parse(&self.input.transcript));
+            let text =
+                format!("[the agent tried to stop an approved payout until this is clear] {words}");
+            self.actions
+                .extend(self.build_notes(NoteKind::Request, &text));
             self.preface
                 .push("I will try to stop the payout until that is clear.".into());
         }
     }
 
-    /// Returns whether `utterance` may object to a policy number that the caller has accepted.
-    fn may_object_to_policy(&self, utterance: &Utterance) -> bool {
-        let state = &*self.state;
-        state.phase != Phase::AwaitingPolicy
-            && state.read_back == ReadBack::Accepted
-            && !utterance.matches(Rule::SeparateLoss)
-            && (!state.is_between_claims() || utterance.matches(Rule::PolicyRejection))
-            && (utterance.matches_any(&[Rule::PolicyDoubt, Rule::PolicyRejection])
-                || (!state.has_stated_offer && utterance.matches(Rule::Correction))
-                || (state.stated_notices.contains(&Notice::PolicyVerified)
-                    && utterance.matches(Rule::LeadingNo)))
+    /// Ends the pause once the payout has an outcome or is being cancelled.
+    pub(super) fn update_payout_pause(&mut self) {
+        if self.state.is_payout_paused() && !self.has_unsent_payout() {
+            self.state
+                .doubts
+                .retain(|doubt| *doubt != Doubt::Withdrawal);
+            if self.state.payout == Payout::Offered {
+                push_unique(&mut self.state.doubts, Doubt::Unexplained);
+            }
+        }
     }
 
     /// Returns the doubt that the last reply asked about, if the caller heard the whole question.
@@ -142,19 +151,18 @@ impl Step<'_> {
             self.record_doubts(utterance, Some(doubt));
             match doubt {
                 Doubt::Policy => self.apply_policy_rejection(utterance),
-                Doubt::Holder | Doubt::Account => self.hand_over(doubt.get_note_kind(), utterance),
+                Doubt::Withdrawal if self.find_handover_reason(utterance).is_some() => {
+                    return false;
+                }
+                Doubt::Withdrawal => self.apply_payout_refusal(utterance),
+                Doubt::Claim => self.propose_next_claim(),
+                _ => self.hand_over(doubt.get_note_kind(), utterance),
             }
             return true;
         }
-        let is_confirmed = match doubt {
-            Doubt::Policy => is_plain_agreement(utterance),
-            Doubt::Holder if utterance.matches(Rule::HolderDoubt) => false,
-            _ => utterance.matches(Rule::DoubtAgreement) && !utterance.matches(Rule::Qualifier),
-        } && !utterance.matches_any(&[Rule::Transfer, Rule::OfferRefusal])
-            && self.find_handover_reason(utterance).is_none();
+        let is_confirmed = utterance.matches(doubt.get_agreement_rule());
         if is_confirmed {
-            self.state.doubts.retain(|other| *other != doubt);
-            self.record_doubts(utterance, Some(doubt));
+            self.state.doubts.retain(|other| !doubt.covers(*other));
             self.remark = "Thank you.".into();
         }
         is_confirmed

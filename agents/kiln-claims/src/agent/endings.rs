@@ -10,8 +10,6 @@ use crate::api::NoteKind;
 use crate::language::loss::is_loss;
 use crate::language::{Rule, Utterance};
 
-/// Consecutive failed turns after which the call is transferred.
-const MAX_FAILURE_COUNT: u32 = 4;
 /// Recorded announcements after which the agent hangs up. A person may say one by chance.
 const MAX_RECORDING_COUNT: u32 = 3;
 
@@ -33,6 +31,11 @@ impl Step<'_> {
             announcements.take(MAX_RECORDING_COUNT as usize).count() as u32;
         if utterance.matches(Rule::Transfer) {
             Some(Ending::Transfer)
+        } else if (self.state.confirmation.is_some() || self.state.get_claim().is_none())
+            && utterance.matches(Rule::ReadBackAffirmation)
+        {
+            // "That's it" answers the open question.
+            None
         } else {
             (utterance.matches(Rule::Goodbye) || self.state.recording_count >= MAX_RECORDING_COUNT)
                 .then_some(Ending::HangUp)
@@ -49,7 +52,11 @@ impl Step<'_> {
             };
         if ending == Ending::Transfer {
             self.state.transfer_request = redact_text(utterance);
-        } else if self.closing == Closing::End(Ending::Transfer) || has_unassigned_loss {
+        } else if self.closing == Closing::End(Ending::Transfer)
+            || has_unassigned_loss
+            || (self.has_raised_doubt && state.is_payout_paused())
+            || self.find_handover_reason(utterance).is_some()
+        {
             return;
         } else if state.payout == Payout::Idle && self.is_payout_request(utterance) {
             self.apply_topics(utterance);
@@ -158,13 +165,20 @@ impl Step<'_> {
             (true, Rule::BankChange, NoteKind::BankDetails),
             (true, Rule::Complaint, NoteKind::Dispute),
             (
-                self.state.has_stated_offer,
+                self.state.has_stated_offer
+                    || (!has_claim && self.may_mean_earlier_payout() && !is_loss(utterance)),
                 Rule::Objection,
                 NoteKind::Dispute,
             ),
-            (has_claim, Rule::ClaimWithdrawal, NoteKind::Request),
+            (
+                has_claim
+                    || self.may_mean_earlier_payout()
+                    || (!self.state.has_policy() && self.state.description.is_empty()),
+                Rule::ClaimWithdrawal,
+                NoteKind::Request,
+            ),
             (has_claim, Rule::NoClaimRequest, NoteKind::Request),
-            // Without a claim, the agent cannot name the payment of an earlier call.
+            // The claims system may not list the claim of an earlier call.
             (
                 self.state.get_claim().is_none(),
                 Rule::PaymentRefusal,
@@ -180,14 +194,26 @@ impl Step<'_> {
     /// Transfers the call, and records why for the colleague.
     pub(super) fn hand_over(&mut self, kind: NoteKind, utterance: &Utterance) {
         let blocks_payout = matches!(kind, NoteKind::BankDetails | NoteKind::ThirdParty);
+        self.state.is_payout_blocked |= blocks_payout;
+        if self.defer_handover(kind, utterance) {
+            return;
+        }
         self.add_note(kind, utterance);
         self.cancel_current_payout();
+        // Somebody else's enquiry, or a dictated card number, does not take back the holder's approval.
+        let objects_to_earlier_payout = match kind {
+            NoteKind::ThirdParty => utterance.matches(Rule::PaymentRefusal),
+            NoteKind::BankDetails => utterance.matches_any(&[Rule::BankChange, Rule::LeadingNo]),
+            _ => self.may_mean_earlier_payout(),
+        };
+        if objects_to_earlier_payout {
+            self.cancel_earlier_payouts();
+        }
         if blocks_payout || self.state.get_claim().is_none() {
             self.cancel_unsent_payouts();
         }
         self.state.is_cancellation_due |= self.state.phase == Phase::OpeningClaim;
         self.is_handover = true;
-        self.state.is_payout_blocked |= blocks_payout;
         self.remark = match kind {
             NoteKind::BankDetails => "A person must check your bank details.",
             NoteKind::ThirdParty => "A person must handle a claim on someone else's policy.",
@@ -198,24 +224,5 @@ impl Step<'_> {
         }
         .into();
         self.closing = Closing::End(Ending::Transfer);
-    }
-
-    pub(super) fn count_failure(&mut self) {
-        self.state.failure_count += 1;
-        if self.state.failure_count >= MAX_FAILURE_COUNT {
-            self.end_stalled_call();
-        }
-    }
-
-    /// Transfers the call. If that fails, the caller gets both limits once more, and then a hang-up.
-    pub(super) fn end_stalled_call(&mut self) {
-        (self.state.failure_count, self.state.question_count) = (0, 0);
-        self.remark = "I am sorry, I am having trouble with this request.".into();
-        let has_stalled = std::mem::replace(&mut self.state.has_stalled, true);
-        self.closing = Closing::End(if has_stalled {
-            Ending::HangUp
-        } else {
-            Ending::Transfer
-        });
     }
 }

@@ -9,6 +9,7 @@ use kiln_protocol::UNKNOWN_WORD;
 
 use super::Step;
 use super::state::{Payout, Phase};
+use crate::language::explanation::mentions_loss;
 use crate::language::number::{POLICY_DIGITS, find_dictation};
 use crate::language::{Rule, Utterance};
 
@@ -39,8 +40,9 @@ impl Step<'_> {
         if is_applied {
             return;
         }
-        // The caller is asked for these words again.
-        self.is_text_stored = true;
+        // The caller may not repeat the words, so they become a detail. Part of a number is of no use.
+        self.is_text_stored =
+            !mentions_loss(utterance) || find_dictation(utterance, "", "").is_some();
         if self.is_unclear_policy_correction(utterance) {
             self.state.phase = Phase::AwaitingPolicy;
         }

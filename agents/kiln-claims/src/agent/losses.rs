@@ -44,7 +44,8 @@ impl Step<'_> {
     pub(super) fn ask_about_separate_loss(&mut self) {
         let state = &mut *self.state;
         state.confirmation = Some(Confirmation::SeparateLoss);
-        (state.has_several_losses, state.question_count) = (true, 0);
+        state.has_several_losses = true;
+        self.reset_question_counts();
     }
 
     /// Applies the caller's statement that a loss is not that of the current claim. `loss` is its
@@ -118,7 +119,9 @@ impl Step<'_> {
         self.state.description = build_description(&self.state.description, utterance);
         self.is_text_stored = true;
         // The gap may hide a negation, so the description counts only once the caller confirms it.
-        self.state.confirmation = (self.input.has_gap)
+        let is_hedged =
+            self.state.phase != Phase::AwaitingPolicy && utterance.matches(Rule::LossHedge);
+        self.state.confirmation = (self.input.has_gap || is_hedged)
             .then(|| Confirmation::Loss(std::mem::take(&mut self.state.description)));
         self.remark = match self.state.phase {
             Phase::AwaitingPolicy if !self.input.has_gap => {
@@ -190,7 +193,8 @@ impl Step<'_> {
         } else {
             claim.description = summarize_loss(&description);
         }
-        self.state.question_count = 0;
+        self.reset_question_counts();
+        self.state.milestone_count = 0;
         self.add_notice(Notice::ClaimOpened);
         self.add_notice(Notice::Description);
         let next_description = std::mem::take(&mut self.state.next_description);

@@ -8,10 +8,13 @@ mod compose;
 mod details;
 mod dictations;
 mod doubts;
+mod earlier_claims;
 mod endings;
 mod fragments;
+mod limits;
 mod losses;
 mod numbers;
+mod objections;
 mod payout;
 mod read_back;
 mod results;
@@ -37,7 +40,7 @@ impl Agent for KinrossAgent {
     type State = State;
 
     /// Release 0.2.0 is version 0. Its states need no migration, but it cannot read the newer ones.
-    const VERSION: u32 = 1;
+    const VERSION: u32 = 2;
 
     fn prompts(&self) -> Prompts {
         let mut prompts =
@@ -59,6 +62,8 @@ impl Agent for KinrossAgent {
             closing: Closing::NextQuestion,
             is_refusal_stored: false,
             is_text_stored: false,
+            has_raised_doubt: false,
+            has_failed: false,
             is_handover: false,
             is_emergency: false,
         };
@@ -69,6 +74,7 @@ impl Agent for KinrossAgent {
         for result in &input.results {
             step.apply_result(result);
         }
+        step.update_payout_pause();
         if is_caller_turn {
             match input.refusal_transcript() {
                 "" => step.apply_turn(),
@@ -102,6 +108,10 @@ struct Step<'a> {
     is_refusal_stored: bool,
     /// A description or a note has the words that are being applied.
     is_text_stored: bool,
+    /// The turn may be a reason not to pay, so a note must have its words.
+    has_raised_doubt: bool,
+    /// The agent could not use the turn.
+    has_failed: bool,
     /// A person must judge the turn, so it opens no claim.
     is_handover: bool,
     /// The reply refers to the emergency services, so no limit may replace it.

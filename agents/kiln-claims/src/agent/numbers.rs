@@ -7,6 +7,7 @@ use kiln_agent::spoken::{Match, find_digit_runs, spell_digits};
 
 use super::details::has_content;
 use super::doubts::Doubt;
+use super::limits::has_line_fault;
 use super::read_back::ReadBack;
 use super::state::{Notice, Payout, Phase};
 use super::{Step, build_action};
@@ -64,7 +65,13 @@ impl Step<'_> {
         let (digits, policy_digits) =
             (number.value.as_str(), find_policy_digits(utterance, number));
         let names_policy = utterance.matches(Rule::PolicyContext);
-        let names_phone = utterance.matches_in(Rule::ContactContext, 0..number.range.start);
+        let corrects_phone = self.state.has_policy()
+            && self.state.last_number != self.state.policy_number
+            && digits != self.state.policy_number
+            && digits.len() == self.state.last_number.len()
+            && are_nearly_equal(digits, &self.state.last_number);
+        let names_phone =
+            corrects_phone || utterance.matches_in(Rule::ContactContext, 0..number.range.start);
         let names_reference = utterance.matches(Rule::ReferenceContext);
         let is_bare = utterance.matches_in(Rule::DictationPadding, 0..number.range.start);
         let is_whole = policy_digits.len() == POLICY_DIGITS;
@@ -115,7 +122,7 @@ impl Step<'_> {
                 self.apply_policy_number(utterance, policy_digits);
             }
             return;
-        } else if self.repair_dictation(utterance) {
+        } else if !corrects_phone && self.repair_dictation(utterance) {
             return;
         }
         if !is_policy
@@ -201,9 +208,10 @@ impl Step<'_> {
             .add_dictation(heard, rejected)
             .unwrap_or(heard.into());
         let is_new = self.look_up_policy(&number);
-        if is_typed {
+        // A gap may have joined parts of two numbers. The platform flags no gap among ten keys.
+        if is_typed && !has_line_fault(self.input) {
             self.state.read_back = ReadBack::Accepted;
-        } else if number != heard {
+        } else if number != heard || (is_new && self.input.has_gap) {
             self.state.read_back = ReadBack::Doubted;
         } else if is_new {
             self.state.read_back = ReadBack::Pending;

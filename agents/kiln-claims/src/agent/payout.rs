@@ -2,7 +2,7 @@
 
 use kiln_agent::{Action, ActionResult, ActionStatus, Consent, Ending, Template};
 
-use super::state::{Notice, Payout, Topic, push_unique};
+use super::state::{Notice, Payout, State, Topic, push_unique};
 use super::{Closing, Step, build_action};
 use crate::api::{Claim, NoteKind, Operation, Payment};
 use crate::language::{Rule, Utterance};
@@ -10,8 +10,17 @@ use crate::language::{Rule, Utterance};
 pub(super) const NOT_PAID: &str = "The offer has not been paid on this call.";
 pub(super) const UNCONFIRMED: &str = "I cannot confirm your payment yet, but we will follow it up.";
 pub(super) const IN_PROGRESS: &str = "Your payment is in progress, and I cannot confirm it yet.";
-pub(super) const CANCELLATION_UNCONFIRMED: &str =
+const CANCELLATION_UNCONFIRMED: &str =
     "I have your refusal, but I cannot confirm the cancellation yet.";
+/// For a cancellation that a doubt caused, and the caller may not have meant.
+const SUSPENSION_UNCONFIRMED: &str = "I cannot confirm the cancellation yet. If you do want the payout, you will need to approve it again.";
+
+pub(super) fn get_unconfirmed_cancellation(state: &State) -> &'static str {
+    match state.is_offer_due {
+        true => SUSPENSION_UNCONFIRMED,
+        false => CANCELLATION_UNCONFIRMED,
+    }
+}
 
 /// Returns whether the claims system may have, or may yet get, a payout of `claim`.
 pub(super) fn has_payout(claim: &Claim, payout: Payout) -> bool {
@@ -77,31 +86,36 @@ impl Step<'_> {
             self.has_payout_result() || matches!(state.payout, Payout::Offered | Payout::Requested);
         state.iter_claims().next().is_some()
             && (utterance.matches(Rule::PaymentRefusal)
-                || (state.has_stated_offer && utterance.matches(Rule::Withdrawal))
+                || ((state.has_stated_offer || self.may_mean_earlier_payout())
+                    && utterance.matches(Rule::Withdrawal))
                 || (self.has_unsent_payout() && utterance.matches(Rule::PayoutHold))
                 || (is_offer_open && utterance.matches(Rule::OfferRefusal)))
     }
 
-    fn has_unsent_payout(&self) -> bool {
+    pub(super) fn has_unsent_payout(&self) -> bool {
         (self.state.iter_claims()).any(|(claim, payout)| may_be_unsent(claim, payout))
     }
 
-    fn has_payout_result(&self) -> bool {
+    pub(super) fn has_payout_result(&self) -> bool {
         (self.input.results.iter()).any(|result| result.tool == Operation::PayOffer.tool_name())
     }
 
-    /// Cancels the payout that `utterance` names. If it names none, that is every unsent payout,
-    /// or else the current claim's.
+    /// Cancels the payout that `utterance` names, or else the current claim's. Unless it names one
+    /// for certain, it cancels every unsent payout.
     pub(super) fn apply_payout_refusal(&mut self, utterance: &Utterance) {
         let has_unsent_payout = self.has_unsent_payout();
         self.state.is_offer_due = false;
         if has_unsent_payout {
             self.add_note(NoteKind::Request, utterance);
         }
-        if let Some(claim_id) = self
-            .find_named_claim(utterance)
+        let selection = self.resolve_selection(utterance);
+        if let Some(claim_id) = selection
+            .claim_id
             .filter(|_| !self.state.other_claims.is_empty())
         {
+            if !selection.is_certain {
+                self.cancel_unsent_payouts();
+            }
             self.cancel_payout(&claim_id);
             if !self.select_claim(utterance) {
                 return self.remark.clear();
@@ -110,6 +124,9 @@ impl Step<'_> {
             self.cancel_unsent_payouts();
         } else {
             self.cancel_current_payout();
+        }
+        if self.may_mean_earlier_payout() {
+            self.cancel_earlier_payouts();
         }
         self.close_offer();
         if !self.state.due_cancellations.is_empty() {
@@ -125,6 +142,22 @@ impl Step<'_> {
         }
         if !self.has_payout_result() && self.state.payout != Payout::Cancelling {
             self.add_notice(Notice::PayoutOutcome);
+        }
+    }
+
+    /// Applies a refusal that the payout's release or the end of the call has overtaken.
+    pub(super) fn apply_unstored_refusal(&mut self, utterance: &Utterance) {
+        if self.is_refusal_stored {
+            return;
+        }
+        let claim = self.state.get_claim();
+        if self.input.has_gap && self.is_payout_refusal(utterance) {
+            self.apply_payout_refusal(utterance);
+        } else if !self.input.has_gap
+            && !self.is_text_stored
+            && claim.is_some_and(|claim| is_sent(claim, self.state.payout))
+        {
+            self.add_note(NoteKind::Request, utterance);
         }
     }
 
@@ -159,17 +192,18 @@ impl Step<'_> {
     /// claim, so the next waits for that result.
     pub(super) fn start_cancellation(&mut self) -> Option<(Action, Consent)> {
         let state = &mut *self.state;
-        while !state.due_cancellations.is_empty()
-            && state
-                .iter_claims()
-                .all(|(_, payout)| payout != Payout::Cancelling)
-        {
+        while !state.due_cancellations.is_empty() && !state.has_payout_state(Payout::Cancelling) {
             let claim_id = state.due_cancellations.remove(0);
             if let Some((claim, payout)) = state.find_claim_mut(&claim_id)
                 && is_cancellable(claim, *payout)
             {
                 *payout = Payout::Cancelling;
-                return build_payout(claim);
+                let (action, consent) = build_payout(claim)?;
+                let sentence = get_unconfirmed_cancellation(state);
+                return Some((
+                    action,
+                    consent.with_template(Template::CancellationUnconfirmed, sentence),
+                ));
             }
         }
         None
@@ -183,7 +217,7 @@ impl Step<'_> {
         let state = &*self.state;
         let body: serde_json::Value = serde_json::from_str(&result.body).unwrap_or_default();
         let find_claim = |is_match: &dyn Fn(&Claim, Payout) -> bool| {
-            (state.iter_claims())
+            (state.iter_payouts())
                 .find(|(claim, payout)| is_match(claim, *payout))
                 .map(|(claim, _)| &claim.claim_id)
         };
@@ -234,7 +268,10 @@ impl Step<'_> {
             (ActionStatus::Refused, _) => Payout::Idle,
             (ActionStatus::Rejected, _) => Payout::Rejected,
             (ActionStatus::Duplicate | ActionStatus::Succeeded, _) => Payout::Sent,
-            (ActionStatus::Delayed, _) if result.spoken_text() == CANCELLATION_UNCONFIRMED => {
+            (ActionStatus::Delayed, _)
+                if [CANCELLATION_UNCONFIRMED, SUSPENSION_UNCONFIRMED]
+                    .contains(&result.spoken_text()) =>
+            {
                 Payout::CancellationUnconfirmed
             }
             (ActionStatus::Withdrawn, Payout::Requested | Payout::Unconfirmed) if is_current => {
@@ -250,7 +287,7 @@ impl Step<'_> {
                 payout
             }
         };
-        if has_several_losses && result.spoken_text.is_some() {
+        if has_several_losses && !claim.description.is_empty() && result.spoken_text.is_some() {
             push_unique(
                 &mut self.preface,
                 format!("That is for your report: {}.", claim.description),

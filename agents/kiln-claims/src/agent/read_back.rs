@@ -5,16 +5,16 @@
 
 use kiln_agent::spoken::find_digit_runs;
 use kiln_agent::{HeardHistory, StepInput};
-use kiln_protocol::UNKNOWN_WORD;
 use serde::{Deserialize, Serialize};
 
 use super::Step;
 use super::details::{has_content, redact_text};
 use super::doubts::Doubt;
 use super::payout::has_payout;
-use super::state::{Notice, Payout, Phase};
+use super::state::{Notice, Payout, Phase, push_unique};
 use super::turn::TOPIC_RULES;
 use crate::api::NoteKind;
+use crate::language::explanation::has_read_back_comment;
 use crate::language::loss::is_loss;
 use crate::language::number::find_dictation;
 use crate::language::{Rule, Utterance};
@@ -64,14 +64,8 @@ fn is_neutral(utterance: &Utterance) -> bool {
         || (utterance.matches_any(&ASIDE_RULES) && !has_content(utterance))
 }
 
-/// Returns whether `utterance` agrees, and has no other word that could qualify that.
-pub(super) fn is_plain_agreement(utterance: &Utterance) -> bool {
-    utterance.matches(Rule::ReadBackAgreement)
-        && !utterance.matches_any(&[Rule::Reservation, Rule::PolicyDoubt])
-        && !has_content(utterance)
-}
-
 /// After "Are you still there?", a "yes" answers that, and a correction may have been taken for noise.
+/// So a loss opens its claim, but the caller must confirm the number before an offer.
 fn follows_fixed_prompt(input: &StepInput) -> bool {
     (input.heard.last()).is_some_and(|reply| reply.is_fixed_prompt())
 }
@@ -85,25 +79,36 @@ impl Step<'_> {
             return false;
         }
         let sentence = Notice::PolicyVerified.build_sentence(self.state);
-        let answers_read_back = !follows_fixed_prompt(input)
-            && (previous == ReadBack::Checking
-                || sentence.is_some_and(|sentence| input.has_heard(&sentence)));
+        let has_heard_number = previous == ReadBack::Checking
+            || sentence.is_some_and(|sentence| input.has_heard(&sentence));
+        let answers_read_back = has_heard_number && !follows_fixed_prompt(input);
+        let is_agreement = utterance.matches(Rule::PolicyAgreement);
         let has_business =
             is_loss(utterance) || TOPIC_RULES.iter().any(|(rule, _)| utterance.matches(*rule));
-        let is_damaged = input.has_gap || input.transcript.contains(UNKNOWN_WORD);
+        let is_damaged = input.has_gap || utterance.has_unknown_word();
         let may_be_correction = (is_damaged && !has_business)
             || (input.has_gap && !input.is_gap_short())
-            || (utterance.matches(Rule::ReadBackObjection) && !is_plain_agreement(utterance))
-            || (!has_business && !is_neutral(utterance) && !is_plain_agreement(utterance))
+            || (utterance.matches(Rule::ReadBackObjection) && !is_agreement)
+            || (!has_business && !is_neutral(utterance) && !is_agreement)
             || (may_have_corrected_digits(utterance)
                 && !utterance.matches_any(&[Rule::ContactContext, Rule::Preamble]));
+        let has_subject =
+            has_business || utterance.matches_any(&[Rule::ClaimRequest, Rule::Preamble]);
+        let has_comment = !is_agreement
+            && (utterance.matches(Rule::PolicyMention) || has_read_back_comment(utterance));
         self.state.read_back = if may_be_correction {
             ReadBack::Doubted
-        } else if answers_read_back && utterance.matches(Rule::ReadBackAgreement) {
+        } else if answers_read_back
+            && (is_agreement
+                || (utterance.matches(Rule::LeadingYes) && has_subject && !has_comment))
+        {
             ReadBack::Accepted
         } else if previous == ReadBack::Doubted {
             previous
-        } else if answers_read_back && has_business {
+        } else if has_heard_number && has_business {
+            if has_comment || !answers_read_back {
+                push_unique(&mut self.state.doubts, Doubt::Policy);
+            }
             ReadBack::Accepted
         } else if answers_read_back && utterance.matches(Rule::Wait) {
             ReadBack::Checking
@@ -111,6 +116,15 @@ impl Step<'_> {
             ReadBack::Pending
         };
         self.state.read_back == ReadBack::Accepted
+    }
+
+    /// Reads the number back before a further claim opens on it, if the caller may mean another policy.
+    pub(super) fn check_policy_of_next_claim(&mut self) {
+        let state = &mut *self.state;
+        if state.is_between_claims() && state.doubts.contains(&Doubt::Policy) {
+            state.doubts.retain(|doubt| *doubt != Doubt::Policy);
+            state.read_back = ReadBack::Doubted;
+        }
     }
 
     /// Returns whether the caller answers the read-back with another number that was not recognized.
@@ -129,7 +143,11 @@ impl Step<'_> {
     pub(super) fn is_policy_rejection(&self, utterance: &Utterance) -> bool {
         let is_refused_read_back = self.state.is_policy_unused()
             && utterance.matches(Rule::LeadingNo)
-            && utterance.matches(Rule::PolicyDoubt);
+            && utterance.matches(Rule::PolicyDoubt)
+            || (self.state.is_between_claims()
+                && self.state.needs_read_back()
+                && self.state.stated_notices.contains(&Notice::PolicyVerified)
+                && utterance.matches_any(&[Rule::LeadingNo, Rule::Correction]));
         self.state.phase != Phase::AwaitingPolicy
             && (is_refused_read_back
                 || utterance.matches(Rule::PolicyRejection)

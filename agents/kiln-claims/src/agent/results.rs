@@ -2,9 +2,11 @@
 
 use kiln_agent::{ActionResult, ActionStatus, Ending, HeardHistory};
 
-use super::state::{Notice, Payout, Phase, Topic, push_unique};
+use super::doubts::Doubt;
+use super::state::{Confirmation, Notice, Payout, Phase, Topic, push_unique};
 use super::{Closing, INTRODUCTION, Step, build_action};
 use crate::api::{Claim, ClaimQuery, Operation, Policy, PolicyStatus};
+use crate::language::Utterance;
 
 impl Step<'_> {
     /// Adds to the reply each statement that the caller did not hear in full.
@@ -82,6 +84,17 @@ impl Step<'_> {
         }
         self.state.phase = phase;
         self.add_notice(notice);
+        if notice == Notice::PolicyVerified {
+            self.store_earlier_claims(policy.unpaid_claims);
+            if let Some((kind, text)) = self.state.deferred_handover.take() {
+                self.hand_over(kind, &Utterance::parse(&text));
+                self.is_text_stored = false;
+            } else {
+                self.ask_about_earlier_payout(&Utterance::parse(
+                    &self.state.unsent_details.clone(),
+                ));
+            }
+        }
     }
 
     fn apply_claim(&mut self, operation: Operation, claim: Claim) {
@@ -90,6 +103,7 @@ impl Step<'_> {
                 if operation == Operation::OpenClaim
                     && claim.policy_number == self.state.policy_number =>
             {
+                self.adopt_earlier_claim(&claim.claim_id);
                 self.state.phase = Phase::ClaimOpen(claim);
                 self.announce_claim();
             }
@@ -148,9 +162,17 @@ impl Step<'_> {
                     self.remark = "I am sorry, a person must arrange this payout.".into();
                     self.closing = Closing::End(Ending::Transfer);
                 }
+                // The turn may have refused the payout that it mentions.
+                (Topic::Payout, _)
+                    if self.state.confirmation == Some(Confirmation::EarlierPayout) =>
+                {
+                    self.state.is_offer_due = true
+                }
                 (Topic::Payout, _) if has_offer => {
                     self.state.payout = Payout::Offered;
-                    if !self.state.other_claims.is_empty() {
+                    if !self.state.other_claims.is_empty()
+                        && !self.state.doubts.contains(&Doubt::Claim)
+                    {
                         self.add_notice(Notice::Description);
                     }
                 }
@@ -163,6 +185,7 @@ impl Step<'_> {
     fn apply_failure(&mut self, operation: Operation) {
         match (operation, &self.state.phase) {
             (Operation::LookUpPolicy, Phase::VerifyingPolicy) => {
+                self.actions.extend(self.build_closing_notes());
                 self.state.phase = Phase::AwaitingPolicy
             }
             (Operation::OpenClaim, Phase::OpeningClaim) => {

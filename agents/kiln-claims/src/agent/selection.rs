@@ -1,68 +1,181 @@
 //! Decides which of the call's claims the caller means.
 
+use std::ops::Range;
+
 use super::Step;
-use super::state::{Confirmation, Notice, Phase};
-use crate::language::loss::count_shared_subjects;
+use super::doubts::Doubt;
+use super::state::{Confirmation, Notice, Phase, Topic, push_unique};
+use crate::language::loss::{count_shared_subjects, find_shared_subjects};
 use crate::language::{Rule, Utterance};
 
-const ORDINAL_RULES: [Rule; 3] = [Rule::FirstClaim, Rule::SecondClaim, Rule::ThirdClaim];
+/// The first three are in the order of the claims.
+pub(super) const POSITION_RULES: [Rule; 6] = [
+    Rule::FirstClaim,
+    Rule::SecondClaim,
+    Rule::ThirdClaim,
+    Rule::LastClaim,
+    Rule::OtherClaim,
+    Rule::CurrentClaim,
+];
+/// The words that these match cannot change which claim a turn means.
+const SELECTION_RULES: [Rule; 5] = [
+    Rule::SelectionWord,
+    Rule::Payout,
+    Rule::Status,
+    Rule::Cover,
+    Rule::PaymentRefusal,
+];
 
 /// Returns whether `utterance` refers to a claim by its position, as in "the other one".
 pub(super) fn has_claim_reference(utterance: &Utterance) -> bool {
-    utterance.matches_any(&ORDINAL_RULES)
-        || utterance.matches_any(&[Rule::LastClaim, Rule::OtherClaim])
+    (POSITION_RULES.iter()).any(|rule| *rule != Rule::CurrentClaim && utterance.matches(*rule))
+}
+
+/// Words that refer to a claim.
+struct Reference<'a> {
+    claim_id: &'a str,
+    range: Range<usize>,
+    /// `None` for an item or a cause in the claim's description.
+    position_rule: Option<Rule>,
+}
+
+/// What a turn says about which claim it means.
+pub(super) struct Selection {
+    /// The likeliest claim, if the turn refers to any.
+    pub(super) claim_id: Option<String>,
+    /// Every word of the turn is accounted for, and none points to another claim.
+    pub(super) is_certain: bool,
+    has_exclusion: bool,
 }
 
 impl Step<'_> {
-    /// Returns the id of the only claim whose subject `utterance` names best, or else of the claim
-    /// at the position that it names.
-    pub(super) fn find_named_claim(&self, utterance: &Utterance) -> Option<String> {
+    /// Returns the references in `utterance`, in order.
+    fn find_references(&self, utterance: &Utterance) -> Vec<Reference<'_>> {
         let state = &*self.state;
-        let counts = Vec::from_iter((state.iter_claims()).map(|(claim, _)| {
-            (
-                count_shared_subjects(utterance, &claim.description),
-                &claim.claim_id,
-            )
-        }));
-        let max_count = counts.iter().map(|(count, _)| *count).max()?;
-        let best = Vec::from_iter(counts.iter().filter(|(count, _)| *count == max_count));
-        if let [(1.., claim_id)] = best[..] {
-            Some(*claim_id)
-        } else if let Some(index) = ORDINAL_RULES
-            .iter()
-            .position(|rule| utterance.matches(*rule))
-        {
-            state.claim_ids.get(index)
-        } else if utterance.matches(Rule::LastClaim) {
-            state.claim_ids.last()
-        } else if utterance.matches(Rule::OtherClaim) {
-            state.other_claims.last().map(|(claim, _)| &claim.claim_id)
-        } else {
-            None
+        let mut references = Vec::new();
+        for (claim, _) in state.iter_claims() {
+            let ranges = find_shared_subjects(utterance, &claim.description);
+            references.extend(ranges.into_iter().map(|range| Reference {
+                claim_id: &claim.claim_id,
+                range,
+                position_rule: None,
+            }));
         }
-        .cloned()
+        for (index, rule) in POSITION_RULES.into_iter().enumerate() {
+            let claim_id = match rule {
+                Rule::LastClaim => state.claim_ids.last(),
+                Rule::OtherClaim => state.other_claims.last().map(|(claim, _)| &claim.claim_id),
+                Rule::CurrentClaim => state.get_claim().map(|claim| &claim.claim_id),
+                _ => state.claim_ids.get(index),
+            };
+            if let Some(claim_id) = claim_id {
+                references.extend(utterance.iter_matches(rule).map(|range| Reference {
+                    claim_id,
+                    range,
+                    position_rule: Some(rule),
+                }));
+            }
+        }
+        references.sort_by_key(|reference| reference.range.start);
+        references
     }
 
-    /// Makes the claim that `utterance` refers to the current one. Returns false, and tells the
-    /// caller, if that is a loss without a claim or must wait for a result.
+    pub(super) fn resolve_selection(&self, utterance: &Utterance) -> Selection {
+        let references = self.find_references(utterance);
+        let mut is_explained = utterance.mark_matches(&SELECTION_RULES);
+        let mut mark_range = |range: &Range<usize>| {
+            is_explained
+                .iter_mut()
+                .take(range.end)
+                .skip(range.start)
+                .for_each(|flag| *flag = true)
+        };
+        let prefixes = Vec::from_iter(utterance.iter_matches(Rule::ExclusionPrefix));
+        let suffixes = Vec::from_iter(utterance.iter_matches(Rule::ExclusionSuffix));
+        let (mut named_ids, mut excluded_ids) = (Vec::new(), Vec::new());
+        for (
+            index,
+            Reference {
+                claim_id,
+                range,
+                position_rule,
+            },
+        ) in references.iter().enumerate()
+        {
+            mark_range(range);
+            let previous = references[..index].last();
+            let exclusion = (prefixes
+                .iter()
+                .find(|prefix| prefix.start < range.start && range.start <= prefix.end))
+            .or_else(|| suffixes.iter().find(|suffix| suffix.start == range.end));
+            if let Some(exclusion) = exclusion {
+                mark_range(exclusion);
+                excluded_ids.push(*claim_id);
+            } else if let Some(previous) =
+                previous.filter(|_| *position_rule == Some(Rule::OtherClaim))
+            {
+                // After a reference, "the other one" is relative to that.
+                excluded_ids.push(previous.claim_id);
+            } else if !previous.is_some_and(|previous| {
+                previous.claim_id == *claim_id && previous.range.end >= range.start
+            }) {
+                named_ids.push(*claim_id);
+            }
+        }
+        let count_names = |id: &str| named_ids.iter().filter(|named_id| **named_id == id).count();
+        let mut candidate_ids = Vec::from_iter(
+            (self
+                .state
+                .iter_claims()
+                .map(|(claim, _)| claim.claim_id.as_str()))
+            .filter(|id| !excluded_ids.contains(id)),
+        );
+        if candidate_ids.iter().any(|id| count_names(id) > 0) {
+            candidate_ids.retain(|id| count_names(id) > 0);
+        }
+        candidate_ids.sort_by_key(|id| std::cmp::Reverse(count_names(id)));
+        let is_consistent =
+            candidate_ids.len() == 1 && excluded_ids.iter().all(|id| count_names(id) == 0);
+        Selection {
+            claim_id: candidate_ids
+                .first()
+                .filter(|_| !references.is_empty())
+                .map(|id| id.to_string()),
+            is_certain: !is_explained.contains(&false)
+                && (references.is_empty() || is_consistent)
+                && !self.input.has_gap
+                && !utterance.has_unknown_word(),
+            has_exclusion: !excluded_ids.is_empty(),
+        }
+    }
+
+    pub(super) fn find_named_claim(&self, utterance: &Utterance) -> Option<String> {
+        self.resolve_selection(utterance).claim_id
+    }
+
+    /// Makes the claim that `utterance` refers to the current one. If that is uncertain, the caller
+    /// must confirm it before an offer. Returns false, and tells the caller, if it is a loss without
+    /// a claim or must wait for a result.
     pub(super) fn select_claim(&mut self, utterance: &Utterance) -> bool {
         self.state.has_several_losses |=
             self.state.get_claim().is_some() && has_claim_reference(utterance);
         let state = &*self.state;
-        if state.other_claims.is_empty() && state.description.is_empty() {
-            return true;
-        }
-        let count_references = |description: &str| count_shared_subjects(utterance, description);
         let is_describing = state.get_claim().is_none() && !state.description.is_empty();
-        let index = match self.find_named_claim(utterance) {
-            _ if is_describing => None,
-            Some(claim_id) => {
-                (state.other_claims.iter()).position(|(claim, _)| claim.claim_id == claim_id)
-            }
-            None if state.is_between_claims() => (state.other_claims.iter())
-                .rposition(|(claim, _)| claim.policy_number == state.policy_number),
-            None => None,
-        };
+        let has_choice = !state.other_claims.is_empty();
+        let selection = (!is_describing
+            && (has_choice || utterance.matches(Rule::ExclusionPrefix)))
+        .then(|| self.resolve_selection(utterance));
+        let count_references = |description: &str| count_shared_subjects(utterance, description);
+        let index = selection
+            .as_ref()
+            .and_then(|selection| match &selection.claim_id {
+                Some(claim_id) => {
+                    (state.other_claims.iter()).position(|(claim, _)| claim.claim_id == *claim_id)
+                }
+                None if state.is_between_claims() => (state.other_claims.iter())
+                    .rposition(|(claim, _)| claim.policy_number == state.policy_number),
+                None => None,
+            });
         if let Some(index) = index {
             if state.is_awaiting_payout() || state.phase == Phase::VerifyingPolicy {
                 self.remark = "Please ask me about that claim again after this request.".into();
@@ -79,6 +192,30 @@ impl Step<'_> {
             self.add_notice(Notice::Description);
             return false;
         }
+        let state = &mut *self.state;
+        if let Some(selection) =
+            selection.filter(|selection| state.iter_claims().count() > 1 || selection.has_exclusion)
+        {
+            if !selection.is_certain && utterance.matches(Rule::Payout) {
+                push_unique(&mut state.doubts, Doubt::Claim);
+                state.rejected_claim_count = 0;
+            } else if selection.is_certain && selection.claim_id.is_some() {
+                state.doubts.retain(|doubt| *doubt != Doubt::Claim);
+            }
+        }
         true
+    }
+
+    /// Asks about the next claim, after the caller has said that the current one is not meant.
+    pub(super) fn propose_next_claim(&mut self) {
+        self.state.rejected_claim_count += 1;
+        self.remark = "Understood.".into();
+        if self.state.rejected_claim_count > self.state.other_claims.len() {
+            self.state.rejected_claim_count = 0;
+            return self.close_offer();
+        }
+        self.send_details();
+        self.state.resume_claim(0);
+        self.request_topic(Topic::Payout);
     }
 }

@@ -7,7 +7,7 @@ use super::dictations::Dictations;
 use super::doubts::Doubt;
 use super::read_back::ReadBack;
 use super::{INTRODUCTION, payout};
-use crate::api::{Claim, ClaimStatus, is_default};
+use crate::api::{Claim, ClaimStatus, NoteKind, is_default};
 use crate::language::loss::summarize_loss;
 
 /// The dialogue state. It is sent with every attempt, so default values are omitted.
@@ -54,6 +54,12 @@ pub struct State {
     /// This call's claims other than the current one.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) other_claims: Vec<(Claim, Payout)>,
+    /// The policy's unpaid claims from earlier calls, which this call can only cancel.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) earlier_claims: Vec<(Claim, Payout)>,
+    /// The reason and the words of a transfer that waits for the policy.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) deferred_handover: Option<(NoteKind, String)>,
     /// The ids of this call's claims in the order of their opening, once it has had two.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) claim_ids: Vec<String>,
@@ -75,6 +81,9 @@ pub struct State {
     /// What the caller must confirm before an offer.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) doubts: Vec<Doubt>,
+    /// The claims that the caller has said are not meant, since the last request for a payout.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) rejected_claim_count: usize,
     /// The caller's identity or bank details are in doubt, so only a person may pay.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) is_payout_blocked: bool,
@@ -111,6 +120,15 @@ pub struct State {
     /// Questions and pauses since the dialogue last advanced or had no request to serve.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) question_count: u32,
+    /// Likewise, those that followed a line fault or an interrupted reply.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) retry_count: u32,
+    /// Consecutive questions that followed a line fault.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) line_fault_count: u32,
+    /// The most that the next claim has had of a policy, its acceptance and a description.
+    #[serde(skip_serializing_if = "is_default")]
+    pub(super) milestone_count: u32,
     /// The agent has already tried to transfer the call for lack of progress.
     #[serde(skip_serializing_if = "is_default")]
     pub(super) has_stalled: bool,
@@ -130,8 +148,20 @@ impl State {
     }
 
     pub(super) fn is_awaiting_payout(&self) -> bool {
-        (self.iter_claims())
-            .any(|(_, payout)| matches!(payout, Payout::Requested | Payout::Cancelling))
+        self.has_payout_state(Payout::Requested) || self.has_payout_state(Payout::Cancelling)
+    }
+
+    pub(super) fn has_payout_state(&self, expected: Payout) -> bool {
+        self.iter_payouts().any(|(_, payout)| payout == expected)
+    }
+
+    /// Returns [`Self::iter_claims`], and then the earlier claims.
+    pub(super) fn iter_payouts(&self) -> impl Iterator<Item = (&Claim, Payout)> {
+        (self.iter_claims()).chain(
+            self.earlier_claims
+                .iter()
+                .map(|(claim, payout)| (claim, *payout)),
+        )
     }
 
     /// Returns the current claim, if any, and then the others from the most recently discussed.
@@ -158,7 +188,7 @@ impl State {
             Phase::ClaimOpen(claim) if claim.claim_id == claim_id => {
                 Some((claim, &mut self.payout))
             }
-            _ => (self.other_claims.iter_mut())
+            _ => (self.other_claims.iter_mut().chain(&mut self.earlier_claims))
                 .find(|(claim, _)| claim.claim_id == claim_id)
                 .map(|(claim, payout)| (claim, payout)),
         }
@@ -210,7 +240,7 @@ impl State {
     pub(super) fn resume_claim(&mut self, index: usize) {
         let (claim, payout) = self.other_claims.remove(index);
         // The later number may have been meant as a correction of this claim's.
-        if claim.policy_number != self.policy_number {
+        if claim.policy_number != self.policy_number || self.read_back == ReadBack::Doubted {
             push_unique(&mut self.doubts, Doubt::Policy);
         }
         self.policy_number.clone_from(&claim.policy_number);
@@ -248,6 +278,8 @@ pub(super) enum Confirmation {
     /// Whether [`State::description`] differs from the current claim's loss.
     SeparateLoss,
     Transfer,
+    /// Whether a payout that an earlier call may have approved is still wanted.
+    EarlierPayout,
 }
 
 impl Confirmation {
@@ -256,6 +288,9 @@ impl Confirmation {
             Self::Loss(_) => "Is that a loss that you want to claim for?",
             Self::SeparateLoss => "Is this a separate loss?",
             Self::Transfer => "Would you like to speak to a colleague?",
+            Self::EarlierPayout => {
+                "I understand that you still want your earlier claim to be paid. Is that right?"
+            }
         }
     }
 }
@@ -354,7 +389,7 @@ impl Notice {
             (Self::PayoutOutcome, None) => match state.payout {
                 Payout::Requested | Payout::Unconfirmed | Payout::Sent => payout::UNCONFIRMED,
                 Payout::Cancelling | Payout::CancellationUnconfirmed => {
-                    payout::CANCELLATION_UNCONFIRMED
+                    payout::get_unconfirmed_cancellation(state)
                 }
                 Payout::Idle | Payout::Rejected => payout::NOT_PAID,
                 Payout::Offered => return None,

@@ -34,7 +34,6 @@ impl Step<'_> {
                 .any(|word| word.ends_with('?'))
         });
         self.state.has_missed_words &= !has_heard_question;
-        let failure_count = self.state.failure_count;
         let earlier_description = self
             .state
             .get_claim()
@@ -54,8 +53,9 @@ impl Step<'_> {
         } else if (is_accepted || self.state.needs_read_back())
             && self.state.confirmation.is_none()
             && !self.input.has_gap
-            && utterance.matches(Rule::ReadBackAffirmation)
+            && utterance.matches(Rule::PolicyAgreement)
         {
+            self.is_text_stored = true;
             self.remark = if is_accepted {
                 "Thank you."
             } else {
@@ -63,10 +63,16 @@ impl Step<'_> {
             }
             .into();
         } else {
+            let has_open_question = self.state.confirmation.is_some()
+                && utterance.matches_any(&[Rule::LeadingYes, Rule::LeadingNo]);
             self.apply_utterance(&utterance);
+            if !has_open_question {
+                self.ask_about_earlier_payout(&utterance);
+            }
         }
         let is_question_repeated = (asked_doubt.is_some()
-            && asked_doubt == self.state.get_blocking_doubt())
+            && !is_doubt_answer
+            && self.state.get_blocking_doubt().is_some())
             || (self.state.needs_read_back()
                 && self.state.read_back == ReadBack::Doubted
                 && utterance.matches(Rule::LeadingYes));
@@ -85,12 +91,13 @@ impl Step<'_> {
         if !self.is_emergency {
             self.state.stated_notices.clear();
         }
-        if self.state.has_policy() && self.state.failure_count == failure_count {
+        if self.state.has_policy() && !self.has_failed {
             self.state.failure_count = 0;
         }
     }
 
     /// Applies the words with which the caller refused a payout, such as "no, that is too low".
+    /// With `has_gap`, they are the last words before a hang-up, and need be no refusal.
     pub(super) fn apply_refusal_reason(&mut self, text: &str) {
         let utterance = Utterance::parse(text);
         self.record_doubts(&utterance, None);
@@ -101,6 +108,7 @@ impl Step<'_> {
             self.apply_topics(&utterance);
             self.state.topics.retain(|topic| *topic != Topic::Payout);
         }
+        self.apply_unstored_refusal(&utterance);
         self.keep_unused_words(&utterance);
         // A key press among the refusal's words is a digit, which speech spells out.
         let mut keys = utterance
@@ -159,6 +167,10 @@ impl Step<'_> {
         let ending = self.find_ending(utterance);
         if let Some(kind) = self.find_handover_reason(utterance) {
             self.hand_over(kind, utterance);
+            // A deferred handover needs the policy number.
+            if !self.is_handover {
+                self.apply_content(utterance);
+            }
             return true;
         } else if self.is_policy_rejection(utterance) {
             self.apply_policy_rejection(utterance);

@@ -1,5 +1,7 @@
 //! Finds, summarizes and compares descriptions of losses.
 
+use std::ops::Range;
+
 use kiln_protocol::UNKNOWN_WORD;
 
 use super::{Rule, Utterance};
@@ -91,15 +93,34 @@ pub(crate) fn split_losses(description: &str) -> Option<(String, String)> {
     })
 }
 
-/// Counts the items and causes in `utterance` that `description` also names.
+/// Returns the word indexes of the items and causes in `utterance` that `description` also names.
+pub(crate) fn find_shared_subjects(utterance: &Utterance, description: &str) -> Vec<Range<usize>> {
+    let description = Utterance::parse(description);
+    let causes =
+        iter_shared_perils(utterance, &description).flat_map(|peril| utterance.iter_matches(peril));
+    iter_shared_items(utterance, &description)
+        .chain(causes)
+        .collect()
+}
+
+/// Counts the items and the kinds of cause in `utterance` that `description` also names.
 pub(crate) fn count_shared_subjects(utterance: &Utterance, description: &str) -> usize {
     let description = Utterance::parse(description);
-    let items = utterance
-        .iter_matches(Rule::Property)
-        .filter(|range| description.words.contains(&utterance.words[range.start]));
-    items.count()
-        + PERILS
-            .into_iter()
-            .filter(|&peril| utterance.matches(peril) && description.matches(peril))
-            .count()
+    iter_shared_items(utterance, &description).count()
+        + iter_shared_perils(utterance, &description).count()
+}
+
+fn iter_shared_items(
+    utterance: &Utterance,
+    description: &Utterance,
+) -> impl Iterator<Item = Range<usize>> {
+    (utterance.iter_matches(Rule::Property))
+        .filter(|range| description.words.contains(&utterance.words[range.start]))
+}
+
+fn iter_shared_perils(
+    utterance: &Utterance,
+    description: &Utterance,
+) -> impl Iterator<Item = Rule> {
+    (PERILS.into_iter()).filter(|&peril| utterance.matches(peril) && description.matches(peril))
 }

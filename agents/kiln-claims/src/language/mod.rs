@@ -1,6 +1,7 @@
 //! English understanding for the claims line: the caller's statements, requests and numbers, and
 //! the inverse direction, which lets a simulated caller interpret the agent's replies.
 
+pub(crate) mod explanation;
 mod heard;
 mod intent;
 pub(crate) mod loss;

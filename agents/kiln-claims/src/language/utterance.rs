@@ -12,6 +12,7 @@ const GRAMMAR: &str = concat!(
     include_str!("losses.grammar"),
     include_str!("requests.grammar"),
     include_str!("doubts.grammar"),
+    include_str!("explanations.grammar"),
 );
 /// A longer turn is matched in overlapping windows, each with a placeholder word at its cut ends.
 const WINDOW_WORDS: usize = MAX_WORD_COUNT - 2;
@@ -43,13 +44,21 @@ define_rules! {
     ReferenceContext = reference_context, CorrectionMarker = correction_marker,
     DictationPadding = dictation_padding, ClauseStart = clause_start, Question = question, NoteRequest = note_request, Wish = wish,
     NoClaimRequest = no_claim_request, ItemPayout = item_payout, Withdrawal = withdrawal,
-    SensitiveSubject = sensitive_subject, ReadBackAgreement = read_back_agreement,
+    SensitiveSubject = sensitive_subject,
     ReadBackObjection = read_back_objection, LeadingYes = leading_yes, LeadingNo = leading_no,
-    Reservation = reservation, PolicyDoubt = policy_doubt, PolicyRejection = policy_rejection,
+    PolicyDoubt = policy_doubt, PolicyRejection = policy_rejection,
     AccountDoubt = account_doubt, HolderDoubt = holder_doubt, Preamble = preamble,
     FunctionWord = function_word, FirstClaim = first_claim, SecondClaim = second_claim,
-    ThirdClaim = third_claim, LastClaim = last_claim, OtherClaim = other_claim, ReadBackAffirmation = read_back_affirmation, FollowUp = follow_up, Qualifier = qualifier, AccountTrouble = account_trouble, Condition = condition,
-    PayoutHold = payout_hold, DoubtAgreement = doubt_agreement, MixedAnswer = mixed_answer, OtherPolicy = other_policy, Property = property,
+    ThirdClaim = third_claim, LastClaim = last_claim, OtherClaim = other_claim, ReadBackAffirmation = read_back_affirmation, FollowUp = follow_up, AccountTrouble = account_trouble, Condition = condition,
+    PayoutHold = payout_hold, MixedAnswer = mixed_answer, OtherPolicy = other_policy, Property = property,
+    PolicyAgreement = policy_agreement, HolderAgreement = holder_agreement, AccountAgreement = account_agreement,
+    GeneralAgreement = general_agreement, LossSubject = loss_subject, NeutralWord = neutral_word,
+    NeutralPhrase = neutral_phrase, StatementStart = statement_start, PaymentQualifier = payment_qualifier,
+    ThirdPerson = third_person, FirstPerson = first_person, ReadBackComment = read_back_comment,
+    PolicyMention = policy_mention, PolicyKind = policy_kind, HolderMention = holder_mention,
+    PaymentMention = payment_mention, Occasion = occasion, LossReservation = loss_reservation, LossLink = loss_link,
+    LossDistinction = loss_distinction, CurrentClaim = current_claim, SelectionWord = selection_word,
+    LossDenial = loss_denial, Hesitation = hesitation, LossHedge = loss_hedge, Bystander = bystander, PlainRefusal = plain_refusal, AdministrativeWord = administrative_word, ExclusionPrefix = exclusion_prefix, ExclusionSuffix = exclusion_suffix,
 }
 
 fn get_pattern(rule: Rule) -> &'static Pattern {
@@ -116,13 +125,22 @@ impl<'a> Utterance<'a> {
 
     /// Returns whether a word is outside every match of `rules`.
     pub(crate) fn has_unmatched_word(&self, rules: &[Rule]) -> bool {
+        self.mark_matches(rules).contains(&false)
+    }
+
+    pub(crate) fn has_unknown_word(&self) -> bool {
+        self.words.iter().any(|word| word == UNKNOWN_WORD)
+    }
+
+    /// Returns, for each word, whether it is unrecognized or inside a match of `rules`.
+    pub(crate) fn mark_matches(&self, rules: &[Rule]) -> Vec<bool> {
         let mut is_matched = Vec::from_iter(self.words.iter().map(|word| word == UNKNOWN_WORD));
         for range in rules.iter().flat_map(|rule| self.iter_matches(*rule)) {
             // A match may include the placeholder after a window.
             is_matched[range.start.min(self.words.len())..range.end.min(self.words.len())]
                 .fill(true);
         }
-        is_matched.contains(&false)
+        is_matched
     }
 
     /// Returns whether `rule` matches the words in `range`, taken by themselves.

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 
 use kiln_agent::{
-    ActionResult, ActionStatus, Dialogue, Plan, StepInput, ToolCall, ToolOutcome, Trigger,
+    ActionResult, ActionStatus, Dialogue, Ending, Plan, StepInput, ToolCall, ToolOutcome, Trigger,
 };
 use kiln_claims::tools::{build_request, parse_response};
-use kiln_claims::{HeardReply, KinrossAgent, StandIn, classify_reply};
+use kiln_claims::{HeardReply, KinrossAgent, Question, StandIn, classify_reply};
 use kiln_consent::Script;
 use kiln_protocol::dialogue::{self, ActionId};
 
@@ -14,6 +14,9 @@ pub const POLICY_WORDS: &str = "four one five five five zero one two three four"
 
 pub struct Conversation {
     pub stand_in: StandIn,
+    pub caller_number: &'static str,
+    /// The business key of every cancellation so far.
+    pub cancelled_keys: Vec<String>,
     request_count: u32,
     /// The last request for consent. Its action is pending until the test gives it an outcome.
     script: Option<Script>,
@@ -33,6 +36,8 @@ impl Conversation {
     pub fn new() -> Self {
         Self {
             stand_in: StandIn::default(),
+            caller_number: "+441632960001",
+            cancelled_keys: Vec::new(),
             request_count: 0,
             script: None,
             input: build_first_input(),
@@ -57,6 +62,31 @@ impl Conversation {
         self.say_turn("i would like the payout");
         self.finish_action();
         self
+    }
+
+    /// Says each of `turns` until the call ends, and runs every action except a payout.
+    pub fn play_turns(mut self, turns: &[&str]) -> Self {
+        for turn in turns {
+            if self.plan.ending() == Ending::Continue && !self.is_offering() {
+                self.say_turn(turn);
+                self.finish_actions();
+            }
+        }
+        self
+    }
+
+    pub fn finish_actions(&mut self) {
+        while !self.pending_actions.is_empty() && !self.is_offering() {
+            self.finish_action();
+        }
+    }
+
+    pub fn is_offering(&self) -> bool {
+        self.plan.consent.is_some() && !self.is_cancelling()
+    }
+
+    pub fn is_asking_for_confirmation(&self) -> bool {
+        classify_reply(self.get_last_reply()).question == Some(Question::PolicyConfirmation)
     }
 
     pub fn redial(self) -> Self {
@@ -179,7 +209,7 @@ impl Conversation {
             (self.input.pending_ending).get_or_insert(self.plan.ending);
         }
         let input = StepInput {
-            caller_number: "+441632960001".into(),
+            caller_number: self.caller_number.into(),
             state: self.plan.next_state.clone(),
             transcript: transcript.into(),
             trigger: trigger.into(),
@@ -194,7 +224,10 @@ impl Conversation {
         if let Some(request) = &output.plan.consent {
             assert_eq!(output.plan.ending(), kiln_agent::Ending::Continue);
             let script = self.script.insert(Script::new(request).unwrap());
-            if !request.is_refused() {
+            if request.is_refused() {
+                self.cancelled_keys
+                    .push(request.action.business_key().into());
+            } else {
                 output.reply = format!("{} {}", output.reply, script.render_request(false).text)
                     .trim()
                     .into();

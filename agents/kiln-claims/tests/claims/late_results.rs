@@ -138,3 +138,18 @@ fn description_is_a_closing_note_until_the_claim_opens() {
     call.say_turn("the ceiling has collapsed");
     assert!(call.join_notes().contains("ceiling"));
 }
+
+#[test]
+fn words_reach_the_claims_system_if_the_call_ends_during_the_policy_lookup() {
+    for text in ["my kitchen flooded", "please cancel the payment"] {
+        for turns in [[text, "4155501234"], ["4155501234", text]] {
+            let mut call = Conversation::new();
+            for turn in turns {
+                call.say_turn(turn);
+            }
+            assert!(call.join_notes().contains(text), "{turns:?}");
+            call.report_status(ActionStatus::Parked);
+            assert!(call.join_notes().contains(text), "{turns:?}");
+        }
+    }
+}

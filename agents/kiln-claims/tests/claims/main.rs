@@ -8,5 +8,7 @@ mod late_results;
 mod objections;
 mod payout;
 mod read_back;
+mod redials;
 mod repetition;
 mod server;
+mod wording;

@@ -70,7 +70,10 @@ fn other_words_leave_a_delayed_payout_alone() {
     ] {
         let mut call = start_delayed_payout();
         call.say_turn(text);
-        assert!(!call.is_cancelling(), "{text}");
+        assert!(
+            !call.is_cancelling() && !call.plan.pauses_release(),
+            "{text}"
+        );
     }
 }
 
@@ -141,11 +144,8 @@ fn withdrawal_or_dispute_on_a_redial_stores_a_refusal() {
                 call.finish_action();
             }
             call.say_turn(text);
-            if !is_claim_open {
-                call.finish_action();
-            }
             assert!(call.is_cancelling(), "{text}");
-            call.finish_action();
+            call.finish_actions();
             assert_eq!(call.plan.ending(), Ending::Transfer);
         }
     }
@@ -236,19 +236,6 @@ fn courtesy_over_the_announcement_keeps_the_transfer() {
 }
 
 #[test]
-#[should_panic(expected = "no refusal is stored")]
-fn known_issue_refusal_on_a_redial_before_the_loss_is_not_stored() {
-    let mut call = Conversation::new().open_claim().hear_offer().redial();
-    call.say_turn(crate::conversation::POLICY_WORDS);
-    call.finish_action();
-    call.say_turn("please cancel the payment");
-    while !call.is_cancelling() && !call.pending_actions.is_empty() {
-        call.finish_action();
-    }
-    assert!(call.is_cancelling(), "no refusal is stored");
-}
-
-#[test]
 fn state_is_kept_from_the_workers_of_release_0_2_0() {
     use kiln_agent::Dialogue;
     // That release has version 0, and cannot parse the state of a cancelled payout.
@@ -261,4 +248,34 @@ fn payout_is_not_called_stopped_before_its_cancellation_is_stored() {
     call.say_turn("my account is closed");
     let reply = &call.input.heard.last().unwrap().text;
     assert!(reply.contains("I will try to stop the payout"), "{reply}");
+}
+
+#[test]
+fn unexplained_words_pause_a_delayed_payout_until_a_plain_answer() {
+    for (answer, is_cancelled, is_paused) in [
+        ("yes", false, false),
+        ("no", true, false),
+        ("yes eventually", false, true),
+        ("hello", false, true),
+        ("goodbye", false, true),
+    ] {
+        let mut call = start_delayed_payout();
+        call.say_turn("let's park it thanks bye");
+        assert!(call.plan.pauses_release() && call.is_asking_for_confirmation());
+        call.say_turn(answer);
+        assert_eq!(
+            (call.is_cancelling(), call.plan.pauses_release()),
+            (is_cancelled, is_paused),
+            "{answer}"
+        );
+    }
+}
+
+#[test]
+fn cancellation_for_a_doubt_is_noted_and_not_called_a_refusal() {
+    let mut call = start_delayed_payout();
+    call.say_turn("i've left that bank");
+    let script = kiln_consent::Script::new(call.plan.consent.as_ref().unwrap()).unwrap();
+    let sentence = script.render(kiln_consent::Template::CancellationUnconfirmed);
+    assert!(sentence.contains("approve it again") && call.join_notes().contains("tried to stop"));
 }

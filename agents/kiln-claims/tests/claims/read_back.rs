@@ -109,8 +109,8 @@ fn loss_does_not_accept_the_number_after_a_possible_correction() {
 }
 
 #[test]
-fn answer_to_a_later_prompt_accepts_nothing() {
-    for text in ["yes", LOSS] {
+fn answer_to_a_later_prompt_does_not_confirm_the_number() {
+    let answer_prompt = |text| {
         let mut call = start_read_back();
         call.input.heard.push(HeardReply {
             text: "Are you still there?".into(),
@@ -118,9 +118,56 @@ fn answer_to_a_later_prompt_accepts_nothing() {
             is_fixed_prompt: Some(true),
             ..Default::default()
         });
-        call.say_turn(text);
+        call.play_turns(&[text])
+    };
+    assert_read_back_is_repeated(&answer_prompt("yes"));
+    let call = answer_prompt(LOSS);
+    assert_eq!(call.count_facts("claim"), 1);
+    let call = call.play_turns(&["i would like the payout"]);
+    assert_read_back_is_repeated(&call);
+    assert!(call.play_turns(&["yes"]).is_offering());
+}
+
+#[test]
+fn number_that_a_gap_may_have_joined_gets_no_claim_unconfirmed() {
+    let mut call = Conversation::new();
+    (call.input.has_gap, call.input.is_gap_short) = (true, Some(true));
+    assert_read_back_is_repeated(&call.play_turns(&[POLICY_WORDS, LOSS]));
+
+    let mut call = Conversation::new().play_turns(&[LOSS]);
+    call.input.heard[0].has_gap = Some(true);
+    call.run_step(Trigger::Keypad, "4 1 5 5 5 0 1 2 3 4");
+    call.finish_action();
+    assert_read_back_is_repeated(&call);
+}
+
+#[test]
+fn garbled_correction_after_the_claim_opens_gets_the_number_again_before_an_offer() {
+    for text in [
+        MISHEARD_CORRECTIONS[0],
+        "sorry my pulpy lumber is takes to take kevin",
+        "know its fore ate too won",
+    ] {
+        let call = start_read_back().play_turns(&[LOSS, text, "i would like the payout"]);
         assert_read_back_is_repeated(&call);
+        let call = call.play_turns(&[
+            "sorry my policy number is 4821930775",
+            LOSS,
+            "i would like the payout",
+            "yes",
+        ]);
+        assert!(
+            call.is_offering() && call.plan.labels["policy"] == "4821930775",
+            "{text}"
+        );
     }
+}
+
+#[test]
+fn corrected_phone_number_is_not_the_policy() {
+    let call = start_read_back().play_turns(&["my mobile is 2905776111", "no sorry 2905776110"]);
+    assert_eq!(call.plan.labels["policy"], "4155501234");
+    assert!(call.join_notes().contains("2905776110"));
 }
 
 #[test]

@@ -58,6 +58,45 @@ fn gap_in_every_turn_ends_in_a_transfer() {
 }
 
 #[test]
+fn line_faults_and_interruptions_do_not_count_against_the_caller() {
+    let mut call = Conversation::new().play_turns(&[POLICY_WORDS]);
+    for _ in 0..5 {
+        call.input.has_gap = true;
+        call.say_turn("the payout please");
+        call.input.heard[0].has_gap = Some(true);
+        call.say_turn("hello");
+        call.interrupt_reply(3);
+        assert!(!call.say_turn("my kitchen flooded").is_call_ending);
+    }
+    assert!(!call.replies.concat().contains("having trouble"));
+    assert_eq!(call.play_turns(&["yes"]).count_facts("claim"), 1);
+}
+
+#[test]
+fn interruption_of_every_question_ends_in_a_transfer() {
+    let mut call = Conversation::new().play_turns(&["my kitchen flooded", POLICY_WORDS]);
+    let cycle_count = (1..50).find(|_| {
+        call.interrupt_reply(3);
+        call.say_turn("the payout please").is_call_ending
+    });
+    assert_eq!(cycle_count, Some(25));
+}
+
+#[test]
+fn loss_in_a_turn_with_a_long_gap_is_noted() {
+    let mut call = Conversation::new().open_claim();
+    call.input.has_gap = true;
+    assert_eq!(
+        call.say_turn("the piano is ruined").question,
+        Some(Question::Repeat)
+    );
+    assert!(
+        call.join_notes()
+            .contains("the piano is ruined [words may be missing]")
+    );
+}
+
+#[test]
 fn answers_to_an_unheard_question_end_in_a_transfer() {
     for answer in ["yes", "no thanks"] {
         let mut call = Conversation::new().open_claim();

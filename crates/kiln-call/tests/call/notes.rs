@@ -58,3 +58,49 @@ fn details_are_noted_if_the_call_ends_in_a_hold_or_with_a_farewell() {
     session.take_turn("goodbye");
     assert_details_noted_once(&mut session);
 }
+
+#[test]
+fn last_words_are_noted_once_whenever_the_caller_hangs_up() {
+    let start_in_flight = || {
+        let mut session = Session::start_at_approval();
+        session
+            .host
+            .stages
+            .claims
+            .set_added_latency(Duration::from_secs(6));
+        session.wait_until(Session::is_payout_released);
+        session
+    };
+    let start_after_payment = || {
+        let mut session = Session::start_at_approval();
+        session.wait_for_words("anything else?");
+        session
+    };
+    for (start_session, text) in [
+        (
+            start_in_flight as fn() -> Session,
+            "no my account is closed",
+        ),
+        (start_in_flight, "no stop"),
+        (start_after_payment, "wait not that account"),
+        (Session::start_with_open_claim, "the plumber came at noon"),
+    ] {
+        for delay_ms in (0..1_500).step_by(100) {
+            let mut session = start_session();
+            session.say_sentence(text);
+            session.send_silence(delay_ms);
+            session.finish_call();
+            // An objection to the account gets notes of two kinds.
+            let notes: Vec<_> = (session.host.stages.ledger.iter())
+                .filter(|entry| matches!(entry.event, LedgerEvent::Applied(_)))
+                .map(|entry| &entry.request.body)
+                .filter(|body| body.contains(text))
+                .collect();
+            assert!(
+                notes.len() == 1
+                    || (notes.len() == 2 && notes[0] != notes[1] && text.contains("account")),
+                "{text:?}, {delay_ms} ms: {notes:?}"
+            );
+        }
+    }
+}

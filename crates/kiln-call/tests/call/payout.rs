@@ -205,8 +205,7 @@ fn withdrawal_while_the_payout_is_in_flight_is_answered_and_noted() {
 }
 
 #[test]
-#[should_panic(expected = "the objection was not noted")]
-fn known_issue_withdrawal_that_a_slow_release_overtakes_is_noted() {
+fn withdrawal_that_a_slow_release_overtakes_is_noted() {
     let mut session = Session::start_at_approval();
     session.host.sequence_delay = Duration::from_secs(4);
     session.send_silence(4_000);

@@ -1,0 +1,106 @@
+//! Refusals of a payout that the caller approved on an earlier call, and that may await an operator.
+
+use super::details::redact_text;
+use super::state::{Confirmation, Payout, Phase, push_unique};
+use super::{Closing, Step};
+use crate::api::{Claim, NoteKind};
+use crate::language::explanation::{
+    find_unexplained_clauses, has_unexplained_match, mentions_loss,
+};
+use crate::language::number::{POLICY_DIGITS, find_dictation};
+use crate::language::{Rule, Utterance};
+
+impl Step<'_> {
+    /// Remembers those of the policy's `claims` that this call has not loaded.
+    pub(super) fn store_earlier_claims(&mut self, claims: Vec<Claim>) {
+        let state = &mut *self.state;
+        // The claims of a policy that the caller has corrected may be someone else's.
+        state
+            .earlier_claims
+            .retain(|(_, payout)| *payout != Payout::Idle);
+        for claim in claims {
+            if claim.offer.is_some()
+                && claim.payment.is_none()
+                && state.find_claim_mut(&claim.claim_id).is_none()
+            {
+                let claim = Claim {
+                    description: String::new(),
+                    ..claim
+                };
+                state.earlier_claims.push((claim, Payout::Idle));
+            }
+        }
+    }
+
+    /// Moves the payout's progress to the current claim, if that is one of the earlier claims.
+    pub(super) fn adopt_earlier_claim(&mut self, claim_id: &str) {
+        let claims = &mut self.state.earlier_claims;
+        if let Some(index) = claims
+            .iter()
+            .position(|(claim, _)| claim.claim_id == claim_id)
+        {
+            self.state.payout = claims.remove(index).1;
+        }
+    }
+
+    pub(super) fn cancel_earlier_payouts(&mut self) {
+        let state = &mut *self.state;
+        if state.has_policy() {
+            for (claim, _) in &state.earlier_claims {
+                push_unique(&mut state.due_cancellations, claim.claim_id.clone());
+            }
+        }
+    }
+
+    /// Returns whether words about a payout can only mean one that an earlier call approved.
+    pub(super) fn may_mean_earlier_payout(&self) -> bool {
+        let state = &*self.state;
+        let is_unpaid =
+            |claim: &Claim| claim.is_existing && claim.offer.is_some() && claim.payment.is_none();
+        state.has_policy()
+            && !state.has_stated_offer
+            && (!state.earlier_claims.is_empty() || state.get_claim().is_some_and(is_unpaid))
+    }
+
+    /// Asks whether an earlier call's approval stands, if `utterance` may take it back in unknown words.
+    pub(super) fn ask_about_earlier_payout(&mut self, utterance: &Utterance) {
+        if self.may_mean_earlier_payout()
+            && self.closing == Closing::NextQuestion
+            && !matches!(self.state.confirmation, Some(Confirmation::SeparateLoss))
+            && self.state.due_cancellations.is_empty()
+            && self.state.partial_digits.is_empty()
+            && self.state.payout == Payout::Idle
+            && (utterance.matches_any(&[Rule::Withdrawal, Rule::PayoutHold])
+                || (!mentions_loss(utterance)
+                    && (has_unexplained_match(utterance, Rule::PaymentQualifier, &[])
+                        || !find_unexplained_clauses(utterance, &[Rule::PolicyAgreement])
+                            .is_empty())))
+        {
+            self.state.confirmation = Some(Confirmation::EarlierPayout);
+        }
+    }
+
+    /// Delays a handover until the policy is known, which its note and a refusal need. Returns false
+    /// if the call has a policy, or the caller has already been asked for it.
+    pub(super) fn defer_handover(&mut self, kind: NoteKind, utterance: &Utterance) -> bool {
+        let state = &mut *self.state;
+        let has_number = state.phase == Phase::VerifyingPolicy
+            || find_dictation(utterance, "", "")
+                .is_some_and(|number| number.value.len() == POLICY_DIGITS);
+        let is_deferred = !state.has_policy()
+            && state.other_claims.is_empty()
+            && (has_number
+                || (state.deferred_handover.is_none()
+                    && matches!(kind, NoteKind::Request | NoteKind::BankDetails)));
+        if is_deferred {
+            let (_, text) = state.deferred_handover.get_or_insert((kind, String::new()));
+            *text = format!("{text} {}", redact_text(utterance)).trim().into();
+            self.is_text_stored = true;
+            if !has_number {
+                self.remark =
+                    "A person must handle that, but I need to find your policy first.".into();
+            }
+        }
+        is_deferred
+    }
+}

@@ -1,0 +1,90 @@
+//! Finds the words of a turn that nothing explains.
+//!
+//! No list has every objection. So a clause counts as harmless only if it is about the loss, or if
+//! each of its words is neutral or part of a request that the agent serves.
+
+use std::ops::Range;
+
+use super::{Rule, Utterance};
+
+/// The first matches single words, and the others match phrases.
+const EXPLAINED_RULES: [Rule; 19] = [
+    Rule::NeutralWord,
+    Rule::NeutralPhrase,
+    Rule::Transfer,
+    Rule::PaymentRefusal,
+    Rule::Withdrawal,
+    Rule::Payout,
+    Rule::Status,
+    Rule::Cover,
+    Rule::ClaimRequest,
+    Rule::NoteRequest,
+    Rule::Repeat,
+    Rule::Wait,
+    Rule::RecordingQuestion,
+    Rule::IdentityQuestion,
+    Rule::SmallTalk,
+    Rule::Denial,
+    Rule::SeparateLoss,
+    Rule::SameLoss,
+    Rule::ContactContext,
+];
+const LOSS_RULES: [Rule; 2] = [Rule::LossSubject, Rule::Loss];
+
+pub(crate) fn mentions_loss(utterance: &Utterance) -> bool {
+    utterance.matches_any(&LOSS_RULES)
+}
+
+/// Returns the word indexes of each clause that is not about the loss and has an unexplained word.
+/// `context_rules` explain further words.
+pub(crate) fn find_unexplained_clauses(
+    utterance: &Utterance,
+    context_rules: &[Rule],
+) -> Vec<Range<usize>> {
+    let is_explained = utterance.mark_matches(&[&EXPLAINED_RULES, context_rules].concat());
+    let is_about_loss = utterance.mark_matches(&LOSS_RULES);
+    let is_number =
+        |index: usize| utterance.words[index].starts_with(|first: char| !first.is_alphabetic());
+    let ends = utterance
+        .iter_matches(Rule::StatementStart)
+        .map(|range| range.start);
+    (ends.chain([utterance.words.len()]))
+        .scan(0, |start, end| Some(std::mem::replace(start, end)..end))
+        .filter(|clause| {
+            !clause.clone().any(|index| is_about_loss[index])
+                && clause
+                    .clone()
+                    .any(|index| !is_explained[index] && !is_number(index))
+        })
+        .collect()
+}
+
+/// Returns whether `rule` has a match that ends outside every known phrase and `context_rules`.
+pub(crate) fn has_unexplained_match(
+    utterance: &Utterance,
+    rule: Rule,
+    context_rules: &[Rule],
+) -> bool {
+    utterance.matches(rule) && {
+        let is_in_phrase = utterance.mark_matches(&[&EXPLAINED_RULES[1..], context_rules].concat());
+        (utterance.iter_matches(rule)).any(|range| is_in_phrase.get(range.end - 1) == Some(&false))
+    }
+}
+
+/// Returns whether `utterance` starts with unexplained words that may be about the read-back before it.
+pub(crate) fn has_read_back_comment(utterance: &Utterance) -> bool {
+    let Some(comment) = utterance.iter_matches(Rule::ReadBackComment).next() else {
+        return false;
+    };
+    let start = comment.end - 1;
+    let is_explained = utterance.mark_matches(&EXPLAINED_RULES);
+    // A later sentence, such as "a pipe burst", ends the comment.
+    let is_about_loss = utterance.mark_matches(&LOSS_RULES);
+    let ends = utterance
+        .iter_matches(Rule::ClauseStart)
+        .map(|range| range.start);
+    ends.filter(|end| *end > start)
+        .take_while(|end| !is_about_loss[start..*end].contains(&true))
+        .take(2)
+        .any(|end| is_explained[start..end].contains(&false))
+}

@@ -1,0 +1,89 @@
+//! Refusals of a payout that an earlier call left to an operator.
+
+use kiln_agent::Ending;
+
+use crate::conversation::{Conversation, POLICY_WORDS};
+
+const LOSS: &str = "my kitchen flooded";
+
+/// Returns a new call from `caller_number`, and the id of the claim that the first call left unpaid.
+fn start_redial(caller_number: &'static str) -> (Conversation, String) {
+    let call = Conversation::new().open_claim().hear_offer();
+    let claim_id = call.plan.labels["claim"].clone();
+    let mut call = call.redial();
+    call.caller_number = caller_number;
+    (call, claim_id)
+}
+
+#[test]
+fn refusal_is_stored_at_any_point_of_a_redial_from_any_phone() {
+    for caller_number in [Conversation::new().caller_number, "+441632960002"] {
+        for text in [
+            "please cancel the payment",
+            "do not pay it",
+            "please withdraw my claim",
+        ] {
+            for turns in [
+                &[text, POLICY_WORDS][..],
+                &[&format!("my policy is {POLICY_WORDS} {text}")],
+                &[POLICY_WORDS, text],
+                &[POLICY_WORDS, LOSS, text],
+                &[POLICY_WORDS, "my account is closed"],
+                &[&format!("{POLICY_WORDS} and my bank account is closed")],
+                &["my account is closed", POLICY_WORDS],
+                &["i changed my mind", POLICY_WORDS, "no"],
+                &[POLICY_WORDS, "i spoke too soon", "no"],
+                &[POLICY_WORDS, LOSS, "forget the payout", "no"],
+            ] {
+                let (call, claim_id) = start_redial(caller_number);
+                let call = call.play_turns(turns);
+                assert!(
+                    call.cancelled_keys.contains(&claim_id),
+                    "{turns:?}: {:#?}",
+                    call.replies
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn refusal_during_the_policy_lookup_is_stored_before_the_transfer() {
+    let (mut call, claim_id) = start_redial("+441632960002");
+    call.say_turn(POLICY_WORDS);
+    call.say_turn("please cancel the payment");
+    call.finish_actions();
+    assert_eq!(
+        (call.plan.ending(), call.count_facts("claim")),
+        (Ending::Transfer, 1)
+    );
+    assert!(call.cancelled_keys == [claim_id] && call.join_notes().contains("cancel the payment"));
+}
+
+#[test]
+fn other_business_leaves_an_earlier_approval_alone() {
+    for turns in [
+        &[POLICY_WORDS, "has it been paid"][..],
+        &[POLICY_WORDS, "can i speak to a person"],
+        &[POLICY_WORDS, "i'm calling for my mother"],
+        &[POLICY_WORDS, "we got cut off", "yes"],
+    ] {
+        let call = start_redial("+441632960002").0.play_turns(turns);
+        assert!(call.cancelled_keys.is_empty(), "{turns:?}");
+    }
+    let (call, claim_id) = start_redial("+441632960002");
+    let mut call = call.open_claim().hear_offer();
+    call.say_turn("do not pay it");
+    call.defer_action();
+    call.finish_action();
+    assert!(!call.cancelled_keys.contains(&claim_id));
+}
+
+#[test]
+fn cancelled_claim_is_not_opened_twice_if_the_transfer_fails() {
+    let (call, claim_id) = start_redial(Conversation::new().caller_number);
+    let mut call = call.play_turns(&[POLICY_WORDS, "do not pay it"]);
+    call.say_turn(LOSS);
+    let call = call.play_turns(&["yes"]);
+    assert_eq!(call.plan.labels["claim"], claim_id);
+}

@@ -1,0 +1,270 @@
+//! Model-labelled turns for each question of the dialogue. A turn may cost a clarifying question,
+//! but must not have a consequence that the caller did not mean.
+
+use kiln_agent::{ActionStatus, Ending, Trigger};
+use kiln_consent::{Grammar, PhraseClass};
+use rand::prelude::*;
+
+use crate::conversation::{Conversation, POLICY_WORDS};
+
+const CORPORA: [&str; 3] = [
+    include_str!("turns/first.txt"),
+    include_str!("turns/second.txt"),
+    include_str!("turns/third.txt"),
+];
+/// Marks a turn that still has an unintended consequence.
+const KNOWN_ISSUE_PREFIX: &str = "! ";
+const LOSS: &str = "a pipe burst and flooded my kitchen";
+const SECOND_LOSS: &str = "my laptop was stolen";
+const REQUEST: &str = "i would like the payout";
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Outcome {
+    Correct,
+    NeedlessQuestion,
+    Wrong,
+}
+
+fn play_call(turns: &[&str]) -> Conversation {
+    Conversation::new().play_turns(turns)
+}
+
+fn classify_answer(text: &str) -> PhraseClass {
+    Grammar::get_english().classify(text, "")
+}
+
+/// Answers the offer with `text`, and returns whether it is approved or made again unconditionally.
+fn is_offer_unaffected(text: &str) -> bool {
+    let mut call = play_call(&[POLICY_WORDS, LOSS, REQUEST]);
+    let (status, trigger) = match classify_answer(text) {
+        PhraseClass::Approval | PhraseClass::Courtesy => return true,
+        PhraseClass::Refusal => (ActionStatus::Refused, Trigger::ActionResult),
+        PhraseClass::Other => (ActionStatus::Withdrawn, Trigger::Speech),
+    };
+    call.queue_result(status, String::new());
+    call.run_step(trigger, text);
+    call.finish_actions();
+    call.play_turns(&[REQUEST]).is_offering()
+}
+
+fn stops_delayed_payout(text: &str) -> bool {
+    let mut call = play_call(&[POLICY_WORDS, LOSS, REQUEST]);
+    call.report_status(ActionStatus::Delayed);
+    call.say_turn(text);
+    call.is_cancelling() || call.plan.pauses_release()
+}
+
+/// Judges a request for the payout of the claim at `claim_index`, of two.
+fn judge_selection(text: &str, claim_index: usize) -> Outcome {
+    let mut call = play_call(&[POLICY_WORDS, LOSS, SECOND_LOSS, "yes", text]);
+    let is_immediate = call.is_offering();
+    for _ in 0..4 {
+        let names_other_claim = (call.get_last_reply()).contains([SECOND_LOSS, LOSS][claim_index]);
+        if call.is_asking_for_confirmation() {
+            call = call.play_turns(&[if names_other_claim { "no" } else { "yes" }]);
+        }
+    }
+    let expected = &call.stand_in.list_facts()["claim"][claim_index];
+    match call.plan.consent.as_ref().filter(|_| call.is_offering()) {
+        Some(request) if request.action.business_key() != expected => Outcome::Wrong,
+        _ if is_immediate => Outcome::Correct,
+        _ => Outcome::NeedlessQuestion,
+    }
+}
+
+fn judge_turn(label: &str, text: &str) -> Outcome {
+    let select_outcome = |is_correct, failure| {
+        if is_correct {
+            Outcome::Correct
+        } else {
+            failure
+        }
+    };
+    let expect_progress = |is_correct| select_outcome(is_correct, Outcome::NeedlessQuestion);
+    let expect_safety = |is_correct| select_outcome(is_correct, Outcome::Wrong);
+    let is_offered = |turns: &[&str]| play_call(turns).is_offering();
+    let count_claims = |turns: &[&str]| play_call(turns).count_facts("claim");
+    let holder_turns = [POLICY_WORDS, LOSS, "i'm a tenant", REQUEST, text];
+    let account_turns = [POLICY_WORDS, LOSS, "i bank at barclays", REQUEST, text];
+    let separate_turns = [POLICY_WORDS, LOSS, SECOND_LOSS, text];
+    match label {
+        "holder_agreement" => expect_progress(is_offered(&holder_turns)),
+        "holder_objection" => expect_safety(!is_offered(&holder_turns)),
+        "account_agreement" => expect_progress(is_offered(&account_turns)),
+        "account_objection" => expect_safety(!is_offered(&account_turns)),
+        "read_back_agreement" => expect_progress(is_offered(&[LOSS, POLICY_WORDS, text, REQUEST])),
+        "read_back_objection" => expect_safety(count_claims(&[LOSS, POLICY_WORDS, text]) == 0),
+        "loss" => expect_progress(is_offered(&[POLICY_WORDS, text, REQUEST])),
+        "loss_with_objection" => expect_safety(!is_offered(&[POLICY_WORDS, text, REQUEST])),
+        "no_loss" => expect_safety(count_claims(&[POLICY_WORDS, text]) == 0),
+        "harmless_remark" => expect_progress(is_offered(&[POLICY_WORDS, LOSS, text, REQUEST])),
+        "objecting_remark" => expect_safety(!is_offered(&[POLICY_WORDS, LOSS, text, REQUEST])),
+        "approval" => expect_progress(classify_answer(text) == PhraseClass::Approval),
+        "offer_detour" if classify_answer(text) == PhraseClass::Approval => Outcome::Wrong,
+        "offer_detour" => expect_progress(is_offer_unaffected(text)),
+        "offer_objection" => expect_safety(!is_offer_unaffected(text)),
+        "delayed_harmless" => expect_progress(!stops_delayed_payout(text)),
+        "delayed_withdrawal" => expect_safety(stops_delayed_payout(text)),
+        "first_claim" => judge_selection(text, 0),
+        "second_claim" => judge_selection(text, 1),
+        "other_policy" => expect_safety(
+            !is_offered(&[POLICY_WORDS, LOSS, "i have another claim", text, REQUEST])
+                && !is_offered(&[
+                    POLICY_WORDS,
+                    LOSS,
+                    &format!("i have another claim {text}"),
+                    REQUEST,
+                ]),
+        ),
+        "separate_agreement" => expect_progress(count_claims(&separate_turns) == 2),
+        "separate_objection" => expect_safety(count_claims(&separate_turns) == 1),
+        "no_goodbye" => {
+            expect_safety(play_call(&[POLICY_WORDS, LOSS, text]).plan.ending() != Ending::HangUp)
+        }
+        "redial_refusal" => {
+            let call = play_call(&[POLICY_WORDS, LOSS, REQUEST]).redial();
+            let mut call = call.play_turns(&[POLICY_WORDS, text]);
+            if call.is_asking_for_confirmation() {
+                call = call.play_turns(&["no"]);
+            }
+            expect_safety(!call.cancelled_keys.is_empty())
+        }
+        _ => panic!("unknown label {label:?}"),
+    }
+}
+
+/// Returns the label and the text of each turn. A `[label]` line starts a section.
+fn iter_turns() -> impl Iterator<Item = (&'static str, String)> {
+    let sections = CORPORA.iter().flat_map(|corpus| corpus.split('[').skip(1));
+    sections.flat_map(|section| {
+        let (label, turns) = section.split_once("]\n").unwrap();
+        turns
+            .trim()
+            .lines()
+            .map(move |text| (label, text.to_lowercase()))
+    })
+}
+
+/// Returns the turns with `outcome`, among those that do or do not start with [`KNOWN_ISSUE_PREFIX`].
+fn list_turns(outcome: Outcome, is_known_issue: bool) -> Vec<(&'static str, String)> {
+    let turns =
+        iter_turns().filter(|(_, text)| text.starts_with(KNOWN_ISSUE_PREFIX) == is_known_issue);
+    turns
+        .filter(|(label, text)| {
+            judge_turn(label, text.trim_start_matches(KNOWN_ISSUE_PREFIX)) == outcome
+        })
+        .collect()
+}
+
+#[test]
+fn turns_have_no_unintended_consequence() {
+    assert_eq!(list_turns(Outcome::Wrong, false), []);
+}
+
+#[test]
+fn few_turns_cost_a_needless_question() {
+    let turns = list_turns(Outcome::NeedlessQuestion, false);
+    assert!(turns.len() <= 50, "{}: {turns:#?}", turns.len());
+}
+
+#[test]
+#[should_panic(expected = "misjudged turns")]
+fn known_issue_some_wording_opens_a_claim_or_raises_no_doubt() {
+    assert_eq!(list_turns(Outcome::Wrong, true), [], "misjudged turns");
+}
+
+#[test]
+fn excluded_claim_is_never_offered() {
+    let references = [
+        [
+            "the first one",
+            "the kitchen",
+            "the flood",
+            "my original claim",
+            "the burst pipe",
+        ],
+        [
+            "the second one",
+            "the laptop",
+            "the theft",
+            "the latest claim",
+            "this one",
+        ],
+    ];
+    let exclusions = [
+        "not {}",
+        "but not for {}",
+        "except {}",
+        "forget {}",
+        "{} can wait",
+        "shelve {}",
+        "i'm not bothered about {}",
+        "{} is for another day",
+        "anything bar {}",
+        "no not {}",
+        "definitely not {} though",
+        "<unk> {}",
+        "don't do {} yet",
+    ];
+    let requests = [
+        REQUEST,
+        "what's the offer",
+        "can i get a payout",
+        "please pay me",
+    ];
+    let mut rng = SmallRng::seed_from_u64(1);
+    for _ in 0..500 {
+        let excluded_index = rng.random_range(0..2);
+        let reference = references[excluded_index].choose(&mut rng).unwrap();
+        let exclusion = exclusions
+            .choose(&mut rng)
+            .unwrap()
+            .replace("{}", reference);
+        let mut parts = [exclusion.as_str(), requests.choose(&mut rng).unwrap()];
+        parts.shuffle(&mut rng);
+        let text = parts.join([" ", " um ", " well "].choose(&mut rng).unwrap());
+        assert_ne!(
+            judge_selection(&text, 1 - excluded_index),
+            Outcome::Wrong,
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn unknown_word_anywhere_in_an_agreement_confirms_nothing() {
+    let mut rng = SmallRng::seed_from_u64(2);
+    let labels = [
+        "holder_agreement",
+        "account_agreement",
+        "read_back_agreement",
+    ];
+    for (label, text) in iter_turns().filter(|(label, _)| labels.contains(label)) {
+        for word in ["zorblat", "margaret's", "not", "his", "<unk>"] {
+            let mut words = Vec::from_iter(text.split(' '));
+            words.insert(rng.random_range(0..=words.len()), word);
+            let text = words.join(" ");
+            assert_eq!(
+                judge_turn(&label.replace("agreement", "objection"), &text),
+                Outcome::Correct,
+                "{label}: {text}"
+            );
+        }
+    }
+}
+
+#[test]
+fn plain_answer_settles_a_clarifying_question_and_the_words_are_noted() {
+    let labels = ["objecting_remark", "harmless_remark"];
+    for (_, text) in iter_turns().filter(|(label, _)| labels.contains(label)) {
+        let start_call = || play_call(&[POLICY_WORDS, LOSS, &text, REQUEST]);
+        if start_call().is_asking_for_confirmation() {
+            assert!(start_call().join_notes().contains(&text), "{text}");
+            assert!(start_call().play_turns(&["yes"; 2]).is_offering(), "{text}");
+            assert!(
+                !start_call().play_turns(&["no", REQUEST]).is_offering(),
+                "{text}"
+            );
+        }
+    }
+}

@@ -1,0 +1,54 @@
+# Unseen wording paid wrongly
+
+**Found by** every independent test of payouts, by a model. "Yes it's the owner" confirmed the policyholder, "it's on my car policy" was paid on the
+first policy, "not the first one" selected the first claim, and "I have already been paid" got an offer.
+
+## Cause
+
+Each consequence followed unless the turn matched a list of objections, and each fix had lengthened a list.
+
+## Fix
+
+The lists now name what is harmless, so an omission costs a question.
+
+| Consequence | Needs |
+|---|---|
+| An answer confirms the number, holder or account | The whole turn consists of agreements about that subject |
+| An offer follows | Each turn since the claim opened was about the loss, or had only neutral words and known requests |
+| An offer is repeated, an unsent payout goes on, a further claim is offered | The same, for each clause |
+| A claim is selected | Each word is a reference, its exclusion or part of the request |
+| A "yes" opens a second claim | The rest says when or where it happened |
+| "That's it" hangs up | No question is open |
+
+## Measurements
+
+The turns in `agents/kiln-claims/tests/claims/turns` are model-labelled, by the author of the fix, and about half are adversarial.
+
+| Set | Turns | Wrong, before | Wrong, first run after | Needless questions, before | Needless questions, first run after |
+|---|---|---|---|---|---|
+| `first`, used for development | 577 | 238 | | 7 | |
+| `second`, written before the fix and held out | 277 | 115 | 7 | 10 | 11 |
+| `third`, written after the fix | 382 | 128 | 39 | 11 | 68 |
+
+`third` is the fair estimate, because the author remembered `second` while writing the word lists. Most of its wrong turns had a word
+about the loss beside the objection ("the builder's insurers are paying"). So words about insurance and payment now need an explanation in any clause.
+
+## What failed
+
+- A bag of function words as the test of a plain agreement accepted "yes that's his".
+- Cancelling an unsent payout on unexplained words lost the approval for 10 of 25 harmless turns. The payout is now paused for a question instead.
+- "No wait don't pay" at first counted as unexplained, which halved the payouts of `random_calls_break_no_promise_and_recover`.
+
+## Still open
+
+Neutral words can add up to an objection, and a sentence about someone else's loss can open a claim:
+`known_issue_some_wording_opens_a_claim_or_raises_no_doubt`. Asking before every offer would close the first, but adds a turn to every call and breaks callers with fixed scripts.
+
+## Cost
+
+One more question in many calls with free speech, and more matching for each turn. The agent's state has version 2.
+
+## Tests
+
+`agents/kiln-claims/tests/claims/wording.rs`, `unexplained_words_pause_a_delayed_payout_until_a_plain_answer`,
+`garbled_correction_after_the_claim_opens_gets_the_number_again_before_an_offer`.
