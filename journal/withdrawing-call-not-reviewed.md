@@ -6,7 +6,9 @@
 |---|---|---|
 | Began before the approving call, and overlapped it | "Later" was the order of call ids, which is that of their starts | A call is earlier only if it had ended |
 | Was on a controller whose clock was 120 s behind | An id has its controller's clock | The archive's clock must agree: its manifest is not newer than the request's sequence entry |
-| Came from another telephone, and opened another claim or named another policy | Calls with another claim were skipped, and the index had only a label's last value | Every call on the policy counts, and the index has every value |
+| Came from another telephone, and opened another claim or named another policy | Calls with another claim were skipped, and the index had only a label's last value | Such a call counts if it has a refusal or a transfer, or is in progress. The index has every value |
+
+**Failed attempt.** Counting every call on the policy stopped each payout of a policy with several claims, as in the released data's tests.
 
 **Cost.** More calls need a review, and the search reads two more hours of the archive. A call whose id is over two hours lower is still missed. The index is rebuilt once.
 

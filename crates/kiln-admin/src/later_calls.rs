@@ -11,6 +11,8 @@ use kiln_archive::{CallSummary, Manifest};
 use kiln_consent::sequence::Obstacle;
 use kiln_log::{CallLog, LiveCalls};
 use kiln_protocol::CallId;
+use kiln_protocol::dialogue::ActionStatus;
+use kiln_protocol::record::CloseReason;
 use kiln_protocol::record::record::Kind;
 
 use crate::detail::{ActionDetail, ActionState, EvidenceVerdict, decode_records, list_actions};
@@ -117,12 +119,41 @@ impl Admin {
             &[Term::Label(POLICY_LABEL, LabelValue(policy))],
             snapshot,
         )?;
-        call_ids.extend(
-            calls
-                .into_iter()
-                .filter(|call_id| logs.iter().all(|log| log.call_id != *call_id)),
-        );
+        for call_id in calls {
+            if logs.iter().all(|log| log.call_id != call_id) {
+                let result = self.concerns_only_another_subject(call_id, action);
+                if Error::collect_damage(result, &mut Vec::new())? != Some(true) {
+                    call_ids.insert(call_id);
+                }
+            }
+        }
         Ok(call_ids)
+    }
+
+    /// Returns whether an archived call never had one of the action's labels, such as its claim, but
+    /// another value for it, and has no refusal or transfer, which might have been meant for `action`.
+    fn concerns_only_another_subject(
+        &self,
+        call_id: CallId,
+        action: &ActionDetail,
+    ) -> Result<bool, Error> {
+        let Some(manifest) = self.reader.archive().read_manifest(call_id)? else {
+            return Ok(false);
+        };
+        let summary = CallSummary::from_records(&manifest.records);
+        let has_other_subject = action.labels.iter().any(|(key, value)| {
+            summary.labels.contains_key(key)
+                && !list_terms(&summary, false)
+                    .any(|term| term == Term::Label(key, LabelValue(value)))
+        });
+        let may_object =
+            (decode_records(&manifest.records)?.iter()).any(|record| match &record.kind {
+                Some(Kind::StepCommitted(step)) => !step.plan.withdrawn_keys.is_empty(),
+                Some(Kind::ActionFinished(result)) => result.status() == ActionStatus::Refused,
+                Some(Kind::LineClosed(closed)) => closed.reason() == CloseReason::Transferred,
+                _ => false,
+            });
+        Ok(has_other_subject && !may_object)
     }
 
     /// Returns the other calls that have all `terms` and may have ended after the action's request.

@@ -4,9 +4,13 @@ use std::collections::BTreeMap;
 
 use jiff::Timestamp;
 use kiln_archive::{Marker, Verification, build_manifest_path};
+use kiln_consent::sequence::is_same_action;
 use kiln_log::LiveCalls;
+use kiln_protocol::CallId;
+use kiln_protocol::sequence::{Entry, EntryKind};
 use serde::Serialize;
 
+use crate::detail::{decode_records, list_actions};
 use crate::{Admin, Error, to_unix_ms};
 
 const CALLS_PER_BATCH: usize = 16;
@@ -57,6 +61,7 @@ impl Admin {
             self.verify_unmarked_calls(&mut verification)?;
         }
         self.verify_live_calls(&live, &mut verification)?;
+        self.verify_releases(since.map_or(0, to_unix_ms), &mut verification)?;
         Ok(ArchiveReport {
             object_count: verification.object_count,
             problems: verification.problems,
@@ -81,6 +86,45 @@ impl Admin {
             }
         }
         Ok(())
+    }
+
+    /// Nothing in a sequence refers to its last entry, so each logged release is looked up in it.
+    fn verify_releases(
+        &self,
+        since_unix_ms: u64,
+        verification: &mut Verification,
+    ) -> Result<(), Error> {
+        let archive = self.reader.archive();
+        let call_ids = archive.list_calls(since_unix_ms..=u64::MAX)?;
+        for result in archive.map_concurrently(&call_ids, |&id| self.list_lost_releases(id)) {
+            // A damaged object is already reported.
+            for id in Error::collect_damage(result, &mut Vec::new())?.unwrap_or_default() {
+                let problem =
+                    "its release is missing, so only the claims system stops a second payment";
+                verification
+                    .problems
+                    .insert(format!("sequences (action {id})"), problem.to_owned());
+            }
+        }
+        Ok(())
+    }
+
+    fn list_lost_releases(&self, call_id: CallId) -> Result<Vec<String>, Error> {
+        let archive = self.reader.archive();
+        let records = decode_records(&archive.read_manifest(call_id)?.unwrap_or_default().records)?;
+        let mut action_ids = Vec::new();
+        for action in list_actions(call_id, &records) {
+            let is_release = |entry: &Entry| {
+                entry.kind() == EntryKind::Release && is_same_action(entry, &action.release.entry)
+            };
+            if action.is_sent
+                && !action.needs_external_deduplication()
+                && !(archive.read_sequence(&action.release.business_key)?.iter()).any(is_release)
+            {
+                action_ids.push(action.id);
+            }
+        }
+        Ok(action_ids)
     }
 
     /// The replicas have deleted their copies of a live call's archived frames.

@@ -26,6 +26,21 @@ const QUANTITY_KEYWORDS: &str = "about around roughly at since until cost worth 
 const LINKING_WORDS: &str = "number no is s it its was the my our your a me us on back that this be \
     should would will i think believe m have got reads starts with so and well yes yeah okay ok \
     right sure sorry actually again hello hi please um uh er erm oh";
+/// The name of each digit, and the words that a recognizer may write for it.
+const DIGIT_HOMOPHONES: [&str; 10] = [
+    "zero oh owe",
+    "one won",
+    "two to too",
+    "three tree free",
+    "four for fore",
+    "five hive",
+    "six sex sick",
+    "seven heaven",
+    "eight ate hate",
+    "nine nein",
+];
+/// A shorter run, such as "to four", is ordinary speech.
+const MIN_HOMOPHONE_RUN: usize = 3;
 /// A payment keyword or a hint applies to a number within this many words of it.
 const KEYWORD_DISTANCE: usize = 12;
 /// Digits that at most this many other words separate are one number.
@@ -164,9 +179,34 @@ pub(super) fn find_key_topic(key: &str, parent: Topic) -> Topic {
     }
 }
 
+fn get_nearby_words<'a>(words: &'a [String], range: &Range<usize>) -> &'a [String] {
+    let end = words.len().min(range.end + KEYWORD_DISTANCE);
+    &words[range.start.saturating_sub(KEYWORD_DISTANCE)..end]
+}
+
+/// Near a payment keyword, reads each run of digits and their homophones as digits.
+fn replace_homophones(words: &[String]) -> Vec<String> {
+    let find_digit = |word: &String| {
+        DIGIT_HOMOPHONES
+            .iter()
+            .position(|list| is_listed(list, word))
+    };
+    let is_digit = |word: &String| find_digit(word).is_some() || word.parse::<u64>().is_ok();
+    let mut replaced = Vec::new();
+    for run in words.chunk_by(|left, right| is_digit(left) && is_digit(right)) {
+        let nearby = get_nearby_words(words, &(replaced.len()..replaced.len() + run.len()));
+        let is_number = run.len() >= MIN_HOMOPHONE_RUN && has_keyword(PAYMENT_KEYWORDS, nearby);
+        replaced.extend(run.iter().map(|word| match find_digit(word) {
+            Some(digit) if is_number => DIGIT_HOMOPHONES[digit].split(' ').take(1).collect(),
+            _ => word.clone(),
+        }));
+    }
+    replaced
+}
+
 pub(super) fn find_numbers(words: &[String]) -> Vec<Number> {
     let mut numbers = Vec::<Number>::new();
-    for run in find_digit_runs(words) {
+    for run in find_digit_runs(&replace_homophones(words)) {
         let is_continued = |previous: &mut Number| {
             let separator = &words[previous.words.end..run.range.start];
             separator.len() <= MAX_SEPARATOR_WORDS && find_topic(separator) < Topic::Public
@@ -181,8 +221,7 @@ pub(super) fn find_numbers(words: &[String]) -> Vec<Number> {
         numbers.push(number);
     }
     for number in &mut numbers {
-        let end = words.len().min(number.words.end + KEYWORD_DISTANCE);
-        let nearby = &words[number.words.start.saturating_sub(KEYWORD_DISTANCE)..end];
+        let nearby = get_nearby_words(words, &number.words);
         if has_keyword(PAYMENT_KEYWORDS, nearby) {
             number.topic = Topic::Payment;
         } else if has_keyword(HINT_KEYWORDS, nearby) {

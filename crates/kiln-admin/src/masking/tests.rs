@@ -201,11 +201,14 @@ fn known_issue_card_digits_that_verify_as_a_policy_are_masked() {
 }
 
 #[test]
-#[should_panic(expected = "misrecognized digits are readable")]
-fn known_issue_digits_that_are_recognized_as_other_words_are_masked() {
+fn digits_that_are_recognized_as_other_words_are_masked() {
     let masked = mask_dialogue("the security code is won too ate");
     assert!(
         !masked.contains("won too ate"),
         "misrecognized digits are readable"
+    );
+    assert!(!mask_dialogue("my pin is four to nine for").contains("nine"));
+    assert!(
+        mask_dialogue("pay it to my account for two windows").contains("to my account for two")
     );
 }

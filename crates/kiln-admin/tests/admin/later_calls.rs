@@ -218,8 +218,9 @@ fn call_on_the_policy_is_found_and_reviewed_whatever_its_last_labels() {
         ])
         .set_labels(&[("policy", "p-1")])
         .set_labels(&[("policy", "P2"), ("claim", "C3"), ("card", "none")]);
-    other.finish_call(&fixture, ActionStatus::Withdrawn);
-    assert_not_executed(&admin, &id, &other.id.to_string());
+    other.finish_call(&fixture, ActionStatus::Refused);
+    (ConsentCall::new(3, 20, 900).set_policy("P1")).finish_call(&fixture, ActionStatus::Succeeded);
+    assert_not_executed(&admin, &id, &format!("calls {};", other.id));
     let search_label = |key: &str, value: &str| {
         let labels = vec![(key.to_owned(), value.to_owned())];
         search_ids(

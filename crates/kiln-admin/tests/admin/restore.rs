@@ -188,12 +188,15 @@ fn known_issue_access_log_survives_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "`verify` does not name the lost entry")]
-fn known_issue_loss_of_a_calls_last_sequence_entry_is_detected() {
+fn loss_of_a_calls_last_sequence_entry_is_detected() {
     let (fixture, admin) = create_admin(&[]);
     let mut call = crate::consent_call::ConsentCall::new(1, 30, 900).say_turns(&["yes"]);
     call.finish_call(&fixture, ActionStatus::Succeeded);
     call.append_entries(&fixture, &[kiln_protocol::sequence::EntryKind::Release]);
+    assert_eq!(
+        admin.verify_archive(None, false).unwrap().problems,
+        [].into()
+    );
     let paths = list_files(&fixture.root.path().join("archive/sequences"));
     fs::remove_file(paths.iter().max().unwrap()).unwrap();
     let problems = admin.verify_archive(None, false).unwrap().problems;
