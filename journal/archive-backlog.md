@@ -47,7 +47,7 @@ the extents. A closed call's list of extents is therefore now evicted too. That 
 
 ## Limits
 A restart replays the whole backlog before it serves: 2 s for 800 MB. All records are in memory until the first
-eviction after it. Reading a backlog from a cold disk has not been timed.
+eviction after it. Reading a backlog from a cold disk has not been timed. See `known_issue_restart_in_an_outage_needs_no_more_memory`.
 
 ## The drain and the remaining growth
 A later full run refused 3.4% of calls, reached 792 MB and stuttered in its drain. These runs had eight cores, one run a row.

@@ -237,3 +237,16 @@ fn call_that_exceeds_the_message_limit_is_recovered_during_an_outage() {
     let [recovered, expected] = [0, 1].map(|slot| cluster.get_replica(slot).get_log_head(call_id));
     assert_eq!(recovered, expected);
 }
+
+#[test]
+#[should_panic(expected = "the replay keeps the backlog's records in memory")]
+fn known_issue_restart_in_an_outage_needs_no_more_memory() {
+    let (mut cluster, ..) = build_backlog();
+    let record_count = cluster.get_replica(0).count_resident_records();
+    cluster.kill_node(0, false);
+    cluster.start_node(0);
+    assert!(
+        cluster.get_replica(0).count_resident_records() <= record_count,
+        "the replay keeps the backlog's records in memory"
+    );
+}

@@ -171,3 +171,12 @@ fn known_issue_admitted_calls_continue_once_the_journals_are_full() {
         "the call has stalled"
     );
 }
+
+#[test]
+#[should_panic(expected = "acknowledgements are late")]
+fn known_issue_admitted_calls_are_not_slowed_by_saturated_disks() {
+    let mut cluster = Cluster::start_with_disks(2, kiln_store::MemoryDisk::default);
+    let (owner, _) = cluster.start_call(0);
+    let max_pending_count = stream_on_limited_disks(&mut cluster, owner, 13_000);
+    assert!(max_pending_count < 25, "acknowledgements are late");
+}

@@ -1,0 +1,29 @@
+# A saturated disk dropped admitted calls, and a drain slowed them
+
+**Found by** the project's benchmarks at 40,000 and 2,000 calls. These runs have 1,000 calls on four cores, one run a row. A preloaded library
+put the three replicas' journal I/O and pack writes through one queue. The journals need about 39 MB/s, and the archive 12.
+
+**Cause.** Admission cannot help once a disk becomes slower than the admitted calls need. And a backlog was uploaded at four to eight times the
+usual rate whatever that cost; the rule that slowed it had been removed with its test.
+
+**Fix.** While a quorum falls behind, writers omit the agent's audio. A drain slows to 1.25 times the calls' rate while it delays syncs or
+loads the event loop. The writer's limit on a strained group's growth is back too, with its test.
+
+| Limit | Code | Dropped | p90 ms | Worst window, ms | Refused |
+|---|---|---|---|---|---|
+| 32 MB/s after admission, for 68 s | Before | 569 | Over 10% unanswered | | 1,342 |
+| | After | 0 | 2,675 | 3,017 | 345 |
+| 100 MB/s, after a 35 s archive outage | Before | 0 | 646 | 686 | 39 |
+| | After | 0 | 638 | 668 | 24 |
+
+An earlier run of the second row also dropped none, but was invalid, because its logs could not be read back through the limit.
+`log-faults` at 70 MB/s dropped none. `starved-logs` with a `cpu_share` of 0.2 dropped none before or after, at a p90 of 635 ms.
+
+**Open.** In the second row replies are still slow, probably because uploads to the same disk resume whenever the journal catches up.
+Nothing was measured at 40,000 calls.
+
+**Cost.** Recordings lack the agent's channel until a minute after the saturation. A loaded replica's backlog shrinks more slowly.
+
+**Tests.** `saturated_disks_keep_their_bandwidth_for_the_entries`, `backlog_is_uploaded_more_slowly_while_it_delays_syncs`,
+`backlog_uses_spare_cpu_and_does_not_lower_the_call_limit`, `group_near_saturation_admits_calls_only_at_their_replacement_rate`,
+`known_issue_admitted_calls_are_not_slowed_by_saturated_disks`.
