@@ -12,7 +12,7 @@ use kiln_protocol::{FRAME_BYTES, Timestamp};
 use rtp_types::RtpPacket;
 
 use self::hold_sound::HoldSound;
-use self::suppression::SuppressionHistory;
+use self::suppression::{MIN_PAUSE_SAMPLE_COUNT, SuppressionHistory};
 use super::events::{PressTracker, TelephoneEvent};
 use super::keypad::{KeyMethod, Keypad};
 use super::reorder::{Continuity, ReorderBuffer};
@@ -75,9 +75,10 @@ impl RtpReceiver {
         self.depacketizer.is_source_continuous && !self.depacketizer.is_silence_announced
     }
 
-    /// Logs the time before the first packet as a stall, in which the caller may be speaking.
-    pub fn assume_stall(&mut self) {
+    /// Expects packets in silence too. The time before the first one is then a stall, in which the caller may be speaking.
+    pub fn assume_continuous_source(&mut self) {
         self.depacketizer.may_stall_in_speech = true;
+        self.depacketizer.suppression.sends_silence = true;
     }
 
     /// `is_established` starts the silence timer, which otherwise starts at the first packet.
@@ -516,15 +517,14 @@ impl Depacketizer {
         });
         // A relay that renumbers its packets shows an upstream loss only in the timestamps.
         let is_jump = advance >= FRAME_BYTES as i32 && !self.has_press;
-        let starts_talkspurt = packet.marker_bit()
-            && self
-                .suppression
-                .is_pause_plausible(self.is_in_speech, self.is_source_continuous);
-        let is_unexplained_jump = is_jump
-            && (self.is_in_speech || self.is_source_continuous)
-            && !(self.is_silence_announced || starts_talkspurt);
-        if is_jump && lost_count == 0 {
-            self.suppression.record_skip(self.quiet_sample_count);
+        let starts_talkspurt = self.suppression.is_pause_plausible(self.is_in_speech)
+            && (packet.marker_bit() || !(self.is_in_speech || self.is_source_continuous));
+        let is_unexplained_jump = is_jump && !(self.is_silence_announced || starts_talkspurt);
+        if is_jump
+            && lost_count == 0
+            && (self.is_silence_announced || advance >= MIN_PAUSE_SAMPLE_COUNT)
+        {
+            self.suppression.record_pause(self.quiet_sample_count);
         }
         if advance >= FRAME_BYTES as i32 * 2 && lost_count == 0 {
             self.tones = ToneDetector::default();

@@ -9,8 +9,12 @@ use kiln_protocol::Timestamp;
 use rtp_types::RtpPacket;
 use rustc_hash::FxBuildHasher;
 
-/// How long later packets wait for a missing one.
+use super::{COMFORT_NOISE, PCMA, PCMU};
+use crate::timeline::SAMPLE_DURATION;
+
+/// How long later packets wait for a missing one. A packet that comes too late raises it, up to the maximum.
 const REORDER_TIMEOUT: Duration = Duration::from_millis(40);
+const MAX_REORDER_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_BUFFERED_COUNT: usize = 16;
 /// The limits of RFC 3550, appendix A.1. A packet beyond them may start a new sequence.
 const MAX_DROPOUT: i16 = 3000;
@@ -41,6 +45,9 @@ pub(super) struct ReorderBuffer {
     /// A packet has been delivered.
     pub has_started: bool,
     ssrc: Option<u32>,
+    timeout: Duration,
+    /// The current sequence has had audio or comfort noise, so it is no recording of a key press.
+    has_audio: bool,
     previous_source: Option<(u32, Timestamp)>,
     next_sequence: u16,
     /// When the last packet of the current sequence arrived.
@@ -61,6 +68,8 @@ impl Default for ReorderBuffer {
         Self {
             has_started: false,
             ssrc: None,
+            timeout: REORDER_TIMEOUT,
+            has_audio: false,
             previous_source: None,
             next_sequence: 0,
             accepted_at: Timestamp::ZERO,
@@ -120,11 +129,17 @@ impl ReorderBuffer {
                 }
             }
             _ => {
-                // A sender that plays recorded packets repeats their numbers after a pause.
-                let may_start_replay =
-                    packet.marker_bit() && now - self.accepted_at > REORDER_TIMEOUT;
+                // A sender that plays recorded presses repeats their numbers after a pause.
+                let may_start_replay = !self.has_audio
+                    && packet.marker_bit()
+                    && now - self.accepted_at > REORDER_TIMEOUT;
                 if may_start_replay || !self.is_stale(packet) {
                     self.probation = Some(copy_packet());
+                } else if self.fingerprints[get_slot(sequence)].is_none() {
+                    let delay =
+                        SAMPLE_DURATION * self.last_timestamp.wrapping_sub(packet.timestamp());
+                    self.timeout =
+                        (delay + REORDER_TIMEOUT).clamp(self.timeout, MAX_REORDER_TIMEOUT);
                 }
                 return;
             }
@@ -160,7 +175,7 @@ impl ReorderBuffer {
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         self.buffered
             .iter()
-            .map(|packet| packet.received_at + REORDER_TIMEOUT)
+            .map(|packet| packet.received_at + self.timeout)
             .min()
     }
 
@@ -224,6 +239,8 @@ impl ReorderBuffer {
         if !std::mem::replace(&mut self.has_started, true) {
             continuity = Continuity::Starts;
         }
+        self.has_audio &= continuity != Continuity::Restarts;
+        self.has_audio |= matches!(packet.payload_type(), PCMU | PCMA | COMFORT_NOISE);
         let skipped_count = match continuity {
             Continuity::Follows { lost_count } => lost_count.min(MAX_MISORDER as u16),
             Continuity::Starts | Continuity::Restarts => MAX_MISORDER as u16,

@@ -111,7 +111,7 @@ impl RtpSession {
             rng,
         };
         if parameters.is_adopted && parameters.is_source_continuous {
-            session.receiver.assume_stall();
+            session.receiver.assume_continuous_source();
         }
         session.reconfigure(now, parameters);
         session

@@ -934,7 +934,7 @@ fn stall_in_speech_is_a_loss_after_a_move() {
     let mut line = start_continuous_speech();
     assert!(line.receiver.is_silence_sent());
     line.receiver = RtpReceiver::new(true);
-    line.receiver.assume_stall();
+    line.receiver.assume_continuous_source();
     line.receiver.configure(line.now, [None, None], true);
     line.advance_ms(8000);
     assert!(
@@ -983,14 +983,16 @@ fn retransmitted_info_does_not_repeat_the_key_of_an_event() {
 }
 
 /// Sends a frame for each `s` (speech) and `q` (quiet) of `pattern`, with consecutive sequence numbers.
-/// A `-` skips 15 frames and sets the marker bit. Returns whether the last skip was logged as a loss.
-fn is_marked_jump_lost(pattern: &str) -> bool {
-    let (mut line, mut sequence, mut timestamp) = (Line::new(), 0, 0);
+/// `-` skips 300 ms and `=` 2 s, with the marker bit, and `_` 300 ms without it.
+/// Returns whether the last skip was logged as a loss.
+fn is_last_jump_lost(pattern: &str) -> bool {
+    let (mut line, mut sequence, mut timestamp) = (Line::new(), 0, 0u32);
     for symbol in pattern.chars() {
-        if symbol == '-' {
+        if "-=_".contains(symbol) {
+            let duration_ms: u32 = if symbol == '=' { 2000 } else { 300 };
             line.take_frames();
-            line.advance_ms(300);
-            (line.has_marker, timestamp) = (true, timestamp + 2400);
+            line.advance_ms(duration_ms.into());
+            (line.has_marker, timestamp) = (symbol != '_', timestamp + 8 * duration_ms);
             continue;
         }
         let sample = if symbol == 's' { b'0' } else { 0xFE };
@@ -1007,12 +1009,54 @@ fn marker_bit_excuses_a_jump_only_where_the_source_suppresses_silence() {
     for (pattern, expected) in [
         (format!("{second}ss-ss"), true),
         (format!("{second}-qq"), true),
-        (format!("ss{hangover}-ss-ss"), true),
-        (format!("{second}-{long_silence}-qq"), true),
+        (format!("ss{hangover}=ss-ss"), true),
+        (format!("{second}={long_silence}-qq"), true),
         (format!("ss{hangover}-ss{hangover}-ss"), false),
-        (format!("ss{second}-ss{second}-ss"), false),
+        (format!("ss{second}=ss{second}-ss"), false),
         (format!("{hangover}-ss-ss-ss"), false),
     ] {
-        assert_eq!(is_marked_jump_lost(&pattern), expected, "{pattern}");
+        assert_eq!(is_last_jump_lost(&pattern), expected, "{pattern}");
     }
+}
+
+#[test]
+fn short_loss_does_not_make_the_next_one_count_as_silence() {
+    for pattern in ["_qq_ss", "-qq-ss", "ss-ss-ss", "ssqqqq=ss-ss-ss"] {
+        assert!(is_last_jump_lost(&("q".repeat(60) + pattern)), "{pattern}");
+    }
+}
+
+#[test]
+fn delayed_duplicates_of_a_press_are_one_key() {
+    let mut line = Line::new();
+    line.send_audio(0, 0, 'a');
+    line.send_press(b'4', 1, 160);
+    line.send_press(b'4', 1, 160);
+    assert_eq!(line.take_keys(), "4");
+}
+
+/// Sends 50 packets, of which every tenth is 120 ms late.
+fn send_late_packets() -> String {
+    let (mut line, mut sequences) = (Line::new(), Vec::from_iter(0..50));
+    sequences
+        .chunks_mut(10)
+        .for_each(|chunk| chunk[1..8].rotate_left(1));
+    for sequence in sequences {
+        line.send_audio(sequence, sequence.into(), 'a');
+    }
+    line.take_summary()
+}
+
+#[test]
+fn reorder_timeout_grows_after_a_late_packet() {
+    assert_eq!(send_late_packets()[10..], "a".repeat(40));
+}
+
+#[test]
+#[should_panic(expected = "the first late packet was discarded")]
+fn known_issue_first_packet_that_misses_the_reorder_timeout_is_a_gap() {
+    assert!(
+        !send_late_packets().contains('_'),
+        "the first late packet was discarded"
+    );
 }
