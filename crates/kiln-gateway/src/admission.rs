@@ -2,23 +2,31 @@
 
 use std::time::Duration;
 
-use kiln_liveness::{CpuLimit, CpuPlan, Load};
+use kiln_liveness::{CpuLimit, CpuPlan, Load, LoopSample, MachineSample};
 use kiln_protocol::Timestamp;
 
 use crate::Settings;
 
 /// A single pass of 40 ms is heard as stutter.
 const CPU_PLAN: CpuPlan = CpuPlan {
+    run_share: 0.7,
     pass_duration: Duration::from_millis(5),
-    core_utilization: 0.8,
+    core_utilization: 0.7,
     // The refusals that start once the gateway is full.
     reserved_core_count: 0.015,
 };
 /// A measured limit appears at a load of 0.5. By this load, equally busy gateways all have one.
 const MIN_MEASURED_LOAD: f64 = 0.6;
+/// A gateway that has recently been half busy lets only this share of its calls ring. It cannot
+/// refuse them later, and their load would appear all at once.
+const MAX_RINGING_SHARE: f64 = 0.05;
+/// That and a busy loop refuse nothing below this number of calls.
+const MIN_LOADED_CALL_COUNT: usize = 100;
 
 pub(crate) struct Admission {
     pub cpu: CpuLimit,
+    /// The calls that had media at the last sample.
+    active_call_count: usize,
     configured_limit: u32,
     max_calls_per_second: u32,
     rate_window_start: Timestamp,
@@ -29,11 +37,31 @@ impl Admission {
     pub fn new(settings: &Settings) -> Self {
         Self {
             cpu: CpuLimit::new(CPU_PLAN),
+            active_call_count: 0,
             configured_limit: settings.max_calls as u32,
             max_calls_per_second: settings.max_calls_per_second,
             rate_window_start: Timestamp::ZERO,
             rate_window_call_count: 0,
         }
+    }
+
+    /// Records an interval in which `call_count` calls had media.
+    pub fn record_sample(
+        &mut self,
+        call_count: usize,
+        event_loop: LoopSample,
+        machine: Option<MachineSample>,
+    ) {
+        self.active_call_count = call_count;
+        self.cpu.record_sample(call_count, event_loop, machine);
+    }
+
+    /// Returns whether another call could overload the gateway before its limit has followed.
+    pub fn is_growing_too_fast(&self, call_count: usize) -> bool {
+        let has_many_ringing =
+            call_count as f64 > self.active_call_count as f64 * (1.0 + MAX_RINGING_SHARE);
+        call_count >= MIN_LOADED_CALL_COUNT
+            && (self.cpu.is_last_sample_busy() || has_many_ringing && !self.cpu.has_been_quiet())
     }
 
     pub fn compute_load(&self, call_count: usize) -> Load {
@@ -76,8 +104,6 @@ impl Admission {
 
 #[cfg(test)]
 mod tests {
-    use kiln_liveness::{LoopSample, MachineSample};
-
     use super::*;
 
     fn build_loop_sample(utilization: f64) -> LoopSample {
@@ -99,7 +125,7 @@ mod tests {
                 .compute_headroom()
                 .min(20) as usize;
         }
-        assert!((950..=975).contains(&call_count), "{call_count}");
+        assert!((690..=760).contains(&call_count), "{call_count}");
     }
 
     #[test]
@@ -109,7 +135,7 @@ mod tests {
             (1, 0.2, 500, 10_000),
             (1, 1.0, 500, 500),
             (7, 1.0, 500, 500),
-            (4, 1.0, 500, 450),
+            (4, 1.0, 500, 350),
             (12, 1.0, 50, 50),
             (1, 0.2, 500, 500),
         ] {
@@ -123,6 +149,20 @@ mod tests {
                     <= 1,
                 "expected_limit {expected_limit}"
             );
+        }
+    }
+
+    #[test]
+    fn surge_rings_only_at_a_gateway_that_has_been_quiet() {
+        let mut admission = Admission::new(&Settings::default());
+        for (utilization, call_count, expected) in [
+            (0.3, 400, false),
+            (1.0, 200, true),
+            (0.3, 205, false),
+            (0.3, 220, true),
+        ] {
+            admission.record_sample(200, build_loop_sample(utilization), None);
+            assert_eq!(admission.is_growing_too_fast(call_count), expected);
         }
     }
 

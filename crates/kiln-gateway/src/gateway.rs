@@ -276,7 +276,8 @@ impl Gateway {
             .calls
             .iter()
             .filter(|(_, call)| !matches!(call.media, Media::None));
-        (self.admission.cpu).record_sample(calls.count(), event_loop, machine);
+        self.admission
+            .record_sample(calls.count(), event_loop, machine);
     }
 
     /// Refuses new calls, and has the controllers move the others. Idempotent.
@@ -344,6 +345,7 @@ impl Gateway {
     fn has_room(&self) -> bool {
         self.drain_deadline.is_none()
             && !self.is_slow()
+            && !self.admission.is_growing_too_fast(self.calls.len())
             && self
                 .admission
                 .compute_load(self.calls.len())

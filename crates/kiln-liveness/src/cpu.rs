@@ -9,19 +9,22 @@ use crate::{
     DelayMeter, ESTIMATE_INTERVAL, LimitEstimator, MIN_NODE_LIMIT, compute_batch_utilization,
 };
 
-/// The planned share of a core that an event loop runs for.
-const MAX_RUN_SHARE: f64 = 0.9;
 /// A loop makes a pass about this often, however few its calls.
 const FIXED_PASS_DURATION: Duration = Duration::from_millis(3);
 /// The load that grows with the calls is taken to be at most this multiple of one role's.
 const ROLE_COUNT: f64 = 4.0;
 /// Like [`CpuPlan::core_utilization`], for all the roles on a node's cores together.
-const MAX_SHARED_UTILIZATION: f64 = 0.86;
+const MAX_SHARED_UTILIZATION: f64 = 0.85;
 /// The kernel gives a role at least this share of busy cores, so other programs do not stop admission.
+/// Late passes disprove that, and then only the measured idle time counts.
 const MIN_AVAILABLE_SHARE: f64 = 0.2;
+/// The nodes of one role on a machine share the minimum limits of at most this many.
+const MAX_MIN_LIMIT_COUNT: u32 = 3;
 /// Above these values of [`LoopSample::utilization`], moving calls to a loop or leaving them there harms them.
 const BUSY_UTILIZATION: f64 = 0.7;
 const SATURATED_UTILIZATION: f64 = 0.85;
+/// Below this, a loop can absorb a surge of calls.
+const QUIET_UTILIZATION: f64 = 0.5;
 
 /// An event loop's load since the previous sample.
 #[derive(Clone, Copy, Debug, Default)]
@@ -69,15 +72,18 @@ impl MachineSample {
         (self.process_core_count * f64::from(self.node_count)).min(self.count_busy_cores())
     }
 
-    fn count_available_cores(self) -> f64 {
+    fn count_available_cores(self, pass_saturation: f64) -> f64 {
+        let assumed_share = MIN_AVAILABLE_SHARE * (1.0 - pass_saturation);
         (self.count_role_cores() + self.idle_core_count)
-            .max(MIN_AVAILABLE_SHARE * f64::from(self.core_count))
+            .max(assumed_share * f64::from(self.core_count))
     }
 }
 
 /// The load at which a role's CPU is full.
 #[derive(Clone, Copy, Debug)]
 pub struct CpuPlan {
+    /// See [`LoopSample::run_share`].
+    pub run_share: f64,
     /// See [`LoopSample::pass_duration`].
     pub pass_duration: Duration,
     /// The share that the role's nodes on one machine use of the CPU time that they could get.
@@ -95,6 +101,7 @@ pub struct CpuLimit {
     passes: LimitEstimator,
     /// Thousands of nearly idle loops can fill a machine, and none of them is late until it is full.
     cores: LimitEstimator,
+    min_core_limit: u32,
     /// The load beside the role when calls were last too few to cause it, or the lowest since.
     foreign_core_count: f64,
     other_role_share: f64,
@@ -110,6 +117,7 @@ impl CpuLimit {
             thread: Default::default(),
             passes: Default::default(),
             cores: Default::default(),
+            min_core_limit: MIN_NODE_LIMIT,
             foreign_core_count: 0.0,
             other_role_share: 0.0,
             utilizations: Default::default(),
@@ -128,10 +136,10 @@ impl CpuLimit {
         let pass_saturation = event_loop.compute_pass_utilization()
             / compute_batch_utilization(self.plan.pass_duration, FIXED_PASS_DURATION);
         let core_saturation = machine.map_or(0.0, |sample| {
-            self.measure_core_saturation(call_count, event_loop, sample)
+            self.measure_core_saturation(call_count, event_loop, pass_saturation, sample)
         });
         for (estimator, saturation) in [
-            (&mut self.thread, event_loop.run_share / MAX_RUN_SHARE),
+            (&mut self.thread, event_loop.run_share / self.plan.run_share),
             (&mut self.passes, pass_saturation),
             (&mut self.cores, core_saturation),
         ] {
@@ -143,8 +151,11 @@ impl CpuLimit {
         &mut self,
         call_count: usize,
         event_loop: LoopSample,
+        pass_saturation: f64,
         sample: MachineSample,
     ) -> f64 {
+        self.min_core_limit = (MAX_MIN_LIMIT_COUNT * MIN_NODE_LIMIT)
+            .div_ceil(sample.node_count.max(MAX_MIN_LIMIT_COUNT));
         let role_count = sample.count_role_cores();
         let other_count = sample.count_busy_cores() - role_count;
         if call_count <= MIN_NODE_LIMIT as usize / 2 || other_count < self.foreign_core_count {
@@ -159,7 +170,10 @@ impl CpuLimit {
             - sample.process_core_count)
             .max(0.0)
             * f64::from(sample.node_count);
-        let available_count = sample.count_available_cores();
+        let available_count = sample
+            .count_available_cores(pass_saturation)
+            .max(reserved_count)
+            .max(f64::MIN_POSITIVE);
         let role_utilization = (role_count + reserved_count) / available_count;
         let shared_utilization =
             (role_count + other_role_count) / (available_count + other_role_count);
@@ -169,8 +183,9 @@ impl CpuLimit {
 
     /// Returns the number of calls that the node may have, or `u32::MAX` while that is far off.
     pub fn get_limit(&self) -> u32 {
-        let limit = self.passes.get_limit().min(self.cores.get_limit());
-        limit.max(MIN_NODE_LIMIT).min(self.get_thread_limit())
+        (self.passes.get_limit().max(MIN_NODE_LIMIT))
+            .min(self.cores.get_limit().max(self.min_core_limit))
+            .min(self.get_thread_limit())
     }
 
     /// Returns the share of the calls' load on this node's cores that is in other roles.
@@ -192,7 +207,17 @@ impl CpuLimit {
     /// limit, and with any number of calls, that moving calls here would not help them.
     pub fn is_loop_busy(&self) -> bool {
         let busy_samples = (self.utilizations.iter()).filter(|value| **value > BUSY_UTILIZATION);
-        self.get_loop_utilization() > BUSY_UTILIZATION || busy_samples.count() >= SAMPLE_COUNT / 4
+        self.is_last_sample_busy() || busy_samples.count() >= SAMPLE_COUNT / 4
+    }
+
+    /// Returns whether the event loop was busy in the last interval.
+    pub fn is_last_sample_busy(&self) -> bool {
+        self.get_loop_utilization() > BUSY_UTILIZATION
+    }
+
+    /// Returns whether the event loop has been at most half busy throughout the last 3 s.
+    pub fn has_been_quiet(&self) -> bool {
+        (self.utilizations.iter()).all(|value| *value <= QUIET_UTILIZATION)
     }
 
     /// Returns whether the event loop has been too busy to play audio evenly throughout the last 3 s.

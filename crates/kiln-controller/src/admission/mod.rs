@@ -36,8 +36,9 @@ const MAX_EXPECTED_RING: Duration = Duration::from_millis(4500);
 /// A ringing call is refused after this time, because the limit has fallen since it arrived.
 const RING_TIMEOUT: Duration = Duration::from_secs(5);
 const CPU_PLAN: CpuPlan = CpuPlan {
+    run_share: 0.7,
     pass_duration: Duration::from_millis(7),
-    core_utilization: 0.8,
+    core_utilization: 0.7,
     reserved_core_count: 0.0,
 };
 /// The share of a call's CPU cost that starts with its first turn, in a controller and in the other roles.

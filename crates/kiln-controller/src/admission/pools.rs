@@ -14,8 +14,10 @@ const MIN_ESTABLISHED_WINDOW_S: f64 = 10.0;
 const MAX_WINDOW_S: f64 = 60.0;
 
 /// A worker's loop does so little that a pass is nearly all waiting for a core, and a reply waits in
-/// four stages. This is a mean wait of about 5 ms.
-const MAX_LOOP_UTILIZATION: f64 = 0.35;
+/// four stages. This is a mean wait of about 4 ms.
+const MAX_LOOP_UTILIZATION: f64 = 0.275;
+/// Up to this much of it may be due to other causes than calls.
+const MAX_BASELINE_UTILIZATION: f64 = 0.2;
 
 /// One worker pool, and one controller's requests in it.
 #[derive(Clone, Copy, Default)]
@@ -47,6 +49,8 @@ struct Demand {
 pub(super) struct PoolLimits {
     demands: [Demand; Stage::ALL.len()],
     event_loops: LimitEstimator,
+    /// The workers' utilization when calls were last too few to cause it, or the lowest since.
+    baseline_utilization: f64,
 }
 
 /// Adds `request_count / call_count` to a moving `average`.
@@ -74,6 +78,7 @@ impl PoolLimits {
                 per_active_call: 0.0,
             }),
             event_loops: LimitEstimator::default(),
+            baseline_utilization: 0.0,
         }
     }
 
@@ -108,9 +113,14 @@ impl PoolLimits {
             .fold(0.0, f64::max);
         let call_count = calls.active_count / own_share;
         // Workers that have just started are late without any calls.
-        let utilization = utilization * f64::from(call_count > f64::from(MIN_NODE_LIMIT));
+        let has_few_calls = call_count <= f64::from(MIN_NODE_LIMIT);
+        if has_few_calls || utilization < self.baseline_utilization {
+            self.baseline_utilization = utilization.min(MAX_BASELINE_UTILIZATION);
+        }
+        let saturation = (utilization - self.baseline_utilization)
+            / (MAX_LOOP_UTILIZATION - self.baseline_utilization);
         self.event_loops
-            .record_sample(call_count, utilization / MAX_LOOP_UTILIZATION);
+            .record_sample(call_count, saturation * f64::from(!has_few_calls));
     }
 
     /// Returns the cluster's calls that the workers have CPU for.

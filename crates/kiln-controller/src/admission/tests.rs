@@ -236,11 +236,11 @@ fn starved_workers_or_a_starved_log_stop_admission() {
         fixture.offer_calls(40);
         match refusal {
             Refusal::Log => fixture.log_limit = 2100,
-            _ => fixture.worker_loop_capacity = 6000.0,
+            _ => fixture.worker_loop_capacity = 7500.0,
         }
         fixture.offer_calls(3);
         fixture.end_calls_above(1800);
-        fixture.assert_calls(30, 2090..=2160, refusal);
+        fixture.assert_calls(30, 2090..=2130, refusal);
     }
 }
 
@@ -257,7 +257,7 @@ fn ringing_calls_are_refused_in_time_if_the_limit_falls() {
 fn machine_that_is_rated_too_high_is_not_filled() {
     let mut fixture = Fixture::new(33_334);
     fixture.machine = Some((62_000.0, 0.0));
-    fixture.assert_calls(90, 53_000..=57_000, Refusal::Cpu);
+    fixture.assert_calls(90, 50_000..=53_000, Refusal::Cpu);
 }
 
 #[test]
@@ -271,7 +271,7 @@ fn other_programs_on_the_machine_refuse_no_call_that_fits() {
 
 #[test]
 fn load_of_idle_workers_lowers_neither_the_limit_nor_the_answer_rate() {
-    for (idle_utilization, later_utilization) in [(0.2, 0.0), (1.0, 0.0), (0.1, 0.1)] {
+    for (idle_utilization, later_utilization) in [(0.2, 0.0), (1.0, 0.0), (0.2, 0.2)] {
         let mut fixture = Fixture::new(RATED_COUNT);
         fixture.worker_baseline_utilization = idle_utilization;
         for _ in 0..60 {

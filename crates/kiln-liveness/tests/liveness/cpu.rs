@@ -4,6 +4,7 @@ use kiln_liveness::{CpuLimit, CpuPlan, LoopMeter, LoopSample, MIN_NODE_LIMIT, Ma
 use kiln_protocol::Timestamp;
 
 const PLAN: CpuPlan = CpuPlan {
+    run_share: 0.9,
     pass_duration: Duration::from_millis(10),
     core_utilization: 0.8,
     reserved_core_count: 0.0,
@@ -14,12 +15,18 @@ const CORES_PER_CALL: f64 = 0.0005;
 
 /// Offers a ramp of 30 s, and returns the calls that are admitted by its end.
 fn offer_calls(build_samples: impl Fn(f64) -> (LoopSample, Option<MachineSample>)) -> usize {
+    offer_ramp(OFFERED_CALL_COUNT / 120, build_samples)
+}
+
+fn offer_ramp(
+    calls_per_sample: usize,
+    build_samples: impl Fn(f64) -> (LoopSample, Option<MachineSample>),
+) -> usize {
     let (mut limit, mut call_count) = (CpuLimit::new(PLAN), 0_usize);
     for _ in 0..120 {
         let (event_loop, machine) = build_samples(call_count as f64);
         limit.record_sample(call_count, event_loop, machine);
-        call_count =
-            (limit.get_limit() as usize).clamp(call_count, call_count + OFFERED_CALL_COUNT / 120);
+        call_count = (limit.get_limit() as usize).clamp(call_count, call_count + calls_per_sample);
     }
     call_count
 }
@@ -50,6 +57,27 @@ fn nodes_on_a_shared_core_leave_a_fifth_of_their_cpu_time_idle() {
             "available_core_count {available_core_count}, utilization {utilization}"
         );
     }
+}
+
+#[test]
+fn late_nodes_on_a_small_share_of_a_core_keep_their_headroom() {
+    let available_core_count = 0.15;
+    let count_role_cores = |call_count| 6.0 * CORES_PER_CALL * call_count;
+    let call_count = offer_ramp(1, |call_count| {
+        let utilization = f64::min(count_role_cores(call_count) / available_core_count, 0.99);
+        let event_loop = LoopSample {
+            pass_duration: Duration::from_millis(3).div_f64(1.0 - 0.5 * utilization),
+            ..Default::default()
+        };
+        let sample = MachineSample {
+            core_count: 1,
+            idle_core_count: (1.0 - utilization) * available_core_count,
+            process_core_count: utilization * available_core_count / 6.0,
+            node_count: 6,
+        };
+        (event_loop, Some(sample))
+    });
+    assert!((32..50).contains(&call_count), "call_count {call_count}");
 }
 
 #[test]

@@ -13,6 +13,7 @@ use super::bandwidth_probe::BandwidthProbe;
 
 /// Uploads come in bursts, and a replica that falls behind spends more CPU on each call.
 const CPU_PLAN: CpuPlan = CpuPlan {
+    run_share: 0.9,
     pass_duration: Duration::from_millis(30),
     core_utilization: 0.65,
     reserved_core_count: 0.0,

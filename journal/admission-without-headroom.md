@@ -1,0 +1,24 @@
+# Admission left starved nodes too little CPU
+
+**Found by** a review of the benchmarks, by a model. Admitted calls stuttered in the starved workloads, whose CPU shares had been
+raised after failures. The bounds of the admission tests had been raised too.
+
+**Cause.** The targets were tuned for capacity: 90% of an event loop, and 80% of a role's CPU time. A role was assumed to get a fifth
+of busy cores whatever its loop showed. And six gateways on one core each kept the minimum limit of 64 calls, which alone filled it.
+
+**Fix.** Gateways and controllers plan for 70%, and workers for a shorter wait, less their wait without calls. The assumed share falls
+to zero as passes become late. Over three nodes of a role on one machine share three minimum limits. A gateway that was recently
+half busy again lets few calls ring. The controller's and the gateway's tests have the bounds of release 0.2.0 again.
+
+**Cost.** Fewer calls. These are single runs with the first CPU shares, `--calls 2000 --transport sip`, on a machine that other
+programs kept busy. "Before" is a release build and "after" a debug build, so they overstate the cost. None dropped a call or lost a frame.
+
+| Workload | Mean calls before, after | Stutter before, after |
+|---|---|---|
+| `starved-gateways`, 0.4 | 391, 234 | 0.94%, 0.09% |
+| `starved-controllers`, 0.2 | 554, 207 | 2.6%, 0% |
+
+Admission cannot help when the CPU goes after the calls are admitted. `busy-gateways` with 919 calls stuttered in 63% of the fault's turns.
+
+**Test.** `late_nodes_on_a_small_share_of_a_core_keep_their_headroom`, `calls_do_not_creep_past_the_limit_when_the_utilization_dips`,
+`surge_rings_only_at_a_gateway_that_has_been_quiet`, `machine_that_is_rated_too_high_is_not_filled`.
