@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -29,8 +29,9 @@ use crate::{CallObservation, FaultHistory, Findings, GatewayFaultKind, LoggedCal
 
 /// The interval at which an ended call's manifest is looked up.
 const MANIFEST_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// Multiples of the settle timeout. Until the first, a log may still show the end of its call. The
-/// check ends at the second, or one settle timeout after both the first and the last checked call.
+/// Multiples of the settle timeout. Open logs are awaited until none has closed for the first, which
+/// exceeds a request's timeout. The check ends at the second, or one settle timeout after both the
+/// first and the last checked call.
 const LOG_END_TIMEOUT_FACTOR: u32 = 5;
 const CHECK_TIMEOUT_FACTOR: u32 = 20;
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -56,7 +57,7 @@ struct SharedState {
     findings: Mutex<Findings>,
     faults: Mutex<FaultHistory>,
     /// From its start, closed logs are read from the replicas too, and from its end open ones.
-    log_end_period: OnceLock<Range<Instant>>,
+    log_end_period: Mutex<Option<Range<Instant>>>,
     is_stopped: AtomicBool,
 }
 
@@ -72,7 +73,7 @@ impl ClusterChecker {
             checked_call_count: AtomicU64::new(0),
             findings: Mutex::default(),
             faults: Mutex::default(),
-            log_end_period: OnceLock::new(),
+            log_end_period: Mutex::default(),
             is_stopped: AtomicBool::new(false),
         });
         for _ in 0..choose_thread_count(&settings) {
@@ -131,20 +132,25 @@ impl ClusterChecker {
     /// still lacks the end of its call, it appears in [`Findings::list_problems`].
     pub fn finish(&self, settle_timeout: Duration) -> Findings {
         let started_at = Instant::now();
-        let log_end_deadline = started_at + settle_timeout * LOG_END_TIMEOUT_FACTOR;
-        self.shared
-            .log_end_period
-            .get_or_init(|| started_at + settle_timeout..log_end_deadline);
+        let mut log_end_deadline = started_at + settle_timeout * LOG_END_TIMEOUT_FACTOR;
         let (mut checked_call_count, mut progressed_at) = (0, log_end_deadline);
         while progressed_at.elapsed() < settle_timeout
             && started_at.elapsed() < settle_timeout * CHECK_TIMEOUT_FACTOR
         {
+            *lock_mutex(&self.shared.log_end_period) =
+                Some(started_at + settle_timeout..log_end_deadline);
             let progress = self.get_progress();
             if progress.pending_call_count == 0 {
                 break;
             }
             if progress.checked_call_count > checked_call_count {
                 checked_call_count = progress.checked_call_count;
+                log_end_deadline = started_at
+                    + extend_log_end_timeout(
+                        log_end_deadline - started_at,
+                        started_at.elapsed(),
+                        settle_timeout,
+                    );
                 progressed_at = Instant::now().max(log_end_deadline);
             }
             thread::sleep(IDLE_INTERVAL);
@@ -213,9 +219,8 @@ impl SharedState {
         due_at: Instant,
     ) -> Result<Option<Findings>, ReadError> {
         let mut findings = Findings::default();
-        let log_end_period = self
-            .log_end_period
-            .get()
+        let log_end_period = lock_mutex(&self.log_end_period)
+            .clone()
             .filter(|period| due_at >= period.start);
         let log = match (observation.call_id, log_end_period) {
             (None, _) => None,
@@ -270,6 +275,20 @@ impl SharedState {
             frames,
         })
     }
+}
+
+/// Returns the new `timeout` for open logs, after another call was checked at `elapsed`. A slow
+/// claims system closes the logs one by one, and an action in its queue is not missing.
+fn extend_log_end_timeout(
+    timeout: Duration,
+    elapsed: Duration,
+    settle_timeout: Duration,
+) -> Duration {
+    if elapsed >= timeout {
+        return timeout;
+    }
+    (elapsed + settle_timeout * LOG_END_TIMEOUT_FACTOR)
+        .min(settle_timeout * (CHECK_TIMEOUT_FACTOR - 1))
 }
 
 fn has_line_closed(log: &CallLog) -> bool {

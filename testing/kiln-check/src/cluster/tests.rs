@@ -251,11 +251,7 @@ fn log_without_its_end_is_awaited_and_then_invalidates_the_run() {
     for (log_end_timeout, expected_count) in [(SETTLE_TIMEOUT, None), (Duration::ZERO, Some(1))] {
         let checker = start_checker(&Archive::in_memory(), build_settings(0, 1, None));
         let now = Instant::now();
-        checker
-            .shared
-            .log_end_period
-            .set(now..now + log_end_timeout)
-            .unwrap();
+        *lock_mutex(&checker.shared.log_end_period) = Some(now..now + log_end_timeout);
         let findings = checker.shared.try_check_call(&observation, now).unwrap();
         assert_eq!(
             findings.map(|findings| findings.unsettled_call_count),
@@ -304,5 +300,17 @@ fn corrupt_part_is_reported_and_its_pack_is_kept() {
             .collect_frames(&manifest.into(), &store.archive)
             .unwrap();
         assert_eq!((frames.len(), data_loss.is_some()), expected);
+    }
+}
+
+#[test]
+fn open_logs_are_awaited_while_others_keep_closing() {
+    for (timeout_s, elapsed_s, expected_s) in [(75, 70, 145), (75, 76, 75), (280, 270, 285)] {
+        let [timeout, elapsed, settle_timeout] =
+            [timeout_s, elapsed_s, 15].map(Duration::from_secs);
+        assert_eq!(
+            extend_log_end_timeout(timeout, elapsed, settle_timeout).as_secs(),
+            expected_s
+        );
     }
 }
